@@ -1,0 +1,199 @@
+//! What operators' tools ask of a machine, inside [`Op::Admin`](rightlink_wire::Op::Admin).
+//!
+//! Most requests concern only the machine that receives them. Tools such as `status` and `check` ask every
+//! machine themselves, so that what they report does not depend on any one.
+
+use std::time::Duration;
+
+use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Link};
+use serde::{Deserialize, Serialize};
+
+use crate::roster::{Applicant, Roster};
+use crate::{Index, MachineId, Term};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AdminRequest {
+    /// This machine's copy of the roster, or [`AdminReply::Waiting`] if it is in no cluster yet.
+    Roster,
+    /// Makes a waiting machine a founder of this cluster.
+    Found(Box<Roster>),
+    /// Answered with a roster that lists the applicant.
+    Join(Applicant),
+    /// Changes a setting of the whole cluster.
+    Set(Setting),
+    Status,
+    /// A page of one replica's nodes on one level, from the one that covers or follows `from`.
+    Nodes {
+        group: GroupId,
+        level: Level,
+        from: Key,
+    },
+    /// A page of this machine's copies of the interior nodes on one level, likewise.
+    Copies {
+        level: Level,
+        from: Key,
+    },
+    /// Suspends one kind of background work on this machine for so long. Zero resumes it.
+    Hold(Chore, Duration),
+    /// The operator's word that this machine's disk has forgotten nothing, for its unproven groups.
+    Vouch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Setting {
+    RepairAfter(Duration),
+}
+
+/// Background work that no answer depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Chore {
+    /// Sending and taking relays, and anti-entropy.
+    Relays,
+    Posts,
+    /// Beginning handoffs and merges.
+    Moves,
+}
+
+/// A request that fails is answered with [`Outcome::Failed`](rightlink_wire::Outcome::Failed) instead.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum AdminReply {
+    Done,
+    /// The machine is in no cluster. It lists itself first, then the waiting machines that asked to join it.
+    Waiting(Vec<Applicant>),
+    Roster(Box<Roster>),
+    Status(Box<MachineStatus>),
+    /// Read as of one log index. `next` is the `from` of the next page.
+    Nodes {
+        applied: Index,
+        nodes: Vec<NodeReport>,
+        next: Option<Key>,
+    },
+    Copies {
+        copies: Vec<CopyReport>,
+        next: Option<Key>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct MachineStatus {
+    pub machine: MachineId,
+    pub roster_edition: u64,
+    pub replicas: Vec<ReplicaStatus>,
+    /// The highest level of which this machine has heard.
+    pub root_level: Level,
+    pub cache_bytes: u64,
+    pub disk_full: bool,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub group: GroupId,
+    pub term: Term,
+    pub leader: Option<MachineId>,
+    /// It leads, hears from a majority, and has applied all that earlier leaders committed.
+    pub serving: bool,
+    pub proof: ProofStatus,
+    pub voters: Vec<MachineId>,
+    pub learners: Vec<MachineId>,
+    pub applied: Index,
+    /// How many nodes it holds on each level, from the leaves up.
+    pub nodes: Vec<u64>,
+    /// An estimate where a leaf was written without being read.
+    pub records: u64,
+    pub bytes: u64,
+    /// Nodes whose parent or left neighbour is still to be told of them.
+    pub unposted: u64,
+    /// Handoffs that it has let go of, and that the receiver has not confirmed.
+    pub handoffs: u64,
+    pub damaged_pages: u64,
+    /// Requests a second, if it leads.
+    pub load: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ProofStatus {
+    Proven,
+    /// It needs the word of these machines, or an operator's.
+    AwaitingWord {
+        from: Vec<MachineId>,
+        forgetful: bool,
+    },
+    /// A majority of the group is known to have lost data. Only an operator can let it serve again.
+    MajorityForgot {
+        forgetful: bool,
+    },
+    CatchingUp,
+}
+
+/// What has happened on one machine since it started. Changes to the tree are counted by their leader.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub reads: u64,
+    pub writes: u64,
+    pub refusals: u64,
+    /// Searches that this machine made for its clients.
+    pub searches: u64,
+    pub forwards: u64,
+    /// Searches that found their key to the right of the node that they were sent to.
+    pub moves_right: u64,
+    /// Searches that followed the forwarding fact of a handoff.
+    pub moves_followed: u64,
+    /// Searches that found no lead on their level and asked the one above.
+    pub moves_up: u64,
+    pub root_restarts: u64,
+    /// Last-resort queries, each of which asks every group.
+    pub surveys: u64,
+    pub leaf_splits: u64,
+    pub interior_splits: u64,
+    pub merges: u64,
+    pub posts: u64,
+    pub handoffs: u64,
+    pub relays_sent: u64,
+    pub envelopes_sent: u64,
+    pub elections_won: u64,
+    pub snapshots_installed: u64,
+    pub checkpoints: u64,
+    pub pages_read: u64,
+    pub pages_damaged: u64,
+    pub pages_repaired: u64,
+}
+
+/// The primary copy of a node, as one replica has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeReport {
+    pub fact: Fact,
+    pub right: Option<Link>,
+    pub is_root: bool,
+    /// Its parent is still to be told of it.
+    pub unposted: bool,
+    /// Its left neighbour is still to be told where it moved.
+    pub unlinked: bool,
+    /// The group has let go of it, and keeps it only until the receiver confirms.
+    pub leaving: bool,
+    /// The log entry that last changed it. Replicas that agree on this must agree on all the rest.
+    pub changed_at: Index,
+    pub contents: ContentsReport,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ContentsReport {
+    /// `keys` are the first and the last.
+    Leaf {
+        records: u64,
+        digest: u64,
+        keys: Option<(Key, Key)>,
+    },
+    Interior {
+        children: Vec<Fact>,
+    },
+    /// A page of the leaf is damaged and not yet repaired.
+    Unreadable,
+}
+
+/// One machine's copy of an interior node.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyReport {
+    pub fences: Fences,
+    pub children: Vec<Fact>,
+}

@@ -1,0 +1,23 @@
+//! The encoding that machines use among themselves and on their disks.
+//!
+//! It carries no version of its own: connections agree on one when they open, and files state theirs.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use postcard::Error;
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut out = Vec::new();
+    encode_into(value, &mut out);
+    out
+}
+
+/// Appends to `out`.
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("every type here can be encoded");
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    postcard::from_bytes(bytes)
+}

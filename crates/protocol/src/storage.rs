@@ -1,0 +1,98 @@
+//! What a machine asks of its disk. The real disk and the simulated one both answer to this.
+//!
+//! There are three places. The *log* is a numbered sequence of batches, shared by all of the machine's
+//! groups, and read only after a restart. The *store* holds immutable pages of records and small named rows,
+//! changed by atomic writes. The *mark* is a note kept away from both, which shows whether they have gone
+//! back in time.
+//!
+//! A sync that fails is never reported here: the driver stops the machine.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rightlink_tree::{GroupId, Records};
+use serde::{Deserialize, Serialize};
+
+use crate::Start;
+
+/// The number of a log batch. The first is 1, and there are no gaps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogSeq(pub u64);
+
+impl LogSeq {
+    pub fn next(self) -> LogSeq {
+        LogSeq(self.0 + 1)
+    }
+}
+
+/// The name of a page. Ids ascend, and none is used again while the store holds its page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PageId(pub u64);
+
+/// Kept outside the data directory, where it outlives the process but not a reboot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mark {
+    pub start: Start,
+    pub synced: LogSeq,
+    /// The groups for which the disk is proven to have forgotten nothing.
+    pub proven: Vec<GroupId>,
+}
+
+#[derive(Clone, Debug)]
+pub enum DiskRequest {
+    Append(LogBatch),
+    Store(StoreWrite),
+    /// Reads may finish in any order, and must not wait behind writes. Only stored pages are asked for.
+    Read(PageId),
+}
+
+/// Append the batch, sync it, save the mark, and only then report [`DiskEvent::Logged`]. Batches that are
+/// queued together may share one sync, one mark and one report.
+#[derive(Clone, Debug)]
+pub struct LogBatch {
+    pub seq: LogSeq,
+    pub bytes: Bytes,
+    pub mark: Mark,
+}
+
+/// One atomic, durable change to the store. Each is carried out in order and reported with one
+/// [`DiskEvent::Stored`]. None may delay the log.
+#[derive(Clone, Debug, Default)]
+pub struct StoreWrite {
+    /// A page may hold deletions as well as values.
+    pub pages: Vec<(PageId, Arc<Records>)>,
+    /// Pages that will not be read again. Unknown ids are ignored.
+    pub free: Vec<PageId>,
+    /// Rows to set, or with `None` to remove, in this order.
+    pub rows: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    /// Set on a checkpoint: once this write is durable, batches up to this one may be dropped. The log may
+    /// not have synced that far yet.
+    pub covers: Option<LogSeq>,
+}
+
+#[derive(Clone, Debug)]
+pub enum DiskEvent {
+    /// All batches up to this one are synced and marked.
+    Logged(LogSeq),
+    /// The oldest unreported [`StoreWrite`] is durable.
+    Stored,
+    /// `None` if the page is missing or fails its checksum.
+    Read(PageId, Option<Records>),
+    /// The disk is nearly full, or has room again. While it is full, writes may wait, but they do not fail.
+    Full(bool),
+}
+
+/// What the disk holds when the machine starts. The next batch follows the last of `log`, or else `covered`.
+#[derive(Clone, Debug, Default)]
+pub struct Recovered {
+    pub rows: Vec<(Vec<u8>, Vec<u8>)>,
+    /// Every page in the store, so that those which no row names can be freed.
+    pub pages: Vec<PageId>,
+    /// What the newest checkpoint covers.
+    pub covered: LogSeq,
+    /// The batches that follow `covered`, up to the first that is missing or damaged.
+    pub log: Vec<Bytes>,
+    pub mark: Option<Mark>,
+    /// Something that had been synced is known to be lost. A torn last batch does not count.
+    pub damaged: bool,
+}

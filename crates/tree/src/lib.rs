@@ -1,0 +1,22 @@
+//! The B-link tree as plain data. Nothing here knows of machines, logs or disks.
+//!
+//! Every node covers the keys between its [`Fences`]. A leaf holds [`Records`]; an interior node holds
+//! [`Fact`]s about its children, in a [`FactMap`], which gives the same result in whatever order the facts
+//! arrive. Keys are plain bytes.
+
+mod fact;
+mod fact_map;
+mod fences;
+mod records;
+mod rows;
+
+pub use fact::{Fact, GroupId, Level, Link, Version};
+pub use fact_map::FactMap;
+pub use fences::{Fences, High, Key, Point};
+pub use records::Records;
+pub use rows::{Record, Rows, RowsBuilder};
+
+/// The longest key that the store takes.
+pub const MAX_KEY_BYTES: usize = 1024;
+/// The longest value that the store takes.
+pub const MAX_VALUE_BYTES: usize = 64 * 1024;

@@ -1,0 +1,197 @@
+//! The sorted contents of a leaf.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Fences, Record};
+
+/// Records in key order, at most one for each key.
+///
+/// They are packed into one buffer in the order of their arrival, and an index of offsets keeps them
+/// sorted. So an insert is an append and a short shift, and allocates nothing of its own.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(try_from = "Bytes", into = "Bytes")]
+pub struct Records {
+    packed: Vec<u8>,
+    sorted: Vec<u32>,
+    /// Bytes of `packed` that belong to records since replaced or removed.
+    garbage: usize,
+}
+
+impl Records {
+    pub fn with_capacity(records: usize, bytes: usize) -> Records {
+        Records { packed: Vec::with_capacity(bytes), sorted: Vec::with_capacity(records), garbage: 0 }
+    }
+
+    pub fn len(&self) -> usize {
+        self.sorted.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sorted.is_empty()
+    }
+
+    /// The packed size of the records.
+    pub fn bytes(&self) -> usize {
+        self.packed.len() - self.garbage
+    }
+
+    /// The memory that they occupy.
+    pub fn memory(&self) -> usize {
+        size_of::<Records>() + self.packed.capacity() + self.sorted.capacity() * size_of::<u32>()
+    }
+
+    /// The record at `position` in key order.
+    #[inline]
+    pub fn at(&self, position: usize) -> Record<'_> {
+        self.unpack(self.sorted[position])
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<Record<'_>> {
+        self.search(key).ok().map(|position| self.at(position))
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = Record<'_>> + ExactSizeIterator {
+        self.slice(0..self.len())
+    }
+
+    /// The records in `[from, to)`.
+    pub fn range<'a>(
+        &'a self,
+        from: &[u8],
+        to: Option<&[u8]>,
+    ) -> impl DoubleEndedIterator<Item = Record<'a>> + ExactSizeIterator + use<'a> {
+        let start = self.position(from);
+        self.slice(start..to.map_or(self.len(), |to| self.position(to).max(start)))
+    }
+
+    pub fn within<'a>(
+        &'a self,
+        fences: &Fences,
+    ) -> impl DoubleEndedIterator<Item = Record<'a>> + ExactSizeIterator + use<'a> {
+        self.range(&fences.low, fences.high.key().map(|high| &high[..]))
+    }
+
+    /// Adds `record` in place of any with the same key, which it returns the presence of.
+    pub fn insert(&mut self, record: Record<'_>) -> bool {
+        let found = self.search(record.key);
+        let offset = self.packed.len() as u32;
+        record.pack_into(&mut self.packed);
+        match found {
+            Ok(position) => {
+                let replaced = std::mem::replace(&mut self.sorted[position], offset);
+                self.discard(replaced);
+            }
+            Err(position) => self.sorted.insert(position, offset),
+        }
+        found.is_ok()
+    }
+
+    pub fn remove(&mut self, key: &[u8]) {
+        if let Ok(position) = self.search(key) {
+            let removed = self.sorted.remove(position);
+            self.discard(removed);
+        }
+    }
+
+    /// Carries out `change` on records that have nothing beneath them, so that a deletion leaves no mark.
+    pub fn apply(&mut self, change: Record<'_>) {
+        if change.value.is_some() {
+            self.insert(change);
+        } else {
+            self.remove(change.key);
+        }
+    }
+
+    /// Adds a record whose key is above all the others, and says whether it was.
+    pub fn push(&mut self, record: Record<'_>) -> bool {
+        let ascending = self.sorted.last().is_none_or(|&last| self.unpack(last).key < record.key);
+        if ascending {
+            self.sorted.push(self.packed.len() as u32);
+            record.pack_into(&mut self.packed);
+        }
+        ascending
+    }
+
+    /// A tightly packed copy of the records inside `fences`.
+    pub fn clip(&self, fences: &Fences) -> Records {
+        let bytes = self.within(fences).map(|record| record.packed_len()).sum();
+        let inside = self.within(fences);
+        let mut clipped = Records::with_capacity(inside.len(), bytes);
+        for record in inside {
+            clipped.sorted.push(clipped.packed.len() as u32);
+            record.pack_into(&mut clipped.packed);
+        }
+        clipped
+    }
+
+    /// The positions in key order of the last `count` records to have been added, oldest first.
+    pub fn latest_positions(&self, count: usize) -> Vec<usize> {
+        let mut positions: Vec<usize> = (0..self.len()).collect();
+        positions.sort_by_key(|&position| self.sorted[position]);
+        positions.split_off(self.len().saturating_sub(count))
+    }
+
+    /// How many records sort before `key`.
+    pub fn position(&self, key: &[u8]) -> usize {
+        self.search(key).unwrap_or_else(|position| position)
+    }
+
+    fn slice(
+        &self,
+        positions: Range<usize>,
+    ) -> impl DoubleEndedIterator<Item = Record<'_>> + ExactSizeIterator {
+        self.sorted[positions].iter().map(|&offset| self.unpack(offset))
+    }
+
+    fn search(&self, key: &[u8]) -> Result<usize, usize> {
+        self.sorted.binary_search_by(|&offset| self.unpack(offset).key.cmp(key))
+    }
+
+    #[inline]
+    fn unpack(&self, offset: u32) -> Record<'_> {
+        Record::unpack(&self.packed[offset as usize..]).expect("packed by this module")
+    }
+
+    fn discard(&mut self, offset: u32) {
+        self.garbage += self.unpack(offset).packed_len();
+        if self.garbage > self.packed.len() / 2 {
+            *self = self.clip(&Fences::all());
+        }
+    }
+}
+
+impl PartialEq for Records {
+    fn eq(&self, other: &Records) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl Eq for Records {}
+
+impl From<Records> for Bytes {
+    fn from(records: Records) -> Bytes {
+        let mut packed = Vec::with_capacity(records.bytes());
+        records.iter().for_each(|record| record.pack_into(&mut packed));
+        packed.into()
+    }
+}
+
+impl TryFrom<Bytes> for Records {
+    type Error = &'static str;
+
+    fn try_from(packed: Bytes) -> Result<Records, Self::Error> {
+        let mut records = Records::with_capacity(0, packed.len());
+        let mut rest = &packed[..];
+        while !rest.is_empty() {
+            let record = Record::unpack(rest).ok_or("a record is cut short")?;
+            if !records.push(record) {
+                return Err("records are out of order");
+            }
+            rest = &rest[record.packed_len()..];
+        }
+        Ok(records)
+    }
+}

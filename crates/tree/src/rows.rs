@@ -1,0 +1,123 @@
+//! The packed form of records. Leaves and scan replies share it, so serving a scan is a copy of bytes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+const HEADER_BYTES: usize = 6;
+const DELETED: u32 = u32::MAX;
+
+/// One packed record: the key's length (u16), the value's length (u32), both little-endian, then the key
+/// and the value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Record<'a> {
+    pub key: &'a [u8],
+    /// `None` marks a deletion, which hides the key in whatever older records lie beneath.
+    pub value: Option<&'a [u8]>,
+}
+
+impl<'a> Record<'a> {
+    pub fn packed_len(&self) -> usize {
+        HEADER_BYTES + self.key.len() + self.value.map_or(0, <[u8]>::len)
+    }
+
+    pub fn pack_into(&self, out: &mut Vec<u8>) {
+        let key_len = u16::try_from(self.key.len()).expect("keys are checked on arrival");
+        out.extend_from_slice(&key_len.to_le_bytes());
+        out.extend_from_slice(&self.value.map_or(DELETED, |value| value.len() as u32).to_le_bytes());
+        out.extend_from_slice(self.key);
+        out.extend_from_slice(self.value.unwrap_or_default());
+    }
+
+    /// The record at the front of `bytes`, unless it is cut short.
+    #[inline]
+    pub fn unpack(bytes: &'a [u8]) -> Option<Record<'a>> {
+        let (&[k0, k1, v0, v1, v2, v3], body) = bytes.split_first_chunk()?;
+        let (key, rest) = body.split_at_checked(u16::from_le_bytes([k0, k1]).into())?;
+        let value = match u32::from_le_bytes([v0, v1, v2, v3]) {
+            DELETED => None,
+            len => Some(rest.get(..len as usize)?),
+        };
+        Some(Record { key, value })
+    }
+}
+
+/// Packed records that all have values, as a scan returns them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Bytes", into = "Bytes")]
+pub struct Rows {
+    packed: Bytes,
+    len: usize,
+}
+
+impl Rows {
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut rest = &self.packed[..];
+        std::iter::from_fn(move || {
+            let record = Record::unpack(rest)?;
+            rest = &rest[record.packed_len()..];
+            Some((record.key, record.value?))
+        })
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn packed(&self) -> &Bytes {
+        &self.packed
+    }
+}
+
+impl TryFrom<Bytes> for Rows {
+    type Error = &'static str;
+
+    fn try_from(packed: Bytes) -> Result<Rows, Self::Error> {
+        let (mut rest, mut len) = (&packed[..], 0);
+        while !rest.is_empty() {
+            let record = Record::unpack(rest).filter(|record| record.value.is_some());
+            rest = &rest[record.ok_or("a row is malformed")?.packed_len()..];
+            len += 1;
+        }
+        Ok(Rows { packed, len })
+    }
+}
+
+impl From<Rows> for Bytes {
+    fn from(rows: Rows) -> Bytes {
+        rows.packed
+    }
+}
+
+/// Collects [`Rows`].
+#[derive(Default)]
+pub struct RowsBuilder {
+    packed: Vec<u8>,
+    len: usize,
+}
+
+impl RowsBuilder {
+    pub fn reserve(&mut self, bytes: usize) {
+        self.packed.reserve(bytes);
+    }
+
+    pub fn push(&mut self, key: &[u8], value: &[u8]) {
+        Record { key, value: Some(value) }.pack_into(&mut self.packed);
+        self.len += 1;
+    }
+
+    pub fn rows(&self) -> usize {
+        self.len
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.packed.len()
+    }
+
+    pub fn finish(self) -> Rows {
+        Rows { packed: self.packed.into(), len: self.len }
+    }
+}

@@ -1,0 +1,155 @@
+//! What a client asks.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rightlink_tree::{GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
+use serde::{Deserialize, Serialize};
+
+/// Where a machine listens, as `host:port`.
+pub type Address = Arc<str>;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Request {
+    /// Chosen by the client and echoed in the response. Responses may come in any order.
+    pub id: u64,
+    /// The group in which the client expects the key. If it is absent or wrong, or the machine does not
+    /// lead it, the response carries a [`Route`](crate::Route).
+    pub group: Option<GroupId>,
+    pub op: Op,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Op {
+    Get {
+        key: Bytes,
+    },
+    Scan(Scan),
+    /// Without an id the write must not be sent twice. The machine that receives it then gives it one.
+    Write {
+        id: Option<WriteId>,
+        write: Write,
+    },
+    /// Finds the leader of the key's leaf and reads nothing. The response always carries a route.
+    Locate {
+        key: Bytes,
+    },
+    /// An operator's request, in the encoding that machines use among themselves.
+    Admin(Bytes),
+}
+
+/// One page of the keys in `[from, to)`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scan {
+    pub from: Bytes,
+    /// `None` is the end of the key space.
+    pub to: Option<Bytes>,
+    pub reverse: bool,
+    /// Zero, or more than [`Scan::MAX_ROWS`], means that many.
+    pub max_rows: u32,
+    /// The page ends with the row that reaches this size. Zero, or more than [`Scan::MAX_BYTES`], means
+    /// that many.
+    pub max_bytes: u32,
+}
+
+impl Scan {
+    pub const MAX_ROWS: u32 = 10_000;
+    pub const MAX_BYTES: u32 = 256 * 1024;
+
+    /// Whether no key can lie between the bounds.
+    pub fn is_empty(&self) -> bool {
+        self.to.as_ref().is_some_and(|to| *to <= self.from)
+    }
+
+    /// Narrows the scan to what is left after a page that ended with this cursor.
+    pub fn resume(&mut self, cursor: Bytes) {
+        if self.reverse { self.to = Some(cursor) } else { self.from = cursor }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Write {
+    Put {
+        key: Bytes,
+        value: Bytes,
+    },
+    Delete {
+        key: Bytes,
+    },
+    /// Removes the keys in `[from, to)`, as far as one group can in one step.
+    Clear {
+        from: Bytes,
+        to: Option<Bytes>,
+    },
+}
+
+impl Write {
+    /// The key by which the write is routed.
+    pub fn key(&self) -> &Bytes {
+        match self {
+            Write::Put { key, .. } | Write::Delete { key } | Write::Clear { from: key, .. } => key,
+        }
+    }
+}
+
+/// A random number that a client draws once and numbers its writes under.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(pub u64);
+
+/// A reading of the cluster's own clock, in milliseconds since its founding. It owes nothing to the time of
+/// day. It decides only when the ids of old writes may be forgotten.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stamp(pub u64);
+
+/// What makes a write safe to send again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteId {
+    pub session: SessionId,
+    /// Unique within the session, and the same for every attempt.
+    pub number: u64,
+    /// From a recent response, and the same for every attempt. Groups remember ids for ten minutes.
+    pub stamp: Stamp,
+    /// The client waits for no write of this session with a lower number, and will not send one again.
+    pub settled_below: u64,
+}
+
+impl Op {
+    /// The place in the key space where the operation begins.
+    pub fn point(&self) -> Option<Point<'_>> {
+        match self {
+            Op::Get { key } | Op::Locate { key } => Some(Point::At(key)),
+            Op::Write { write, .. } => Some(Point::At(write.key())),
+            Op::Scan(scan) if scan.reverse => Some(Point::below(scan.to.as_deref())),
+            Op::Scan(scan) => Some(Point::At(&scan.from)),
+            Op::Admin(_) => None,
+        }
+    }
+
+    /// Says what is wrong with the operation, if anything is.
+    pub fn validate(&self) -> Result<(), String> {
+        // A cursor is a key with one byte added.
+        let bounds = |from: &Bytes, to: &Option<Bytes>| {
+            to.iter().chain([from]).try_for_each(|bound| fits("bound", bound, MAX_KEY_BYTES + 1))
+        };
+        match self {
+            Op::Get { key } | Op::Write { write: Write::Delete { key }, .. } => {
+                fits("key", key, MAX_KEY_BYTES)
+            }
+            Op::Locate { key } => fits("key", key, MAX_KEY_BYTES + 1),
+            Op::Write { write: Write::Put { key, value }, .. } => {
+                fits("key", key, MAX_KEY_BYTES).and_then(|()| fits("value", value, MAX_VALUE_BYTES))
+            }
+            Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. } => {
+                bounds(from, to)
+            }
+            Op::Admin(_) => Ok(()),
+        }
+    }
+}
+
+fn fits(what: &str, bytes: &[u8], limit: usize) -> Result<(), String> {
+    if bytes.len() > limit {
+        return Err(format!("the {what} has {} bytes, and the limit is {limit}", bytes.len()));
+    }
+    Ok(())
+}

@@ -1,0 +1,99 @@
+//! What a machine answers.
+
+use bytes::Bytes;
+use rightlink_tree::{Fact, Fences, GroupId, Rows};
+use serde::{Deserialize, Serialize};
+
+use crate::{Address, Stamp};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Response {
+    pub id: u64,
+    /// The cluster's clock, for the ids of later writes. A machine that has only just started gives none.
+    pub stamp: Option<Stamp>,
+    /// How many times the machine had to ask another on the client's behalf.
+    pub forwards: u32,
+    /// How many times its search ran out of leads and began again from the root.
+    pub root_restarts: u32,
+    /// Where to send such a request next time.
+    pub route: Option<Box<Route>>,
+    pub outcome: Outcome,
+}
+
+impl Response {
+    /// A response that took no search and teaches nothing.
+    pub fn plain(id: u64, outcome: Outcome) -> Response {
+        Response { id, stamp: None, forwards: 0, root_restarts: 0, route: None, outcome }
+    }
+}
+
+/// A run of neighbouring leaves that share a group. Only a hint, and it stays good while those leaves split.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Route {
+    pub fences: Fences,
+    pub group: GroupId,
+    pub leader: Address,
+    /// The leader is among them.
+    pub replicas: Vec<Address>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The put or delete is on two disks and applied.
+    Written,
+    /// The keys before `cursor` are removed. Without a cursor, all are.
+    Cleared {
+        cursor: Option<Bytes>,
+    },
+    Value(Option<Bytes>),
+    Page(Page),
+    /// The facts that the search went by, from the root down to the leaf.
+    Located {
+        path: Vec<Fact>,
+    },
+    Admin(Bytes),
+    Failed(Failure),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub rows: Rows,
+    /// For [`Scan::resume`](crate::Scan::resume). A page may be short, or even empty, and still have a
+    /// cursor. Without one, the scan is complete.
+    pub cursor: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    pub kind: FailureKind,
+    /// What happened, for a person to read.
+    pub message: String,
+    /// The keys that are affected, where that is known.
+    pub range: Option<Fences>,
+}
+
+/// Each kind speaks only of the one attempt that it answers. All but the last two promise that this attempt
+/// changed nothing and never will.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FailureKind {
+    /// The request is malformed or too large. Sending it again will not help.
+    Invalid,
+    /// As far as this machine can see, the key's group has no majority.
+    Unavailable,
+    /// An election, a handoff or a start-up is under way. Try again.
+    Busy,
+    /// The machine has more work than it can queue. Slow down.
+    Overloaded,
+    /// The group's disks are full. Reads still work.
+    DiskFull,
+    /// The write's id is older than the group remembers, so it cannot tell whether the write was applied.
+    Forgotten,
+    /// The write may have been applied, or may yet be. Sending it again with the same id is safe.
+    Unknown,
+}
+
+impl Outcome {
+    pub fn failed(kind: FailureKind, message: impl Into<String>) -> Outcome {
+        Outcome::Failed(Failure { kind, message: message.into(), range: None })
+    }
+}
