@@ -1,7 +1,23 @@
 //! What a client and a machine say to each other.
+//!
+//! [`Hello`], [`Request`] and [`Response`] are the messages as the rest of the code sees them. On the wire
+//! each is a [`frame`] that holds its counterpart from `proto/rightlink.proto`. Decoding slices the frame
+//! instead of copying from it, so whoever keeps a key or a value for long should copy it out.
 
+mod convert;
+mod error;
+pub mod frame;
+mod hello;
 mod request;
 mod response;
 
+pub use error::WireError;
+pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};
+pub use hello::{Hello, PeerHello, VERSION};
 pub use request::{Address, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
 pub use response::{Failure, FailureKind, Outcome, Page, Response, Route};
+
+/// The types generated from the schema.
+mod proto {
+    include!(concat!(env!("OUT_DIR"), "/rightlink.v1.rs"));
+}

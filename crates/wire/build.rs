@@ -1,0 +1,9 @@
+//! Generates the protobuf types. `protox` parses the schema, so the build needs no `protoc`.
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    println!("cargo::rerun-if-changed=proto/rightlink.proto");
+    let schema = protox::compile(["rightlink.proto"], ["proto"])?;
+    // As `Bytes`, keys and values are slices of the frame that they came in, not copies.
+    prost_build::Config::new().bytes(["."]).compile_fds(schema)?;
+    Ok(())
+}

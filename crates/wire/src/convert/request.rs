@@ -1,0 +1,62 @@
+//! Requests to and from the wire.
+
+use bytes::Bytes;
+use rightlink_tree::GroupId;
+
+use crate::proto::request::Op as ProtoOp;
+use crate::{Op, Request, Scan, SessionId, Stamp, WireError, Write, WriteId, frame, proto};
+
+impl Request {
+    pub fn encode_frame(&self, out: &mut Vec<u8>) {
+        let write_id = match &self.op {
+            Op::Write { id, .. } => id.map(write_id_to_proto),
+            _ => None,
+        };
+        let group = self.group.map(|group| group.0);
+        let op = Some(op_to_proto(self.op.clone()));
+        frame::write_message(out, &proto::Request { id: self.id, group, write_id, op });
+    }
+
+    /// Checks the form only. [`Op::validate`] checks the sizes, whose excess deserves an answer.
+    pub fn decode(payload: Bytes) -> Result<Request, WireError> {
+        let proto::Request { id, group, write_id, op } = frame::read_message(payload)?;
+        let op = op_from_proto(op.ok_or(WireError::UnknownOp { id })?, write_id.map(write_id_from_proto));
+        Ok(Request { id, group: group.map(GroupId), op })
+    }
+}
+
+fn op_to_proto(op: Op) -> ProtoOp {
+    match op {
+        Op::Get { key } => ProtoOp::Get(key),
+        Op::Scan(Scan { from, to, reverse, max_rows, max_bytes }) => {
+            ProtoOp::Scan(proto::Scan { from, to, reverse, max_rows, max_bytes })
+        }
+        Op::Write { write: Write::Put { key, value }, .. } => ProtoOp::Put(proto::Put { key, value }),
+        Op::Write { write: Write::Delete { key }, .. } => ProtoOp::Delete(key),
+        Op::Write { write: Write::Clear { from, to }, .. } => ProtoOp::Clear(proto::Range { from, to }),
+        Op::Locate { key } => ProtoOp::Locate(key),
+        Op::Admin(request) => ProtoOp::Admin(request),
+    }
+}
+
+fn op_from_proto(op: ProtoOp, id: Option<WriteId>) -> Op {
+    match op {
+        ProtoOp::Get(key) => Op::Get { key },
+        ProtoOp::Scan(proto::Scan { from, to, reverse, max_rows, max_bytes }) => {
+            Op::Scan(Scan { from, to, reverse, max_rows, max_bytes })
+        }
+        ProtoOp::Put(proto::Put { key, value }) => Op::Write { id, write: Write::Put { key, value } },
+        ProtoOp::Delete(key) => Op::Write { id, write: Write::Delete { key } },
+        ProtoOp::Clear(proto::Range { from, to }) => Op::Write { id, write: Write::Clear { from, to } },
+        ProtoOp::Locate(key) => Op::Locate { key },
+        ProtoOp::Admin(request) => Op::Admin(request),
+    }
+}
+
+fn write_id_to_proto(WriteId { session, number, stamp, settled_below }: WriteId) -> proto::WriteId {
+    proto::WriteId { session: session.0, number, stamp: stamp.0, settled_below }
+}
+
+fn write_id_from_proto(proto::WriteId { session, number, stamp, settled_below }: proto::WriteId) -> WriteId {
+    WriteId { session: SessionId(session), number, stamp: Stamp(stamp), settled_below }
+}

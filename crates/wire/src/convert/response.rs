@@ -1,0 +1,150 @@
+//! Responses to and from the wire.
+
+use bytes::Bytes;
+use rightlink_tree::{Fact, Fences, GroupId, Level, Rows, Version};
+
+use crate::proto::failure::Kind;
+use crate::proto::response::Outcome as ProtoOutcome;
+use crate::{Failure, FailureKind, Outcome, Page, Response, Route, Stamp, WireError, frame, proto};
+
+impl Response {
+    pub fn encode_frame(&self, out: &mut Vec<u8>) {
+        let message = proto::Response {
+            id: self.id,
+            stamp: self.stamp.map(|stamp| stamp.0),
+            forwards: self.forwards,
+            root_restarts: self.root_restarts,
+            route: self.route.as_deref().map(route_to_proto),
+            outcome: Some(outcome_to_proto(&self.outcome)),
+        };
+        frame::write_message(out, &message);
+    }
+
+    pub fn decode(payload: Bytes) -> Result<Response, WireError> {
+        let message: proto::Response = frame::read_message(payload)?;
+        Ok(Response {
+            id: message.id,
+            stamp: message.stamp.map(Stamp),
+            forwards: message.forwards,
+            root_restarts: message.root_restarts,
+            route: message.route.map(route_from_proto).transpose()?.map(Box::new),
+            outcome: outcome_from_proto(required(message.outcome, "the response's outcome")?)?,
+        })
+    }
+}
+
+fn required<T>(field: Option<T>, name: &str) -> Result<T, WireError> {
+    field.ok_or_else(|| WireError::malformed(format_args!("{name} is missing")))
+}
+
+fn outcome_to_proto(outcome: &Outcome) -> ProtoOutcome {
+    match outcome {
+        Outcome::Written => ProtoOutcome::Written(proto::Written {}),
+        Outcome::Cleared { cursor } => ProtoOutcome::Cleared(proto::Cleared { cursor: cursor.clone() }),
+        Outcome::Value(value) => ProtoOutcome::Value(proto::Value { value: value.clone() }),
+        Outcome::Page(Page { rows, cursor }) => {
+            ProtoOutcome::Page(proto::Page { rows: rows.packed().clone(), cursor: cursor.clone() })
+        }
+        Outcome::Located { path } => {
+            ProtoOutcome::Located(proto::Located { path: path.iter().map(fact_to_proto).collect() })
+        }
+        Outcome::Admin(reply) => ProtoOutcome::Admin(reply.clone()),
+        Outcome::Failed(Failure { kind, message, range }) => ProtoOutcome::Failure(proto::Failure {
+            kind: kind_to_proto(*kind).into(),
+            message: message.clone(),
+            range: range.as_ref().map(fences_to_proto),
+        }),
+    }
+}
+
+fn outcome_from_proto(outcome: ProtoOutcome) -> Result<Outcome, WireError> {
+    Ok(match outcome {
+        ProtoOutcome::Written(_) => Outcome::Written,
+        ProtoOutcome::Cleared(proto::Cleared { cursor }) => Outcome::Cleared { cursor },
+        ProtoOutcome::Value(proto::Value { value }) => Outcome::Value(value),
+        ProtoOutcome::Page(proto::Page { rows, cursor }) => {
+            Outcome::Page(Page { rows: Rows::try_from(rows).map_err(WireError::malformed)?, cursor })
+        }
+        ProtoOutcome::Located(proto::Located { path }) => {
+            Outcome::Located { path: path.into_iter().map(fact_from_proto).collect::<Result<_, _>>()? }
+        }
+        ProtoOutcome::Admin(reply) => Outcome::Admin(reply),
+        // `kind()` reads a number from a later version as `Unknown`, the one kind that promises nothing.
+        ProtoOutcome::Failure(failure) => Outcome::Failed(Failure {
+            kind: kind_from_proto(failure.kind()),
+            message: failure.message,
+            range: failure.range.map(fences_from_proto),
+        }),
+    })
+}
+
+fn kind_to_proto(kind: FailureKind) -> Kind {
+    match kind {
+        FailureKind::Invalid => Kind::Invalid,
+        FailureKind::Unavailable => Kind::Unavailable,
+        FailureKind::Busy => Kind::Busy,
+        FailureKind::Overloaded => Kind::Overloaded,
+        FailureKind::DiskFull => Kind::DiskFull,
+        FailureKind::Forgotten => Kind::Forgotten,
+        FailureKind::Unknown => Kind::Unknown,
+    }
+}
+
+fn kind_from_proto(kind: Kind) -> FailureKind {
+    match kind {
+        Kind::Invalid => FailureKind::Invalid,
+        Kind::Unavailable => FailureKind::Unavailable,
+        Kind::Busy => FailureKind::Busy,
+        Kind::Overloaded => FailureKind::Overloaded,
+        Kind::DiskFull => FailureKind::DiskFull,
+        Kind::Forgotten => FailureKind::Forgotten,
+        Kind::Unknown => FailureKind::Unknown,
+    }
+}
+
+fn route_to_proto(route: &Route) -> proto::Route {
+    proto::Route {
+        range: Some(fences_to_proto(&route.fences)),
+        group: route.group.0,
+        leader: route.leader.to_string(),
+        replicas: route.replicas.iter().map(ToString::to_string).collect(),
+    }
+}
+
+fn route_from_proto(route: proto::Route) -> Result<Route, WireError> {
+    Ok(Route {
+        fences: fences_from_proto(required(route.range, "a route's range")?),
+        group: GroupId(route.group),
+        leader: route.leader.into(),
+        replicas: route.replicas.into_iter().map(Into::into).collect(),
+    })
+}
+
+fn fact_to_proto(fact: &Fact) -> proto::Fact {
+    proto::Fact {
+        level: fact.level.0.into(),
+        range: Some(fences_to_proto(&fact.fences)),
+        version: fact.version.0,
+        group: fact.group.0,
+    }
+}
+
+fn fact_from_proto(fact: proto::Fact) -> Result<Fact, WireError> {
+    Ok(Fact {
+        level: Level(fact.level.try_into().map_err(|_| WireError::malformed("a level is beyond 255"))?),
+        fences: fences_from_proto(required(fact.range, "a fact's range")?),
+        version: Version(fact.version),
+        group: GroupId(fact.group),
+    })
+}
+
+fn fences_to_proto(fences: &Fences) -> proto::Range {
+    proto::Range {
+        from: Bytes::copy_from_slice(&fences.low),
+        to: fences.high.key().map(|high| Bytes::copy_from_slice(high)),
+    }
+}
+
+fn fences_from_proto(range: proto::Range) -> Fences {
+    Fences::new(&range.from, range.to.as_deref())
+}

@@ -1,0 +1,170 @@
+//! Whatever is encoded decodes to itself, however the stream is cut, and no bytes make a decoder panic.
+
+use bytes::{Bytes, BytesMut};
+use proptest::collection::vec;
+use proptest::option;
+use proptest::prelude::*;
+use rightlink_tree::{Fact, Fences, GroupId, Level, RowsBuilder, Version};
+use rightlink_wire::*;
+
+/// Often empty, since an empty field and an absent one are what an encoding is likeliest to confuse.
+fn bytes() -> impl Strategy<Value = Bytes> {
+    prop_oneof![Just(Bytes::new()), vec(any::<u8>(), 0..200).prop_map(Bytes::from)]
+}
+
+fn number() -> impl Strategy<Value = u64> {
+    prop_oneof![Just(0), any::<u64>()]
+}
+
+fn fences() -> impl Strategy<Value = Fences> {
+    (bytes(), option::of(bytes())).prop_map(|(low, high)| Fences::new(&low, high.as_deref()))
+}
+
+fn write_op() -> impl Strategy<Value = Op> {
+    let id = [number(), number(), number(), number()].prop_map(|[session, number, stamp, settled_below]| {
+        WriteId { session: SessionId(session), number, stamp: Stamp(stamp), settled_below }
+    });
+    let write = prop_oneof![
+        (bytes(), bytes()).prop_map(|(key, value)| Write::Put { key, value }),
+        bytes().prop_map(|key| Write::Delete { key }),
+        (bytes(), option::of(bytes())).prop_map(|(from, to)| Write::Clear { from, to }),
+    ];
+    (option::of(id), write).prop_map(|(id, write)| Op::Write { id, write })
+}
+
+fn request() -> impl Strategy<Value = Request> {
+    let scan = (bytes(), option::of(bytes()), any::<(bool, u32, u32)>()).prop_map(
+        |(from, to, (reverse, max_rows, max_bytes))| Scan { from, to, reverse, max_rows, max_bytes },
+    );
+    let op = prop_oneof![
+        bytes().prop_map(|key| Op::Get { key }),
+        bytes().prop_map(|key| Op::Locate { key }),
+        bytes().prop_map(Op::Admin),
+        scan.prop_map(Op::Scan),
+        write_op(),
+    ];
+    (number(), option::of(number()), op).prop_map(|(id, group, op)| Request {
+        id,
+        group: group.map(|group| GroupId(group as u32)),
+        op,
+    })
+}
+
+fn outcome() -> impl Strategy<Value = Outcome> {
+    use FailureKind::*;
+    let page = (vec((bytes(), bytes()), 0..5), option::of(bytes())).prop_map(|(records, cursor)| {
+        let mut rows = RowsBuilder::default();
+        records.iter().for_each(|(key, value)| rows.push(key, value));
+        Page { rows: rows.finish(), cursor }
+    });
+    let fact = (fences(), any::<(u8, u64, u32)>()).prop_map(|(fences, (level, version, group))| Fact {
+        level: Level(level),
+        fences,
+        version: Version(version),
+        group: GroupId(group),
+    });
+    let kind =
+        prop::sample::select(vec![Invalid, Unavailable, Busy, Overloaded, DiskFull, Forgotten, Unknown]);
+    prop_oneof![
+        Just(Outcome::Written),
+        option::of(bytes()).prop_map(|cursor| Outcome::Cleared { cursor }),
+        option::of(bytes()).prop_map(Outcome::Value),
+        page.prop_map(Outcome::Page),
+        vec(fact, 0..4).prop_map(|path| Outcome::Located { path }),
+        bytes().prop_map(Outcome::Admin),
+        (kind, ".*", option::of(fences())).prop_map(|(kind, message, range)| Outcome::Failed(Failure {
+            kind,
+            message,
+            range
+        })),
+    ]
+}
+
+fn response() -> impl Strategy<Value = Response> {
+    let address = || ".{0,12}".prop_map(Address::from);
+    let route = (fences(), any::<u32>(), address(), vec(address(), 0..4)).prop_map(
+        |(fences, group, leader, replicas)| {
+            Box::new(Route { fences, group: GroupId(group), leader, replicas })
+        },
+    );
+    (number(), option::of(number().prop_map(Stamp)), any::<(u32, u32)>(), option::of(route), outcome())
+        .prop_map(|(id, stamp, (forwards, root_restarts), route, outcome)| Response {
+            id,
+            stamp,
+            forwards,
+            root_restarts,
+            route,
+            outcome,
+        })
+}
+
+fn payload(encode: impl FnOnce(&mut Vec<u8>)) -> Bytes {
+    let mut out = Vec::new();
+    encode(&mut out);
+    let mut buffer = BytesMut::from(&out[..]);
+    let payload = frame::split(&mut buffer, MAX_CLIENT_FRAME).unwrap().unwrap();
+    assert!(buffer.is_empty());
+    payload
+}
+
+proptest! {
+    #[test]
+    fn requests_survive_a_stream_cut_anywhere(requests in vec(request(), 0..8), cut in 1..300usize) {
+        let mut stream = Vec::new();
+        requests.iter().for_each(|request| request.encode_frame(&mut stream));
+        let (mut buffer, mut decoded) = (BytesMut::new(), Vec::new());
+        for piece in stream.chunks(cut) {
+            buffer.extend_from_slice(piece);
+            while let Some(payload) = frame::split(&mut buffer, MAX_CLIENT_FRAME)? {
+                decoded.push(Request::decode(payload)?);
+            }
+        }
+        prop_assert_eq!(decoded, requests);
+    }
+
+    #[test]
+    fn responses_survive(response in response()) {
+        prop_assert_eq!(Response::decode(payload(|out| response.encode_frame(out)))?, response);
+    }
+
+    #[test]
+    fn hellos_survive(version: u32, cluster in option::of(number()), peer: Option<(u32, u32, String)>, error: Option<String>) {
+        let peer = peer.map(|(from, to, address)| PeerHello { from, to, address: address.into() });
+        let hello = Hello { version, cluster, peer, error };
+        prop_assert_eq!(Hello::decode(payload(|out| hello.encode_frame(out)))?, hello);
+    }
+
+    // Damaged messages reach much deeper into a decoder than noise does.
+    #[test]
+    fn damage_causes_no_panic(request in request(), response in response(), damage: Vec<(prop::sample::Index, u8)>) {
+        for intact in [payload(|out| request.encode_frame(out)), payload(|out| response.encode_frame(out))] {
+            let mut bytes = intact.to_vec();
+            for (place, byte) in &damage {
+                *place.get_mut(&mut bytes) = *byte;
+                let bytes = Bytes::copy_from_slice(&bytes);
+                let _ = (Hello::decode(bytes.clone()), Request::decode(bytes.clone()), Response::decode(bytes));
+            }
+        }
+    }
+}
+
+#[test]
+fn an_overlong_frame_fails_before_its_body_arrives() {
+    let mut buffer = BytesMut::from(&b"GET "[..]);
+    assert!(matches!(frame::split(&mut buffer, MAX_CLIENT_FRAME), Err(WireError::FrameTooLong { .. })));
+}
+
+#[test]
+fn the_bytes_of_version_one_do_not_change() {
+    let mut out = Vec::new();
+    Hello::new(None).encode_frame(&mut out);
+    Request { id: 1, group: None, op: Op::Get { key: "k".into() } }.encode_frame(&mut out);
+    Response::plain(1, Outcome::Value(Some("v".into()))).encode_frame(&mut out);
+    assert_eq!(out, b"\0\0\0\x02\x08\x01\0\0\0\x05\x08\x01\x22\x01k\0\0\0\x07\x08\x01\x42\x03\x0a\x01v");
+}
+
+#[test]
+fn a_failure_of_a_later_kind_promises_nothing() {
+    let response = Response::decode(Bytes::from_static(b"\x62\x02\x08\x63")).unwrap();
+    assert_eq!(response.outcome, Outcome::failed(FailureKind::Unknown, ""));
+}
