@@ -1,0 +1,31 @@
+//! Machines' copies of interior nodes. They may be stale, but they may not say what was never true.
+
+use rightlink_protocol::admin::NodeReport;
+use rightlink_tree::Fact;
+
+use crate::evidence::{overlapping, tiles};
+use crate::report::placing;
+use crate::{Copies, Flaw, Report};
+
+pub(crate) fn check(machines: &[Copies], levels: &[Vec<&NodeReport>], report: &mut Report) {
+    let truth: Vec<Vec<&Fact>> =
+        levels.iter().map(|nodes| nodes.iter().map(|node| &node.fact).collect()).collect();
+    for Copies { machine, copies } in machines {
+        for copy in copies {
+            let mut stale = !tiles(copy.children.iter().map(|child| &child.fences), &copy.fences);
+            for entry in &copy.children {
+                let nodes = truth.get(entry.level.index()).map_or(&[][..], |t| overlapping(t, &entry.fences));
+                stale |= nodes.is_empty();
+                for node in nodes.iter().filter(|node| node.link() != entry.link()) {
+                    stale = true;
+                    if node.version == entry.version {
+                        let (said, is) = (placing(entry), placing(node));
+                        let detail = format!("a copy on {machine} has {said}, but the node is {is}");
+                        report.violation(Flaw::Contradiction.at(node, detail));
+                    }
+                }
+            }
+            report.stale_copies += u64::from(stale);
+        }
+    }
+}

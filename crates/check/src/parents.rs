@@ -1,0 +1,54 @@
+//! Each level says the truth, key by key, about the one below.
+//!
+//! The comparison is by key and not by node, since a parent may have split in the middle of a child, and
+//! what it knows of a child may be left in pieces by newer facts.
+
+use rightlink_protocol::admin::{ContentsReport, NodeReport};
+use rightlink_tree::Fact;
+
+use crate::evidence::overlapping;
+use crate::report::placing;
+use crate::{Flaw, Report};
+
+pub(crate) fn check(levels: &[Vec<&NodeReport>], reread: &[Vec<&NodeReport>], report: &mut Report) {
+    for above in 1..levels.len() {
+        let known = children_of(&levels[above]);
+        let known_later = reread.get(above).map_or_else(Vec::new, |parents| children_of(parents));
+        for child in &levels[above - 1] {
+            check_child(child, &known, &known_later, report);
+        }
+    }
+}
+
+fn children_of<'a>(parents: &[&'a NodeReport]) -> Vec<&'a Fact> {
+    let children = |parent: &&'a NodeReport| match &parent.contents {
+        ContentsReport::Interior { children } => &children[..],
+        _ => &[],
+    };
+    parents.iter().flat_map(children).collect()
+}
+
+fn check_child(child: &NodeReport, known: &[&Fact], known_later: &[&Fact], report: &mut Report) {
+    let truth = &child.fact;
+    for entry in overlapping(known, &truth.fences) {
+        let finding = |flaw: Flaw, verdict: &str| {
+            let detail = format!("{verdict}: it has {}, and the node is {}", placing(entry), placing(truth));
+            flaw.at(truth, detail)
+        };
+        if entry.version == truth.version && entry.group != truth.group {
+            report.violation(finding(Flaw::Contradiction, "the parent contradicts this node"));
+        } else if entry.version > truth.version {
+            report.not_settled(finding(Flaw::ParentAhead, "the parent is ahead of this node"));
+        } else if entry.version < truth.version && !child.unposted && !has_taken(known_later, truth) {
+            report.not_settled(finding(Flaw::Orphan, "no post is pending, yet the parent is behind"));
+        }
+    }
+}
+
+/// Whether the parents hold `fact`, or something newer, for every one of its keys.
+fn has_taken(known: &[&Fact], fact: &Fact) -> bool {
+    let entries = overlapping(known, &fact.fences);
+    let parts: Vec<_> = entries.iter().filter_map(|entry| entry.fences.intersect(&fact.fences)).collect();
+    crate::evidence::tiles(&parts, &fact.fences)
+        && entries.iter().all(|entry| entry.version > fact.version || entry.link() == fact.link())
+}

@@ -1,0 +1,109 @@
+//! What the verifier found.
+
+use std::fmt;
+
+use rightlink_tree::{Fact, Fences, Level};
+
+/// One fault can spoil a million nodes. Beyond this many findings of a grade, they are only counted.
+const MAX_LISTED: usize = 100;
+
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    /// True at no instant of a correct system, however far its replicas lag.
+    pub violations: Vec<Finding>,
+    /// Explained by a handoff under way or a replica that lags, and a violation if it lasts.
+    pub unsettled: Vec<Finding>,
+    /// Findings that were left out of the two lists.
+    pub unlisted: u64,
+    /// How many nodes there are on each level, from the leaves up.
+    pub nodes: Vec<u64>,
+    /// In the leaves that could be read.
+    pub records: u64,
+    pub unreadable_leaves: u64,
+    /// The children of the widest interior node.
+    pub most_children: u64,
+    /// Nodes whose parent is still to be told of them.
+    pub unposted_splits: u64,
+    /// Nodes whose left neighbour is still to be told where they moved.
+    pub unlinked_moves: u64,
+    /// Copies that would send a search for some key to an outdated node.
+    pub stale_copies: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Finding {
+    pub flaw: Flaw,
+    pub level: Level,
+    pub fences: Fences,
+    /// What is wrong with those keys, for a person to read.
+    pub detail: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    /// A node contradicts itself, or the replica that holds it.
+    Malformed,
+    KeysOutsideFences,
+    ReplicasDiffer,
+    Gap,
+    Overlap,
+    /// There is not exactly one root, on top.
+    Root,
+    RightLink,
+    /// An interior node's children do not tile its fences.
+    Children,
+    /// One version of one key is placed in two groups.
+    Contradiction,
+    ParentAhead,
+    /// The parent does not know of a node, and nobody is going to tell it.
+    Orphan,
+}
+
+impl Report {
+    pub fn depth(&self) -> usize {
+        self.nodes.len()
+    }
+
+    pub fn leaves(&self) -> u64 {
+        self.nodes.first().copied().unwrap_or(0)
+    }
+
+    /// Nothing is wrong with the tree, though posts and relays may be on their way.
+    pub fn is_whole(&self) -> bool {
+        self.violations.is_empty() && self.unsettled.is_empty()
+    }
+
+    /// The tree is whole, and all news of it has arrived.
+    pub fn is_converged(&self) -> bool {
+        self.is_whole() && self.unposted_splits + self.unlinked_moves + self.stale_copies == 0
+    }
+
+    pub(crate) fn violation(&mut self, finding: Finding) {
+        if self.violations.len() < MAX_LISTED { self.violations.push(finding) } else { self.unlisted += 1 }
+    }
+
+    pub(crate) fn not_settled(&mut self, finding: Finding) {
+        if self.unsettled.len() < MAX_LISTED { self.unsettled.push(finding) } else { self.unlisted += 1 }
+    }
+}
+
+impl Flaw {
+    pub(crate) fn at(self, node: &Fact, detail: impl Into<String>) -> Finding {
+        self.within(node.level, node.fences.clone(), detail)
+    }
+
+    pub(crate) fn within(self, level: Level, fences: Fences, detail: impl Into<String>) -> Finding {
+        Finding { flaw: self, level, fences, detail: detail.into() }
+    }
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "level {} {:?}: {}", self.level.0, self.fences, self.detail)
+    }
+}
+
+/// Where a fact places its keys, in words.
+pub(crate) fn placing(fact: &Fact) -> String {
+    format!("version {} in group {}", fact.version.0, fact.group)
+}

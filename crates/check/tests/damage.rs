@@ -1,0 +1,268 @@
+//! Builds a sound tree, damages it in one way at a time, and expects the verifier to name the damage.
+
+use rightlink_check::{Copies, Evidence, Finding, Flaw, Replica, Report, verify};
+use rightlink_protocol::admin::{ContentsReport, CopyReport, NodeReport};
+use rightlink_protocol::{Index, MachineId};
+use rightlink_tree::{Fact, Fences, GroupId, High, Key, Level, Link, Version};
+
+const GROUPS: u32 = 3;
+const APPLIED: Index = Index(50);
+/// In the small tree, where leaf `i` covers the keys from `10 * i`.
+const LEFT_PARENT: usize = 6;
+const ROOT: usize = 8;
+
+fn key(n: u32) -> Key {
+    if n == 0 { Key::first() } else { Key::from(&n.to_be_bytes()[..]) }
+}
+
+fn level_above(below: &[NodeReport], fanout: usize) -> Vec<(Fences, ContentsReport)> {
+    let parent = |run: &[NodeReport]| {
+        let (low, high) = (run[0].fact.fences.low.clone(), run[run.len() - 1].fact.fences.high.clone());
+        let children = run.iter().map(|node| node.fact.clone()).collect();
+        (Fences { low, high }, ContentsReport::Interior { children })
+    };
+    below.chunks(fanout).map(parent).collect()
+}
+
+fn linked(level: Level, nodes: Vec<(Fences, ContentsReport)>) -> Vec<NodeReport> {
+    let link = |i: usize| Link { version: Version(5), group: GroupId(1 + i as u32 % GROUPS) };
+    let count = nodes.len();
+    let node = |(i, (fences, contents))| NodeReport {
+        fact: Fact { level, fences, version: link(i).version, group: link(i).group },
+        right: (i + 1 < count).then(|| link(i + 1)),
+        is_root: count == 1,
+        unposted: false,
+        unlinked: false,
+        leaving: false,
+        changed_at: Index(7),
+        contents,
+    };
+    nodes.into_iter().enumerate().map(node).collect()
+}
+
+fn tree(leaves: u32, fanout: usize) -> Vec<NodeReport> {
+    let leaf = |i: u32| {
+        let high = if i + 1 == leaves { High::End } else { High::Key(key(10 * i + 10)) };
+        let keys = Some((key(10 * i + 1), key(10 * i + 9)));
+        (Fences { low: key(10 * i), high }, ContentsReport::Leaf { records: 2, digest: i.into(), keys })
+    };
+    let mut level = linked(Level::LEAF, (0..leaves).map(leaf).collect());
+    let mut nodes = Vec::new();
+    while level.len() > 1 {
+        let above = linked(level[0].fact.level.above(), level_above(&level, fanout));
+        nodes.append(&mut level);
+        level = above;
+    }
+    nodes.append(&mut level);
+    nodes
+}
+
+fn small_tree() -> Vec<NodeReport> {
+    tree(6, 3)
+}
+
+/// Two replicas of each group, so that those of group `g` are at `2g - 2` and `2g - 1`.
+fn spread(nodes: &[NodeReport]) -> Evidence {
+    let mut replicas = Vec::new();
+    for group in (1..=GROUPS).map(GroupId) {
+        let held: Vec<_> = nodes.iter().filter(|node| node.fact.group == group).cloned().collect();
+        replicas.extend([1, 2].map(|machine| Replica::at(MachineId(machine), group, APPLIED, held.clone())));
+    }
+    Evidence { replicas, ..Evidence::default() }
+}
+
+fn after(damage: impl FnOnce(&mut Vec<NodeReport>)) -> Report {
+    let mut nodes = small_tree();
+    damage(&mut nodes);
+    verify(&spread(&nodes))
+}
+
+fn after_one_replica(damage: impl FnOnce(&mut rightlink_check::Page)) -> Report {
+    let mut evidence = spread(&small_tree());
+    damage(&mut evidence.replicas[0].pages[0]);
+    verify(&evidence)
+}
+
+fn children(node: &mut NodeReport) -> &mut Vec<Fact> {
+    let ContentsReport::Interior { children } = &mut node.contents else { panic!("a leaf") };
+    children
+}
+
+fn flaws(findings: &[Finding]) -> Vec<Flaw> {
+    let mut flaws: Vec<_> = findings.iter().map(|finding| finding.flaw).collect();
+    flaws.dedup();
+    flaws
+}
+
+#[track_caller]
+fn assert_violation(report: Report, flaw: Flaw) {
+    assert!(flaws(&report.violations).contains(&flaw), "{report:#?}");
+}
+
+#[track_caller]
+fn assert_unsettled(report: Report, flaw: Flaw) {
+    assert_eq!((flaws(&report.violations), flaws(&report.unsettled)), (vec![], vec![flaw]), "{report:#?}");
+}
+
+#[test]
+fn a_sound_tree_passes_and_is_measured() {
+    let report = after(|_| {});
+    assert!(report.is_converged(), "{report:#?}");
+    assert_eq!((report.nodes, report.records, report.most_children), (vec![6, 2, 1], 12, 3));
+    assert!(verify(&spread(&tree(1, 3))).is_converged());
+}
+
+#[test]
+fn a_million_leaves_pass() {
+    let report = verify(&spread(&tree(1_000_000, 512)));
+    assert!(report.is_converged());
+    assert_eq!((report.leaves(), report.depth()), (1_000_000, 4));
+}
+
+#[test]
+fn no_tree_at_all_does_not_pass() {
+    assert_unsettled(verify(&Evidence::default()), Flaw::Root);
+}
+
+#[test]
+fn a_missing_node_leaves_a_gap() {
+    for leaf in [0, 2, 5] {
+        assert_unsettled(after(|nodes| drop(nodes.remove(leaf))), Flaw::Gap);
+    }
+    assert_unsettled(after(|nodes| nodes[2].leaving = true), Flaw::Gap);
+}
+
+#[test]
+fn two_nodes_may_not_cover_one_key() {
+    let double = |group, version, leaving| {
+        after(|nodes| {
+            let fact = Fact { group: GroupId(group), version: Version(version), ..nodes[5].fact.clone() };
+            nodes.push(NodeReport { fact, leaving, ..nodes[5].clone() });
+        })
+    };
+    assert_violation(double(1, 5, false), Flaw::Overlap);
+    assert_violation(double(3, 4, false), Flaw::Overlap);
+    assert!(flaws(&double(1, 4, false).unsettled).contains(&Flaw::Overlap));
+    assert!(double(1, 4, true).is_converged());
+}
+
+#[test]
+fn there_is_one_root_on_top() {
+    assert_unsettled(after(|nodes| nodes[ROOT].is_root = false), Flaw::Root);
+    assert_unsettled(after(|nodes| drop(nodes.remove(ROOT))), Flaw::Root);
+    assert_violation(after(|nodes| nodes[LEFT_PARENT].is_root = true), Flaw::Root);
+}
+
+#[test]
+fn a_leaf_keeps_within_its_fences() {
+    for keys in [(9, 19), (11, 20), (19, 11)] {
+        let contents = ContentsReport::Leaf { records: 2, digest: 0, keys: Some((key(keys.0), key(keys.1))) };
+        assert_violation(after(|nodes| nodes[1].contents = contents), Flaw::KeysOutsideFences);
+    }
+    let uncounted = ContentsReport::Leaf { records: 2, digest: 0, keys: None };
+    assert_violation(after(|nodes| nodes[1].contents = uncounted), Flaw::Malformed);
+    assert_violation(after(|nodes| nodes[1].fact.fences.high = High::Key(key(10))), Flaw::Malformed);
+    assert_violation(after_one_replica(|page| page.nodes[0].fact.group = GroupId(2)), Flaw::Malformed);
+}
+
+#[test]
+fn a_right_link_finds_the_neighbour() {
+    let link = |version, group, unlinked| {
+        after(|nodes| {
+            nodes[0].right = Some(Link { version: Version(version), group: GroupId(group) });
+            nodes[1].unlinked = unlinked;
+        })
+    };
+    assert!(link(4, 2, false).is_converged());
+    assert!(link(4, 3, true).is_whole() && !link(4, 3, true).is_converged());
+    assert_unsettled(link(4, 3, false), Flaw::RightLink);
+    assert_unsettled(link(6, 2, false), Flaw::RightLink);
+    assert_violation(link(5, 3, true), Flaw::RightLink);
+    assert_violation(after(|nodes| nodes[0].right = None), Flaw::RightLink);
+    assert_violation(after(|nodes| nodes[5].right = nodes[0].right), Flaw::RightLink);
+}
+
+#[test]
+fn children_tile_their_parent() {
+    for child in 0..3 {
+        assert_violation(after(|n| drop(children(&mut n[LEFT_PARENT]).remove(child))), Flaw::Children);
+    }
+    assert_violation(after(|nodes| children(&mut nodes[ROOT])[0].level = Level::LEAF), Flaw::Children);
+}
+
+#[test]
+fn a_child_may_straddle_two_parents() {
+    let report = after(|nodes| {
+        let (cut, straddler) = (key(25), nodes[2].fact.clone());
+        nodes[LEFT_PARENT].fact.fences.high = High::Key(cut.clone());
+        nodes[LEFT_PARENT + 1].fact.fences.low = cut;
+        let [left, right] = [0, 1].map(|i| nodes[LEFT_PARENT + i].fact.clone());
+        children(&mut nodes[LEFT_PARENT])[2] = straddler.clip(&left.fences).unwrap();
+        children(&mut nodes[LEFT_PARENT + 1]).insert(0, straddler.clip(&right.fences).unwrap());
+        *children(&mut nodes[ROOT]) = vec![left, right];
+    });
+    assert!(report.is_converged(), "{report:#?}");
+}
+
+#[test]
+fn a_parent_agrees_with_its_children() {
+    assert_violation(after(|n| children(&mut n[LEFT_PARENT])[1].group = GroupId(1)), Flaw::Contradiction);
+    assert_unsettled(after(|n| children(&mut n[LEFT_PARENT])[1].version = Version(6)), Flaw::ParentAhead);
+    assert_unsettled(after(|nodes| nodes[1].fact.version = Version(6)), Flaw::Orphan);
+    assert_unsettled(after(|nodes| nodes[LEFT_PARENT].fact.version = Version(6)), Flaw::Orphan);
+
+    let report = after(|nodes| (nodes[1].fact.version, nodes[1].unposted) = (Version(6), true));
+    assert!(report.is_whole());
+    assert_eq!(report.unposted_splits, 1);
+}
+
+#[test]
+fn a_second_reading_of_the_parents_tells_a_fresh_split_from_an_orphan() {
+    let mut nodes = small_tree();
+    nodes[1].fact.version = Version(6);
+    let mut evidence = spread(&nodes);
+    evidence.reread = spread(&nodes[LEFT_PARENT..]).replicas;
+    assert_unsettled(verify(&evidence), Flaw::Orphan);
+
+    children(&mut nodes[LEFT_PARENT])[1].version = Version(6);
+    evidence.reread = spread(&nodes[LEFT_PARENT..]).replicas;
+    assert!(verify(&evidence).is_whole());
+}
+
+#[test]
+fn replicas_agree_wherever_they_describe_one_moment() {
+    let rewrite = |changed_at, applied| {
+        after_one_replica(|page| {
+            page.nodes[0].contents = ContentsReport::Leaf { records: 0, digest: 99, keys: None };
+            (page.nodes[0].changed_at, page.applied) = (Index(changed_at), Index(applied));
+        })
+    };
+    assert_violation(rewrite(7, 60), Flaw::ReplicasDiffer);
+    assert_violation(rewrite(9, 50), Flaw::ReplicasDiffer);
+    assert_violation(rewrite(3, 20), Flaw::ReplicasDiffer);
+    assert!(rewrite(3, 6).is_converged());
+    assert!(rewrite(51, 60).is_converged());
+    assert_violation(after_one_replica(|page| drop(page.nodes.remove(1))), Flaw::ReplicasDiffer);
+    assert!(after_one_replica(|page| (page.nodes, page.applied) = (vec![], Index(0))).is_converged());
+    assert!(after_one_replica(|page| page.nodes[0].contents = ContentsReport::Unreadable).is_converged());
+    assert_eq!(after(|nodes| nodes[0].contents = ContentsReport::Unreadable).unreadable_leaves, 1);
+}
+
+#[test]
+fn copies_that_differ_from_the_nodes_are_stale() {
+    let with_copy = |change: fn(&mut Vec<Fact>)| {
+        let mut nodes = small_tree();
+        let mut evidence = spread(&nodes);
+        let fences = nodes[LEFT_PARENT].fact.fences.clone();
+        let mut copy = CopyReport { fences, children: children(&mut nodes[LEFT_PARENT]).clone() };
+        change(&mut copy.children);
+        evidence.copies.push(Copies { machine: MachineId(1), copies: vec![copy] });
+        verify(&evidence)
+    };
+    assert!(with_copy(|_| {}).is_converged());
+    for report in [with_copy(|facts| facts[1].version = Version(4)), with_copy(|facts| facts.truncate(2))] {
+        assert!(report.is_whole());
+        assert_eq!(report.stale_copies, 1);
+    }
+    assert_violation(with_copy(|facts| facts[1].group = GroupId(1)), Flaw::Contradiction);
+}
