@@ -1,0 +1,260 @@
+//! The directory of a local cluster, and the life of its processes.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::sync::{Mutex, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LocalError, Signal, ports, process};
+
+const SETTINGS_FILE: &str = "local.json";
+/// Each node is told of this many others, so that it can join with an empty disk even if some are down.
+const SPONSORS: usize = 4;
+const SPAWNING_THREADS: usize = 8;
+/// How long nodes get to stop by themselves before they are killed.
+const GRACE: Duration = Duration::from_secs(5);
+const LOG_LINES_QUOTED: usize = 5;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Settings {
+    /// The founders. Nodes with higher numbers may join later.
+    pub nodes: usize,
+    pub base_port: u16,
+    pub leaf_records: Option<u32>,
+    pub fanout: Option<u32>,
+    pub cache_mb: Option<u64>,
+}
+
+/// Dropping this leaves the nodes running.
+#[derive(Debug)]
+pub struct LocalCluster {
+    dir: PathBuf,
+    binary: PathBuf,
+    settings: Settings,
+    /// Kept so that a long-lived parent does not collect zombies.
+    children: Mutex<Vec<Child>>,
+}
+
+impl LocalCluster {
+    /// Makes the directory and records the settings. `binary` is the `rightlink` program. Starts nothing.
+    pub fn create(dir: &Path, binary: &Path, settings: Settings) -> Result<LocalCluster, LocalError> {
+        (0..settings.nodes).try_for_each(|node| settings.require_free_port(node))?;
+        fs::create_dir_all(dir).map_err(LocalError::io("create", dir))?;
+        let path = dir.join(SETTINGS_FILE);
+        let file = File::create_new(&path).map_err(|error| match error.kind() {
+            ErrorKind::AlreadyExists => LocalError::Exists(dir.into()),
+            _ => LocalError::io("create", &path)(error),
+        })?;
+        serde_json::to_writer_pretty(&file, &settings).map_err(LocalError::io("write", &path))?;
+        file.sync_all().map_err(LocalError::io("sync", &path))?;
+        LocalCluster::open(dir, binary)
+    }
+
+    pub fn open(dir: &Path, binary: &Path) -> Result<LocalCluster, LocalError> {
+        let path = dir.join(SETTINGS_FILE);
+        let text = fs::read(&path).map_err(|error| match error.kind() {
+            ErrorKind::NotFound => LocalError::NoCluster(dir.into()),
+            _ => LocalError::io("read", &path)(error),
+        })?;
+        Ok(LocalCluster {
+            settings: serde_json::from_slice(&text).map_err(LocalError::io("understand", &path))?,
+            dir: dir.canonicalize().map_err(LocalError::io("resolve", dir))?,
+            binary: binary.into(),
+            children: Mutex::default(),
+        })
+    }
+
+    pub fn settings(&self) -> &Settings {
+        &self.settings
+    }
+
+    /// The founders, and every node that was started since.
+    pub fn nodes(&self) -> Vec<usize> {
+        let number = |name: &str| name.strip_prefix("node-")?.split('.').next()?.parse().ok();
+        let entries = fs::read_dir(&self.dir).into_iter().flatten().flatten();
+        let seen = entries.filter_map(|entry| number(entry.file_name().to_str()?));
+        (0..self.settings.nodes).chain(seen).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    pub fn address(&self, node: usize) -> String {
+        self.settings.address(node)
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.nodes().into_iter().map(|node| self.address(node)).collect()
+    }
+
+    pub fn node_at(&self, address: &str) -> Option<usize> {
+        let port: usize = address.strip_prefix("127.0.0.1:")?.parse().ok()?;
+        port.checked_sub(self.settings.base_port.into())
+    }
+
+    pub fn data_dir(&self, node: usize) -> PathBuf {
+        self.dir.join(format!("node-{node}"))
+    }
+
+    pub fn log_path(&self, node: usize) -> PathBuf {
+        self.data_dir(node).with_extension("log")
+    }
+
+    fn pid_path(&self, node: usize) -> PathBuf {
+        self.data_dir(node).with_extension("pid")
+    }
+
+    /// The node's process, if it is running or paused.
+    pub fn pid(&self, node: usize) -> Option<u32> {
+        let pid = fs::read_to_string(self.pid_path(node)).ok()?.trim().parse().ok()?;
+        process::runs_node(pid, &self.data_dir(node)).then_some(pid)
+    }
+
+    /// Fails with the node's last words if it is not running.
+    pub fn require_running(&self, node: usize) -> Result<(), LocalError> {
+        if self.pid(node).is_some() {
+            return Ok(());
+        }
+        let log = self.log_path(node);
+        let text = String::from_utf8_lossy(&fs::read(&log).unwrap_or_default()).into_owned();
+        let lines: Vec<_> = text.lines().collect();
+        let last_words = lines[lines.len().saturating_sub(LOG_LINES_QUOTED)..].join("\n");
+        Err(LocalError::Exited { node, log, last_words })
+    }
+
+    /// Starts those of `nodes` that are down, and returns them without waiting for them to listen. If one
+    /// cannot be started, none is left running.
+    pub fn start(&self, nodes: &[usize]) -> Result<Vec<usize>, LocalError> {
+        self.reap();
+        let down: Vec<usize> = nodes.iter().copied().filter(|&node| self.pid(node).is_none()).collect();
+        down.iter().try_for_each(|&node| self.settings.require_free_port(node))?;
+        let outcome = thread::scope(|scope| {
+            let shares = down.chunks(down.len().div_ceil(SPAWNING_THREADS).max(1));
+            let spawn_all = |share: &[usize]| share.iter().try_for_each(|&node| self.spawn(node));
+            let threads: Vec<_> = shares.map(|share| scope.spawn(move || spawn_all(share))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("spawning does not panic"))
+        });
+        if outcome.is_err() {
+            self.kill(&down)?;
+        }
+        outcome.map(|()| down)
+    }
+
+    fn spawn(&self, node: usize) -> Result<(), LocalError> {
+        let (log_path, pid_path) = (self.log_path(node), self.pid_path(node));
+        let open_log = || {
+            File::options()
+                .create(true)
+                .append(true)
+                .open(&log_path)
+                .map_err(LocalError::io("open", &log_path))
+        };
+        let mut command = self.command(node);
+        // A group of its own keeps the node from the Ctrl-C that is meant for whoever started it.
+        command.stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?).process_group(0);
+        let mut child = command.spawn().map_err(LocalError::io("run", &self.binary))?;
+        let recorded = fs::write(&pid_path, format!("{}\n", child.id()));
+        if recorded.is_err() {
+            // Nobody could find it again.
+            let _ = child.kill();
+        }
+        self.children.lock().unwrap_or_else(PoisonError::into_inner).push(child);
+        recorded.map_err(LocalError::io("write", &pid_path))
+    }
+
+    fn command(&self, node: usize) -> Command {
+        let founders = self.settings.nodes;
+        let others = (1..=founders).map(|step| (node + step) % founders).filter(|&other| other != node);
+        let sponsors: Vec<_> = others.take(SPONSORS).map(|other| self.address(other)).collect();
+        let mut command = Command::new(&self.binary);
+        command.arg("node").arg("--dir").arg(self.data_dir(node)).args(["--listen", &self.address(node)]);
+        if !sponsors.is_empty() {
+            command.args(["--join", &sponsors.join(",")]);
+        }
+        if let Some(megabytes) = self.settings.cache_mb {
+            command.args(["--cache-mb", &megabytes.to_string()]);
+        }
+        command
+    }
+
+    /// Returns whether the node was running.
+    pub fn signal(&self, node: usize, signal: Signal) -> bool {
+        self.pid(node).is_some_and(|pid| process::send(pid, signal))
+    }
+
+    /// Crashes the nodes, as nearly at once as can be, and returns when they are gone.
+    pub fn kill(&self, nodes: &[usize]) -> Result<(), LocalError> {
+        let pids: Vec<u32> = nodes.iter().filter_map(|&node| self.pid(node)).collect();
+        for pid in pids {
+            process::send(pid, Signal::Kill);
+        }
+        for &node in nodes {
+            if let Some(pid) = self.pid(node) {
+                return Err(LocalError::Undying { node, pid });
+            }
+        }
+        self.reap();
+        Ok(())
+    }
+
+    /// Asks the nodes to stop, kills those that do not, and returns how many were running.
+    pub fn stop(&self, nodes: &[usize]) -> Result<usize, LocalError> {
+        let running = nodes.iter().filter(|&&node| self.signal(node, Signal::Terminate)).count();
+        let deadline = Instant::now() + GRACE;
+        // A paused node cannot act on the request until it is resumed.
+        while nodes.iter().filter(|&&node| self.signal(node, Signal::Resume)).count() > 0
+            && Instant::now() < deadline
+        {
+            thread::sleep(Duration::from_millis(20));
+        }
+        self.kill(nodes)?;
+        Ok(running)
+    }
+
+    /// Kills every node and deletes all that this crate made. Other files in the directory stay.
+    pub fn destroy(&self) -> Result<(), LocalError> {
+        let nodes = self.nodes();
+        self.kill(&nodes)?;
+        for node in nodes {
+            remove(&self.data_dir(node), fs::remove_dir_all)?;
+            remove(&self.log_path(node), fs::remove_file)?;
+            remove(&self.pid_path(node), fs::remove_file)?;
+        }
+        remove(&self.dir.join(SETTINGS_FILE), fs::remove_file)?;
+        // This fails, as it should, if anything else is kept there.
+        let _ = fs::remove_dir(&self.dir);
+        Ok(())
+    }
+
+    fn reap(&self) {
+        let mut children = self.children.lock().unwrap_or_else(PoisonError::into_inner);
+        children.retain_mut(|child| matches!(child.try_wait(), Ok(None)));
+    }
+}
+
+fn remove<'p>(path: &'p Path, by: fn(&'p Path) -> std::io::Result<()>) -> Result<(), LocalError> {
+    match by(path) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(LocalError::io("remove", path)(error)),
+        _ => Ok(()),
+    }
+}
+
+impl Settings {
+    fn address(&self, node: usize) -> String {
+        format!("127.0.0.1:{}", usize::from(self.base_port) + node)
+    }
+
+    fn require_free_port(&self, node: usize) -> Result<(), LocalError> {
+        let port = u16::try_from(node).ok().and_then(|node| self.base_port.checked_add(node));
+        let port = port.filter(|&port| port != 0).ok_or(LocalError::NoSuchPort(node))?;
+        ports::is_free(port).map_err(|source| LocalError::PortInUse {
+            node,
+            address: self.address(node),
+            source,
+        })
+    }
+}

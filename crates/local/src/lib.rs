@@ -1,0 +1,21 @@
+//! A cluster on one Linux box: a directory, and a detached `rightlink node` process for each machine.
+//!
+//! ```text
+//! D/local.json    the settings
+//! D/node-I/       the data of node I, which listens on 127.0.0.1:(base port + I)
+//! D/node-I.pid    its process
+//! D/node-I.log    its output
+//! ```
+//!
+//! All state is in the directory, so one program may start a node and another stop it. This crate only runs
+//! processes. `rightlink local up` uses it and then founds the cluster.
+
+mod cluster;
+mod error;
+mod ports;
+mod process;
+
+pub use cluster::{LocalCluster, Settings};
+pub use error::LocalError;
+pub use ports::{PortLease, lease_ports};
+pub use process::Signal;
