@@ -4,15 +4,21 @@
 //! [`Fact`]s about its children, in a [`FactMap`], which gives the same result in whatever order the facts
 //! arrive. Keys are plain bytes.
 
+mod cut;
 mod fact;
 mod fact_map;
 mod fences;
+mod header;
+mod ranges;
 mod records;
 mod rows;
 
+pub use cut::{LeafLimits, interior_cuts, leaf_cuts};
 pub use fact::{Fact, GroupId, Level, Link, Version};
 pub use fact_map::FactMap;
 pub use fences::{Fences, High, Key, Point};
+pub use header::Header;
+pub use ranges::RangeSet;
 pub use records::Records;
 pub use rows::{Record, Rows, RowsBuilder};
 
