@@ -1,0 +1,53 @@
+//! Checks what clients sent and got back against the store's promises.
+//!
+//! [`History::record`] takes each operation once it has ended, in any order, and [`History::check`] gives
+//! the verdict. The store is assumed to start empty, and no two puts of one key may carry the same value.
+//!
+//! The promises come down to two checks:
+//!
+//! - Each page of a scan is in order and inside its bounds, and its cursor skips no row of its own (`page`).
+//! - Each key is a linearizable register (`register`). A page counts as a read of every key in the span that
+//!   it covers, whether it returned that key or left it out (`by_key`). So a lost write, a skipped row and
+//!   a refused write that took effect are all found here.
+//!
+//! The cost is O(n log n) in the number of such reads and writes, however many overlap on one key.
+
+mod by_key;
+mod export;
+mod page;
+mod record;
+mod register;
+mod shrink;
+mod violation;
+
+pub use record::{Ending, History, Timing};
+pub use violation::{Violation, ViolationKind};
+
+use by_key::ByKey;
+
+/// How much a passing check covered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Summary {
+    pub operations: usize,
+    pub keys: usize,
+    /// Reads and writes of single keys, counting those that scans and clears stand for.
+    pub accesses: usize,
+}
+
+impl History {
+    /// Finds a broken promise, if there is one.
+    pub fn check(&self) -> Result<Summary, Violation> {
+        for (id, operation) in self.operations() {
+            page::check(self, operation).map_err(|problem| Violation::of_page(self, id, problem))?;
+        }
+        let mut summary = Summary { operations: self.len(), ..Summary::default() };
+        for (key, accesses) in ByKey::of(self).registers() {
+            if let Err(kind) = register::check(&accesses) {
+                return Err(Violation::of_key(self, key, kind, shrink::shrink(accesses, kind)));
+            }
+            summary.keys += usize::from(!accesses.is_empty());
+            summary.accesses += accesses.len();
+        }
+        Ok(summary)
+    }
+}

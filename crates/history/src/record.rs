@@ -1,0 +1,215 @@
+//! The record itself, kept small enough for tens of millions of operations: each key is stored once, and
+//! values only as digests.
+
+use std::hash::BuildHasher;
+use std::ops::Range;
+
+use foldhash::quality::FixedState;
+use indexmap::IndexSet;
+use rightlink_wire::{Op, Outcome, Page, Scan, Write};
+
+/// Who ran an operation, and when, on one clock that all clients share. Any unit will do. Operations that
+/// touch at one instant count as concurrent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Timing {
+    pub client: u32,
+    /// No later than the first attempt was sent.
+    pub invoked: u64,
+    /// No earlier than the answer arrived.
+    pub completed: u64,
+}
+
+/// What the client told its caller.
+#[derive(Clone, Copy, Debug)]
+pub enum Ending<'a> {
+    /// Never [`Outcome::Failed`], which speaks of one attempt only.
+    Ok(&'a Outcome),
+    /// Nothing was changed, and nothing will be.
+    Refused,
+    /// It may have taken effect, or may yet at any later time. Also for what never ended.
+    Unknown,
+}
+
+/// Everything that the clients of one cluster did.
+#[derive(Default)]
+pub struct History {
+    keys: IndexSet<Box<[u8]>, FixedState>,
+    operations: Vec<Operation>,
+    rows: Vec<Row>,
+}
+
+/// A key or a bound.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct KeyId(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct OperationId(pub u32);
+
+/// Stands for a value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Digest(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Status {
+    Ok,
+    Refused,
+    Unknown,
+}
+
+pub(crate) struct Operation {
+    pub timing: Timing,
+    pub status: Status,
+    pub action: Action,
+}
+
+pub(crate) enum Action {
+    Put {
+        key: KeyId,
+        value: Digest,
+    },
+    Delete {
+        key: KeyId,
+    },
+    Clear {
+        from: KeyId,
+        to: Option<KeyId>,
+        cursor: Option<KeyId>,
+    },
+    Get {
+        key: KeyId,
+        value: Option<Digest>,
+    },
+    Scan(Box<ScanPage>),
+    /// The answer was of a kind that the request cannot have.
+    Misanswered(Box<str>),
+}
+
+pub(crate) struct ScanPage {
+    pub from: KeyId,
+    pub to: Option<KeyId>,
+    pub reverse: bool,
+    pub max_rows: u32,
+    pub cursor: Option<KeyId>,
+    rows: Range<usize>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Row {
+    pub key: KeyId,
+    pub value: Digest,
+}
+
+impl History {
+    pub fn new() -> History {
+        History::default()
+    }
+
+    /// Adds an operation, with all its retries. Each page of a scan is an operation.
+    ///
+    /// A clear removes each key before its cursor at least once while it runs. It may do so more than once,
+    /// and may remove keys beyond the cursor too.
+    pub fn record(&mut self, timing: Timing, op: &Op, ending: Ending<'_>) {
+        assert!(timing.invoked <= timing.completed, "an operation ended before it began: {timing:?}");
+        let (status, outcome) = match ending {
+            Ending::Ok(outcome) => (Status::Ok, Some(outcome)),
+            Ending::Refused => (Status::Refused, None),
+            Ending::Unknown => (Status::Unknown, None),
+        };
+        let action = match (op, outcome) {
+            (Op::Locate { .. } | Op::Admin(_), _) | (Op::Get { .. } | Op::Scan(_), None) => return,
+            (Op::Get { key }, Some(Outcome::Value(value))) => {
+                Action::Get { key: self.intern(key), value: value.as_deref().map(Digest::of) }
+            }
+            (Op::Scan(scan), Some(Outcome::Page(page))) => Action::Scan(Box::new(self.page(scan, page))),
+            (Op::Write { write, .. }, _) => self.write(write, outcome),
+            _ => Action::misanswered(op, outcome),
+        };
+        self.operations.push(Operation { timing, status, action });
+    }
+
+    /// How many operations are on record. Failed reads say nothing, and are not kept.
+    pub fn len(&self) -> usize {
+        self.operations.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.operations.is_empty()
+    }
+
+    fn write(&mut self, write: &Write, outcome: Option<&Outcome>) -> Action {
+        match (write, outcome) {
+            (Write::Put { key, value }, None | Some(Outcome::Written)) => {
+                Action::Put { key: self.intern(key), value: Digest::of(value) }
+            }
+            (Write::Delete { key }, None | Some(Outcome::Written)) => {
+                Action::Delete { key: self.intern(key) }
+            }
+            (Write::Clear { from, to }, None) => {
+                Action::Clear { from: self.intern(from), to: self.bound(to.as_deref()), cursor: None }
+            }
+            (Write::Clear { from, to }, Some(Outcome::Cleared { cursor })) => Action::Clear {
+                from: self.intern(from),
+                to: self.bound(to.as_deref()),
+                cursor: self.bound(cursor.as_deref()),
+            },
+            _ => Action::misanswered(write, outcome),
+        }
+    }
+
+    fn page(&mut self, scan: &Scan, page: &Page) -> ScanPage {
+        let first = self.rows.len();
+        for (key, value) in page.rows.iter() {
+            let row = Row { key: self.intern(key), value: Digest::of(value) };
+            self.rows.push(row);
+        }
+        ScanPage {
+            from: self.intern(&scan.from),
+            to: self.bound(scan.to.as_deref()),
+            reverse: scan.reverse,
+            max_rows: if scan.max_rows == 0 { Scan::MAX_ROWS } else { scan.max_rows.min(Scan::MAX_ROWS) },
+            cursor: self.bound(page.cursor.as_deref()),
+            rows: first..self.rows.len(),
+        }
+    }
+
+    fn intern(&mut self, key: &[u8]) -> KeyId {
+        let index = self.keys.get_index_of(key).unwrap_or_else(|| self.keys.insert_full(key.into()).0);
+        KeyId(u32::try_from(index).expect("a history holds fewer than 2^32 keys"))
+    }
+
+    fn bound(&mut self, bound: Option<&[u8]>) -> Option<KeyId> {
+        bound.map(|key| self.intern(key))
+    }
+
+    pub(crate) fn key(&self, id: KeyId) -> &[u8] {
+        &self.keys[id.0 as usize]
+    }
+
+    pub(crate) fn key_ids(&self) -> impl Iterator<Item = KeyId> {
+        (0..self.keys.len() as u32).map(KeyId)
+    }
+
+    pub(crate) fn operation(&self, id: OperationId) -> &Operation {
+        &self.operations[id.0 as usize]
+    }
+
+    pub(crate) fn operations(&self) -> impl Iterator<Item = (OperationId, &Operation)> {
+        (0..).map(OperationId).zip(&self.operations)
+    }
+
+    pub(crate) fn rows(&self, page: &ScanPage) -> &[Row] {
+        &self.rows[page.rows.clone()]
+    }
+}
+
+impl Action {
+    fn misanswered(request: &impl std::fmt::Debug, outcome: Option<&Outcome>) -> Action {
+        Action::Misanswered(format!("{request:?} was answered with {outcome:?}").into())
+    }
+}
+
+impl Digest {
+    fn of(value: &[u8]) -> Digest {
+        Digest(FixedState::default().hash_one(value))
+    }
+}

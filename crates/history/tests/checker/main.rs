@@ -1,0 +1,5 @@
+//! The checker must pass what a correct store does and catch what a broken one does.
+
+mod generate;
+mod porcupine;
+mod stories;
