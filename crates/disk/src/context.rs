@@ -1,0 +1,119 @@
+//! What the disk's threads share: the directory, the way out for events, and the room that is left.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, PoisonError, RwLock};
+use std::thread::{self, JoinHandle};
+
+use rightlink_protocol::storage::{DiskEvent, LogSeq};
+
+use crate::SyncHook;
+use crate::error::{DiskError, Doing, Result, contain, is_out_of_room};
+use crate::room::{self, Room};
+
+type OnEvent = Box<dyn Fn(Result<DiskEvent>) + Send + Sync>;
+
+pub(crate) struct Context {
+    pub dir: PathBuf,
+    pub room: Room,
+    before_sync: Option<SyncHook>,
+    /// Taken by the first failure. Events are reported under the lock, so that none can follow it.
+    on_event: RwLock<Option<OnEvent>>,
+    on_full: Box<dyn Fn() + Send + Sync>,
+    running: AtomicBool,
+    covered: AtomicU64,
+}
+
+impl Context {
+    pub fn new(
+        dir: PathBuf,
+        before_sync: Option<SyncHook>,
+        on_event: OnEvent,
+        on_full: Box<dyn Fn() + Send + Sync>,
+    ) -> Context {
+        Context {
+            room: Room::new(&dir),
+            dir,
+            before_sync,
+            on_event: RwLock::new(Some(on_event)),
+            on_full,
+            running: AtomicBool::new(false),
+            covered: AtomicU64::new(0),
+        }
+    }
+
+    pub fn set_running(&self, running: bool) {
+        self.running.store(running, Ordering::Relaxed);
+    }
+
+    /// What the newest durable checkpoint covers.
+    pub fn covered(&self) -> LogSeq {
+        LogSeq(self.covered.load(Ordering::Acquire))
+    }
+
+    pub fn set_covered(&self, covered: LogSeq) {
+        self.covered.store(covered.0, Ordering::Release);
+    }
+
+    pub fn report(&self, event: DiskEvent) {
+        if let Some(on_event) = &*self.on_event.read().unwrap_or_else(PoisonError::into_inner) {
+            on_event(Ok(event));
+        }
+    }
+
+    pub fn fail(&self, error: DiskError) {
+        let on_event = self.on_event.write().unwrap_or_else(PoisonError::into_inner).take();
+        // Giving up the wait for room, because the disk is being closed, is no failure.
+        if let Some(on_event) = on_event.filter(|_| !error.is_out_of_room() || self.is_running()) {
+            on_event(Err(error));
+        }
+    }
+
+    pub fn spawn(
+        self: &Arc<Self>,
+        part: &'static str,
+        work: impl FnOnce() -> Result<()> + Send + 'static,
+    ) -> Result<JoinHandle<()>> {
+        let context = self.clone();
+        let run = move || contain(part, work).unwrap_or_else(|error| context.fail(error));
+        thread::Builder::new().name(format!("disk-{part}")).spawn(run).doing("start a thread for", &self.dir)
+    }
+
+    pub fn before_sync(&self, path: &Path) -> io::Result<()> {
+        self.before_sync.as_ref().map_or(Ok(()), |hook| hook(path))
+    }
+
+    /// Reports it if the disk has become full, or has room again.
+    pub fn check_room(&self) {
+        self.room.check(|full| self.announce(full));
+    }
+
+    /// Repeats `write` for as long as it fails for want of room. While the disk is opening or closing, it
+    /// tries only once more, without the ballast.
+    pub fn with_room<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        let mut wait = None;
+        loop {
+            match write() {
+                Err(error) if is_out_of_room(&error) && (wait.is_none() || self.is_running()) => {
+                    if wait.is_some() {
+                        thread::sleep(room::POLL);
+                    }
+                    wait.get_or_insert_with(|| self.room.run_out(|full| self.announce(full)));
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn announce(&self, full: bool) {
+        self.report(DiskEvent::Full(full));
+        if full {
+            (self.on_full)();
+        }
+    }
+
+    fn is_running(&self) -> bool {
+        self.running.load(Ordering::Relaxed)
+    }
+}

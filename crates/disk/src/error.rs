@@ -1,0 +1,71 @@
+//! Why a disk cannot be opened, or cannot go on.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use crate::seal::FORMAT;
+
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    #[error(
+        "{} is in use by another process. Nothing was changed. Stop that process, or choose another directory",
+        dir.display()
+    )]
+    Locked { dir: PathBuf },
+    #[error(
+        "{} has format {found}, and this program reads format {FORMAT}. Nothing was changed. Run the release \
+         that wrote it",
+        path.display()
+    )]
+    Format { path: PathBuf, found: u32 },
+    #[error(
+        "could not {action} {}: {source}. Nothing unsaved was confirmed. Check the disk, then start the node \
+         again",
+        path.display()
+    )]
+    Io { action: &'static str, path: PathBuf, source: io::Error },
+    #[error("the disk's {part} failed: {why}. Nothing unsaved was confirmed. Start the node again")]
+    Broken { part: &'static str, why: String },
+}
+
+impl DiskError {
+    /// Whether the operator named a directory that cannot be used, and the disk is not at fault.
+    pub fn is_bad_input(&self) -> bool {
+        use io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied};
+        match self {
+            DiskError::Locked { .. } | DiskError::Format { .. } => true,
+            DiskError::Io { source, .. } => {
+                matches!(source.kind(), AlreadyExists | NotADirectory | PermissionDenied)
+            }
+            DiskError::Broken { .. } => false,
+        }
+    }
+
+    pub(crate) fn is_out_of_room(&self) -> bool {
+        matches!(self, DiskError::Io { source, .. } if is_out_of_room(source))
+    }
+}
+
+pub(crate) type Result<T, E = DiskError> = std::result::Result<T, E>;
+
+pub(crate) fn is_out_of_room(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+pub(crate) trait Doing<T> {
+    fn doing(self, action: &'static str, path: &Path) -> Result<T>;
+}
+
+impl<T> Doing<T> for io::Result<T> {
+    fn doing(self, action: &'static str, path: &Path) -> Result<T> {
+        self.map_err(|source| DiskError::Io { action, path: path.to_owned(), source })
+    }
+}
+
+/// Runs `work`, and turns a panic in it into an error.
+pub(crate) fn contain<T>(part: &'static str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)).unwrap_or_else(|panic| {
+        let why = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+        Err(DiskError::Broken { part, why: why.unwrap_or("a panic").to_owned() })
+    })
+}

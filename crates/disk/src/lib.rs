@@ -1,0 +1,122 @@
+//! [`rightlink_protocol::storage`] on a real disk.
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `log` | Frames of batches, written over space that older frames have used |
+//! | `log.head` | The log's length, and which of its frames count |
+//! | `pages` | Pages of records, wherever there was room |
+//! | `index` | The rows, and the place and checksum of each page, in `redb` |
+//! | `stamp` | How many writes the store has confirmed, so that it cannot slip back unnoticed |
+//! | `ballast` | Nothing. It is given up when the disk is full |
+//! | `damaged/` | The files that were last found to be unusable |
+//!
+//! One thread writes the log, one writes the store, and a few read pages. None wakes without work to do.
+//! There is no clean shutdown: every start recovers as if from a crash.
+
+mod context;
+mod error;
+mod file;
+pub mod log;
+mod mark;
+mod note;
+mod recovery;
+mod room;
+mod seal;
+mod space;
+mod stamp;
+pub mod store;
+
+use std::fs::File;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{self, Sender};
+use std::thread::JoinHandle;
+
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, LogBatch, Recovered};
+
+use crate::context::Context;
+pub use crate::error::DiskError;
+pub use crate::mark::mark_path;
+use crate::store::{Job, Readers};
+
+/// Called with a file's path before each sync of it. An error stands for the failure of that sync.
+pub type SyncHook = Arc<dyn Fn(&Path) -> io::Result<()> + Send + Sync>;
+
+#[derive(Clone, Default)]
+pub struct Options {
+    /// Where the mark is kept: see [`mark_path`]. With `None` there is no mark.
+    pub mark_path: Option<PathBuf>,
+    /// Lets a test make the disk fail or hang.
+    pub before_sync: Option<SyncHook>,
+}
+
+/// An open data directory. Dropping it finishes the queued writes, unless they are waiting for room.
+pub struct Disk {
+    context: Arc<Context>,
+    /// `None` asks the thread to end.
+    log: Sender<Option<LogBatch>>,
+    store: Sender<Job>,
+    readers: Readers,
+    writers: Vec<JoinHandle<()>>,
+    _lock: File,
+}
+
+impl Disk {
+    /// Opens or creates `dir`. Damage is not an error: see [`Recovered::damaged`], which stays set at every
+    /// start until the next checkpoint, in case the process dies before it has acted on it.
+    ///
+    /// `on_event` is called on the disk's threads. After an `Err` it is never called again, and the process
+    /// must stop.
+    pub fn open(
+        dir: impl AsRef<Path>,
+        options: Options,
+        on_event: impl Fn(Result<DiskEvent, DiskError>) + Send + Sync + 'static,
+    ) -> Result<(Disk, Recovered), DiskError> {
+        let lock = recovery::lock(dir.as_ref())?;
+        let (store_queue, jobs) = mpsc::channel();
+        let (log_queue, batches) = mpsc::channel();
+        let wake_store = store_queue.clone();
+        let context = Arc::new(Context::new(
+            dir.as_ref().to_owned(),
+            options.before_sync,
+            Box::new(on_event),
+            Box::new(move || drop(wake_store.send(Job::WatchRoom))),
+        ));
+        let (log, store, recovered) = recovery::recover(&context, options.mark_path)?;
+        context.set_running(true);
+        let mut disk = Disk {
+            readers: store.readers(),
+            context: context.clone(),
+            log: log_queue,
+            store: store_queue,
+            writers: Vec::new(),
+            _lock: lock,
+        };
+        disk.writers.push(context.spawn("log", move || log.run(&batches))?);
+        disk.writers.push(context.spawn("store", move || store.run(&jobs))?);
+        Ok((disk, recovered))
+    }
+
+    /// Never blocks. So the queues are bounded by the caller, who knows how much is still unreported.
+    pub fn submit(&self, request: DiskRequest) {
+        // A queue closes only after its thread has reported a failure.
+        match request {
+            DiskRequest::Append(batch) => drop(self.log.send(Some(batch))),
+            DiskRequest::Store(write) => drop(self.store.send(Job::Write(write))),
+            DiskRequest::Read(page) => self.readers.submit(page),
+        }
+    }
+}
+
+impl Drop for Disk {
+    fn drop(&mut self) {
+        self.context.set_running(false);
+        let _ = self.log.send(None);
+        let _ = self.store.send(Job::Stop);
+        self.readers.stop();
+        for writer in self.writers.drain(..) {
+            let _ = writer.join();
+        }
+    }
+}

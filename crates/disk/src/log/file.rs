@@ -1,0 +1,107 @@
+//! The log's file, which is filled with zeros before it is used.
+//!
+//! A sync that follows a write over old bytes has no metadata to save. So it is quick, it does not queue
+//! behind a checkpoint in the file system's journal, and it needs no room on a full disk.
+
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use super::scan::Run;
+use crate::error::Result;
+use crate::file::{DataFile, os};
+use crate::note::Note;
+use crate::space::Extent;
+use crate::stamp::DiskId;
+
+const BLOCK_BYTES: usize = 4096;
+const MIN_BYTES: u64 = 256 << 10;
+/// Clients wait while the file grows, so it grows in small steps.
+const MAX_STEP_BYTES: u64 = 1 << 20;
+const KEPT_BUFFER_BYTES: usize = 2 << 20;
+const SHRINK_PERIOD: Duration = Duration::from_secs(60);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Head {
+    pub disk: DiskId,
+    /// Every frame lies within this length. A shorter file has been truncated.
+    pub len: u64,
+    /// Oldest first.
+    pub runs: Vec<Run>,
+}
+
+pub(super) struct LogFile {
+    file: DataFile,
+    note: Note,
+    head: Head,
+    /// Frames are padded to this, so that no write touches a sector that holds a synced frame.
+    sector: usize,
+    buffer: Vec<u8>,
+    /// The most of the file that has been in use during this period.
+    peak: u64,
+    period_start: Instant,
+}
+
+impl LogFile {
+    pub fn resume(file: DataFile, note: Note, mut head: Head) -> Result<LogFile> {
+        // After a truncation, the length may be anything.
+        head.len = head.len.next_multiple_of(BLOCK_BYTES as u64);
+        file.set_len(head.len)?;
+        file.sync()?;
+        note.write(&head)?;
+        let sector = os::bypass_cache(&file.file).unwrap_or(BLOCK_BYTES);
+        Ok(LogFile { file, note, head, sector, buffer: Vec::new(), peak: 0, period_start: Instant::now() })
+    }
+
+    pub fn padded_len(&self, len: usize) -> u64 {
+        len.next_multiple_of(self.sector) as u64
+    }
+
+    /// The whole sectors that `extent` touches.
+    pub fn padded(&self, extent: Extent) -> Extent {
+        let offset = extent.offset - extent.offset % self.sector as u64;
+        Extent { offset, len: extent.end().next_multiple_of(self.sector as u64) - offset }
+    }
+
+    /// Writes what `fill` puts in the buffer, and syncs it.
+    pub fn write(&mut self, extent: Extent, fill: impl FnOnce(&mut [u8])) -> Result<()> {
+        let len = extent.len as usize;
+        if self.buffer.len() < len + BLOCK_BYTES {
+            self.buffer = vec![0; len.next_power_of_two() + BLOCK_BYTES];
+        }
+        let start = self.buffer.as_ptr().align_offset(BLOCK_BYTES);
+        let aligned = &mut self.buffer[start..start + len];
+        fill(aligned);
+        self.file.write(extent.offset, aligned)?;
+        if len > KEPT_BUFFER_BYTES {
+            self.buffer = Vec::new();
+        }
+        self.file.sync()
+    }
+
+    /// Makes the file hold `used` bytes or more, and gives back what a past burst made it take.
+    pub fn fit(&mut self, used: u64) -> Result<()> {
+        self.peak = self.peak.max(used);
+        if used > self.head.len {
+            return self.grow(used);
+        }
+        if self.period_start.elapsed() >= SHRINK_PERIOD {
+            let enough = (2 * self.peak).next_multiple_of(MAX_STEP_BYTES);
+            (self.peak, self.period_start) = (used, Instant::now());
+            if enough < self.head.len / 2 {
+                // The head first, or a crash in between would look like a truncation.
+                self.head.len = enough;
+                self.note.write(&self.head)?;
+                self.file.set_len(enough)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn grow(&mut self, used: u64) -> Result<()> {
+        let len = used.next_multiple_of(self.head.len.next_power_of_two().clamp(MIN_BYTES, MAX_STEP_BYTES));
+        self.write(Extent { offset: self.head.len, len: len - self.head.len }, |zeros| zeros.fill(0))?;
+        self.head.len = len;
+        self.note.write(&self.head)
+    }
+}

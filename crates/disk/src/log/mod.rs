@@ -1,0 +1,98 @@
+//! The log: one write and one sync for all the batches that are waiting.
+//!
+//! Each frame says which batches it holds, so it can go wherever a checkpoint has made room. Under steady
+//! load the writes go round and round a file of a few checkpoints' length.
+
+mod file;
+mod found;
+pub mod frame;
+pub mod scan;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+use std::time::Instant;
+
+use rightlink_protocol::storage::{DiskEvent, LogBatch, LogSeq};
+
+use self::file::LogFile;
+pub(crate) use self::found::FoundLog;
+use self::frame::RunId;
+use crate::context::Context;
+use crate::error::Result;
+use crate::mark::MarkFile;
+use crate::room;
+use crate::space::{Extent, Space};
+
+pub(crate) const FILE: &str = "log";
+pub(crate) const HEAD_FILE: &str = "log.head";
+
+/// A frame takes no more batches once it is this large.
+const FRAME_BYTES: usize = 1 << 20;
+
+pub(crate) struct Log {
+    context: Arc<Context>,
+    file: LogFile,
+    mark: MarkFile,
+    run: RunId,
+    last: LogSeq,
+    /// The frames that no checkpoint covers, oldest first, each with the number of its last batch.
+    live: VecDeque<(LogSeq, Extent)>,
+    space: Space,
+}
+
+impl Log {
+    pub(crate) fn run(mut self, queue: &Receiver<Option<LogBatch>>) -> Result<()> {
+        let (mut batches, mut open) = (Vec::new(), true);
+        let mut room_checked = Instant::now();
+        while open {
+            open = gather(queue, &mut batches);
+            let Some(newest) = batches.last() else { break };
+            self.append(&batches)?;
+            self.mark.save(&newest.mark)?;
+            self.context.report(DiskEvent::Logged(newest.seq));
+            batches.clear();
+            if room_checked.elapsed() >= room::POLL {
+                self.context.check_room();
+                room_checked = Instant::now();
+            }
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, batches: &[LogBatch]) -> Result<()> {
+        let first = self.last.next();
+        for batch in batches {
+            assert_eq!(batch.seq, self.last.next(), "the log has no gaps");
+            self.last = batch.seq;
+        }
+        self.release_covered_frames();
+        let contents = batches.iter().map(|batch| &batch.bytes[..]);
+        let extent = self.space.allocate(self.file.padded_len(frame::encoded_len(contents.clone())), 0);
+        self.live.push_back((self.last, extent));
+        self.file.fit(self.space.end())?;
+        self.file.write(extent, |out| frame::encode(self.run, first, contents, out))
+    }
+
+    fn release_covered_frames(&mut self) {
+        let covered = self.context.covered();
+        while let Some(&(_, extent)) = self.live.front().filter(|&&(last, _)| last <= covered) {
+            self.space.free(extent);
+            self.live.pop_front();
+        }
+    }
+}
+
+/// Waits for one batch and takes those behind it too. Says whether more may come.
+fn gather(queue: &Receiver<Option<LogBatch>>, batches: &mut Vec<LogBatch>) -> bool {
+    let mut bytes = 0;
+    for next in std::iter::once(queue.recv().unwrap_or(None)).chain(queue.try_iter()) {
+        let Some(batch) = next else { return false };
+        bytes += batch.bytes.len();
+        batches.push(batch);
+        if bytes >= FRAME_BYTES {
+            break;
+        }
+    }
+    true
+}

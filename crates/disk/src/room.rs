@@ -1,0 +1,83 @@
+//! Noticing early that the disk is filling up.
+//!
+//! A full machine must still write, to vote and to delete. It has two reserves for that: it calls itself
+//! full while there is still room, and it holds a ballast file in case another program takes that room.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use crate::file::os;
+
+/// How often a full disk is looked at again.
+pub(crate) const POLL: Duration = Duration::from_millis(100);
+
+const MIB: u64 = 1 << 20;
+
+pub(crate) struct Room {
+    dir: PathBuf,
+    ballast: PathBuf,
+    /// Changes are announced under this lock, so that they arrive in order.
+    full: Mutex<bool>,
+    waiting_writes: AtomicUsize,
+}
+
+/// A write that found no room. The disk counts as full until this is dropped, whatever the file system
+/// says, since a quota may be the cause.
+pub(crate) struct Waiting<'a>(&'a Room);
+
+impl Room {
+    pub fn new(dir: &Path) -> Room {
+        Room {
+            dir: dir.to_owned(),
+            ballast: dir.join("ballast"),
+            full: Mutex::new(false),
+            waiting_writes: AtomicUsize::new(0),
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        *self.full.lock().unwrap()
+    }
+
+    pub fn check(&self, announce: impl FnOnce(bool)) {
+        let mut full = self.full.lock().unwrap();
+        let low = rustix::fs::statvfs(&self.dir)
+            .is_ok_and(|disk| is_low(disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize, *full));
+        if *full != (low || self.waiting_writes.load(Ordering::Relaxed) > 0) {
+            *full = !*full;
+            announce(*full);
+        }
+    }
+
+    pub fn run_out(&self, announce: impl FnOnce(bool)) -> Waiting<'_> {
+        self.waiting_writes.fetch_add(1, Ordering::Relaxed);
+        let _ = fs::remove_file(&self.ballast);
+        self.check(announce);
+        Waiting(self)
+    }
+
+    /// Keeps the ballast in proportion to the data, if there is room for it.
+    pub fn take_ballast(&self, data_bytes: u64) {
+        let wanted = (1 + data_bytes / (64 * MIB)).min(64) * MIB;
+        let held = fs::metadata(&self.ballast).map_or(0, |ballast| ballast.len());
+        if held < wanted && !self.is_full() {
+            let file = File::options().write(true).create(true).truncate(false).open(&self.ballast);
+            let _ = file.and_then(|file| os::reserve(&file, wanted));
+        }
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.waiting_writes.fetch_sub(1, Ordering::Relaxed);
+    }
+}
+
+/// A full disk needs half as much again to count as having room, so that it does not flap.
+fn is_low(free_bytes: u64, total_bytes: u64, was_full: bool) -> bool {
+    let reserve = (total_bytes / 8).min(512 * MIB);
+    free_bytes < if was_full { reserve + reserve / 2 } else { reserve }
+}

@@ -1,0 +1,52 @@
+//! The envelope of every small structure on disk: a checksum, the format, a length, and the value.
+
+use rightlink_protocol::codec;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use twox_hash::XxHash3_64;
+
+/// The version of all the files' layouts. The envelope itself must never change.
+pub(crate) const FORMAT: u32 = 1;
+
+const HEADER_BYTES: usize = 16;
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Unreadable {
+    Damaged,
+    /// Intact, but written by another release. It must not be mistaken for damage and thrown away.
+    Format(u32),
+}
+
+/// The checksum of `bytes` as the content of `owner`, which no other owner's content passes.
+pub(crate) fn checksum(owner: u64, bytes: &[u8]) -> u64 {
+    XxHash3_64::oneshot_with_seed(owner, bytes)
+}
+
+pub(crate) fn seal<T: Serialize>(value: &T) -> Vec<u8> {
+    let mut out = Vec::with_capacity(128);
+    out.resize(HEADER_BYTES, 0);
+    codec::encode_into(value, &mut out);
+    let len = (out.len() - HEADER_BYTES) as u32;
+    out[8..12].copy_from_slice(&FORMAT.to_le_bytes());
+    out[12..16].copy_from_slice(&len.to_le_bytes());
+    let sum = checksum(0, &out[8..]);
+    out[..8].copy_from_slice(&sum.to_le_bytes());
+    out
+}
+
+/// Ignores whatever follows the envelope.
+pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
+    match open_envelope(bytes).ok_or(Unreadable::Damaged)? {
+        (FORMAT, value) => codec::decode(value).map_err(|_| Unreadable::Damaged),
+        (other, _) => Err(Unreadable::Format(other)),
+    }
+}
+
+fn open_envelope(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let (sum, summed) = bytes.split_first_chunk()?;
+    let (format, rest) = summed.split_first_chunk()?;
+    let (len, rest) = rest.split_first_chunk()?;
+    let value = rest.get(..u32::from_le_bytes(*len) as usize)?;
+    (checksum(0, &summed[..8 + value.len()]) == u64::from_le_bytes(*sum))
+        .then_some((u32::from_le_bytes(*format), value))
+}

@@ -1,0 +1,85 @@
+//! The store. A write takes three durable steps: its pages go into free space, one commit of the index
+//! makes them and the rows count, and the stamp records that commit. Only then is old space used again.
+
+mod directory;
+mod found;
+mod index;
+mod index_file;
+pub mod page;
+mod page_file;
+mod readers;
+
+use std::sync::mpsc::Receiver;
+use std::sync::{Arc, Mutex};
+
+use rightlink_protocol::storage::{DiskEvent, StoreWrite};
+
+use self::directory::Directory;
+pub(crate) use self::found::FoundStore;
+use self::index::Index;
+use self::page_file::PageFile;
+pub(crate) use self::readers::Readers;
+use crate::context::Context;
+use crate::error::Result;
+use crate::note::Note;
+use crate::room;
+use crate::stamp::Stamp;
+
+pub(crate) const INDEX_FILE: &str = "index";
+pub(crate) const PAGE_FILE: &str = "pages";
+
+pub(crate) enum Job {
+    Write(StoreWrite),
+    /// The disk has become full.
+    WatchRoom,
+    Stop,
+}
+
+pub(crate) struct Store {
+    context: Arc<Context>,
+    index: Index,
+    pages: PageFile,
+    directory: Arc<Mutex<Directory>>,
+    note: Note,
+    stamp: Stamp,
+}
+
+impl Store {
+    pub(crate) fn readers(&self) -> Readers {
+        Readers::new(self.context.clone(), self.pages.file.clone(), self.directory.clone())
+    }
+
+    pub(crate) fn run(mut self, jobs: &Receiver<Job>) -> Result<()> {
+        loop {
+            // Nothing says when a full disk has room again, so that is the one state with a timer.
+            let full = self.context.room.is_full();
+            match if full { jobs.recv_timeout(room::POLL).ok() } else { jobs.recv().ok() } {
+                Some(Job::Write(write)) => self.write(write)?,
+                Some(Job::WatchRoom) => self.pages.give_back_all()?,
+                Some(Job::Stop) => return Ok(()),
+                None => {}
+            }
+            let unpinned = self.directory.lock().unwrap().take_unpinned();
+            self.pages.free(unpinned, self.context.room.is_full())?;
+            self.tend_room();
+        }
+    }
+
+    fn write(&mut self, mut write: StoreWrite) -> Result<()> {
+        let places = self.pages.write(std::mem::take(&mut write.pages))?;
+        self.index.commit(&places, &write)?;
+        self.stamp.commits = self.index.summary.commits;
+        self.stamp.damaged &= write.covers.is_none();
+        self.note.write(&self.stamp)?;
+
+        self.directory.lock().unwrap().change(&places, &write.free);
+        self.context.set_covered(self.index.summary.covered);
+        self.context.report(DiskEvent::Stored);
+        Ok(())
+    }
+
+    fn tend_room(&self) {
+        self.context.check_room();
+        self.context.room.take_ballast(self.pages.end());
+    }
+}

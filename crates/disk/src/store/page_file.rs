@@ -1,0 +1,105 @@
+//! Writing pages into the free parts of their file. They count only once the index names them.
+
+use std::sync::Arc;
+
+use rightlink_protocol::storage::PageId;
+use rightlink_tree::Records;
+
+use super::directory::Place;
+use super::page;
+use crate::error::Result;
+use crate::file::{DataFile, os};
+use crate::seal::{checksum, seal};
+use crate::space::{Extent, Space};
+
+const HEADER_BYTES: u64 = 4096;
+/// The disk writes whole blocks, so filling a smaller hole would cost more than it saves.
+const MIN_HOLE_BYTES: u64 = 4096;
+/// Neighbours are written together, up to this size.
+const WRITE_BYTES: usize = 64 << 10;
+/// A sync of the log waits for whatever the device has been given before it. So it is given little at a time.
+const SYNC_BYTES: u64 = 1 << 20;
+/// With more free space than an eighth of the file and this, large holes go back to the file system.
+const SPARE_BYTES: u64 = 16 << 20;
+const LARGE_HOLE_BYTES: u64 = 256 << 10;
+
+pub(super) struct PageFile {
+    pub file: Arc<DataFile>,
+    space: Space,
+}
+
+impl PageFile {
+    pub fn new(file: DataFile, used: impl Iterator<Item = Extent>) -> PageFile {
+        os::expect_random_reads(&file.file);
+        PageFile { file: Arc::new(file), space: Space::around(HEADER_BYTES, used) }
+    }
+
+    /// Nothing depends on the header. It tells a person, or a later release, what the file is.
+    pub fn write_header(file: &DataFile) -> Result<()> {
+        let mut header = seal(&"rightlink pages");
+        header.resize(HEADER_BYTES as usize, 0);
+        file.write(0, &header)?;
+        file.sync()
+    }
+
+    pub fn end(&self) -> u64 {
+        self.space.end()
+    }
+
+    /// Writes and syncs the pages, and says where they are.
+    pub fn write(&mut self, pages: Vec<(PageId, Arc<Records>)>) -> Result<Vec<(PageId, Place)>> {
+        let mut places = Vec::with_capacity(pages.len());
+        let (mut pending, mut pending_at, mut unsynced) = (Vec::new(), 0, 0);
+        for (id, records) in pages {
+            let start = pending.len();
+            page::encode(&records, &mut pending);
+            let extent = self.space.allocate((pending.len() - start) as u64, MIN_HOLE_BYTES);
+            places.push((id, Place { extent, sum: checksum(id.0, &pending[start..]) }));
+            if extent.offset != pending_at + start as u64 || pending.len() > WRITE_BYTES {
+                self.file.write(pending_at, &pending[..start])?;
+                pending.drain(..start);
+                pending_at = extent.offset;
+                unsynced += start as u64;
+            }
+            if unsynced >= SYNC_BYTES {
+                self.file.sync()?;
+                unsynced = 0;
+            }
+        }
+        if !pending.is_empty() {
+            self.file.write(pending_at, &pending)?;
+            self.file.sync()?;
+        }
+        Ok(places)
+    }
+
+    /// Makes the extents free for other pages, or for other files if pages are unlikely to need them.
+    pub fn free(&mut self, extents: Vec<Extent>, disk_is_full: bool) -> Result<()> {
+        let mut holes: Vec<Extent> = extents.into_iter().map(|extent| self.space.free(extent)).collect();
+        if disk_is_full || self.space.hole_bytes() > self.end() / 8 + SPARE_BYTES {
+            holes.retain(|hole| disk_is_full || hole.len >= LARGE_HOLE_BYTES);
+            // Of the stretches that overlap, only the last and longest matters.
+            holes.sort_unstable_by_key(|hole| (hole.offset, u64::MAX - hole.len));
+            holes.dedup_by(|inner, outer| inner.end() <= outer.end());
+            holes.into_iter().for_each(|hole| self.punch(hole));
+        }
+        self.trim(if disk_is_full { 0 } else { SPARE_BYTES })
+    }
+
+    /// Gives back every free block.
+    pub fn give_back_all(&self) -> Result<()> {
+        self.space.holes().for_each(|hole| self.punch(hole));
+        self.trim(0)
+    }
+
+    fn trim(&self, spare: u64) -> Result<()> {
+        if self.file.len()? > self.end() + spare { self.file.set_len(self.end()) } else { Ok(()) }
+    }
+
+    fn punch(&self, hole: Extent) {
+        let (start, end) = (hole.offset.next_multiple_of(4096), hole.end() / 4096 * 4096);
+        if start < end {
+            os::punch_hole(&self.file.file, start, end - start);
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! The threads that read pages. There are none until a page is asked for, and more only as reads pile up.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Condvar, Mutex};
+use std::thread::JoinHandle;
+
+use rightlink_protocol::storage::{DiskEvent, PageId};
+use rightlink_tree::Records;
+
+use super::directory::{Directory, Pin, Place};
+use super::page;
+use crate::context::Context;
+use crate::error::Result;
+use crate::file::DataFile;
+use crate::seal::checksum;
+
+const MAX_THREADS: usize = 8;
+/// Another thread is put to work when this many reads are waiting for each one that is working.
+const READS_PER_THREAD: usize = 2;
+
+#[derive(Clone)]
+pub(crate) struct Readers(Arc<Shared>);
+
+struct Shared {
+    context: Arc<Context>,
+    file: Arc<DataFile>,
+    directory: Arc<Mutex<Directory>>,
+    queue: Mutex<Queue>,
+    wake: Condvar,
+}
+
+#[derive(Default)]
+struct Queue {
+    reads: VecDeque<(PageId, Option<(Place, Pin)>)>,
+    threads: Vec<JoinHandle<()>>,
+    /// Threads that are asleep, and have not been told to wake.
+    asleep: usize,
+    /// Threads that have been told to wake, and have not yet done so.
+    waking: usize,
+    stopped: bool,
+}
+
+impl Readers {
+    pub(super) fn new(
+        context: Arc<Context>,
+        file: Arc<DataFile>,
+        directory: Arc<Mutex<Directory>>,
+    ) -> Readers {
+        Readers(Arc::new(Shared { context, file, directory, queue: Mutex::default(), wake: Condvar::new() }))
+    }
+
+    pub fn submit(&self, id: PageId) {
+        // Look the page up now: a write that is submitted after this read may free it.
+        let place = self.0.directory.lock().unwrap().find(id);
+        let mut queue = self.0.queue.lock().unwrap();
+        queue.reads.push_back((id, place));
+        if queue.reads.len() <= (queue.threads.len() - queue.asleep) * READS_PER_THREAD {
+            return;
+        }
+        if queue.asleep > 0 {
+            queue.asleep -= 1;
+            queue.waking += 1;
+            drop(queue);
+            self.0.wake.notify_one();
+        } else if queue.threads.len() < MAX_THREADS {
+            let shared = self.0.clone();
+            match self.0.context.spawn("read", move || shared.serve()) {
+                Ok(thread) => queue.threads.push(thread),
+                Err(error) if queue.threads.is_empty() => self.0.context.fail(error),
+                Err(_) => {}
+            }
+        }
+    }
+
+    pub fn stop(&self) {
+        let mut queue = self.0.queue.lock().unwrap();
+        queue.stopped = true;
+        let threads = std::mem::take(&mut queue.threads);
+        drop(queue);
+        self.0.wake.notify_all();
+        for thread in threads {
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Shared {
+    fn serve(&self) -> Result<()> {
+        let mut buffer = Vec::new();
+        while let Some((id, place)) = self.next() {
+            let records = place.and_then(|(place, _pin)| self.read(id, place, &mut buffer));
+            self.context.report(DiskEvent::Read(id, records));
+        }
+        Ok(())
+    }
+
+    fn next(&self) -> Option<(PageId, Option<(Place, Pin)>)> {
+        let mut queue = self.queue.lock().unwrap();
+        while !queue.stopped {
+            if let Some(read) = queue.reads.pop_front() {
+                return Some(read);
+            }
+            queue.asleep += 1;
+            queue = self.wake.wait_while(queue, |queue| queue.waking == 0 && !queue.stopped).unwrap();
+            queue.waking = queue.waking.saturating_sub(1);
+        }
+        None
+    }
+
+    fn read(&self, id: PageId, place: Place, buffer: &mut Vec<u8>) -> Option<Records> {
+        let len = place.extent.len as usize;
+        buffer.resize(buffer.len().max(len), 0);
+        let bytes = &mut buffer[..len];
+        self.file.read(place.extent.offset, bytes).ok()?;
+        if checksum(id.0, bytes) == place.sum { page::decode(bytes) } else { None }
+    }
+}

@@ -1,0 +1,145 @@
+//! A damaged page reads as missing. Damaged rows are never served: the store starts again, empty.
+
+use std::fs;
+
+use crate::rig::*;
+
+fn three_checkpoints(rig: &Rig) -> Backup {
+    let (open, _) = rig.open();
+    for round in 0..3 {
+        open.append(round + 1, batch(round + 1));
+        open.store(covering(round + 1, adding(round * 20..round * 20 + 20)));
+    }
+    open.append_all(4..=5);
+    drop(open);
+    rig.backup()
+}
+
+/// Says whether the store was lost.
+fn assert_all_or_nothing(rig: &Rig, what: &str) -> bool {
+    let (open, recovered) = rig.open();
+    if recovered.damaged {
+        assert!(recovered.rows.is_empty() && recovered.pages.is_empty(), "{what}");
+        assert!(recovered.log.is_empty() && recovered.covered.0 == 0, "{what}");
+        assert!(rig.path("damaged/pages").exists(), "{what}");
+    } else {
+        assert_holds(&open, &recovered, 0..60);
+        assert_eq!(recovered.log, batches(4..=5), "{what}");
+    }
+    open.store(adding(100..110));
+    assert_eq!(open.read(105), Some(page(105)), "{what}");
+    recovered.damaged
+}
+
+#[test]
+fn a_flipped_bit_in_the_index_loses_all_of_it_or_nothing() {
+    let rig = Rig::in_memory();
+    let backup = three_checkpoints(&rig);
+    let index = &backup.0["index"];
+    let header = (0..320).flat_map(|offset| [offset % 4, offset % 4 + 4].map(|bit| (offset, bit)));
+    let flags = (0..8).map(|bit| (9, bit));
+    let body = (4096..index.len()).filter(|&offset| index[offset] != 0).step_by(61).map(|at| (at, at));
+    let (mut lost, mut kept) = (0, 0);
+    for (offset, bit) in header.chain(flags).chain(body) {
+        rig.restore(&backup);
+        rig.flip("index", offset, bit);
+        *if assert_all_or_nothing(&rig, &format!("offset {offset}")) { &mut lost } else { &mut kept } += 1;
+    }
+    assert!(lost > 0 && kept > 0);
+}
+
+#[test]
+fn a_truncated_index_loses_all_of_it_or_nothing() {
+    let rig = Rig::in_memory();
+    let backup = three_checkpoints(&rig);
+    let full = backup.0["index"].len();
+    for len in
+        [0, 1, 9, 319, 4096, 4097, full - 4096, full - 1].into_iter().chain((0..full).step_by(full / 23))
+    {
+        rig.restore(&backup);
+        rig.truncate("index", len);
+        assert_all_or_nothing(&rig, &format!("length {len}"));
+    }
+}
+
+#[test]
+fn an_index_that_has_gone_back_or_is_another_disks_is_noticed() {
+    let (rig, other) = (Rig::new(), Rig::new());
+    let old = three_checkpoints(&rig);
+    rig.open().0.store(adding(60..61));
+    fs::write(rig.path("index"), &old.0["index"]).unwrap();
+    assert!(assert_all_or_nothing(&rig, "old"));
+
+    rig.restore(&old);
+    fs::write(rig.path("index"), &three_checkpoints(&other).0["index"]).unwrap();
+    assert!(assert_all_or_nothing(&rig, "another's"));
+}
+
+#[test]
+fn a_missing_index_or_stamp_is_damage() {
+    let rig = Rig::new();
+    let backup = three_checkpoints(&rig);
+    for name in ["index", "stamp"] {
+        rig.restore(&backup);
+        fs::remove_file(rig.path(name)).unwrap();
+        assert!(assert_all_or_nothing(&rig, name));
+    }
+}
+
+#[test]
+fn either_copy_of_a_note_is_enough() {
+    let rig = Rig::in_memory();
+    let backup = three_checkpoints(&rig);
+    for name in ["stamp", "log.head"] {
+        for offset in (0..48).chain(4096..4096 + 48) {
+            rig.restore(&backup);
+            rig.flip(name, offset, offset);
+            assert!(!assert_all_or_nothing(&rig, name));
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_costs_one_page() {
+    let rig = Rig::in_memory();
+    let len = three_checkpoints(&rig).0["pages"].len();
+    let (open, _) = rig.open();
+    for offset in (4096..4160).chain((4096..len).step_by(1999)).chain([len - 1]) {
+        rig.flip("pages", offset, offset);
+        let read: Vec<_> = (0..60).filter_map(|id| Some((id, open.read(id)?))).collect();
+        assert!(
+            read.len() == 59 && read.iter().all(|(id, records)| *records == page(*id)),
+            "offset {offset}"
+        );
+        rig.flip("pages", offset, offset);
+    }
+}
+
+#[test]
+fn a_truncated_page_file_costs_the_pages_beyond_its_end() {
+    let rig = Rig::in_memory();
+    let backup = three_checkpoints(&rig);
+    for len in (0..backup.0["pages"].len()).step_by(19_999) {
+        rig.restore(&backup);
+        rig.truncate("pages", len);
+        let (open, recovered) = rig.open();
+        assert!(recovered.damaged && recovered.rows.len() == 60);
+        open.store(adding(100..110));
+        let intact = (0..60).take_while(|&id| open.read(id) == Some(page(id))).count() as u64;
+        assert!(intact < 60 && (len < 30_000 || intact > 0));
+        assert!((intact..60).all(|id| open.read(id).is_none()));
+    }
+}
+
+#[test]
+fn files_of_another_format_are_refused_and_left_alone() {
+    let rig = Rig::new();
+    let mut backup = three_checkpoints(&rig);
+    let stamp = backup.0.get_mut("stamp").unwrap();
+    stamp[8..16].copy_from_slice(&[99, 0, 0, 0, 0, 0, 0, 0]);
+    let sum = twox_hash::XxHash3_64::oneshot(&stamp[8..16]);
+    stamp[..8].copy_from_slice(&sum.to_le_bytes());
+    rig.restore(&backup);
+    assert!(matches!(rig.try_open(), Err(rightlink_disk::DiskError::Format { found: 99, .. })));
+    assert!(rig.backup().0 == backup.0);
+}

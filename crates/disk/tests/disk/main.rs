@@ -1,0 +1,9 @@
+//! The disk, on real files.
+
+mod crashes;
+mod damaged_log;
+mod damaged_store;
+mod failures;
+mod healthy;
+mod marks;
+mod rig;

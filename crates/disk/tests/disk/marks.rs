@@ -1,0 +1,51 @@
+//! The mark shows when the disk has gone back in time.
+
+use std::fs;
+
+use rightlink_protocol::{ClusterId, MachineId};
+
+use crate::rig::*;
+
+#[test]
+fn a_mark_that_is_ahead_of_the_disk_is_shown_once_and_cannot_fit_later() {
+    let rig = Rig::new();
+    rig.open().0.append_all(1..=3);
+    let old = rig.backup();
+    rig.open().0.append_all(4..=4);
+    rig.restore(&old);
+    let (_, recovered) = rig.open();
+    assert_eq!((recovered.log.len(), recovered.mark), (3, Some(mark(4))));
+    assert_eq!(rig.open().1.mark, None);
+}
+
+#[test]
+fn a_damaged_mark_is_no_mark() {
+    let rig = Rig::in_memory();
+    rig.open().0.append_all(1..=1);
+    let good = fs::read(&rig.mark).unwrap();
+    for offset in 0..good.len() {
+        let mut flipped = good.clone();
+        flipped[offset] ^= 1 << (offset % 8);
+        for bad in [&flipped[..], &good[..offset]] {
+            fs::write(&rig.mark, bad).unwrap();
+            assert_eq!(rig.open().1.mark, None);
+        }
+    }
+}
+
+#[test]
+fn the_disk_works_without_a_place_for_its_mark() {
+    let mut rig = Rig::new();
+    fs::write(&rig.mark, "a file, where a directory is needed").unwrap();
+    rig.mark.push("mark");
+    rig.open().0.append_all(1..=2);
+    let (_, recovered) = rig.open();
+    assert_eq!((recovered.log.len(), recovered.mark), (2, None));
+}
+
+#[test]
+fn each_machine_has_a_mark_of_its_own() {
+    let path = |cluster, machine| rightlink_disk::mark_path(ClusterId(cluster), MachineId(machine));
+    assert_eq!(path(1, 1), path(1, 1));
+    assert!(path(1, 1).is_none() || path(1, 1) != path(1, 2) && path(1, 1) != path(2, 1));
+}
