@@ -2,6 +2,7 @@
 //! randomness. The server and the simulator drive this same code.
 
 pub mod admin;
+pub mod client;
 pub mod codec;
 mod ids;
 mod machine;

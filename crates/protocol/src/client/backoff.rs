@@ -1,0 +1,35 @@
+//! The two brakes on retries.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+
+/// Doubles from `first` up to `limit`. Up to half is taken off at random, so that clients that failed
+/// together do not come back together.
+pub fn backoff(first: Duration, limit: Duration, earlier_tries: u32, rng: &mut Rng) -> Duration {
+    let micros = (first * (1 << earlier_tries.min(16))).min(limit).as_micros() as u64;
+    Duration::from_micros(rng.u64(micros / 2..=micros))
+}
+
+/// Limits second opinions on requests that are merely slow to a tenth of the traffic, after a first burst.
+/// When everything is slow, asking twice only makes it slower.
+pub struct Allowance {
+    credit: u32,
+}
+
+impl Allowance {
+    const PRICE: u32 = 10;
+    const FULL: u32 = 500 * Allowance::PRICE;
+
+    pub fn new() -> Allowance {
+        Allowance { credit: Allowance::FULL }
+    }
+
+    pub fn earn(&mut self) {
+        self.credit = (self.credit + 1).min(Allowance::FULL);
+    }
+
+    pub fn spend(&mut self) -> bool {
+        self.credit.checked_sub(Allowance::PRICE).map(|rest| self.credit = rest).is_some()
+    }
+}

@@ -1,0 +1,37 @@
+//! How an operation ended.
+
+use rightlink_wire::{Failure, Outcome};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Completion {
+    /// Never `Ok(Outcome::Failed(_))`.
+    pub result: Result<Outcome, Error>,
+    /// The requests that were sent to a machine, plus the forwards that their answers reported. A direct
+    /// hit is 1.
+    pub hops: u32,
+    pub root_restarts: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The operation is malformed or too large. Nothing was changed.
+    #[error("invalid: {0}")]
+    Invalid(String),
+    /// Nothing was changed, and nothing will be. Every read that fails ends so.
+    #[error("refused: {0}")]
+    Refused(Cause),
+    /// The write may have been applied, or may yet be.
+    #[error("outcome unknown: {0}")]
+    Unknown(Cause),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Cause {
+    /// The most telling failure that a machine answered with.
+    #[error("{}", .0.message)]
+    Failed(Box<Failure>),
+    #[error("no machine could be reached")]
+    Unreachable,
+    #[error("no machine answered in time")]
+    NoAnswer,
+}

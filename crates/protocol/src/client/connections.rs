@@ -1,0 +1,330 @@
+//! The machines that the client knows, and the state of its connection to each.
+//!
+//! ```text
+//! Closed ──► Dialing ──► Open ◄──► Silent
+//!   ▲           │         │          │
+//!   └───────────┴─────────┴──────────┘
+//! ```
+//!
+//! Requests are handed only to a connection whose Hello was answered. So a dial that is refused or hangs is
+//! known to have delivered nothing, and dialing again tests a doubtful machine at no risk to any write.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use rightlink_wire::Address;
+
+use super::Effect;
+use super::agenda::Slot;
+use super::backoff::backoff;
+use super::routes::Members;
+use crate::Time;
+
+/// How long a machine that owes answers may say nothing at all, before others are asked.
+pub const MIN_PATIENCE: Duration = Duration::from_millis(120);
+const MAX_PATIENCE: Duration = Duration::from_secs(2);
+/// How much longer a silent connection is kept for late answers. A search takes less.
+const SILENT_LIFE: Duration = Duration::from_secs(2);
+/// How long requests wait for a dial, before they go to another machine.
+const DIAL_PATIENCE: Duration = Duration::from_millis(100);
+const DIAL_LIFE: Duration = Duration::from_secs(2);
+const MIN_REDIAL: Duration = Duration::from_millis(20);
+const MAX_REDIAL: Duration = Duration::from_millis(500);
+
+/// A machine's place in this client's table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Peer(pub(super) u32);
+
+/// One connection to one machine. Never reused, so late news of an old connection does no harm.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId {
+    pub(super) peer: Peer,
+    dial: u32,
+}
+
+impl ConnectionId {
+    /// Machines are numbered densely from 0, and each has at most one connection at a time. So a driver
+    /// can keep its sockets in a `Vec`.
+    pub fn index(self) -> usize {
+        self.peer.0 as usize
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum State {
+    Closed {
+        redial_at: Time,
+    },
+    Dialing {
+        since: Time,
+        slow: bool,
+    },
+    /// `quiet_since` is when the machine last spoke or began to owe an answer, if it owes one.
+    Open {
+        quiet_since: Option<Time>,
+    },
+    Silent {
+        quiet_since: Time,
+    },
+}
+
+struct Machine {
+    address: Address,
+    state: State,
+    dials: u32,
+    /// Connections lost or refused since it last answered a request.
+    failures: u32,
+    patience: Duration,
+    /// The requests whose answers someone is waiting for, by id.
+    awaited: BTreeMap<u64, Slot>,
+}
+
+impl Machine {
+    /// When its state changes, unless something is heard first.
+    fn due(&self) -> Time {
+        match self.state {
+            State::Closed { .. } | State::Open { quiet_since: None } => Time::NEVER,
+            State::Dialing { since, slow: false } => since + DIAL_PATIENCE,
+            State::Dialing { since, slow: true } => since + DIAL_LIFE,
+            State::Open { quiet_since: Some(since) } => since + self.patience,
+            State::Silent { quiet_since } => quiet_since + self.patience + SILENT_LIFE,
+        }
+    }
+
+    fn may_dial(&self, now: Time) -> bool {
+        matches!(self.state, State::Closed { redial_at } if redial_at <= now)
+    }
+
+    fn is_dialing_briskly(&self) -> bool {
+        matches!(self.state, State::Dialing { slow: false, .. })
+    }
+}
+
+pub enum Choice {
+    Ask(Peer),
+    /// The best machine is being dialed, and is worth a short wait.
+    Await(Peer),
+    Nobody,
+}
+
+/// What time has done to a connection.
+pub enum Lapse {
+    SlowDial(Peer),
+    Silent(Peer),
+    Dead(ConnectionId),
+}
+
+pub struct Connections {
+    machines: Vec<Machine>,
+    by_address: BTreeMap<Address, Peer>,
+    /// No machine is due before this. It is allowed to be early, so that an answer need not move it.
+    next_check: Time,
+    rng: Rng,
+}
+
+impl Connections {
+    pub fn new(rng: Rng) -> Connections {
+        Connections { machines: Vec::new(), by_address: BTreeMap::new(), next_check: Time::NEVER, rng }
+    }
+
+    pub fn introduce(&mut self, address: &Address) -> Peer {
+        *self.by_address.entry(address.clone()).or_insert_with(|| {
+            self.machines.push(Machine {
+                address: address.clone(),
+                state: State::Closed { redial_at: Time::ZERO },
+                dials: 0,
+                failures: 0,
+                patience: MIN_PATIENCE,
+                awaited: BTreeMap::new(),
+            });
+            Peer(self.machines.len() as u32 - 1)
+        })
+    }
+
+    /// The leader, or else another replica, or else any machine, among those that are `wanted`.
+    pub fn choose<T>(
+        &mut self,
+        now: Time,
+        members: Option<&Members>,
+        wanted: impl Fn(Peer) -> bool,
+        effects: &mut Vec<Effect<T>>,
+    ) -> Choice {
+        for tier in members.iter().flat_map(|m| [std::slice::from_ref(&m.leader), &m.replicas]) {
+            let peers = self.rotation(tier.len()).map(|i| tier[i]).filter(|&peer| wanted(peer));
+            if let Some(choice) = self.choose_among(now, peers.clone(), effects) {
+                return choice;
+            }
+            // A replica that failed before is dialed again, but no request waits for it.
+            if let Some(peer) = peers.into_iter().find(|&peer| self.machine(peer).may_dial(now)) {
+                self.dial(now, peer, effects);
+            }
+        }
+        let peers = self.everyone().filter(|&peer| wanted(peer));
+        self.choose_among(now, peers, effects).unwrap_or(Choice::Nobody)
+    }
+
+    fn choose_among<T>(
+        &mut self,
+        now: Time,
+        peers: impl Iterator<Item = Peer> + Clone,
+        effects: &mut Vec<Effect<T>>,
+    ) -> Option<Choice> {
+        let find = |test: &dyn Fn(&Machine) -> bool| peers.clone().find(|&peer| test(self.machine(peer)));
+        if let Some(peer) = find(&|m| matches!(m.state, State::Open { .. })) {
+            return Some(Choice::Ask(peer));
+        }
+        if let Some(peer) = find(&|m| m.failures == 0 && m.is_dialing_briskly()) {
+            return Some(Choice::Await(peer));
+        }
+        let peer = find(&|m| m.failures == 0 && m.may_dial(now))?;
+        self.dial(now, peer, effects);
+        Some(Choice::Await(peer))
+    }
+
+    /// The silent machine that spoke last. It may only be slow, which is better than nobody.
+    pub fn last_resort(&self, wanted: impl Fn(Peer) -> bool) -> Option<Peer> {
+        let silent = (0..).map(Peer).zip(&self.machines).filter_map(|(peer, m)| match m.state {
+            State::Silent { quiet_since } if wanted(peer) => Some((quiet_since, peer)),
+            _ => None,
+        });
+        silent.max().map(|(_, peer)| peer)
+    }
+
+    /// Dials the closed machines one after another, for operations that have nobody to ask. Returns when
+    /// it should be called again, unless a dial ends first.
+    pub fn dial_around<T>(&mut self, now: Time, effects: &mut Vec<Effect<T>>) -> Time {
+        if self.machines.iter().any(Machine::is_dialing_briskly) {
+            return Time::NEVER;
+        }
+        let closed = (0..).map(Peer).zip(&self.machines).filter_map(|(peer, m)| match m.state {
+            State::Closed { redial_at } => Some((redial_at, peer)),
+            _ => None,
+        });
+        match closed.min() {
+            Some((redial_at, _)) if redial_at > now => return redial_at,
+            Some((_, peer)) => self.dial(now, peer, effects),
+            None => {}
+        }
+        Time::NEVER
+    }
+
+    fn dial<T>(&mut self, now: Time, peer: Peer, effects: &mut Vec<Effect<T>>) {
+        self.machine_mut(peer).dials += 1;
+        self.set_state(peer, State::Dialing { since: now, slow: false });
+        effects.push(Effect::Connect(self.id(peer), self.machine(peer).address.clone()));
+    }
+
+    pub fn is_current(&self, id: ConnectionId) -> bool {
+        self.id(id.peer) == id && !matches!(self.machine(id.peer).state, State::Closed { .. })
+    }
+
+    pub fn is_silent(&self, peer: Peer) -> bool {
+        matches!(self.machine(peer).state, State::Silent { .. })
+    }
+
+    pub fn patience(&self, peer: Peer) -> Duration {
+        self.machine(peer).patience
+    }
+
+    pub fn opened(&mut self, peer: Peer) {
+        self.set_state(peer, State::Open { quiet_since: None });
+    }
+
+    /// Returns the requests that will now never be answered.
+    pub fn closed(&mut self, now: Time, peer: Peer) -> BTreeMap<u64, Slot> {
+        let pause = backoff(MIN_REDIAL, MAX_REDIAL, self.machine(peer).failures, &mut self.rng);
+        let machine = self.machine_mut(peer);
+        machine.state = State::Closed { redial_at: now + pause };
+        machine.failures = machine.failures.saturating_add(1);
+        std::mem::take(&mut machine.awaited)
+    }
+
+    pub fn sent(&mut self, now: Time, peer: Peer, request: u64, slot: Slot) -> ConnectionId {
+        self.machine_mut(peer).awaited.insert(request, slot);
+        if self.machine(peer).state == (State::Open { quiet_since: None }) {
+            self.set_state(peer, State::Open { quiet_since: Some(now) });
+        }
+        self.id(peer)
+    }
+
+    /// Notes an answer, and returns the operation that was waiting for it, if one still is.
+    pub fn answered(&mut self, now: Time, peer: Peer, request: u64, served: bool) -> Option<Slot> {
+        let machine = self.machine_mut(peer);
+        if let State::Open { quiet_since: Some(since) } | State::Silent { quiet_since: since } = machine.state
+            && served
+        {
+            // A machine that serves slowly is overloaded, not gone. Without this, thousands of clients
+            // would each ask two more machines for everything, just when that hurts most.
+            machine.patience =
+                (2 * (now - since)).max(machine.patience / 2).clamp(MIN_PATIENCE, MAX_PATIENCE);
+        }
+        machine.failures = 0;
+        let slot = machine.awaited.remove(&request);
+        let quiet_since = (!machine.awaited.is_empty()).then_some(now);
+        self.set_state(peer, State::Open { quiet_since });
+        slot
+    }
+
+    pub fn forget(&mut self, peer: Peer, request: u64) {
+        self.machine_mut(peer).awaited.remove(&request);
+    }
+
+    pub fn awaiting(&self, peer: Peer) -> impl Iterator<Item = Slot> {
+        self.machine(peer).awaited.values().copied()
+    }
+
+    pub fn next_check(&self) -> Time {
+        self.next_check
+    }
+
+    /// One connection whose time has run out, if there is any. The caller closes a dead one.
+    pub fn next_lapse(&mut self, now: Time) -> Option<Lapse> {
+        if now < self.next_check {
+            return None;
+        }
+        let (due, peer) = self.machines.iter().map(Machine::due).zip((0..).map(Peer)).min()?;
+        self.next_check = due;
+        if now < due {
+            return None;
+        }
+        Some(match self.machine(peer).state {
+            State::Dialing { since, slow: false } => {
+                self.set_state(peer, State::Dialing { since, slow: true });
+                Lapse::SlowDial(peer)
+            }
+            State::Open { quiet_since: Some(quiet_since) } => {
+                self.set_state(peer, State::Silent { quiet_since });
+                Lapse::Silent(peer)
+            }
+            _ => Lapse::Dead(self.id(peer)),
+        })
+    }
+
+    fn set_state(&mut self, peer: Peer, state: State) {
+        self.machine_mut(peer).state = state;
+        self.next_check = self.next_check.min(self.machine(peer).due());
+    }
+
+    fn everyone(&mut self) -> impl Iterator<Item = Peer> + Clone + use<> {
+        self.rotation(self.machines.len()).map(|i| Peer(i as u32))
+    }
+
+    /// `0..len` from a random start, so that clients spread over the machines.
+    fn rotation(&mut self, len: usize) -> impl Iterator<Item = usize> + Clone + use<> {
+        let start = if len > 1 { self.rng.u32(..len as u32) as usize } else { 0 };
+        (start..len).chain(0..start)
+    }
+
+    fn id(&self, peer: Peer) -> ConnectionId {
+        ConnectionId { peer, dial: self.machine(peer).dials }
+    }
+
+    fn machine(&self, peer: Peer) -> &Machine {
+        &self.machines[peer.0 as usize]
+    }
+
+    fn machine_mut(&mut self, peer: Peer) -> &mut Machine {
+        &mut self.machines[peer.0 as usize]
+    }
+}

@@ -1,0 +1,44 @@
+//! One client's routing and retries. The async client, the load generator and the simulator all drive it.
+//!
+//! The driver calls [`Router::submit`] and the `handle_*` methods as things happen, then [`Router::poll`],
+//! and carries out the [`Effect`]s in order. Every operation ends in exactly one [`Effect::Done`].
+//!
+//! | Module | Decides |
+//! |---|---|
+//! | `router` | nothing: it carries events to the others and their decisions out |
+//! | `routes` | which group has a key, and who leads that group |
+//! | `connections` | which machines can be asked now, and which have gone silent |
+//! | `operation` | whether to try again, and whether a failure is *refused* or *unknown* |
+//! | `backoff` | how soon, and how often, it is fair to try again |
+//! | `session` | the ids that make a retried write apply at most once |
+//! | `agenda` | which operation to look at next, so that nothing scans them all |
+
+mod agenda;
+mod backoff;
+mod completion;
+mod connections;
+mod operation;
+mod router;
+mod routes;
+mod session;
+#[cfg(test)]
+mod tests;
+
+use rightlink_wire::{Address, Request};
+
+pub use completion::{Cause, Completion, Error};
+pub use connections::ConnectionId;
+pub use router::Router;
+
+/// What the driver must do. `T` is the driver's own tag for an operation.
+#[derive(Debug)]
+pub enum Effect<T> {
+    /// Connect and exchange Hellos, then call [`Router::handle_connected`], or [`Router::handle_closed`] if
+    /// that fails. The router gives up on a connection that takes too long, so the driver needs no timer.
+    Connect(ConnectionId, Address),
+    /// Only on a connection that was reported connected. If it has closed since, drop the request.
+    Send(ConnectionId, Request),
+    /// Drop the connection. Anything reported about it later is ignored.
+    Close(ConnectionId),
+    Done(T, Completion),
+}

@@ -1,0 +1,238 @@
+//! One operation's attempts, and what follows from them: try again, wait, or give up.
+//!
+//! The rule that matters: a write is *refused* only if every attempt that was ever sent has been answered
+//! with a promise that it changed nothing. Anything less is *unknown*.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use rightlink_tree::GroupId;
+use rightlink_wire::{Failure, FailureKind, Op};
+use smallvec::SmallVec;
+
+use super::agenda::Appointment;
+use super::backoff::backoff;
+use super::connections::Peer;
+use super::{Cause, Error};
+use crate::Time;
+
+/// A machine's search ends within about 1.2 s, so by now the request or its answer was lost.
+const OVERDUE: Duration = Duration::from_millis(1500);
+const MAX_LIVE_ATTEMPTS: usize = 3;
+/// Overdue attempts are remembered up to this many, in case an answer comes after all.
+const MAX_OPEN_ATTEMPTS: usize = 8;
+
+/// One machine's "unavailable" may only mean that it is cut off itself. So many settle the matter.
+const OPINIONS: usize = 3;
+/// After this two are enough, since a search begun now would end after [`REFUSE_BY`].
+const LAST_OPINION_BY: Duration = Duration::from_millis(650);
+const REFUSE_BY: Duration = Duration::from_millis(1850);
+/// Other machines get this long to contradict the first, however late it spoke.
+const TIME_TO_CONTRADICT: Duration = Duration::from_millis(300);
+const MAX_OVERLOADS: u32 = 3;
+
+const BUSY_PAUSE: (Duration, Duration) = (Duration::from_millis(2), Duration::from_millis(80));
+const OVERLOAD_PAUSE: (Duration, Duration) = (Duration::from_millis(100), Duration::from_millis(1000));
+
+pub struct Attempt {
+    pub request: u64,
+    pub peer: Peer,
+    pub sent: Time,
+    /// False for a read, and for the `Locate` by which a write fetches a stamp.
+    pub writes: bool,
+    /// The key's group, if the attempt went to a machine that was not thought to lead it.
+    pub detour: Option<GroupId>,
+}
+
+impl Attempt {
+    fn overdue_at(&self) -> Time {
+        self.sent + OVERDUE
+    }
+}
+
+pub enum Step {
+    Try,
+    WaitUntil(Time),
+    GiveUp,
+}
+
+/// What the failed attempts have said. Most operations never need one.
+#[derive(Default)]
+struct Setbacks {
+    count: u32,
+    overloads: u32,
+    unavailable: SmallVec<[Peer; OPINIONS]>,
+    first_unavailable: Time,
+    /// The machine to pass over next time, if there is another.
+    rotate_from: Option<Peer>,
+    /// No further attempt can do better.
+    hopeless: bool,
+    cause: Option<Box<Failure>>,
+}
+
+pub struct Operation<T> {
+    pub tag: T,
+    pub op: Op,
+    pub submitted: Time,
+    pub deadline: Time,
+    pub appointment: Option<Appointment>,
+    /// Its appointment is for a second opinion on an attempt that is merely slow.
+    pub awaits_slow_attempt: bool,
+    pub hops: u32,
+    pub root_restarts: u32,
+    /// Sent and not yet answered, oldest first.
+    pub open: SmallVec<[Attempt; 1]>,
+    /// Some attempt may have been applied, and no answer can now say otherwise.
+    uncertain: bool,
+    setbacks: Option<Box<Setbacks>>,
+}
+
+impl<T> Operation<T> {
+    pub fn new(now: Time, op: Op, deadline: Time, tag: T) -> Operation<T> {
+        Operation {
+            tag,
+            op,
+            submitted: now,
+            deadline,
+            appointment: None,
+            awaits_slow_attempt: false,
+            hops: 0,
+            root_restarts: 0,
+            open: SmallVec::new(),
+            uncertain: false,
+            setbacks: None,
+        }
+    }
+
+    /// Returns an old attempt that was dropped to make room.
+    pub fn begin(&mut self, attempt: Attempt) -> Option<Attempt> {
+        self.hops = self.hops.saturating_add(1);
+        self.open.push(attempt);
+        (self.open.len() > MAX_OPEN_ATTEMPTS).then(|| self.lose(self.open[0].request))
+    }
+
+    pub fn take_attempt(&mut self, request: u64) -> Attempt {
+        let place = self.open.iter().position(|attempt| attempt.request == request);
+        self.open.remove(place.expect("connections await only open attempts"))
+    }
+
+    /// The attempt will never be answered.
+    pub fn lose(&mut self, request: u64) -> Attempt {
+        let attempt = self.take_attempt(request);
+        self.uncertain |= attempt.writes;
+        attempt
+    }
+
+    /// Notes the attempt's failure, and returns how long to pause before the next.
+    pub fn fail(&mut self, now: Time, attempt: &Attempt, failure: Failure, rng: &mut Rng) -> Duration {
+        use FailureKind::*;
+        self.uncertain |= attempt.writes && matches!(failure.kind, Unknown | Forgotten);
+        let in_doubt = self.is_in_doubt(now);
+        let setbacks = self.setbacks.get_or_insert_default();
+        let mut pause = backoff(BUSY_PAUSE.0, BUSY_PAUSE.1, setbacks.count, rng);
+        setbacks.count += 1;
+        // Another machine would only forward the request to the same overloaded leader.
+        setbacks.rotate_from = (failure.kind != Overloaded).then_some(attempt.peer);
+        match failure.kind {
+            Invalid | DiskFull | Forgotten => (setbacks.hopeless, pause) = (true, Duration::ZERO),
+            Overloaded => {
+                pause = backoff(OVERLOAD_PAUSE.0, OVERLOAD_PAUSE.1, setbacks.overloads, rng);
+                setbacks.overloads += 1;
+            }
+            Unavailable if !in_doubt && !setbacks.unavailable.contains(&attempt.peer) => {
+                if setbacks.unavailable.is_empty() {
+                    setbacks.first_unavailable = now;
+                }
+                setbacks.unavailable.push(attempt.peer);
+                pause = Duration::ZERO;
+            }
+            Unavailable | Busy | Unknown => {}
+        }
+        // "Busy" tells a person less than anything that was said before it.
+        if failure.kind != Busy || setbacks.cause.as_ref().is_none_or(|cause| cause.kind == Busy) {
+            setbacks.cause = Some(Box::new(failure));
+        }
+        pause
+    }
+
+    pub fn next_step(&self, now: Time) -> Step {
+        if now >= self.deadline {
+            return Step::GiveUp;
+        }
+        let live = self.live(now).count();
+        let wait = Step::WaitUntil(self.next_overdue(now).min(self.refuse_at(now)));
+        if let Some(setbacks) = &self.setbacks {
+            // A write in doubt goes on to its deadline: only a success can still tell what became of it.
+            if setbacks.hopeless || (!self.is_in_doubt(now) && self.has_heard_enough(now, setbacks)) {
+                return if self.live(now).any(|attempt| attempt.writes) { wait } else { Step::GiveUp };
+            }
+            if self.is_late_for_opinions(now) && live > 0 {
+                return wait;
+            }
+        }
+        if live >= MAX_LIVE_ATTEMPTS { wait } else { Step::Try }
+    }
+
+    fn has_heard_enough(&self, now: Time, setbacks: &Setbacks) -> bool {
+        let needed = if self.is_late_for_opinions(now) { OPINIONS - 1 } else { OPINIONS };
+        setbacks.overloads >= MAX_OVERLOADS
+            || setbacks.unavailable.len() >= needed
+            || self.contradict_by(now).is_some_and(|by| now >= by.max(self.submitted + REFUSE_BY))
+    }
+
+    fn is_late_for_opinions(&self, now: Time) -> bool {
+        self.contradict_by(now).is_some() && now >= self.submitted + LAST_OPINION_BY
+    }
+
+    /// If a machine has called the range unavailable, how long the others have to say otherwise.
+    pub fn contradict_by(&self, now: Time) -> Option<Time> {
+        let setbacks =
+            self.setbacks.as_ref().filter(|s| !s.unavailable.is_empty() && !self.is_in_doubt(now))?;
+        Some(setbacks.first_unavailable + TIME_TO_CONTRADICT)
+    }
+
+    /// The time still to come at which an unavailable range is refused, if there is one.
+    pub fn refuse_at(&self, now: Time) -> Time {
+        let at = self.contradict_by(now).map(|by| by.max(self.submitted + REFUSE_BY));
+        at.filter(|&at| at > now).unwrap_or(Time::NEVER)
+    }
+
+    /// Whether it is worth asking this machine now.
+    pub fn may_ask(&self, now: Time, peer: Peer) -> bool {
+        let has_spoken = |s: &Setbacks| s.unavailable.contains(&peer) && !self.is_in_doubt(now);
+        !self.live(now).any(|attempt| attempt.peer == peer)
+            && !self.setbacks.as_deref().is_some_and(has_spoken)
+    }
+
+    pub fn rotate_from(&self) -> Option<Peer> {
+        self.setbacks.as_ref()?.rotate_from
+    }
+
+    /// The attempts whose answers are still to be expected.
+    pub fn live(&self, now: Time) -> impl Iterator<Item = &Attempt> {
+        self.open.iter().filter(move |attempt| now < attempt.overdue_at())
+    }
+
+    pub fn next_overdue(&self, now: Time) -> Time {
+        self.live(now).next().map_or(Time::NEVER, Attempt::overdue_at)
+    }
+
+    /// Whether there is little hope left of refusing this write cleanly.
+    fn is_in_doubt(&self, now: Time) -> bool {
+        self.uncertain || self.open.iter().any(|attempt| attempt.writes && now >= attempt.overdue_at())
+    }
+
+    /// What to tell the caller, on giving up now.
+    pub fn verdict(&mut self) -> Error {
+        let cause = match self.setbacks.take().and_then(|setbacks| setbacks.cause) {
+            Some(failure) => Cause::Failed(failure),
+            None if self.hops == 0 => Cause::Unreachable,
+            None => Cause::NoAnswer,
+        };
+        match cause {
+            _ if self.uncertain || self.open.iter().any(|attempt| attempt.writes) => Error::Unknown(cause),
+            Cause::Failed(failure) if failure.kind == FailureKind::Invalid => Error::Invalid(failure.message),
+            _ => Error::Refused(cause),
+        }
+    }
+}

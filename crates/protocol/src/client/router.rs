@@ -1,0 +1,340 @@
+//! Carries events to the operations that they concern, and sends the attempts that those decide on.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use rightlink_tree::GroupId;
+use rightlink_wire::{Address, Failure, FailureKind, Op, Outcome, Request, Response, Route, SessionId};
+use slab::Slab;
+
+use super::agenda::{Agenda, Appointment, Event, Slot};
+use super::backoff::Allowance;
+use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer};
+use super::operation::{Attempt, Operation, Step};
+use super::routes::{Members, Routes};
+use super::session::Session;
+use super::{Completion, Effect, Error};
+use crate::Time;
+
+/// How long one request may take on a connection that is answering others, before a second machine is
+/// asked. A second search begun then still ends in time to refuse a dead range within two seconds.
+const SLOW: Duration = Duration::from_millis(600);
+/// How long writes wait for the stamp that another is fetching. That one's range may be down, and theirs not.
+const STAMP_WAIT: Duration = Duration::from_millis(50);
+
+/// See the [module](super). The driver bounds how many operations are in flight.
+pub struct Router<T> {
+    operations: Slab<Operation<T>>,
+    agenda: Agenda,
+    connections: Connections,
+    routes: Routes,
+    session: Session,
+    allowance: Allowance,
+    /// Until this time, some write is fetching a stamp for all.
+    fetching_stamp_until: Time,
+    last_request: u64,
+    rng: Rng,
+    effects: Vec<Effect<T>>,
+}
+
+impl<T> Router<T> {
+    /// `machines` are the first to ask; routes bring more. The session is drawn from `seed`, so no two
+    /// routers that talk to one cluster may share a seed: outside a simulation, make it random.
+    pub fn new(seed: u64, machines: &[Address]) -> Router<T> {
+        let mut rng = Rng::with_seed(seed);
+        let mut connections = Connections::new(rng.fork());
+        for address in machines {
+            connections.introduce(address);
+        }
+        Router {
+            operations: Slab::new(),
+            agenda: Agenda::default(),
+            connections,
+            routes: Routes::default(),
+            session: Session::new(SessionId(rng.u64(..))),
+            allowance: Allowance::new(),
+            fetching_stamp_until: Time::ZERO,
+            last_request: 0,
+            rng,
+            effects: Vec::new(),
+        }
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.operations.len()
+    }
+
+    /// Begins an operation, which ends by `deadline` in an [`Effect::Done`] with this `tag`. A write must
+    /// come without an id. Operations that are in flight together may take effect in any order.
+    pub fn submit(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
+        let checked = match op {
+            Op::Admin(_) => Err("an operator's request goes to one named machine, and is not routed".into()),
+            Op::Write { id: Some(_), .. } => Err("the write already has an id".into()),
+            _ => op.validate(),
+        };
+        if let Err(reason) = checked {
+            let completion = Completion { result: Err(Error::Invalid(reason)), hops: 0, root_restarts: 0 };
+            return self.effects.push(Effect::Done(tag, completion));
+        }
+        self.allowance.earn();
+        let slot = Slot(self.operations.insert(Operation::new(now, op, deadline, tag)));
+        self.advance(now, slot);
+    }
+
+    /// The machine has answered the Hello, and accepted it.
+    pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
+        if self.connections.is_current(connection) {
+            self.connections.opened(connection.peer);
+            self.announce(now, Event::Dialed(connection.peer));
+            self.announce(now, Event::Reachable);
+        }
+    }
+
+    /// The connection was refused, failed its Hello, broke or was closed by the machine.
+    pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
+        if !self.connections.is_current(connection) {
+            return;
+        }
+        let lost = self.connections.closed(now, connection.peer);
+        for (&request, slot) in &lost {
+            self.operations[slot.0].lose(request);
+        }
+        self.advance_all(now, lost.into_values().collect());
+        self.announce(now, Event::Dialed(connection.peer));
+    }
+
+    pub fn handle_response(&mut self, now: Time, connection: ConnectionId, mut response: Response) {
+        if !self.connections.is_current(connection) {
+            return;
+        }
+        let peer = connection.peer;
+        let (was_silent, had_stamp) = (self.connections.is_silent(peer), self.session.has_stamp(now));
+        let served = !matches!(response.outcome, Outcome::Failed(_));
+        let led = served && response.route.is_none() && response.forwards == 0;
+        if let Some(stamp) = response.stamp {
+            self.session.hear(now, stamp);
+        }
+        if let Some(route) = response.route.take() {
+            self.learn(*route);
+        }
+        if let Some(slot) = self.connections.answered(now, peer, response.id, served) {
+            let attempt = self.operations[slot.0].take_attempt(response.id);
+            // A new leader that is asked for the right group sees nothing to correct, and sends no route.
+            if let Some(group) = attempt.detour.filter(|_| led) {
+                self.routes.set_leader(group, peer);
+            }
+            self.conclude(now, slot, &attempt, response);
+        }
+        if !had_stamp && self.session.has_stamp(now) {
+            self.announce(now, Event::Stamp);
+        }
+        if was_silent {
+            self.announce(now, Event::Reachable);
+        }
+    }
+
+    /// Does the work that is due, appends the effects, and returns when it next wants to be polled.
+    ///
+    /// Hand over the responses that have arrived first, or a pause of the driver's will pass for silence.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect<T>>) -> Time {
+        self.check_connections(now);
+        while let Some((_, slot)) = self.agenda.earliest().filter(|&(at, _)| at <= now) {
+            self.keep_appointment(now, slot);
+        }
+        let stranded = self.agenda.awaiting(Event::Reachable).next().is_some();
+        let redial_at =
+            if stranded { self.connections.dial_around(now, &mut self.effects) } else { Time::NEVER };
+        effects.append(&mut self.effects);
+        // An idle client needs no timer. Its connections are checked when it next has work.
+        self.agenda
+            .earliest()
+            .map_or(Time::NEVER, |(at, _)| at.min(redial_at).min(self.connections.next_check()))
+    }
+
+    fn check_connections(&mut self, now: Time) {
+        while let Some(lapse) = self.connections.next_lapse(now) {
+            match lapse {
+                Lapse::SlowDial(peer) => self.announce(now, Event::Dialed(peer)),
+                Lapse::Silent(peer) => self.advance_all(now, self.connections.awaiting(peer).collect()),
+                Lapse::Dead(connection) => {
+                    self.effects.push(Effect::Close(connection));
+                    self.handle_closed(now, connection);
+                }
+            }
+        }
+    }
+
+    fn keep_appointment(&mut self, now: Time, slot: Slot) {
+        let operation = &self.operations[slot.0];
+        let optional = operation.awaits_slow_attempt && matches!(operation.next_step(now), Step::Try);
+        if optional && !self.allowance.spend() {
+            self.await_slow_attempt(now, slot, now + SLOW);
+        } else {
+            self.advance(now, slot);
+        }
+    }
+
+    fn learn(&mut self, route: Route) {
+        let leader = self.connections.introduce(&route.leader);
+        let replicas = route.replicas.iter().map(|address| self.connections.introduce(address)).collect();
+        self.routes.learn(route.fences, route.group, Members { leader, replicas });
+    }
+
+    /// Acts on the answer to one attempt, however late it is and whatever others are open.
+    fn conclude(&mut self, now: Time, slot: Slot, attempt: &Attempt, response: Response) {
+        let operation = &mut self.operations[slot.0];
+        operation.hops = operation.hops.saturating_add(response.forwards);
+        operation.root_restarts = operation.root_restarts.saturating_add(response.root_restarts);
+        let fetched_stamp = matches!(operation.op, Op::Write { .. }) && !attempt.writes;
+        let failure = match response.outcome {
+            Outcome::Failed(failure) => failure,
+            outcome if !fetched_stamp => return self.finish(slot, Ok(outcome)),
+            // The write itself may have gone out since, on a stamp that another response brought.
+            _ if operation.open.iter().any(|attempt| attempt.writes) => return,
+            _ if self.session.has_stamp(now) => return self.advance(now, slot),
+            _ => Failure { kind: FailureKind::Busy, message: "the machine is starting".into(), range: None },
+        };
+        let pause = operation.fail(now, attempt, failure, &mut self.rng);
+        match operation.next_step(now) {
+            Step::Try if !pause.is_zero() => self.schedule(now, slot, now + pause, None),
+            _ => self.advance(now, slot),
+        }
+    }
+
+    fn announce(&mut self, now: Time, event: Event) {
+        self.advance_all(now, self.agenda.awaiting(event).collect());
+    }
+
+    fn advance_all(&mut self, now: Time, mut slots: Vec<Slot>) {
+        // An operation can have two attempts on one connection, and may be gone after its first turn.
+        slots.sort_unstable();
+        slots.dedup();
+        for slot in slots {
+            self.advance(now, slot);
+        }
+    }
+
+    /// Leaves the operation finished, or with an appointment that is later than `now`.
+    fn advance(&mut self, now: Time, slot: Slot) {
+        let operation = &self.operations[slot.0];
+        let lacks_stamp = matches!(operation.op, Op::Write { id: None, .. }) && !self.session.has_stamp(now);
+        let hold_until = self.fetching_stamp_until.min(operation.submitted + STAMP_WAIT);
+        match operation.next_step(now) {
+            Step::GiveUp => self.give_up(slot),
+            Step::WaitUntil(at) => self.schedule(now, slot, at, None),
+            Step::Try if lacks_stamp && operation.hops == 0 && now < hold_until => {
+                self.schedule(now, slot, hold_until, Some(Event::Stamp));
+            }
+            Step::Try => self.try_somewhere(now, slot),
+        }
+    }
+
+    fn try_somewhere(&mut self, now: Time, slot: Slot) {
+        let operation = &self.operations[slot.0];
+        let route = operation.op.point().and_then(|point| self.routes.find(point));
+        let members = route.map(|(_, members)| members);
+        let may_ask = |peer| operation.may_ask(now, peer);
+        let is_new = |peer| may_ask(peer) && Some(peer) != operation.rotate_from();
+        let mut choice = self.connections.choose(now, members, is_new, &mut self.effects);
+        if matches!(choice, Choice::Nobody) && operation.rotate_from().is_some() {
+            choice = self.connections.choose(now, members, may_ask, &mut self.effects);
+        }
+        if matches!(choice, Choice::Nobody) && operation.live(now).next().is_none() {
+            choice = self.connections.last_resort(may_ask).map_or(Choice::Nobody, Choice::Ask);
+        }
+        let route = route.map(|(group, members)| (group, members.leader));
+        match choice {
+            Choice::Ask(peer) => self.send(now, slot, peer, route),
+            Choice::Await(peer) => self.schedule(now, slot, Time::NEVER, Some(Event::Dialed(peer))),
+            Choice::Nobody => self.strand(now, slot),
+        }
+    }
+
+    /// There is nobody to ask. The cluster may be restarting, so that alone is no reason to give up.
+    fn strand(&mut self, now: Time, slot: Slot) {
+        let operation = &self.operations[slot.0];
+        let until = match operation.contradict_by(now) {
+            Some(by) if operation.live(now).next().is_none() => by,
+            _ => operation.next_overdue(now),
+        };
+        if until <= now {
+            self.give_up(slot)
+        } else {
+            self.schedule(now, slot, until, Some(Event::Reachable))
+        }
+    }
+
+    fn send(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>) {
+        let operation = &mut self.operations[slot.0];
+        if let Op::Write { id, .. } = &mut operation.op {
+            self.session.identify(now, id);
+        }
+        let op = match &operation.op {
+            Op::Write { id: None, write } => {
+                self.fetching_stamp_until = now + STAMP_WAIT;
+                Op::Locate { key: write.key().clone() }
+            }
+            op => op.clone(),
+        };
+        self.last_request += 1;
+        let request = self.last_request;
+        let detour = route.filter(|&(_, leader)| leader != peer).map(|(group, _)| group);
+        let attempt = Attempt { request, peer, sent: now, writes: matches!(op, Op::Write { .. }), detour };
+        if let Some(dropped) = operation.begin(attempt) {
+            self.connections.forget(dropped.peer, dropped.request);
+        }
+        let connection = self.connections.sent(now, peer, request, slot);
+        let group = route.map(|(group, _)| group);
+        self.effects.push(Effect::Send(connection, Request { id: request, group, op }));
+        self.await_answer(now, slot, peer);
+    }
+
+    fn await_answer(&mut self, now: Time, slot: Slot, peer: Peer) {
+        let operation = &self.operations[slot.0];
+        let patience = self.connections.patience(peer);
+        if self.connections.is_silent(peer) {
+            // The connection cannot fall silent a second time, so this request needs a timer of its own.
+            self.schedule(now, slot, now + patience, None);
+        } else if operation.live(now).count() > 1 {
+            self.await_slow_attempt(now, slot, operation.next_overdue(now));
+        } else {
+            self.await_slow_attempt(now, slot, now + SLOW.max(patience));
+        }
+    }
+
+    fn await_slow_attempt(&mut self, now: Time, slot: Slot, until: Time) {
+        self.schedule(now, slot, until, None);
+        self.operations[slot.0].awaits_slow_attempt = true;
+    }
+
+    fn schedule(&mut self, now: Time, slot: Slot, at: Time, event: Option<Event>) {
+        let operation = &mut self.operations[slot.0];
+        let appointment = Appointment { at: at.min(operation.deadline).min(operation.refuse_at(now)), event };
+        assert!(appointment.at > now, "an appointment that is already due would keep `poll` from returning");
+        operation.awaits_slow_attempt = false;
+        if let Some(earlier) = operation.appointment.replace(appointment) {
+            self.agenda.cancel(slot, earlier);
+        }
+        self.agenda.add(slot, appointment);
+    }
+
+    fn give_up(&mut self, slot: Slot) {
+        let error = self.operations[slot.0].verdict();
+        self.finish(slot, Err(error));
+    }
+
+    fn finish(&mut self, slot: Slot, result: Result<Outcome, Error>) {
+        let operation = self.operations.remove(slot.0);
+        if let Some(appointment) = operation.appointment {
+            self.agenda.cancel(slot, appointment);
+        }
+        for attempt in &operation.open {
+            self.connections.forget(attempt.peer, attempt.request);
+        }
+        if let Op::Write { id: Some(id), .. } = operation.op {
+            self.session.settle(id);
+        }
+        let completion = Completion { result, hops: operation.hops, root_restarts: operation.root_restarts };
+        self.effects.push(Effect::Done(operation.tag, completion));
+    }
+}

@@ -1,0 +1,107 @@
+//! What replies have taught the client about where keys live. All of it is a hint.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use rightlink_tree::{Fences, GroupId, High, Key, Point};
+use smallvec::SmallVec;
+
+use super::connections::Peer;
+
+pub const MAX_RANGES: usize = 16 * 1024;
+
+pub struct Members {
+    pub leader: Peer,
+    pub replicas: SmallVec<[Peer; 3]>,
+}
+
+/// Ranges name only their group, so the one reply that names a new leader corrects all of them.
+#[derive(Default)]
+pub struct Routes {
+    ranges: BTreeMap<Key, (High, GroupId)>,
+    groups: BTreeMap<GroupId, Members>,
+    /// Eviction sweeps round the key space. A busy range that it hits costs one extra hop to learn again.
+    last_evicted: Key,
+}
+
+impl Routes {
+    pub fn find(&self, point: Point<'_>) -> Option<(GroupId, &Members)> {
+        let (_, (high, group)) = point.floor_in(&self.ranges)?;
+        let covers = match point {
+            Point::At(key) => high.is_above(key),
+            Point::Below(key) => high.is_above(key) || high.is(key),
+            Point::End => *high == High::End,
+        };
+        covers.then(|| (*group, &self.groups[group]))
+    }
+
+    /// Routes carry no version, so the latest wins. A stale one is corrected by the next reply.
+    pub fn learn(&mut self, fences: Fences, group: GroupId, members: Members) {
+        self.groups.insert(group, members);
+        if fences.is_empty() {
+            return;
+        }
+        self.cut_out(&fences);
+        self.ranges.insert(fences.low, (fences.high, group));
+        while self.ranges.len() > MAX_RANGES {
+            self.evict();
+        }
+    }
+
+    pub fn set_leader(&mut self, group: GroupId, leader: Peer) {
+        if let Some(members) = self.groups.get_mut(&group) {
+            members.leader = leader;
+        }
+    }
+
+    fn cut_out(&mut self, hole: &Fences) {
+        let overlapping = hole.overlapping(&self.ranges, |(high, _)| high);
+        let lows: SmallVec<[Key; 2]> = overlapping.map(|(low, _)| low.clone()).collect();
+        for low in lows {
+            let (high, group) = self.ranges.remove(&low).expect("it was just seen");
+            for rest in (Fences { low, high }).without(hole) {
+                self.ranges.insert(rest.low, (rest.high, group));
+            }
+        }
+    }
+
+    fn evict(&mut self) {
+        let ahead = self.ranges.range::<Key, _>((Bound::Excluded(&self.last_evicted), Bound::Unbounded));
+        if let Some((low, _)) = ahead.chain(&self.ranges).next() {
+            self.last_evicted = low.clone();
+            self.ranges.remove(&self.last_evicted);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn learn(routes: &mut Routes, low: &[u8], high: Option<&[u8]>, group: u32) {
+        let members = Members { leader: Peer(0), replicas: SmallVec::new() };
+        routes.learn(Fences::new(low, high), GroupId(group), members);
+    }
+
+    #[test]
+    fn the_latest_route_wins_only_over_its_own_range() {
+        let mut routes = Routes::default();
+        learn(&mut routes, b"b", Some(b"y"), 1);
+        learn(&mut routes, b"m", Some(b"p"), 2);
+        let group = |point| routes.find(point).map(|(group, _)| group.0);
+        let at = [b"a", b"b", b"m", b"p", b"y"].map(|key| group(Point::At(key)));
+        let below = [b"a", b"b", b"m", b"p", b"y"].map(|key| group(Point::Below(key)));
+        assert_eq!(at, [None, Some(1), Some(2), Some(1), None]);
+        assert_eq!(below, [None, None, Some(1), Some(2), Some(1)]);
+        assert_eq!(group(Point::End), None);
+    }
+
+    #[test]
+    fn the_cache_is_bounded() {
+        let mut routes = Routes::default();
+        for n in 0..2 * MAX_RANGES as u32 {
+            learn(&mut routes, &n.to_be_bytes(), Some(&(n + 1).to_be_bytes()), n % 7);
+        }
+        assert_eq!(routes.ranges.len(), MAX_RANGES);
+    }
+}

@@ -1,0 +1,57 @@
+//! The client's half of "a retried write applies at most once": the ids of its writes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rightlink_wire::{SessionId, Stamp, WriteId};
+
+use crate::Time;
+
+/// Groups remember ids for ten minutes, which leaves a write nine in which to be retried.
+const STAMP_LIFE: Duration = Duration::from_secs(60);
+
+pub struct Session {
+    id: SessionId,
+    next_number: u64,
+    unsettled: BTreeSet<u64>,
+    stamp: Stamp,
+    stamp_expires: Time,
+}
+
+impl Session {
+    pub fn new(id: SessionId) -> Session {
+        let unsettled = BTreeSet::new();
+        Session { id, next_number: 1, unsettled, stamp: Stamp::default(), stamp_expires: Time::ZERO }
+    }
+
+    pub fn hear(&mut self, now: Time, stamp: Stamp) {
+        // A lower stamp renews ours too, since ours is at least as recent as one that was just issued.
+        self.stamp = self.stamp.max(stamp);
+        self.stamp_expires = now + STAMP_LIFE;
+    }
+
+    pub fn has_stamp(&self, now: Time) -> bool {
+        now < self.stamp_expires
+    }
+
+    /// Readies `id` for an attempt. It stays `None` if the write is new and there is no recent stamp.
+    ///
+    /// A write never changes its number or stamp: a group that has forgotten the first attempt would take
+    /// a newly stamped one for another write.
+    pub fn identify(&mut self, now: Time, id: &mut Option<WriteId>) {
+        if id.is_none() && self.has_stamp(now) {
+            let number = self.next_number;
+            self.next_number += 1;
+            self.unsettled.insert(number);
+            *id = Some(WriteId { session: self.id, number, stamp: self.stamp, settled_below: 0 });
+        }
+        if let Some(id) = id {
+            id.settled_below = *self.unsettled.first().expect("this write is unsettled");
+        }
+    }
+
+    /// The write will not be sent again, whatever became of it.
+    pub fn settle(&mut self, id: WriteId) {
+        self.unsettled.remove(&id.number);
+    }
+}

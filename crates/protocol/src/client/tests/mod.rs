@@ -1,0 +1,7 @@
+//! The router against scripted machines, on a virtual clock.
+
+mod chaos;
+mod retries;
+mod routing;
+mod world;
+mod writes;

@@ -1,0 +1,108 @@
+//! How often, where and for how long an operation is tried.
+
+use std::collections::BTreeSet;
+
+use rightlink_wire::FailureKind::{Busy, Overloaded, Unavailable};
+
+use super::world::*;
+
+#[test]
+fn busy_is_retried_round_the_machines_until_the_deadline() {
+    let mut world = World::warm(3);
+    world.moods.fill(Mood::Fails(Busy, 1));
+    let tag = world.submit(put("a"));
+    world.pass(TIMEOUT_MS - 100);
+    assert!(world.ended.is_empty() && world.sent.len() < 130);
+    assert!(world.sent.windows(2).all(|pair| pair[0].to != pair[1].to && pair[1].at_ms - pair[0].at_ms < 90));
+    world.moods.fill(Mood::Serves(1));
+    assert!(world.finish(tag).is_ok());
+}
+
+#[test]
+fn overload_gets_few_retries_far_apart() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Fails(Overloaded, 1);
+    assert!(world.run(put("a")).is_refused());
+    assert_eq!(world.sent.len(), 3);
+    assert!(world.sent.windows(2).all(|pair| pair[1].at_ms - pair[0].at_ms >= 50));
+}
+
+#[test]
+fn one_machine_that_is_cut_off_cannot_refuse_a_range() {
+    for delay in [1, 1200] {
+        let mut world = World::warm(3);
+        world.moods[0] = Mood::Fails(Unavailable, delay);
+        assert!(world.run(put("a")).is_ok());
+    }
+}
+
+#[test]
+fn three_machines_can() {
+    let mut world = World::warm(9);
+    world.moods.fill(Mood::Fails(Unavailable, 1));
+    let ended = world.run(put("a"));
+    assert!(ended.is_refused() && ended.took_ms < 10 && world.sent.len() == 3);
+    assert_eq!(world.sent.iter().map(|sent| sent.to).collect::<BTreeSet<_>>().len(), 3);
+}
+
+#[test]
+fn a_lone_survivor_can() {
+    let mut world = World::warm(3);
+    world.kill(0);
+    world.kill(1);
+    world.moods[2] = Mood::Fails(Unavailable, 1200);
+    let ended = world.run(put("a"));
+    assert!(ended.is_refused() && ended.took_ms < 2000);
+}
+
+#[test]
+fn a_dead_range_is_refused_within_two_seconds_even_if_every_search_is_slow() {
+    for (op, other_traffic) in
+        [(put("dead"), false), (put("dead"), true), (get("dead"), false), (get("dead"), true)]
+    {
+        let mut world = World::warm(9);
+        world.moods.fill(Mood::Searches);
+        let tag = world.submit(op);
+        while other_traffic && !world.ended.contains_key(&tag) {
+            assert!(world.run(get("a")).took_ms <= 2);
+        }
+        let ended = world.finish(tag);
+        assert!(ended.is_refused() && ended.took_ms < 2000, "{} ms", ended.took_ms);
+    }
+}
+
+#[test]
+fn a_lost_request_on_an_answering_connection_is_sent_again_later() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Frozen;
+    let tag = world.submit(put("a"));
+    world.pass(0);
+    world.moods[0] = Mood::Serves(1);
+    while !world.ended.contains_key(&tag) {
+        assert_eq!(world.run(get("b")).completion.hops, 1);
+    }
+    let ended = world.finish(tag);
+    assert!(ended.is_ok() && (600..610).contains(&ended.took_ms));
+}
+
+#[test]
+fn a_scanner_stops_asking_twice_once_it_knows_that_the_cluster_is_slow() {
+    let mut world = World::warm(3);
+    world.moods.fill(Mood::Serves(800));
+    assert!((0..20).all(|_| world.run(put("a")).is_ok()));
+    assert_eq!(world.sent.len(), 20 + 2);
+}
+
+#[test]
+fn a_deep_pipeline_on_a_slow_cluster_makes_no_retry_storm() {
+    let mut world = World::warm(3);
+    // Latency climbs to a second while answers keep coming, as it does when a queue builds.
+    for ms in 1..=3000 {
+        world.moods.fill(Mood::Serves(ms.min(1000)));
+        (0..50).for_each(|_| _ = world.submit(put("a")));
+        world.pass(1);
+    }
+    world.pass(1000);
+    assert!(world.ended.len() == 150_000 && world.ended.values().all(Ended::is_ok));
+    assert!(world.sent.len() <= 150_000 * 111 / 100, "{} requests", world.sent.len());
+}

@@ -1,0 +1,82 @@
+//! Finding the leader, and finding the next one.
+
+use rightlink_wire::Op;
+
+use super::world::*;
+use crate::client::{Cause, Error};
+
+#[test]
+fn one_reply_teaches_the_route() {
+    let mut world = World::new(1, 5, 1);
+    assert_eq!(world.run(get("a")).completion.hops, 2);
+    assert_eq!(world.run(get("b")).completion.hops, 1);
+    assert_eq!(world.sent.iter().map(|sent| sent.to).collect::<Vec<_>>(), [4, 0]);
+}
+
+#[test]
+fn a_closed_connection_moves_its_requests_at_once() {
+    // With either survivor as the new leader, one run learns of it by a route and the other by its absence.
+    for leader in [1, 2] {
+        let mut world = World::warm(3);
+        let tag = world.submit(put("a"));
+        world.pass(0);
+        world.kill(0);
+        world.leader = leader;
+        let ended = world.finish(tag);
+        assert!(ended.is_ok() && ended.took_ms <= 2);
+        for _ in 0..20 {
+            assert_eq!(world.run(get("b")).completion.hops, 1);
+        }
+    }
+}
+
+#[test]
+fn a_silent_machine_is_passed_over() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Frozen;
+    assert!((120..150).contains(&world.run(put("a")).took_ms));
+    // The others still name it as the leader. No request goes to it again, even after a new dial.
+    for _ in 0..100 {
+        assert!(world.run(put("a")).is_ok());
+        world.pass(100);
+    }
+    assert_eq!(world.sent.iter().filter(|sent| sent.to == 0).count(), 1);
+
+    world.moods[0] = Mood::Serves(1);
+    for _ in 0..30 {
+        world.run(get("a"));
+        world.pass(100);
+    }
+    assert_eq!(world.run(get("a")).completion.hops, 1);
+}
+
+#[test]
+fn a_cluster_that_is_restarting_is_waited_for() {
+    let mut world = World::warm(3);
+    (0..3).for_each(|machine| world.kill(machine));
+    let tag = world.submit(put("a"));
+    world.pass(3000);
+    assert!(world.dials < 50, "{} dials", world.dials);
+    world.moods[2] = Mood::Serves(1);
+    let ended = world.finish(tag);
+    assert!(ended.is_ok() && ended.took_ms < 3600);
+}
+
+#[test]
+fn dials_that_fail_or_hang_deliver_nothing() {
+    let mut world = World::new(1, 2, 2);
+    world.moods = vec![Mood::Dead, Mood::Frozen];
+    let ended = world.run(put("a"));
+    assert_eq!(
+        (ended.completion.result, ended.took_ms),
+        (Err(Error::Refused(Cause::Unreachable)), TIMEOUT_MS)
+    );
+    assert!(world.sent.is_empty());
+}
+
+#[test]
+fn an_oversized_key_is_never_sent() {
+    let mut world = World::warm(3);
+    let ended = world.run(Op::Get { key: vec![0; 2000].into() });
+    assert!(matches!(ended.completion.result, Err(Error::Invalid(_))) && world.sent.is_empty());
+}

@@ -1,0 +1,225 @@
+//! Machines that behave as a test tells them to, and a clock that jumps from event to event.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_tree::{Fences, GroupId};
+use rightlink_wire::*;
+
+use crate::Time;
+use crate::client::{Completion, ConnectionId, Effect, Error, Router};
+
+pub const TIMEOUT_MS: u64 = 5000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mood {
+    /// Serves after so many milliseconds.
+    Serves(u64),
+    Fails(FailureKind, u64),
+    /// Serves at once, except that requests for the key `dead` are unavailable after a full search.
+    Searches,
+    /// Answers nothing, not even a Hello.
+    Frozen,
+    /// Refuses connections.
+    Dead,
+}
+
+enum News {
+    Connected,
+    Closed,
+    Response(Box<Response>),
+}
+
+pub struct Sent {
+    pub at_ms: u64,
+    pub to: usize,
+    pub request: Request,
+}
+
+pub struct Ended {
+    pub took_ms: u64,
+    pub completion: Completion,
+}
+
+/// Group 1 has all keys. Its replicas are the first three machines.
+pub struct World {
+    pub moods: Vec<Mood>,
+    pub leader: usize,
+    pub stamps: bool,
+    pub sent: Vec<Sent>,
+    pub dials: usize,
+    pub ended: BTreeMap<usize, Ended>,
+    pub now: Time,
+    router: Router<(usize, Time)>,
+    submitted: usize,
+    sockets: BTreeMap<ConnectionId, usize>,
+    news: BTreeMap<(Time, usize), (ConnectionId, News)>,
+    posted: usize,
+}
+
+pub fn get(key: &'static str) -> Op {
+    Op::Get { key: key.into() }
+}
+
+pub fn put(key: &'static str) -> Op {
+    Op::Write { id: None, write: Write::Put { key: key.into(), value: "v".into() } }
+}
+
+pub fn write_id(sent: &Sent) -> Option<WriteId> {
+    if let Op::Write { id, .. } = sent.request.op { id } else { None }
+}
+
+impl Ended {
+    pub fn is_ok(&self) -> bool {
+        self.completion.result.is_ok()
+    }
+
+    pub fn is_refused(&self) -> bool {
+        matches!(self.completion.result, Err(Error::Refused(_)))
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        matches!(self.completion.result, Err(Error::Unknown(_)))
+    }
+}
+
+impl World {
+    /// The client is told of the last `known` machines.
+    pub fn new(seed: u64, machines: usize, known: usize) -> World {
+        let addresses: Vec<Address> = (machines - known..machines).map(|m| m.to_string().into()).collect();
+        World {
+            moods: vec![Mood::Serves(1); machines],
+            leader: 0,
+            stamps: true,
+            sent: Vec::new(),
+            dials: 0,
+            ended: BTreeMap::new(),
+            now: Time::ZERO,
+            router: Router::new(seed, &addresses),
+            submitted: 0,
+            sockets: BTreeMap::new(),
+            news: BTreeMap::new(),
+            posted: 0,
+        }
+    }
+
+    /// A client that has a stamp, the route and a connection to the leader.
+    pub fn warm(machines: usize) -> World {
+        let mut world = World::new(1, machines, machines);
+        assert!(world.run(put("a")).is_ok());
+        world.sent.clear();
+        world
+    }
+
+    pub fn submit(&mut self, op: Op) -> usize {
+        self.submitted += 1;
+        let deadline = self.now + Duration::from_millis(TIMEOUT_MS);
+        self.router.submit(self.now, op, deadline, (self.submitted, self.now));
+        self.submitted
+    }
+
+    pub fn run(&mut self, op: Op) -> Ended {
+        let tag = self.submit(op);
+        self.finish(tag)
+    }
+
+    pub fn finish(&mut self, tag: usize) -> Ended {
+        while !self.ended.contains_key(&tag) {
+            assert!(self.now < Time::NEVER, "the operation never ended");
+            self.pass(1);
+        }
+        self.ended.remove(&tag).unwrap()
+    }
+
+    pub fn kill(&mut self, machine: usize) {
+        self.moods[machine] = Mood::Dead;
+        for (connection, _) in self.sockets.clone().into_iter().filter(|&(_, m)| m == machine) {
+            self.sockets.remove(&connection);
+            self.router.handle_closed(self.now, connection);
+        }
+    }
+
+    /// Polls only when there is news or the router asked for it, as a real driver would.
+    pub fn pass(&mut self, ms: u64) {
+        let end = self.now + Duration::from_millis(ms);
+        loop {
+            let mut effects = Vec::new();
+            let wake = self.router.poll(self.now, &mut effects);
+            assert!(wake > self.now);
+            effects.into_iter().for_each(|effect| self.carry_out(effect));
+            let next = self.news.keys().next().map_or(wake, |&(at, _)| at.min(wake));
+            self.now = next.min(end);
+            if next > end {
+                return;
+            }
+            while let Some(entry) = self.news.first_entry().filter(|entry| entry.key().0 <= self.now) {
+                match entry.remove() {
+                    (id, News::Connected) => self.router.handle_connected(self.now, id),
+                    (id, News::Closed) => self.router.handle_closed(self.now, id),
+                    (id, News::Response(response)) => self.router.handle_response(self.now, id, *response),
+                }
+            }
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect<(usize, Time)>) {
+        match effect {
+            Effect::Connect(id, address) => {
+                let machine = address.parse().unwrap();
+                self.dials += 1;
+                self.sockets.insert(id, machine);
+                match self.moods[machine] {
+                    Mood::Dead => self.post(1, id, News::Closed),
+                    Mood::Frozen => {}
+                    _ => self.post(1, id, News::Connected),
+                }
+            }
+            Effect::Send(id, request) => {
+                let Some(&to) = self.sockets.get(&id) else { return };
+                if let Some((delay, response)) = self.answer(to, &request) {
+                    self.post(delay, id, News::Response(Box::new(response)));
+                }
+                self.sent.push(Sent { at_ms: self.now.as_micros() / 1000, to, request });
+            }
+            Effect::Close(id) => drop(self.sockets.remove(&id)),
+            Effect::Done((tag, began), completion) => {
+                let took_ms = (self.now - began).as_millis() as u64;
+                assert!(self.ended.insert(tag, Ended { took_ms, completion }).is_none());
+            }
+        }
+    }
+
+    fn answer(&self, machine: usize, request: &Request) -> Option<(u64, Response)> {
+        let is_dead_key = request.op.point() == Some(rightlink_tree::Point::At(b"dead"));
+        let (delay, failure) = match self.moods[machine] {
+            Mood::Frozen | Mood::Dead => return None,
+            Mood::Searches if is_dead_key => (1200, Some(FailureKind::Unavailable)),
+            Mood::Searches => (1, None),
+            Mood::Serves(delay) => (delay, None),
+            Mood::Fails(kind, delay) => (delay, Some(kind)),
+        };
+        let outcome = match (failure, &request.op) {
+            (Some(kind), _) => Outcome::failed(kind, format!("{kind:?}")),
+            (None, Op::Write { .. }) => Outcome::Written,
+            (None, Op::Locate { .. }) => Outcome::Located { path: Vec::new() },
+            (None, _) => Outcome::Value(None),
+        };
+        let mut response = Response::plain(request.id, outcome);
+        response.stamp = self.stamps.then_some(Stamp(self.now.as_micros() / 1000));
+        if failure.is_none() && (machine != self.leader || request.group.is_none()) {
+            response.forwards = u32::from(machine != self.leader);
+            response.route = Some(Box::new(Route {
+                fences: Fences::all(),
+                group: GroupId(1),
+                leader: self.leader.to_string().into(),
+                replicas: (0..self.moods.len().min(3)).map(|m| m.to_string().into()).collect(),
+            }));
+        }
+        Some((delay, response))
+    }
+
+    fn post(&mut self, delay_ms: u64, connection: ConnectionId, news: News) {
+        self.posted += 1;
+        self.news.insert((self.now + Duration::from_millis(delay_ms), self.posted), (connection, news));
+    }
+}

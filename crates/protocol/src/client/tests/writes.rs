@@ -1,0 +1,96 @@
+//! Ids and stamps, and the line between refused and unknown.
+
+use rightlink_wire::{FailureKind, Op};
+
+use super::world::*;
+
+fn locates(world: &World) -> usize {
+    world.sent.iter().filter(|sent| matches!(sent.request.op, Op::Locate { .. })).count()
+}
+
+#[test]
+fn one_locate_fetches_a_stamp_for_all_writes_and_again_after_a_minute() {
+    let mut world = World::new(1, 3, 3);
+    for round in 1..=2 {
+        let tags: Vec<_> = (0..100).map(|_| world.submit(put("a"))).collect();
+        assert!(tags.into_iter().all(|tag| world.finish(tag).is_ok()));
+        assert_eq!(locates(&world), round);
+        world.pass(61_000);
+    }
+    assert!(write_id(world.sent.last().unwrap()).unwrap().stamp.0 > 61_000);
+}
+
+#[test]
+fn no_write_is_sent_without_a_stamp() {
+    let mut world = World::new(1, 3, 3);
+    world.stamps = false;
+    assert!(world.run(put("a")).is_refused());
+    assert_eq!(locates(&world), world.sent.len());
+}
+
+#[test]
+fn a_write_does_not_wait_long_for_a_stamp_from_a_dead_range() {
+    let mut world = World::new(1, 1, 1);
+    world.moods[0] = Mood::Searches;
+    world.submit(put("dead"));
+    let ended = world.run(put("a"));
+    assert!(ended.is_ok() && ended.took_ms < 60);
+}
+
+#[test]
+fn a_slow_write_holds_back_settled_below() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Serves(50);
+    let slow = world.submit(put("a"));
+    world.pass(0);
+    world.moods[0] = Mood::Serves(1);
+    world.run(put("b"));
+    world.run(put("c"));
+    world.finish(slow);
+    world.run(put("d"));
+    let ids: Vec<_> =
+        world.sent.iter().filter_map(write_id).map(|id| (id.number, id.settled_below)).collect();
+    assert_eq!(ids, [(2, 2), (3, 2), (4, 2), (5, 5)]);
+}
+
+#[test]
+fn a_write_whose_answer_was_lost_is_unknown_and_keeps_its_id() {
+    let mut world = World::warm(3);
+    world.moods.fill(Mood::Fails(FailureKind::Unavailable, 1));
+    let tag = world.submit(put("a"));
+    world.pass(0);
+    world.kill(0);
+    let ended = world.finish(tag);
+    assert!(ended.is_unknown() && ended.took_ms == TIMEOUT_MS);
+    assert!((20..200).contains(&world.sent.len()));
+    assert!(world.sent.iter().all(|sent| write_id(sent) == write_id(&world.sent[0])));
+}
+
+#[test]
+fn with_a_frozen_leader_and_no_majority_reads_are_refused_and_writes_unknown() {
+    let mut world = World::warm(3);
+    world.moods = vec![Mood::Frozen, Mood::Frozen, Mood::Fails(FailureKind::Unavailable, 1)];
+    let (write, read) = (world.submit(put("a")), world.submit(get("a")));
+    let (write, read) = (world.finish(write), world.finish(read));
+    assert!(read.is_refused() && read.took_ms < 2000);
+    assert!(write.is_unknown() && write.took_ms == TIMEOUT_MS);
+}
+
+#[test]
+fn a_late_answer_to_the_first_attempt_completes_the_write() {
+    let mut world = World::warm(3);
+    world.moods = vec![Mood::Serves(900), Mood::Fails(FailureKind::Unavailable, 1), Mood::Dead];
+    let ended = world.run(put("a"));
+    assert!(ended.is_ok() && ended.took_ms == 900 && world.sent.len() == 2);
+}
+
+#[test]
+fn final_failures_are_not_retried() {
+    for kind in [FailureKind::DiskFull, FailureKind::Invalid, FailureKind::Forgotten] {
+        let mut world = World::warm(3);
+        world.moods[0] = Mood::Fails(kind, 1);
+        let ended = world.run(put("a"));
+        assert!(!ended.is_ok() && world.sent.len() == 1);
+        assert_eq!(ended.is_unknown(), kind == FailureKind::Forgotten);
+    }
+}
