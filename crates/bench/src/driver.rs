@@ -1,0 +1,38 @@
+//! What the generator needs from a store. [`crate::ClusterDriver`] is Rightlink's.
+
+use std::time::Instant;
+
+use rightlink_wire::{Op, Outcome};
+
+/// The clients of one thread, numbered from zero.
+pub trait Driver: Send {
+    /// Starts an operation without waiting for it. It completes exactly once, within the store's timeout.
+    fn submit(&mut self, now: Instant, client: usize, ticket: Ticket, op: Op);
+
+    /// Sends what was submitted, and waits until something happens, or until `deadline`.
+    fn wait(&mut self, deadline: Instant, completions: &mut Vec<Completion>);
+
+    /// Breaks every connection, as a restarting switch would.
+    fn disconnect(&mut self);
+}
+
+/// Names an operation while it is under way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ticket(pub usize);
+
+#[derive(Debug)]
+pub struct Completion {
+    pub ticket: Ticket,
+    pub result: Result<Outcome, Failed>,
+    /// The client's own attempts, plus the forwards that were made for the one that succeeded.
+    pub hops: u32,
+    pub root_restarts: u32,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Failed {
+    #[error("refused: {0}")]
+    Refused(String),
+    #[error("outcome unknown: {0}")]
+    Unknown(String),
+}

@@ -1,0 +1,46 @@
+//! Connects the clients before the clock starts.
+
+use std::time::{Duration, Instant};
+
+use rightlink_wire::Op;
+
+use crate::BenchError;
+use crate::driver::{Driver, Ticket};
+
+/// Few enough that no machine's queue of new connections overflows.
+const AT_ONCE: usize = 32;
+/// Clients that have not had their turn by then connect when they first need to.
+const PATIENCE: Duration = Duration::from_secs(30);
+
+/// Sends each client its greeting. Some may fail, as they will if a range is down, but not all.
+pub fn greet(
+    driver: &mut impl Driver,
+    greetings: impl IntoIterator<Item = (usize, Op)>,
+) -> Result<(), BenchError> {
+    let deadline = Instant::now() + PATIENCE;
+    let mut greetings = greetings.into_iter().enumerate();
+    let (mut under_way, mut answered) = (0, false);
+    let (mut completions, mut failure) = (Vec::new(), None);
+    loop {
+        let now = Instant::now();
+        let hopeless = !answered && failure.is_some();
+        let room = if now < deadline && !hopeless { AT_ONCE - under_way } else { 0 };
+        for (ticket, (client, op)) in greetings.by_ref().take(room) {
+            driver.submit(now, client, Ticket(ticket), op);
+            under_way += 1;
+        }
+        if under_way == 0 {
+            return failure
+                .filter(|_| hopeless)
+                .map_or(Ok(()), |failure| Err(BenchError::Unreachable(failure)));
+        }
+        driver.wait(now + PATIENCE, &mut completions);
+        under_way -= completions.len();
+        for completion in completions.drain(..) {
+            match completion.result {
+                Ok(_) => answered = true,
+                Err(cause) => failure = Some(cause),
+            }
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! One thread's share of the load: each request goes out when it is due, and is timed from then.
+//!
+//! A scanner that falls behind queues nothing. It only remembers which of its operations is next, so overload
+//! costs no memory.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::time::{Duration, Instant};
+
+use slab::Slab;
+
+use crate::driver::{Completion, Driver, Ticket};
+use crate::tally::{Sample, Tally, WINDOW, keep_example};
+use crate::workload::{CLOCK_SKEW, Check, Kind, Progress, Scanner, Workload};
+
+/// After sending this many requests, look for answers before sending more.
+const SEND_BATCH: usize = 128;
+
+#[derive(Clone, Copy)]
+pub struct Pace {
+    pub start: Instant,
+    pub duration: Duration,
+    pub timeout: Duration,
+    /// How many requests one client may have under way.
+    pub depth: usize,
+    pub reconnect_every: Option<Duration>,
+}
+
+/// A scanner, and the client of this thread that it sends through.
+#[derive(Clone, Copy)]
+pub struct Seat {
+    pub scanner: Scanner,
+    pub client: usize,
+}
+
+pub struct OpenLoop<'a, D> {
+    workload: &'a Workload,
+    driver: D,
+    pace: Pace,
+    seats: Vec<Seat>,
+    /// For each seat, when the first of its current run of failed operations was due.
+    failing_since: Vec<Option<Duration>>,
+    clients: Vec<Client>,
+    /// Seats by their next due time. Each is here, or waiting for its client, or finished.
+    agenda: BinaryHeap<Reverse<(Duration, usize)>>,
+    under_way: Slab<Request>,
+    tally: Tally,
+}
+
+#[derive(Clone, Default)]
+struct Client {
+    under_way: usize,
+    waiting: VecDeque<usize>,
+}
+
+struct Request {
+    seat: usize,
+    due: Duration,
+    check: Check,
+}
+
+impl<'a, D: Driver> OpenLoop<'a, D> {
+    pub fn new(workload: &'a Workload, driver: D, seats: Vec<Seat>, pace: Pace) -> OpenLoop<'a, D> {
+        let clients = seats.iter().map(|seat| seat.client + 1).max().unwrap_or(0);
+        let mut open_loop = OpenLoop {
+            workload,
+            driver,
+            pace,
+            failing_since: vec![None; seats.len()],
+            seats,
+            clients: vec![Client::default(); clients],
+            agenda: BinaryHeap::new(),
+            under_way: Slab::new(),
+            tally: Tally { elapsed: pace.duration, ..Tally::default() },
+        };
+        (0..open_loop.seats.len()).for_each(|seat| open_loop.schedule(seat));
+        open_loop
+    }
+
+    pub fn run(mut self) -> Tally {
+        let mut completions = Vec::new();
+        let mut next_reconnect = self.pace.reconnect_every.unwrap_or(Duration::MAX);
+        loop {
+            let now = self.pace.start.elapsed();
+            if now >= next_reconnect && next_reconnect < self.pace.duration {
+                next_reconnect += self.pace.reconnect_every.unwrap_or_default();
+                self.driver.disconnect();
+            }
+            self.send_what_is_due(now);
+            let wake = match self.agenda.peek() {
+                Some(&Reverse((due, _))) => due,
+                None if self.under_way.is_empty() => return self.tally,
+                None => now + self.pace.timeout,
+            };
+            self.driver.wait(self.pace.start + wake, &mut completions);
+            let now = self.pace.start.elapsed();
+            for completion in completions.drain(..) {
+                self.complete(completion, now);
+            }
+        }
+    }
+
+    fn schedule(&mut self, seat: usize) {
+        self.agenda.extend(self.workload.due(&self.seats[seat].scanner).map(|due| Reverse((due, seat))));
+    }
+
+    fn send_what_is_due(&mut self, now: Duration) {
+        for _ in 0..SEND_BATCH {
+            let Some(&Reverse((due, seat))) = self.agenda.peek().filter(|next| next.0.0 <= now) else {
+                return;
+            };
+            self.agenda.pop();
+            let client = &mut self.clients[self.seats[seat].client];
+            if client.under_way < self.pace.depth {
+                self.tally.lag_micros.record((now - due).as_micros() as u64);
+                self.send(seat, now);
+            } else {
+                client.waiting.push_back(seat);
+            }
+        }
+    }
+
+    /// Sends the seat's next operation that is still worth sending.
+    fn send(&mut self, seat: usize, now: Duration) {
+        while let Some(due) = self.workload.due(&self.seats[seat].scanner).filter(|&due| due <= now) {
+            let Seat { scanner, client } = &mut self.seats[seat];
+            if now - due >= self.pace.timeout {
+                let kind = self.workload.skip(scanner);
+                keep_example(
+                    &mut self.tally.error_examples,
+                    "not sent: it waited for the whole timeout behind others",
+                );
+                self.record(seat, kind, due, now, true);
+                continue;
+            }
+            let task = self.workload.next(scanner);
+            let ticket = Ticket(self.under_way.insert(Request { seat, due, check: task.check }));
+            self.clients[*client].under_way += 1;
+            self.driver.submit(self.pace.start + now, *client, ticket, task.op);
+            break;
+        }
+        let Seat { scanner, client } = &self.seats[seat];
+        let client = &mut self.clients[*client];
+        // A backlog is the store's doing, and must not reach the agenda, where it would count as our lag.
+        if client.under_way == self.pace.depth && self.workload.due(scanner).is_some_and(|due| due <= now) {
+            client.waiting.push_back(seat);
+        } else {
+            self.schedule(seat);
+        }
+    }
+
+    fn complete(&mut self, completion: Completion, now: Duration) {
+        let request = &mut self.under_way[completion.ticket.0];
+        let client = self.seats[request.seat].client;
+        let mut failed = false;
+        match completion.result.as_ref().map(|outcome| request.check.judge(self.workload, outcome)) {
+            Ok(Ok(Progress::Done)) => {}
+            Ok(Ok(Progress::Continue(op))) if now - request.due < self.pace.timeout => {
+                self.count_hops(&completion);
+                return self.driver.submit(self.pace.start + now, client, completion.ticket, op);
+            }
+            Ok(Ok(Progress::Continue(_))) => {
+                failed = true;
+                keep_example(&mut self.tally.error_examples, "a scan ran out of time between two pages");
+            }
+            Ok(Err(wrong)) => {
+                self.tally.wrong_answers += 1;
+                keep_example(&mut self.tally.wrong_examples, &wrong);
+            }
+            Err(failure) => {
+                failed = true;
+                keep_example(&mut self.tally.error_examples, failure);
+            }
+        }
+        self.count_hops(&completion);
+        let Request { seat, due, check } = self.under_way.remove(completion.ticket.0);
+        self.record(seat, check.kind(), due, now, failed);
+        self.make_room(client, now);
+    }
+
+    fn count_hops(&mut self, completion: &Completion) {
+        if completion.result.is_ok() {
+            self.tally.hops.record(completion.hops.into());
+        }
+        self.tally.root_restarts += u64::from(completion.root_restarts);
+    }
+
+    fn make_room(&mut self, client: usize, now: Duration) {
+        self.clients[client].under_way -= 1;
+        while self.clients[client].under_way < self.pace.depth
+            && let Some(seat) = self.clients[client].waiting.pop_front()
+        {
+            self.send(seat, now);
+        }
+    }
+
+    fn record(&mut self, seat: usize, kind: Kind, due: Duration, now: Duration, failed: bool) {
+        let stalled_since = self.failing_since[seat].map_or(due, |since| since.min(due));
+        self.failing_since[seat] = failed.then_some(stalled_since);
+        self.tally.max_stall = self.tally.max_stall.max(now - stalled_since);
+        if !failed {
+            self.tally.elapsed = self.tally.elapsed.max(now.saturating_sub(CLOCK_SKEW));
+        }
+        // Slow clocks make the last operations due just after the end. They get no window of their own.
+        let due_by = due.min(self.pace.duration.saturating_sub(Duration::from_nanos(1)));
+        self.tally.record(&Sample {
+            kind,
+            at_busiest_depot: self.seats[seat].scanner.is_at_busiest_depot(),
+            window: (due_by.as_secs() / WINDOW.as_secs()) as usize,
+            ended: now,
+            latency: if failed { self.pace.timeout.max(now - due) } else { now - due },
+            failed,
+        });
+    }
+}

@@ -1,0 +1,207 @@
+//! The figures of a run, as JSON and as text.
+
+use std::fmt;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::tally::{ByKind, Histogram, Latencies, TICK, Tally, WINDOW};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// Operations that were answered, a second.
+    pub achieved_rate: f64,
+    #[serde(flatten)]
+    pub overall: Breakdown,
+    pub wrong_answers: u64,
+    /// The longest that any scanner went without an answer while it had a request due.
+    pub max_stall_ms: f64,
+    pub hops_mean: f64,
+    pub hops_p99: u64,
+    pub root_restarts: u64,
+    /// Part of every latency. If it is not small, the generator needs more cores.
+    pub generator_lag_p99_ms: f64,
+    pub busiest_depot: Breakdown,
+    pub windows: Vec<Window>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub timeline: Vec<Moment>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub preload: Option<Preloaded>,
+    pub wrong_examples: Vec<String>,
+    pub error_examples: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Breakdown {
+    /// The counts are totals, and each percentile is that of the worst kind.
+    #[serde(flatten)]
+    pub worst: Figures,
+    pub by_kind: Kinds,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Kinds {
+    pub insert: Figures,
+    pub lookup: Figures,
+    pub scan: Figures,
+}
+
+/// A failed operation counts among the latencies, as no less than the timeout.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Figures {
+    pub operations: u64,
+    pub errors: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub max_ms: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Window {
+    pub start_s: u64,
+    #[serde(flatten)]
+    pub figures: Breakdown,
+}
+
+/// The operations that ended in one tenth of a second.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Moment {
+    pub start_ms: u64,
+    pub answered: u64,
+    pub errors: u64,
+    pub slowest_ms: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Preloaded {
+    pub records: u64,
+    pub seconds: f64,
+}
+
+impl Report {
+    pub(crate) fn new(tally: Tally, timeline: bool, preload: Option<Preloaded>) -> Report {
+        let mut total = ByKind::default();
+        tally.windows.iter().for_each(|window| total.add(window));
+        let overall = Breakdown::of(&total);
+        let answered = overall.worst.operations - overall.worst.errors;
+        let windows = (0..).zip(&tally.windows);
+        let moments = (0..).zip(if timeline { &tally.ticks[..] } else { &[] }).map(|(index, tick)| Moment {
+            start_ms: index * TICK.as_millis() as u64,
+            answered: tick.answered,
+            errors: tick.errors,
+            slowest_ms: millis(tick.slowest),
+        });
+        Report {
+            achieved_rate: (answered as f64 / tally.elapsed.as_secs_f64().max(1e-9) * 10.0).round() / 10.0,
+            overall,
+            wrong_answers: tally.wrong_answers,
+            max_stall_ms: millis(tally.max_stall),
+            hops_mean: (tally.hops.0.mean() * 1e4).round() / 1e4,
+            hops_p99: tally.hops.0.value_at_quantile(0.99),
+            root_restarts: tally.root_restarts,
+            generator_lag_p99_ms: quantile_ms(&tally.lag_micros, 0.99),
+            busiest_depot: Breakdown::of(&tally.busiest_depot),
+            windows: windows
+                .map(|(index, window)| Window {
+                    start_s: index * WINDOW.as_secs(),
+                    figures: Breakdown::of(window),
+                })
+                .collect(),
+            timeline: moments.collect(),
+            preload,
+            wrong_examples: tally.wrong_examples,
+            error_examples: tally.error_examples,
+        }
+    }
+}
+
+impl Breakdown {
+    fn of(kinds: &ByKind) -> Breakdown {
+        let [insert, lookup, scan] = kinds.0.each_ref().map(Figures::of);
+        Breakdown { worst: insert.worse(lookup).worse(scan), by_kind: Kinds { insert, lookup, scan } }
+    }
+}
+
+impl Figures {
+    fn of(latencies: &Latencies) -> Figures {
+        let [p50_ms, p99_ms, p999_ms, max_ms] =
+            [0.5, 0.99, 0.999, 1.0].map(|q| quantile_ms(&latencies.micros, q));
+        Figures {
+            operations: latencies.micros.0.len(),
+            errors: latencies.errors,
+            p50_ms,
+            p99_ms,
+            p999_ms,
+            max_ms,
+        }
+    }
+
+    fn worse(self, other: Figures) -> Figures {
+        Figures {
+            operations: self.operations + other.operations,
+            errors: self.errors + other.errors,
+            p50_ms: self.p50_ms.max(other.p50_ms),
+            p99_ms: self.p99_ms.max(other.p99_ms),
+            p999_ms: self.p999_ms.max(other.p999_ms),
+            max_ms: self.max_ms.max(other.max_ms),
+        }
+    }
+}
+
+fn quantile_ms(micros: &Histogram, quantile: f64) -> f64 {
+    micros.0.value_at_quantile(quantile) as f64 / 1000.0
+}
+
+fn millis(span: Duration) -> f64 {
+    span.as_micros() as f64 / 1000.0
+}
+
+impl fmt::Display for Figures {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Figures { operations, errors, p50_ms, p99_ms, p999_ms, max_ms } = self;
+        write!(f, "{operations:>12}{errors:>9}{p50_ms:>10.2}{p99_ms:>10.2}{p999_ms:>10.2}{max_ms:>10.2}")
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(Preloaded { records, seconds }) = self.preload {
+            write!(f, "preloaded {records} records in {seconds:.1} s")?;
+            if self.windows.is_empty() {
+                return Ok(());
+            }
+            writeln!(f, "\n")?;
+        }
+        writeln!(f, "{:14}  operations   errors    p50 ms    p99 ms  p99.9 ms    max ms", "")?;
+        let Kinds { insert, lookup, scan } = &self.overall.by_kind;
+        for (name, figures) in [("inserts", insert), ("lookups", lookup), ("scans", scan)] {
+            writeln!(f, "{name:14}{figures}")?;
+        }
+        writeln!(f, "{:14}{}", "busiest depot", self.busiest_depot.worst)?;
+        for window in &self.windows {
+            writeln!(f, "{:14}{}", format!("from {} s", window.start_s), window.figures.worst)?;
+        }
+        for Moment { start_ms, answered, errors, slowest_ms } in &self.timeline {
+            writeln!(
+                f,
+                "{:14}{:>12}{errors:>9}{slowest_ms:>40.2}",
+                format!("at {start_ms} ms"),
+                answered + errors
+            )?;
+        }
+        writeln!(f, "\n{:.0} operations a second, {} wrong answers", self.achieved_rate, self.wrong_answers)?;
+        writeln!(
+            f,
+            "longest stall {:.1} ms, generator's own lag {:.2} ms (p99)",
+            self.max_stall_ms, self.generator_lag_p99_ms
+        )?;
+        write!(
+            f,
+            "{:.3} hops (p99 {}), {} restarts from the root",
+            self.hops_mean, self.hops_p99, self.root_restarts
+        )?;
+        self.error_examples.iter().try_for_each(|example| write!(f, "\nerror: {example}"))?;
+        self.wrong_examples.iter().try_for_each(|example| write!(f, "\nWRONG: {example}"))
+    }
+}

@@ -1,0 +1,149 @@
+//! A run from start to end: preload, connect, measure, report.
+
+use std::num::NonZero;
+use std::path::Path;
+use std::time::{Duration, Instant};
+use std::{fs, io, thread};
+
+use crate::driver::Driver;
+use crate::greet::greet;
+use crate::open_loop::{OpenLoop, Pace, Seat};
+use crate::preload::{self, Preload};
+use crate::report::Preloaded;
+use crate::tally::Tally;
+use crate::workload::Workload;
+use crate::{Args, BenchError, Report};
+
+/// Requests that a pipelined client may have under way.
+const PIPELINE_DEPTH: usize = 4096;
+/// Operations a second that leave a thread idle about half the time.
+const RATE_PER_THREAD: u64 = 50_000;
+const PIPELINED_RATE_PER_THREAD: u64 = 150_000;
+const MAX_THREADS: usize = 16;
+const MAX_PRELOAD_THREADS: usize = 8;
+
+/// One thread's part of the clients.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    pub clients: usize,
+    /// How many threads there are in all.
+    pub threads: usize,
+}
+
+/// Runs the workload on any store. `connect` makes each thread's driver.
+pub fn run_with<D: Driver>(
+    connect: impl Fn(Share) -> io::Result<D> + Sync,
+    timeout: Duration,
+    args: &Args,
+) -> Result<Report, BenchError> {
+    args.validate().map_err(BenchError::BadOptions)?;
+    let workload = Workload::new(args);
+    let preloaded = if args.preload > 0 { Some(preload(&connect, &workload, args)?) } else { None };
+    let tally =
+        if args.duration.is_zero() { Tally::default() } else { measure(&connect, &workload, timeout, args)? };
+    if let Some(path) = &args.large.save {
+        let saved =
+            serde_json::to_vec(&tally).map_err(io::Error::from).and_then(|json| fs::write(path, json));
+        saved.map_err(|source| BenchError::File { path: path.clone(), source })?;
+    }
+    Ok(Report::new(tally, args.timeline, preloaded))
+}
+
+pub(crate) fn merge(args: &Args) -> Result<Report, BenchError> {
+    let load = |path: &Path| -> io::Result<Tally> { Ok(serde_json::from_slice(&fs::read(path)?)?) };
+    let mut total = Tally::default();
+    for path in &args.large.merge {
+        total = total.merge(load(path).map_err(|source| BenchError::File { path: path.clone(), source })?);
+    }
+    Ok(Report::new(total, args.timeline, None))
+}
+
+fn preload<D: Driver>(
+    connect: &(impl Fn(Share) -> io::Result<D> + Sync),
+    workload: &Workload,
+    args: &Args,
+) -> Result<Preloaded, BenchError> {
+    let preload = Preload::new(workload, args.preload, args.large.shard);
+    let clients = preload::CLIENTS_PER_THREAD;
+    let threads =
+        thread_count(args, (preload.stretches() as usize).div_ceil(clients).min(MAX_PRELOAD_THREADS));
+    let began = Instant::now();
+    let outcomes = in_parallel(0..threads, |thread| {
+        let mut driver = connect(Share { clients, threads })?;
+        greet(&mut driver, workload.scanners().take(1).map(|scanner| (0, workload.greeting(&scanner))))?;
+        preload.work(driver, thread == 0)
+    });
+    outcomes.into_iter().collect::<Result<(), _>>()?;
+    Ok(Preloaded { records: preload.loaded(), seconds: began.elapsed().as_secs_f64() })
+}
+
+fn measure<D: Driver>(
+    connect: &(impl Fn(Share) -> io::Result<D> + Sync),
+    workload: &Workload,
+    timeout: Duration,
+    args: &Args,
+) -> Result<Tally, BenchError> {
+    let seating = seat_scanners(workload, args);
+    let threads = seating.len();
+    let greeted = in_parallel(seating, |seats| {
+        let clients = seats.iter().map(|seat| seat.client + 1).max().unwrap_or(0);
+        let mut driver = connect(Share { clients, threads })?;
+        // In a random order, so that one depot that is down does not look like a cluster that is.
+        let mut greetings: Vec<_> =
+            seats.iter().map(|seat| (seat.client, workload.greeting(&seat.scanner))).collect();
+        fastrand::shuffle(&mut greetings);
+        greet(&mut driver, greetings).map(|()| (driver, seats))
+    });
+    let greeted = greeted.into_iter().collect::<Result<Vec<_>, _>>()?;
+
+    eprintln!("measuring");
+    let pace = Pace {
+        // The threads must be running before the first request is due.
+        start: Instant::now() + Duration::from_millis(20),
+        duration: args.duration,
+        timeout,
+        depth: if args.connections.is_some() { PIPELINE_DEPTH } else { 1 },
+        reconnect_every: args.traffic.reconnect_every,
+    };
+    let tallies = in_parallel(greeted, |(driver, seats)| {
+        let open_loop = OpenLoop::new(workload, driver, seats, pace);
+        thread::sleep(pace.start.saturating_duration_since(Instant::now()));
+        open_loop.run()
+    });
+    Ok(tallies.into_iter().fold(Tally::default(), Tally::merge))
+}
+
+/// Gives each scanner a client, and each client a thread.
+fn seat_scanners(workload: &Workload, args: &Args) -> Vec<Vec<Seat>> {
+    let shard = args.large.shard;
+    let scanners = workload.scanners().count();
+    let clients = shard.part_of(args.connections.unwrap_or(args.clients)).min(scanners);
+    let per_thread = if args.connections.is_some() { PIPELINED_RATE_PER_THREAD } else { RATE_PER_THREAD };
+    let wanted = args.rate.div_ceil(per_thread * u64::from(shard.count)) as usize;
+    let threads = thread_count(args, wanted.min(MAX_THREADS)).min(clients);
+    let mut seating = vec![Vec::new(); threads];
+    for (index, scanner) in workload.scanners().enumerate() {
+        // An application server works for every depot. A client of its own stays with one.
+        let client = if args.connections.is_some() { index % clients } else { index * clients / scanners };
+        seating[client % threads].push(Seat { scanner, client: client / threads });
+    }
+    seating
+}
+
+fn thread_count(args: &Args, wanted: usize) -> usize {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    args.threads.map_or(wanted.min(cores), usize::from)
+}
+
+fn in_parallel<I: Send, O: Send>(
+    inputs: impl IntoIterator<Item = I>,
+    work: impl Fn(I) -> O + Sync,
+) -> Vec<O> {
+    thread::scope(|scope| {
+        let threads: Vec<_> = inputs.into_iter().map(|input| scope.spawn(|| work(input))).collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
+    })
+}

@@ -1,0 +1,165 @@
+//! What was measured, in a form that adds up across threads and across generators.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::workload::Kind;
+
+pub const WINDOW: Duration = Duration::from_secs(10);
+pub const TICK: Duration = Duration::from_millis(100);
+const MAX_EXAMPLES: usize = 5;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// By when the operations were due.
+    pub windows: Vec<ByKind>,
+    pub busiest_depot: ByKind,
+    /// By when they ended.
+    pub ticks: Vec<Tick>,
+    pub hops: Histogram,
+    /// How late the generator itself was, for requests that had nothing to wait for.
+    pub lag_micros: Histogram,
+    pub root_restarts: u64,
+    pub wrong_answers: u64,
+    pub max_stall: Duration,
+    /// From the start until the last answer, and at least the duration that was asked for.
+    pub elapsed: Duration,
+    pub wrong_examples: Vec<String>,
+    pub error_examples: Vec<String>,
+}
+
+/// Indexed by [`Kind`].
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ByKind(pub [Latencies; 3]);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Latencies {
+    /// Failed operations are among them.
+    pub micros: Histogram,
+    pub errors: u64,
+}
+
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Tick {
+    pub answered: u64,
+    pub errors: u64,
+    pub slowest: Duration,
+}
+
+/// One operation that has ended.
+pub struct Sample {
+    pub kind: Kind,
+    pub at_busiest_depot: bool,
+    pub window: usize,
+    pub ended: Duration,
+    pub latency: Duration,
+    pub failed: bool,
+}
+
+impl Tally {
+    pub fn record(&mut self, sample: &Sample) {
+        grown(&mut self.windows, sample.window).record(sample);
+        if sample.at_busiest_depot {
+            self.busiest_depot.record(sample);
+        }
+        let tick =
+            grown(&mut self.ticks, (sample.ended.as_millis() as u64 / TICK.as_millis() as u64) as usize);
+        if sample.failed {
+            tick.errors += 1;
+        } else {
+            tick.answered += 1;
+            tick.slowest = tick.slowest.max(sample.latency);
+        }
+    }
+
+    pub fn merge(mut self, other: Tally) -> Tally {
+        for (index, window) in other.windows.iter().enumerate() {
+            grown(&mut self.windows, index).add(window);
+        }
+        for (index, theirs) in other.ticks.iter().enumerate() {
+            let tick = grown(&mut self.ticks, index);
+            tick.answered += theirs.answered;
+            tick.errors += theirs.errors;
+            tick.slowest = tick.slowest.max(theirs.slowest);
+        }
+        self.busiest_depot.add(&other.busiest_depot);
+        self.hops.add(&other.hops);
+        self.lag_micros.add(&other.lag_micros);
+        self.root_restarts += other.root_restarts;
+        self.wrong_answers += other.wrong_answers;
+        self.max_stall = self.max_stall.max(other.max_stall);
+        self.elapsed = self.elapsed.max(other.elapsed);
+        other.wrong_examples.iter().for_each(|example| keep_example(&mut self.wrong_examples, example));
+        other.error_examples.iter().for_each(|example| keep_example(&mut self.error_examples, example));
+        self
+    }
+}
+
+pub fn keep_example(examples: &mut Vec<String>, example: &(impl ToString + ?Sized)) {
+    if examples.len() < MAX_EXAMPLES {
+        let example = example.to_string();
+        if !examples.contains(&example) {
+            examples.push(example);
+        }
+    }
+}
+
+fn grown<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
+    if items.len() <= index {
+        items.resize_with(index + 1, T::default);
+    }
+    &mut items[index]
+}
+
+impl ByKind {
+    fn record(&mut self, sample: &Sample) {
+        let latencies = &mut self.0[sample.kind as usize];
+        latencies.micros.record(sample.latency.as_micros() as u64);
+        latencies.errors += u64::from(sample.failed);
+    }
+
+    pub fn add(&mut self, other: &ByKind) {
+        for (ours, theirs) in self.0.iter_mut().zip(&other.0) {
+            ours.micros.add(&theirs.micros);
+            ours.errors += theirs.errors;
+        }
+    }
+}
+
+/// Accurate to 1%, and rounding up. Saved as pairs of a value and a count.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<(u64, u64)>", into = "Vec<(u64, u64)>")]
+pub struct Histogram(pub hdrhistogram::Histogram<u64>);
+
+impl Histogram {
+    pub fn record(&mut self, value: u64) {
+        self.0.record(value).expect("the histogram grows as needed");
+    }
+
+    fn add(&mut self, other: &Histogram) {
+        self.0.add(&other.0).expect("the histogram grows as needed");
+    }
+}
+
+impl Default for Histogram {
+    fn default() -> Histogram {
+        Histogram(hdrhistogram::Histogram::new(2).expect("two digits are allowed"))
+    }
+}
+
+impl From<Vec<(u64, u64)>> for Histogram {
+    fn from(counts: Vec<(u64, u64)>) -> Histogram {
+        let mut histogram = Histogram::default();
+        for (value, count) in counts {
+            histogram.0.record_n(value.min(u64::MAX / 4), count).expect("the histogram grows as needed");
+        }
+        histogram
+    }
+}
+
+impl From<Histogram> for Vec<(u64, u64)> {
+    fn from(histogram: Histogram) -> Vec<(u64, u64)> {
+        histogram.0.iter_recorded().map(|step| (step.value_iterated_to(), step.count_at_value())).collect()
+    }
+}

@@ -1,0 +1,194 @@
+//! Judges each answer by what had been acknowledged, to any client, when the request was sent.
+//!
+//! The cluster may hold anything besides. A row of another run must still verify, and any other row must be
+//! in order and in bounds. This finds lost, stale, misplaced and damaged records at full speed. Which of two
+//! overwrites came last it cannot tell; that is for `rightlink-history`.
+
+use std::ops::Range;
+
+use rightlink_wire::{Op, Outcome, Page, Scan};
+
+use super::depot::{Depot, Slot};
+use super::record::{Edition, Key, show};
+use super::{Kind, Workload};
+
+/// What the answer to one operation must be.
+pub struct Check {
+    depot: usize,
+    answer: Answer,
+}
+
+pub enum Progress {
+    Done,
+    /// The page was short. Send this, and judge its answer with the same check.
+    Continue(Op),
+}
+
+enum Answer {
+    Written { slot: Slot, edition: Edition },
+    Value(Expected),
+    Rows(Box<RowsCheck>),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Expected {
+    pub key: Key,
+    pub known: Fate,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Fate {
+    Unsure,
+    /// Other runs with the same seed may have overwritten it.
+    Preloaded,
+    Inserted,
+    Overwritten,
+}
+
+/// The marks of 64 slots at one moment.
+#[derive(Clone, Copy)]
+pub(super) struct Known {
+    acknowledged: u64,
+    overwritten: u64,
+}
+
+struct RowsCheck {
+    /// What is left of the scan.
+    scan: Scan,
+    first: Slot,
+    /// The slots that have not been looked for yet.
+    slots: Range<Slot>,
+    /// From the word of `first` on.
+    known: Vec<Known>,
+    /// The next row that may not be passed over.
+    awaited: Option<Expected>,
+}
+
+impl Known {
+    pub fn now(depot: &Depot, word: u64) -> Known {
+        Known { acknowledged: depot.acknowledged(word), overwritten: depot.overwritten.word(word) }
+    }
+
+    pub fn of(self, slot: Slot) -> Fate {
+        match (self.acknowledged & slot.bit() != 0, self.overwritten & slot.bit() != 0) {
+            (false, _) => Fate::Unsure,
+            (true, true) => Fate::Overwritten,
+            (true, false) if slot < Slot::NOW => Fate::Preloaded,
+            (true, false) => Fate::Inserted,
+        }
+    }
+}
+
+impl Check {
+    pub(super) fn written(depot: usize, slot: Slot, edition: Edition) -> Check {
+        Check { depot, answer: Answer::Written { slot, edition } }
+    }
+
+    pub(super) fn value(depot: usize, expected: Expected) -> Check {
+        Check { depot, answer: Answer::Value(expected) }
+    }
+
+    pub(super) fn rows(index: usize, depot: &Depot, slots: Range<Slot>, scan: Scan) -> Check {
+        let known = (slots.start.word()..=slots.end.word()).map(|word| Known::now(depot, word)).collect();
+        let rows = RowsCheck { scan, first: slots.start, slots, known, awaited: None };
+        Check { depot: index, answer: Answer::Rows(Box::new(rows)) }
+    }
+
+    pub fn kind(&self) -> Kind {
+        match self.answer {
+            Answer::Written { .. } => Kind::Insert,
+            Answer::Value(_) => Kind::Lookup,
+            Answer::Rows(_) => Kind::Scan,
+        }
+    }
+
+    /// Says what is wrong with the answer, if anything is. From here on, reads must show this write.
+    pub fn judge(&mut self, workload: &Workload, outcome: &Outcome) -> Result<Progress, String> {
+        let depot = &workload.depots[self.depot];
+        match (&mut self.answer, outcome) {
+            (Answer::Written { slot, edition: Edition::ORIGINAL }, Outcome::Written) => {
+                depot.inserted.set(*slot)
+            }
+            (Answer::Written { slot, .. }, Outcome::Written) => depot.overwritten.set(*slot),
+            (Answer::Value(expected), Outcome::Value(value)) => {
+                expected.judge(workload, value.as_deref()).map_err(|wrong| format!("lookup: {wrong}"))?;
+            }
+            (Answer::Rows(rows), Outcome::Page(page)) => {
+                let progress = rows.judge(workload, depot, page);
+                return progress.map_err(|wrong| format!("scan from {}: {wrong}", show(&rows.scan.from)));
+            }
+            _ => return Err(format!("{:?} was answered with {outcome:?}", self.kind())),
+        }
+        Ok(Progress::Done)
+    }
+}
+
+impl Expected {
+    fn judge(&self, workload: &Workload, value: Option<&[u8]>) -> Result<(), String> {
+        let is_ours = |edition: Edition| edition.0 >> 32 == u64::from(workload.signature);
+        let problem = match (value.map(|value| self.key.edition_of(value)), self.known) {
+            (None, Fate::Unsure) => return Ok(()),
+            (None, _) => "is missing, though its insert was acknowledged",
+            (Some(None), _) => "has a value that was never written to it",
+            (Some(Some(Edition::ORIGINAL)), Fate::Overwritten) => {
+                "has its first value, though an overwrite was acknowledged"
+            }
+            (Some(Some(edition)), Fate::Inserted) if edition != Edition::ORIGINAL && !is_ours(edition) => {
+                "has an earlier run's value, though this run's insert was acknowledged"
+            }
+            _ => return Ok(()),
+        };
+        Err(format!("{} {problem}", show(&self.key.0)))
+    }
+}
+
+impl RowsCheck {
+    fn judge(&mut self, workload: &Workload, depot: &Depot, page: &Page) -> Result<Progress, String> {
+        let mut previous = None;
+        for (key, value) in page.rows.iter() {
+            self.scan.max_rows = self.scan.max_rows.checked_sub(1).ok_or("more rows than were asked for")?;
+            if key < &self.scan.from[..] || self.scan.to.as_deref().is_some_and(|to| key >= to) {
+                return Err(format!("{} is out of bounds", show(key)));
+            }
+            if previous.replace(key).is_some_and(|previous| previous >= key) {
+                return Err(format!("{} is repeated or out of order", show(key)));
+            }
+            self.require_none_before(workload, depot, Some(key))?;
+            let expected = self.awaited.take_if(|expected| expected.key.0 == key);
+            let foreign = || Key::recognise(key).map(|key| Expected { key, known: Fate::Unsure });
+            expected.or_else(foreign).map_or(Ok(()), |expected| expected.judge(workload, Some(value)))?;
+        }
+        self.require_none_before(workload, depot, page.cursor.as_deref())?;
+        let Some(cursor) = &page.cursor else { return Ok(Progress::Done) };
+        if *cursor < self.scan.from || previous.is_some_and(|last| last >= &cursor[..]) {
+            return Err(format!("the cursor {} goes back", show(cursor)));
+        }
+        self.scan.resume(cursor.clone());
+        let done = self.scan.max_rows == 0 || self.scan.is_empty();
+        Ok(if done { Progress::Done } else { Progress::Continue(Op::Scan(self.scan.clone())) })
+    }
+
+    /// The scan has reached `bound`, or its end. No acknowledged key may be left behind.
+    fn require_none_before(
+        &mut self,
+        workload: &Workload,
+        depot: &Depot,
+        bound: Option<&[u8]>,
+    ) -> Result<(), String> {
+        while self.awaited.is_none() && !self.slots.is_empty() {
+            let slot = self.slots.start;
+            self.slots.start.0 += 1;
+            let known = self.known[(slot.word() - self.first.word()) as usize].of(slot);
+            if known != Fate::Unsure {
+                let (key, on_time) = depot.key(slot, &workload.traffic);
+                self.awaited = (on_time || slot == self.first).then_some(Expected { key, known });
+            }
+        }
+        match self.awaited {
+            Some(passed) if bound.is_none_or(|bound| passed.key.0[..] < *bound) => {
+                passed.judge(workload, None)
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,253 @@
+//! What is asked, when, and which answers are right. Nothing here knows of sockets, threads or any one store.
+//!
+//! No record is kept. A key follows from its slot on a depot's time line (`depot`), a value from its key
+//! (`record`), and one bit for each slot says that its insert was acknowledged (`marks`).
+
+mod check;
+mod depot;
+mod layout;
+mod marks;
+mod record;
+
+use std::ops::Range;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rightlink_wire::{Op, Scan, Write};
+
+use crate::args::{Args, Traffic};
+pub use check::{Check, Progress};
+use check::{Expected, Known};
+use depot::{Depot, Era, Slot, fraction};
+pub(crate) use record::MIN_VALUE_BYTES;
+use record::{Edition, mix};
+
+/// How far apart scanners' clocks are.
+pub const CLOCK_SKEW: Duration = Duration::from_millis(50);
+const RECENT: Duration = Duration::from_secs(1);
+/// However slow a depot is, this many slots count as recent.
+const MIN_RECENT_SLOTS: u64 = 64;
+const SHORT_SCAN_ROWS: u32 = 20;
+const LONG_SCAN_ROWS: u32 = 2000;
+const HOT_KEYS: u64 = 4;
+/// The preloaded records are dated as if they had come in at Tollgate's own rate.
+const PAST_INSERTS_PER_SECOND: f64 = 150_000.0;
+/// A seed stands for a second in the year that begins here, 2026.
+const SEEDED_EPOCH: Duration = Duration::from_secs(1_767_225_600);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Insert,
+    Lookup,
+    Scan,
+}
+
+impl Kind {
+    pub const ALL: [Kind; 3] = [Kind::Insert, Kind::Lookup, Kind::Scan];
+}
+
+pub struct Workload {
+    depots: Vec<Depot>,
+    traffic: Traffic,
+    /// Marks this run's overwrites. Unlike all else it is random even with a seed.
+    signature: u32,
+}
+
+/// One scanner's place in its depot's time line.
+#[derive(Clone, Copy, Debug)]
+pub struct Scanner {
+    depot: usize,
+    next: Slot,
+    clock_behind_nanos: u64,
+}
+
+pub struct Task {
+    pub op: Op,
+    pub check: Check,
+}
+
+impl Scanner {
+    pub fn is_at_busiest_depot(&self) -> bool {
+        self.depot == 0
+    }
+}
+
+impl Workload {
+    pub fn new(args: &Args) -> Workload {
+        let shard = args.large.shard;
+        let seed = args.seed.unwrap_or_else(|| fastrand::u64(..));
+        let origin = match args.seed {
+            Some(seed) => SEEDED_EPOCH + Duration::from_secs(mix(seed, 0) % (365 * 86_400)),
+            None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or(SEEDED_EPOCH),
+        };
+        let rate = args.rate as f64 / f64::from(shard.count);
+        let shares = layout::zipf_shares(args.depots, args.traffic.zipf);
+        let scanners = layout::scanners(shard.part_of(args.clients), &shares);
+        let records = layout::apportion(args.past_records(), &shares);
+        let operations = layout::apportion((rate * args.duration.as_secs_f64()) as u64, &shares);
+        let depot = |number: u32| {
+            let index = number as usize - 1;
+            let past = Era {
+                seed: mix(seed, number.into()),
+                slots: records[index],
+                origin_nanos: origin.as_nanos() as u64,
+                gap_nanos: 1e9 * args.past_records() as f64
+                    / PAST_INSERTS_PER_SECOND
+                    / records[index].max(1) as f64,
+            };
+            let present = Era {
+                seed: mix(past.seed, shard.index.into()),
+                slots: operations[index],
+                origin_nanos: (origin + args.large.later_by).as_nanos() as u64,
+                gap_nanos: args.duration.as_nanos() as f64 / operations[index].max(1) as f64,
+            };
+            Depot::new(number, scanners[index], past, present)
+        };
+        Workload {
+            depots: (1..=args.depots).map(depot).collect(),
+            traffic: args.traffic.clone(),
+            signature: fastrand::u32(1..),
+        }
+    }
+
+    /// In the order of their depots.
+    pub fn scanners(&self) -> impl Iterator<Item = Scanner> {
+        self.depots.iter().enumerate().flat_map(|(index, depot)| {
+            (0..depot.scanners).map(move |turn| Scanner {
+                depot: index,
+                next: Slot(Slot::NOW.0 + turn),
+                clock_behind_nanos: mix(depot.present.seed ^ 2, turn) % CLOCK_SKEW.as_nanos() as u64,
+            })
+        })
+    }
+
+    /// How long after the start the scanner's next operation is due, if it has one left.
+    pub fn due(&self, scanner: &Scanner) -> Option<Duration> {
+        let depot = &self.depots[scanner.depot];
+        // Without a phase of its own, each depot would fire its first slot at the start.
+        let turn = (scanner.next.0 - Slot::NOW.0) as f64 + fraction(depot.present.seed);
+        let nanos = (turn * depot.present.gap_nanos) as u64 + scanner.clock_behind_nanos;
+        let burst = self.traffic.burst_every.map_or(1, |period| period.as_nanos() as u64);
+        (scanner.next < depot.slots().end).then(|| Duration::from_nanos(nanos - nanos % burst))
+    }
+
+    /// Takes the scanner's next operation. Call it only when the operation is about to be sent, since what
+    /// has been acknowledged by then is what the answer must show.
+    pub fn next(&self, scanner: &mut Scanner) -> Task {
+        let (index, slot) = (scanner.depot, scanner.next);
+        let (kind, mut rng) = self.advance(scanner);
+        let depot = &self.depots[index];
+        let hot = (rng.f64() < self.traffic.hot_keys && depot.past.slots > 0)
+            .then(|| Slot(Slot::NOW.0 - rng.u64(1..=HOT_KEYS.min(depot.past.slots))));
+        if kind == Kind::Insert {
+            let overwrites = rng.f64() < self.traffic.overwrites;
+            return match hot.or_else(|| overwrites.then(|| recent(depot, slot, &mut rng)).flatten()) {
+                Some(target) => {
+                    self.put(index, target, Edition(u64::from(self.signature) << 32 | slot.0 & 0xFFFF_FFFF))
+                }
+                None => self.put(index, slot, Edition::ORIGINAL),
+            };
+        }
+        let old = rng.f64() < self.traffic.old_reads;
+        let target = hot.or_else(|| old.then(|| self.any_age(depot, slot, &mut rng)).flatten());
+        // A depot that has no record yet is asked for one that does not exist.
+        let target = target.or_else(|| recent(depot, slot, &mut rng)).unwrap_or(slot);
+        match kind {
+            Kind::Scan if rng.f64() < self.traffic.long_scans => self.scan(index, target, LONG_SCAN_ROWS),
+            Kind::Scan => self.scan(index, target, SHORT_SCAN_ROWS),
+            _ => self.get(index, target),
+        }
+    }
+
+    /// Gives up the scanner's next operation unsent.
+    pub fn skip(&self, scanner: &mut Scanner) -> Kind {
+        self.advance(scanner).0
+    }
+
+    /// A lookup at the scanner's right edge, to open the connection that it will need.
+    pub fn greeting(&self, scanner: &Scanner) -> Op {
+        self.get(scanner.depot, Slot::NOW).op
+    }
+
+    /// The inserts of these preloaded records, which are numbered from 0 in the order of their keys.
+    pub fn preload(&self, records: Range<u64>) -> impl Iterator<Item = Op> + Send {
+        let mut first = 0;
+        self.depots.iter().enumerate().flat_map(move |(index, depot)| {
+            let within =
+                |record: u64| depot.slots().start.0 + record.saturating_sub(first).min(depot.past.slots);
+            let slots = within(records.start)..within(records.end);
+            first += depot.past.slots;
+            slots.map(move |slot| self.put(index, Slot(slot), Edition::ORIGINAL).op)
+        })
+    }
+
+    fn advance(&self, scanner: &mut Scanner) -> (Kind, Rng) {
+        let depot = &self.depots[scanner.depot];
+        let mut rng = Rng::with_seed(mix(depot.present.seed, scanner.next.0));
+        scanner.next.0 += depot.scanners;
+        let kind = match rng.f64() {
+            draw if draw < self.traffic.mix.inserts => Kind::Insert,
+            draw if draw < self.traffic.mix.inserts + self.traffic.mix.scans => Kind::Scan,
+            _ => Kind::Lookup,
+        };
+        (kind, rng)
+    }
+
+    /// Every record is about as likely as any other, whether it was preloaded or not.
+    fn any_age(&self, depot: &Depot, now: Slot, rng: &mut Rng) -> Option<Slot> {
+        let inserted = (now.0 - Slot::NOW.0) as f64 * self.inserts_per_slot();
+        let in_past = rng.f64() * (depot.past.slots as f64 + inserted) < depot.past.slots as f64;
+        pick(depot, if in_past { depot.slots().start..Slot::NOW } else { Slot::NOW..now }, rng)
+    }
+
+    fn inserts_per_slot(&self) -> f64 {
+        self.traffic.mix.inserts * (1.0 - self.traffic.overwrites) * (1.0 - self.traffic.hot_keys)
+    }
+
+    fn put(&self, depot: usize, slot: Slot, edition: Edition) -> Task {
+        let (key, _) = self.depots[depot].key(slot, &self.traffic);
+        let write =
+            Write::Put { key: key.to_bytes(), value: key.value(edition, self.traffic.value_bytes as usize) };
+        Task { op: Op::Write { id: None, write }, check: Check::written(depot, slot, edition) }
+    }
+
+    fn get(&self, depot: usize, slot: Slot) -> Task {
+        let (key, _) = self.depots[depot].key(slot, &self.traffic);
+        let expected = Expected { key, known: Known::now(&self.depots[depot], slot.word()).of(slot) };
+        Task { op: Op::Get { key: key.to_bytes() }, check: Check::value(depot, expected) }
+    }
+
+    fn scan(&self, index: usize, slot: Slot, rows: u32) -> Task {
+        let depot = &self.depots[index];
+        let (key, on_time) = depot.key(slot, &self.traffic);
+        let to = Some(Bytes::copy_from_slice(&(depot.number + 1).to_be_bytes()));
+        let scan = Scan { from: key.to_bytes(), to, reverse: false, max_rows: rows, max_bytes: 0 };
+        // Half as many again as the rows should span. Of a key that is out of place we know no neighbours.
+        let slots =
+            if on_time { (1.5 * f64::from(rows) / self.inserts_per_slot().max(0.05)) as u64 } else { 1 };
+        Task {
+            op: Op::Scan(scan.clone()),
+            check: Check::rows(index, depot, slot..Slot(slot.0 + slots), scan),
+        }
+    }
+}
+
+/// A record of the last second. If the run has inserted none, the end of the preload stands in.
+fn recent(depot: &Depot, now: Slot, rng: &mut Rng) -> Option<Slot> {
+    let before = |end: Slot, era: &Era| {
+        let slots = ((RECENT.as_nanos() as f64 / era.gap_nanos) as u64).max(MIN_RECENT_SLOTS);
+        Slot(end.0.saturating_sub(slots)).max(depot.slots().start)..end
+    };
+    pick(depot, before(now, &depot.present), rng).or_else(|| pick(depot, before(Slot::NOW, &depot.past), rng))
+}
+
+/// An acknowledged record at or just after a random slot in the range.
+fn pick(depot: &Depot, slots: Range<Slot>, rng: &mut Rng) -> Option<Slot> {
+    const TRIES: usize = 4;
+    (0..if slots.is_empty() { 0 } else { TRIES }).find_map(|_| {
+        let slot = Slot(rng.u64(slots.start.0..slots.end.0));
+        let following = depot.acknowledged(slot.word()) >> (slot.0 % 64);
+        (following != 0).then(|| Slot(slot.0 + u64::from(following.trailing_zeros())))
+    })
+}

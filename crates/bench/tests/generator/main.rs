@@ -1,0 +1,117 @@
+//! The generator against a store in memory: it makes the promised load, and sees what goes wrong.
+
+mod sockets;
+mod store;
+
+use std::time::Duration;
+
+use rightlink_bench::Args;
+use store::{Bug, Store, TIMEOUT};
+
+const RUN: &str = "--rate 40000 --clients 100 --duration 500ms --threads 2";
+
+#[test]
+fn the_standard_workload_has_the_promised_shape() {
+    let store = Store::default();
+    let report = store.bench(&format!("{RUN} --preload 5000"));
+    assert_eq!(
+        (report.overall.worst.operations, report.overall.worst.errors, report.wrong_answers),
+        (20_000, 0, 0)
+    );
+    let is_about = |count: u64, share: f64| (count as f64 / 20_000.0 - share).abs() < 0.02;
+    let kinds = &report.overall.by_kind;
+    assert!(is_about(kinds.insert.operations, 0.3) && is_about(kinds.scan.operations, 0.2), "{report}");
+    assert!(is_about(report.busiest_depot.worst.operations, 0.17), "{report}");
+
+    let records = store.snapshot();
+    let overwrites = 5000 + kinds.insert.operations - records.len() as u64;
+    assert!((20..150).contains(&overwrites), "{overwrites} overwrites");
+    assert!(records.iter().all(|(key, value)| (key.len(), value.len()) == (4 + 8 + 18, 100)));
+}
+
+#[test]
+fn every_kind_of_wrong_answer_is_seen() {
+    use Bug::*;
+    let of_keys = [LoseInsert, LoseOverwrite, MissKey, TruncateValue, NeighboursValue];
+    let of_scans = [FlipBit, SkipRow, RepeatRow, SwapRows, EndScanEarly, CursorSkips, RowBeforeBound];
+    std::thread::scope(|scope| {
+        for bug in of_keys.into_iter().chain(of_scans) {
+            scope.spawn(move || {
+                let report = Store::with(bug).bench(&format!("{RUN} --overwrites 0.1"));
+                assert!(report.wrong_answers > 0 && !report.wrong_examples.is_empty(), "{bug:?} went unseen");
+            });
+        }
+    });
+}
+
+#[test]
+fn no_variation_raises_a_false_alarm_among_the_records_of_earlier_runs() {
+    let store = Store::default();
+    store.records.lock().unwrap().insert(b"\0\0\0\x01\xFF someone else's"[..].into(), "value".into());
+    let variations = [
+        "--seed 1",
+        "--seed 1 --overwrites 1",
+        "--seed 1 --mix 60/0/40 --long-scans 0.02",
+        "--seed 1 --value-bytes 1001 --hot-keys 0.5",
+        "--stuck-clocks 0.3 --ahead-clocks 0.3 --backward-clocks 0.3",
+        "--late 0.5 --late-by 3h --burst-every 50ms",
+        "--random-keys --zipf 0",
+        "--connections 3 --depots 1",
+    ];
+    for variation in variations {
+        let report =
+            store.bench(&format!("--rate 40000 --duration 200ms --threads 2 --preload 2000 {variation}"));
+        assert_eq!(
+            (report.overall.worst.operations, report.wrong_answers),
+            (8000, 0),
+            "{variation}\n{report}"
+        );
+    }
+}
+
+#[test]
+fn a_seed_makes_the_same_keys_and_no_seed_new_ones() {
+    let keys = |seed: &str| {
+        let store = Store::default();
+        store.bench(&format!("--duration 100ms --preload 100 --overwrites 0 {seed}"));
+        store.snapshot()
+    };
+    assert_eq!(keys("--seed 7"), keys("--seed 7"));
+    let first = keys("");
+    assert!(keys("").keys().all(|key| !first.contains_key(key)));
+}
+
+#[test]
+fn a_failure_counts_as_a_miss() {
+    let report = Store::with(Bug::Refuse).bench(RUN);
+    assert!(report.overall.worst.errors > 2000 && report.wrong_answers == 0, "{report}");
+    assert!(report.overall.worst.p99_ms >= TIMEOUT.as_millis() as f64, "{report}");
+}
+
+#[test]
+fn a_stall_delays_every_request_that_falls_due_in_it() {
+    let report = Store::with(Bug::Freeze(Duration::from_millis(200))).bench(RUN);
+    // Timed from when they were sent, only one request in 10,000 would be slow.
+    assert!(report.max_stall_ms >= 200.0 && report.overall.worst.p99_ms >= 150.0, "{report}");
+}
+
+#[test]
+fn shards_add_up_to_one_run() {
+    let (whole, sharded, dir) = (Store::default(), Store::default(), tempfile::tempdir().unwrap());
+    whole.bench("--seed 3 --preload 70000 --duration 0s");
+    for shard in 0..3 {
+        sharded.bench(&format!("--seed 3 --preload 70000 --duration 0s --shard {shard}/3"));
+    }
+    assert_eq!(whole.snapshot().len(), 70_000);
+    assert!(whole.snapshot() == sharded.snapshot());
+
+    let files = [0, 1].map(|shard| {
+        let file = dir.path().join(shard.to_string()).display().to_string();
+        sharded.bench(&format!("{RUN} --seed 3 --preloaded 70000 --shard {shard}/2 --save {file}"));
+        file
+    });
+    let args = Args::from_words(&format!("--merge {}", files.join(" "))).unwrap();
+    let merged = rightlink_bench::run(&[], TIMEOUT, args).unwrap();
+    assert_eq!((merged.overall.worst.operations, merged.wrong_answers), (20_000, 0));
+    assert!(Store::default().bench(&format!("{RUN} --seed 3 --preloaded 70000")).wrong_answers > 0);
+}
