@@ -1,0 +1,61 @@
+//! A short, blocking conversation with another machine, held as its client. Only for use off the event loops.
+
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::{ClusterId, codec};
+use rightlink_wire::{Hello, MAX_PEER_FRAME, Op, Outcome, Request, Response, frame};
+
+use crate::address;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Call {
+    socket: TcpStream,
+    input: BytesMut,
+    /// The cluster that the other machine is in, if any.
+    pub cluster: Option<ClusterId>,
+}
+
+impl Call {
+    pub fn open(address: &str) -> io::Result<Call> {
+        let socket = TcpStream::connect_timeout(&address::resolve(address)?, CONNECT_TIMEOUT)?;
+        socket.set_read_timeout(Some(ANSWER_TIMEOUT))?;
+        socket.set_write_timeout(Some(ANSWER_TIMEOUT))?;
+        let mut call = Call { socket, input: BytesMut::new(), cluster: None };
+        let answer = call.exchange(|out| Hello::new(None).encode_frame(out))?;
+        let hello = Hello::decode(answer).map_err(io::Error::other)?;
+        call.cluster = hello.cluster.map(ClusterId);
+        hello.error.map_or(Ok(call), |reason| Err(io::Error::other(reason)))
+    }
+
+    pub fn ask(&mut self, request: &AdminRequest) -> io::Result<AdminReply> {
+        let request = Request { id: 1, group: None, op: Op::Admin(codec::encode(request).into()) };
+        let answer = self.exchange(|out| request.encode_frame(out))?;
+        match Response::decode(answer).map_err(io::Error::other)?.outcome {
+            Outcome::Admin(reply) => codec::decode(&reply).map_err(io::Error::other),
+            Outcome::Failed(failure) => Err(io::Error::other(failure.message)),
+            _ => Err(io::Error::other("the answer does not fit the question")),
+        }
+    }
+
+    fn exchange(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> io::Result<Bytes> {
+        let mut out = Vec::new();
+        encode(&mut out);
+        self.socket.write_all(&out)?;
+        let mut chunk = [0; 4096];
+        loop {
+            if let Some(frame) = frame::split(&mut self.input, MAX_PEER_FRAME).map_err(io::Error::other)? {
+                return Ok(frame);
+            }
+            match self.socket.read(&mut chunk)? {
+                0 => return Err(ErrorKind::UnexpectedEof.into()),
+                len => self.input.extend_from_slice(&chunk[..len]),
+            }
+        }
+    }
+}

@@ -1,0 +1,112 @@
+//! One client's connection, and the limits that keep it from harming the others.
+
+use std::io;
+
+use rightlink_wire::{FailureKind, MAX_CLIENT_FRAME, Outcome, Request, Response, WireError};
+
+use crate::stream::{Input, Stream};
+
+/// After so many, the other connections have their turn.
+const REQUESTS_PER_TURN: usize = 512;
+const MIN_WINDOW: usize = 32;
+const MAX_WINDOW: usize = 8192;
+/// We stop reading when this much is unsent, or would be if all requests in flight were answered.
+const REPLY_BUDGET_BYTES: usize = 8 << 20;
+/// That forecast can be wrong. Beyond this much, reads lose their answers.
+const MAX_UNSENT_BYTES: usize = 4 * REPLY_BUDGET_BYTES;
+
+pub struct Connection {
+    pub stream: Stream,
+    in_flight: usize,
+    /// A moving average. It starts high, so that a new client's window opens only as replies prove small.
+    typical_reply_bytes: usize,
+    /// The stream may hold a whole frame, which no event would announce.
+    may_hold_frame: bool,
+    /// No more requests will be read. The connection closes when those in flight are answered.
+    ending: bool,
+}
+
+impl Connection {
+    pub fn new(stream: Stream) -> Connection {
+        Connection {
+            stream,
+            in_flight: 0,
+            typical_reply_bytes: 32 * 1024,
+            may_hold_frame: true,
+            ending: false,
+        }
+    }
+
+    pub fn should_read(&self) -> bool {
+        (self.may_hold_frame || self.stream.is_readable()) && self.has_room()
+    }
+
+    pub fn should_write(&self) -> bool {
+        self.stream.unsent_bytes() > 0 || self.is_finished()
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.ending && self.in_flight == 0 && self.stream.unsent_bytes() == 0
+    }
+
+    fn has_room(&self) -> bool {
+        let forecast = self.stream.unsent_bytes() + self.in_flight * self.typical_reply_bytes;
+        let window_is_open =
+            self.in_flight < MIN_WINDOW || (self.in_flight < MAX_WINDOW && forecast < REPLY_BUDGET_BYTES);
+        !self.ending && window_is_open && self.stream.unsent_bytes() < REPLY_BUDGET_BYTES
+    }
+
+    /// Reads this connection's share of a turn. `take` passes a request on, or gives its answer at once.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        mut take: impl FnMut(Request) -> Option<Response>,
+    ) -> io::Result<()> {
+        // Frames that are here already go first, or a client that sends faster than we serve would fill memory.
+        if !self.may_hold_frame && self.has_room() {
+            self.ending = self.stream.fill(scratch)? == Input::Ended;
+            self.may_hold_frame = true;
+        }
+        for _ in 0..REQUESTS_PER_TURN {
+            if !self.has_room() {
+                break;
+            }
+            let Some(frame) = self.stream.next_frame(MAX_CLIENT_FRAME).transpose() else {
+                self.may_hold_frame = false;
+                break;
+            };
+            self.in_flight += 1;
+            let answer = match frame.and_then(Request::decode) {
+                Ok(request) => take(request),
+                Err(error) => Some(self.reject(error)),
+            };
+            if let Some(response) = answer {
+                self.reply(response);
+            }
+        }
+        Ok(())
+    }
+
+    fn reject(&mut self, error: WireError) -> Response {
+        let (id, message) = if let WireError::UnknownOp { id } = error {
+            (id, format!("{error}. Nothing was changed."))
+        } else {
+            // After garbage there is no telling where the next frame begins.
+            self.ending = true;
+            (0, format!("{error}. It changed nothing, and the connection will be closed."))
+        };
+        Response::plain(id, Outcome::failed(FailureKind::Invalid, message))
+    }
+
+    pub fn reply(&mut self, mut response: Response) {
+        self.in_flight -= 1;
+        let before = self.stream.unsent_bytes();
+        let is_read = matches!(response.outcome, Outcome::Value(_) | Outcome::Page(_));
+        if is_read && before > MAX_UNSENT_BYTES {
+            let message = "too many replies are waiting to be read on this connection. Nothing was changed.";
+            response.outcome = Outcome::failed(FailureKind::Overloaded, message);
+        }
+        response.encode_frame(self.stream.output());
+        self.typical_reply_bytes = (15 * self.typical_reply_bytes + self.stream.unsent_bytes() - before) / 16;
+    }
+}

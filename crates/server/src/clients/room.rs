@@ -1,0 +1,172 @@
+//! The client connections of one thread.
+
+use std::collections::VecDeque;
+use std::{io, mem};
+
+use mio::event::Event;
+use mio::{Registry, Token};
+use rightlink_protocol::ClientId;
+use rightlink_wire::{FailureKind, Outcome, Request, Response};
+use slab::Slab;
+
+use super::connection::Connection;
+use crate::mailbox::{EventLoop, Mailbox};
+use crate::stream::Stream;
+
+const READ_BYTES: usize = 64 * 1024;
+/// When so many requests wait for the machine to look at them, more would only be answered late.
+const MAX_BACKLOG: usize = 32 * 1024;
+
+// From its high bits down, a `ClientId` holds a serial number, a slot and a room. The last two find the
+// connection without a search, and the first keeps a late reply from the slot's next tenant.
+const ROOM_BITS: u32 = 4;
+const SLOT_BITS: u32 = 20;
+pub const MAX_ROOMS: usize = 1 << ROOM_BITS;
+/// A room's tokens are below this.
+pub const MAX_SLOTS: usize = 1 << SLOT_BITS;
+
+pub fn room_of(client: ClientId) -> usize {
+    client.0 as usize % MAX_ROOMS
+}
+
+fn slot_of(client: ClientId) -> usize {
+    (client.0 >> ROOM_BITS) as usize % MAX_SLOTS
+}
+
+pub struct Room {
+    number: usize,
+    registry: Registry,
+    entrance: Mailbox<Stream>,
+    seats: Slab<Seat>,
+    last_serial: u64,
+    to_read: Vec<usize>,
+    to_write: Vec<usize>,
+    scratch: Vec<u8>,
+}
+
+struct Seat {
+    client: ClientId,
+    connection: Connection,
+    listed_to_read: bool,
+    listed_to_write: bool,
+}
+
+impl Room {
+    pub fn new(number: usize, events: &EventLoop) -> io::Result<Room> {
+        assert!(number < MAX_ROOMS);
+        Ok(Room {
+            number,
+            registry: events.registry()?,
+            entrance: events.mailbox(),
+            seats: Slab::new(),
+            last_serial: 0,
+            to_read: Vec::new(),
+            to_write: Vec::new(),
+            scratch: vec![0; READ_BYTES],
+        })
+    }
+
+    pub fn entrance(&self) -> Mailbox<Stream> {
+        self.entrance.clone()
+    }
+
+    /// Whether there is more to read that no event will announce.
+    pub fn is_busy(&self) -> bool {
+        !self.to_read.is_empty()
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        let Token(slot) = event.token();
+        if let Some(seat) = self.seats.get_mut(slot) {
+            seat.connection.stream.handle_event(event);
+            self.list(slot);
+        }
+    }
+
+    /// Gives each connection that has something to say one turn. `backlog` requests are waiting already.
+    pub fn read(&mut self, requests: &mut VecDeque<(ClientId, Request)>, backlog: usize) {
+        self.seat_arrivals();
+        let mut slots = mem::take(&mut self.to_read);
+        for &slot in &slots {
+            let Some(seat) = self.seats.get_mut(slot) else { continue };
+            seat.listed_to_read = false;
+            let result = seat.connection.read(&mut self.scratch, |request| {
+                if backlog > MAX_BACKLOG {
+                    return Some(overloaded(&request));
+                }
+                requests.push_back((seat.client, request));
+                None
+            });
+            self.settle(slot, result);
+        }
+        slots.clear();
+        slots.append(&mut self.to_read);
+        self.to_read = slots;
+    }
+
+    /// The reply is dropped if the client has gone.
+    pub fn reply(&mut self, client: ClientId, response: Response) {
+        let slot = slot_of(client);
+        if let Some(seat) = self.seats.get_mut(slot).filter(|seat| seat.client == client) {
+            seat.connection.reply(response);
+            self.list(slot);
+        }
+    }
+
+    /// One write for each connection that has replies, however many.
+    pub fn flush(&mut self) {
+        let mut slots = mem::take(&mut self.to_write);
+        for slot in slots.drain(..) {
+            let Some(seat) = self.seats.get_mut(slot) else { continue };
+            let result = seat.connection.stream.flush();
+            // It stays marked until after this, or a full socket would be listed again at once.
+            self.settle(slot, result);
+            if let Some(seat) = self.seats.get_mut(slot) {
+                seat.listed_to_write = false;
+            }
+        }
+        slots.append(&mut self.to_write);
+        self.to_write = slots;
+    }
+
+    fn seat_arrivals(&mut self) {
+        let mut arrivals = VecDeque::new();
+        self.entrance.take_all(&mut arrivals);
+        for mut stream in arrivals {
+            let slot = self.seats.vacant_key();
+            if slot >= MAX_SLOTS || stream.watch(&self.registry, Token(slot)).is_err() {
+                continue;
+            }
+            self.last_serial += 1;
+            let id = (self.last_serial << SLOT_BITS | slot as u64) << ROOM_BITS | self.number as u64;
+            let (client, connection) = (ClientId(id), Connection::new(stream));
+            self.seats.insert(Seat { client, connection, listed_to_read: false, listed_to_write: false });
+            self.list(slot);
+        }
+    }
+
+    fn settle(&mut self, slot: usize, result: io::Result<()>) {
+        if result.is_err() || self.seats[slot].connection.is_finished() {
+            self.seats.remove(slot);
+        } else {
+            self.list(slot);
+        }
+    }
+
+    fn list(&mut self, slot: usize) {
+        let seat = &mut self.seats[slot];
+        if !seat.listed_to_read && seat.connection.should_read() {
+            seat.listed_to_read = true;
+            self.to_read.push(slot);
+        }
+        if !seat.listed_to_write && seat.connection.should_write() {
+            seat.listed_to_write = true;
+            self.to_write.push(slot);
+        }
+    }
+}
+
+fn overloaded(request: &Request) -> Response {
+    let message = "this machine has more requests than it can serve. Nothing was changed. Slow down.";
+    Response::plain(request.id, Outcome::failed(FailureKind::Overloaded, message))
+}

@@ -1,0 +1,99 @@
+//! The data directory, which holds an `identity` file and one folder, `data-CLUSTER-MACHINE`, for the disk.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use rightlink_wire::Address;
+use rustix::fs::{FlockOperation, flock};
+use rustix::io::Errno;
+
+use crate::ServerError;
+use crate::identity::{Identity, Owner, Unreadable};
+
+const IDENTITY: &str = "identity";
+const IDENTITY_DRAFT: &str = "identity.new";
+/// The last is there if the directory is the root of a file system.
+const EXPECTED_ENTRIES: [&str; 3] = [IDENTITY, IDENTITY_DRAFT, "lost+found"];
+
+pub struct Directory {
+    path: PathBuf,
+    /// The lock is on the directory itself, so taking it leaves nothing behind in one that we then reject.
+    locked: File,
+}
+
+pub enum Contents {
+    Empty,
+    Member(Box<Identity>),
+    /// There is data, but the identity file is missing or damaged. The cluster can tell us what was in it.
+    Orphaned(Owner),
+}
+
+impl Directory {
+    /// Creates the directory if there is none.
+    pub fn lock(path: &Path) -> Result<Directory, ServerError> {
+        let bad = |cause| ServerError::BadDirectory { path: path.to_owned(), cause };
+        let locked = create_durably(path).and_then(|()| File::open(path)).map_err(bad)?;
+        match flock(&locked, FlockOperation::NonBlockingLockExclusive) {
+            Ok(()) => Ok(Directory { path: path.to_owned(), locked }),
+            Err(Errno::WOULDBLOCK) => Err(ServerError::Locked(path.to_owned())),
+            Err(other) => Err(bad(other.into())),
+        }
+    }
+
+    /// Says what the directory holds, if a machine at this address may use it.
+    pub fn inspect(&self, address: &Address) -> Result<Contents, ServerError> {
+        let path = self.path.join(IDENTITY);
+        match fs::read(&path).as_deref().map(Identity::decode) {
+            Ok(Ok(identity)) if identity.address == *address => Ok(Contents::Member(Box::new(identity))),
+            Ok(Ok(other)) => {
+                Err(ServerError::OtherAddress { owner: other.address, address: address.clone() })
+            }
+            Ok(Err(Unreadable::Format(version))) => Err(ServerError::UnknownFormat { path, version }),
+            Ok(Err(Unreadable::Damaged)) | Err(_) => self.inspect_without_identity(),
+        }
+    }
+
+    fn inspect_without_identity(&self) -> Result<Contents, ServerError> {
+        let bad = |cause| ServerError::BadDirectory { path: self.path.clone(), cause };
+        let mut contents = Contents::Empty;
+        for entry in fs::read_dir(&self.path).map_err(bad)? {
+            let entry = entry.map_err(bad)?.file_name().to_string_lossy().into_owned();
+            match (Owner::of_folder(&entry), &contents) {
+                (Some(owner), Contents::Empty) => contents = Contents::Orphaned(owner),
+                _ if EXPECTED_ENTRIES.contains(&entry.as_str()) => {}
+                _ => return Err(ServerError::NotOurs { path: self.path.clone(), entry }),
+            }
+        }
+        Ok(contents)
+    }
+
+    /// After a crash at any point, the file is either as it was or whole.
+    pub fn save(&self, identity: &Identity) -> io::Result<()> {
+        let draft = self.path.join(IDENTITY_DRAFT);
+        let mut file = File::create(&draft)?;
+        file.write_all(&identity.encode())?;
+        file.sync_all()?;
+        fs::rename(draft, self.path.join(IDENTITY))?;
+        self.locked.sync_all()
+    }
+
+    /// Creates the folder if there is none.
+    pub fn data_folder(&self, owner: Owner) -> io::Result<PathBuf> {
+        let path = self.path.join(owner.folder_name());
+        create_durably(&path)?;
+        Ok(path)
+    }
+}
+
+/// Synced files are of no use in a directory that a power cut can take away.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    match fs::create_dir(&path) {
+        // Nodes that start together race to create a parent that they share.
+        Err(error) if error.kind() != ErrorKind::AlreadyExists || !path.is_dir() => Err(error),
+        _ => File::open(parent)?.sync_all(),
+    }
+}

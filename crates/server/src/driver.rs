@@ -1,0 +1,193 @@
+//! The loop of the machine's own thread.
+//!
+//! Each turn gathers whatever has arrived, hands it all to the machine, and then acts once. Nothing waits to
+//! fill a batch: the busier the machine, the longer a turn, and the more that each sync and write carries.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use rightlink_protocol::admin::AdminReply;
+use rightlink_protocol::roster::Applicant;
+use rightlink_protocol::{ClientId, ClusterId};
+use rightlink_wire::{Request, Response};
+
+use crate::clients::Clients;
+use crate::directory::Directory;
+use crate::identity::Identity;
+use crate::mailbox::{EventLoop, Mailbox};
+use crate::member::{Equipment, Member};
+use crate::notice::Notice;
+use crate::waiting::{self, Answer, Waiting};
+use crate::{ServerError, peers};
+
+/// Keeps a turn to a millisecond or two, so that a flood of requests cannot delay heartbeats and commits.
+const REQUESTS_PER_TURN: usize = 2048;
+/// How long a planned stop waits for other machines to take over its groups.
+const HANDOVER_PATIENCE: Duration = Duration::from_secs(1);
+/// How long it then goes on answering, for the requests that were under way.
+const DRAIN: Duration = Duration::from_millis(100);
+
+pub enum Phase {
+    Waiting(Box<Waiting>),
+    Member(Box<Member>),
+}
+
+/// What a process has from its start to its end, whichever phase it is in.
+pub struct Host {
+    pub me: Applicant,
+    pub cache_bytes: usize,
+    /// For the door, which names it in greetings.
+    pub cluster: Arc<OnceLock<ClusterId>>,
+    pub events: EventLoop,
+    pub notices: Mailbox<Notice>,
+    pub clients: Clients,
+    pub directory: Directory,
+}
+
+impl Host {
+    pub fn start_member(&self, identity: Identity) -> Result<Box<Member>, ServerError> {
+        self.cluster.get_or_init(|| identity.roster.cluster);
+        let data_folder = self.directory.data_folder(identity.owner());
+        let equipment = Equipment {
+            start: self.me.start,
+            cache_bytes: self.cache_bytes,
+            data_folder: data_folder.map_err(ServerError::while_trying_to("create the data folder"))?,
+            registry: self.events.registry().map_err(ServerError::while_trying_to("watch sockets"))?,
+            driver: self.notices.clone(),
+        };
+        Member::start(identity, equipment).map(Box::new)
+    }
+}
+
+pub struct Driver {
+    // Before the host, so that the disk is closed before the directory is unlocked.
+    phase: Phase,
+    host: Host,
+    notices: VecDeque<Notice>,
+    requests: VecDeque<(ClientId, Request)>,
+    /// When the next turn must begin even if nothing arrives.
+    due: Option<Instant>,
+    is_told_to_stop: bool,
+}
+
+impl Driver {
+    pub fn new(host: Host, phase: Phase) -> Driver {
+        let (notices, requests) = (VecDeque::new(), VecDeque::new());
+        Driver { phase, host, notices, requests, due: Some(Instant::now()), is_told_to_stop: false }
+    }
+
+    pub fn run(&mut self) -> Result<(), ServerError> {
+        while !self.is_told_to_stop {
+            self.turn(None)?;
+        }
+        let Phase::Member(member) = &mut self.phase else { return Ok(()) };
+        tracing::info!("stopping");
+        member.retire(Instant::now());
+        self.due = Some(Instant::now());
+        self.run_for(HANDOVER_PATIENCE, |phase| matches!(phase, Phase::Member(m) if m.leads_any_group()))?;
+        self.run_for(DRAIN, |_| true)
+    }
+
+    fn run_for(&mut self, span: Duration, goes_on: impl Fn(&Phase) -> bool) -> Result<(), ServerError> {
+        let deadline = Instant::now() + span;
+        while goes_on(&self.phase) && Instant::now() < deadline {
+            self.turn(Some(deadline))?;
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self, deadline: Option<Instant>) -> Result<(), ServerError> {
+        self.wait(deadline);
+        let now = Instant::now();
+
+        self.host.notices.take_all(&mut self.notices);
+        while let Some(notice) = self.notices.pop_front() {
+            self.handle_notice(now, notice)?;
+        }
+        self.host.clients.receive(&mut self.requests);
+        self.answer_while_waiting(now)?;
+
+        self.due = None;
+        if let Phase::Member(member) = &mut self.phase {
+            member.receive_from_peers(now);
+            member.handle_requests(now, self.requests.drain(..self.requests.len().min(REQUESTS_PER_TURN)));
+            self.due = member.act(now, &mut self.host.clients);
+        }
+        self.host.clients.flush();
+        Ok(())
+    }
+
+    fn wait(&mut self, deadline: Option<Instant>) {
+        let timeout = if !self.requests.is_empty() || self.host.clients.is_busy() {
+            Some(Duration::ZERO)
+        } else {
+            self.due
+                .into_iter()
+                .chain(deadline)
+                .min()
+                .map(|due| due.saturating_duration_since(Instant::now()))
+        };
+        for event in self.host.events.wait(timeout) {
+            if event.token().0 < peers::FIRST_TOKEN {
+                self.host.clients.handle_event(event);
+            } else if let Phase::Member(member) = &mut self.phase {
+                member.handle_event(event);
+            }
+        }
+    }
+
+    fn handle_notice(&mut self, now: Instant, notice: Notice) -> Result<(), ServerError> {
+        match (notice, &mut self.phase) {
+            (Notice::Failed(error), _) => return Err(error),
+            (Notice::Stop, _) => self.is_told_to_stop = true,
+            (Notice::Disk(event), Phase::Member(member)) => member.handle_disk(now, event),
+            (Notice::Resolved(peer, found), Phase::Member(member)) => {
+                member.handle_resolved(now, peer, found)
+            }
+            (Notice::Caller(caller), Phase::Member(member)) => member.handle_caller(now, caller),
+            (Notice::Caller(caller), Phase::Waiting(waiting)) => waiting.handle_caller(caller),
+            (Notice::Admitted(roster), Phase::Waiting(_)) => {
+                let identity = Identity::within(*roster, &self.host.me.address);
+                self.enter_cluster(identity.expect("the joiner checked that we are listed"))?;
+            }
+            // The machine was made a founder while its request to join was on its way.
+            (Notice::Admitted(_), Phase::Member(_)) => {}
+            (Notice::Disk(_) | Notice::Resolved(..), Phase::Waiting(_)) => unreachable!("only a member asks"),
+        }
+        Ok(())
+    }
+
+    /// The requests that follow a founding are left for the machine.
+    fn answer_while_waiting(&mut self, now: Instant) -> Result<(), ServerError> {
+        while let Phase::Waiting(waiting) = &mut self.phase
+            && let Some((client, request)) = self.requests.pop_front()
+        {
+            let outcome = match waiting.answer(now, &request.op) {
+                Answer::Reply(outcome) => outcome,
+                Answer::Found(identity) => {
+                    self.enter_cluster(*identity)?;
+                    waiting::admin_outcome(&AdminReply::Done)
+                }
+            };
+            self.host.clients.reply(client, Response::plain(request.id, outcome));
+        }
+        Ok(())
+    }
+
+    fn enter_cluster(&mut self, identity: Identity) -> Result<(), ServerError> {
+        self.host
+            .directory
+            .save(&identity)
+            .map_err(ServerError::while_trying_to("save the identity file"))?;
+        let mut member = self.host.start_member(identity)?;
+        if let Phase::Waiting(waiting) = &mut self.phase {
+            waiting
+                .take_callers()
+                .into_iter()
+                .for_each(|caller| member.handle_caller(Instant::now(), caller));
+        }
+        self.phase = Phase::Member(member);
+        Ok(())
+    }
+}

@@ -1,0 +1,76 @@
+//! Why a machine did not start, or stopped.
+
+use std::io;
+use std::path::PathBuf;
+
+use rightlink_disk::DiskError;
+use rightlink_protocol::ClusterId;
+use rightlink_wire::Address;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServerError {
+    #[error("`{address}` cannot be used for {flag}: {reason}. Nothing was changed.")]
+    BadAddress { flag: &'static str, address: String, reason: String },
+
+    #[error(
+        "other machines cannot reach this one at {0}. Nothing was changed. Add --advertise HOST:PORT, or \
+         listen on one interface."
+    )]
+    NeedsAdvertise(String),
+
+    #[error("{0} is already in use. Nothing was changed. Stop what listens there, or choose another port.")]
+    PortInUse(String),
+
+    #[error("{path} cannot be the data directory: {cause}. Nothing was changed.")]
+    BadDirectory { path: PathBuf, cause: io::Error },
+
+    #[error(
+        "{0} is locked: it is in use by another running node. Nothing was changed. Stop that node, or \
+         choose another --dir."
+    )]
+    Locked(PathBuf),
+
+    #[error(
+        "{path} is not empty and is not a Rightlink data directory (it holds `{entry}`). Nothing was \
+         changed. Choose an empty --dir."
+    )]
+    NotOurs { path: PathBuf, entry: String },
+
+    #[error(
+        "the data directory belongs to the machine at {owner}, and this one is at {address}. Nothing was \
+         changed. Start it with that address, or choose another --dir."
+    )]
+    OtherAddress { owner: Address, address: Address },
+
+    #[error(
+        "the data directory belongs to another cluster ({ours}) than the machine at {via} ({theirs}). The \
+         data was left as it is. Correct --join, or choose an empty --dir to join that cluster."
+    )]
+    OtherCluster { ours: ClusterId, theirs: ClusterId, via: Address },
+
+    #[error(
+        "{path} has format {version}, which this program cannot read. Nothing was changed. Run the version \
+         of Rightlink that wrote it."
+    )]
+    UnknownFormat { path: PathBuf, version: u32 },
+
+    #[error(
+        "the disk failed: {0}. The node stopped so as not to confirm what it has not saved. Repair or \
+         replace the disk, then start the node again."
+    )]
+    Disk(#[from] DiskError),
+
+    #[error("could not {action}: {cause}")]
+    System { action: &'static str, cause: io::Error },
+}
+
+impl ServerError {
+    /// Whether the fault lies in how the node was started, so that starting it the same way will fail again.
+    pub fn is_bad_input(&self) -> bool {
+        !matches!(self, ServerError::Disk(_) | ServerError::System { .. })
+    }
+
+    pub(crate) fn while_trying_to(action: &'static str) -> impl Fn(io::Error) -> ServerError {
+        move |cause| ServerError::System { action, cause }
+    }
+}

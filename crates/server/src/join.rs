@@ -1,0 +1,118 @@
+//! Asking other machines which cluster this one belongs in.
+
+use std::collections::VecDeque;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::time::{Duration, Instant};
+use std::{io, thread};
+
+use rightlink_protocol::ClusterId;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::roster::Applicant;
+use rightlink_wire::Address;
+
+use crate::ServerError;
+use crate::call::Call;
+use crate::identity::Owner;
+use crate::mailbox::Mailbox;
+use crate::notice::Notice;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
+const MAX_CALLERS: usize = 4;
+/// All that a restart will wait for machines that neither answer nor refuse.
+const RESTART_PATIENCE: Duration = Duration::from_millis(200);
+
+/// Keeps asking to be admitted, on a thread of its own, until a [`Notice`] has the result.
+pub struct Joiner {
+    pub applicant: Applicant,
+    /// Whose data the directory holds already.
+    pub owner: Option<Owner>,
+    /// The machines that the operator named.
+    pub seeds: Vec<Address>,
+    pub driver: Mailbox<Notice>,
+}
+
+impl Joiner {
+    /// Takes the addresses of machines that called this one as a peer, and so must know of it. That is how a
+    /// machine that was started with no seeds finds its way back after losing its disk. The joiner stops
+    /// when the sender is dropped.
+    pub fn spawn(self) -> io::Result<SyncSender<Address>> {
+        let (sender, receiver) = mpsc::sync_channel(MAX_CALLERS);
+        thread::Builder::new().name("join".to_owned()).spawn(move || self.run(receiver))?;
+        Ok(sender)
+    }
+
+    fn run(self, new_callers: Receiver<Address>) {
+        let mut callers = VecDeque::new();
+        let mut pause = FIRST_PAUSE;
+        let mut last_complaint = Instant::now();
+        loop {
+            for address in callers.iter().chain(&self.seeds) {
+                match self.apply_to(address) {
+                    Ok(Some(notice)) => return self.driver.post(notice),
+                    Err(error) if last_complaint.elapsed() > COMPLAIN_EVERY => {
+                        tracing::warn!("cannot join through {address}, and will keep trying: {error}");
+                        last_complaint = Instant::now();
+                    }
+                    Ok(None) | Err(_) => {}
+                }
+            }
+            match new_callers.recv_timeout(pause) {
+                Ok(caller) if !callers.contains(&caller) => {
+                    callers.push_front(caller);
+                    callers.truncate(MAX_CALLERS);
+                }
+                Ok(_) | Err(RecvTimeoutError::Timeout) => pause = LONGEST_PAUSE.min(pause * 2),
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    }
+
+    /// `None` if that machine cannot settle the matter, perhaps because it is waiting too.
+    fn apply_to(&self, address: &Address) -> io::Result<Option<Notice>> {
+        let mut call = Call::open(address)?;
+        // Asking to join changes the roster, so first make sure that the data we hold would belong there.
+        if let Some(owner) = self.owner {
+            let Some(theirs) = call.cluster else { return Ok(None) };
+            if theirs != owner.cluster {
+                let error = ServerError::OtherCluster { ours: owner.cluster, theirs, via: address.clone() };
+                return Ok(self.seeds.contains(address).then_some(Notice::Failed(error)));
+            }
+            let AdminReply::Roster(roster) = call.ask(&AdminRequest::Roster)? else { return Ok(None) };
+            if let Some(listed) = roster.address_of(owner.machine).filter(|a| **a != self.applicant.address) {
+                let (owner, address) = (listed.clone(), self.applicant.address.clone());
+                return Ok(Some(Notice::Failed(ServerError::OtherAddress { owner, address })));
+            }
+        }
+        Ok(match call.ask(&AdminRequest::Join(self.applicant.clone()))? {
+            AdminReply::Roster(roster) if roster.machine_at(&self.applicant.address).is_some() => {
+                Some(Notice::Admitted(roster))
+            }
+            _ => None,
+        })
+    }
+}
+
+/// On a restart, fails if some of the seeds are in another cluster and none is in ours.
+///
+/// This only catches an operator's slip. Safety does not rest on it, since every link checks the cluster.
+pub fn check_seeds(ours: ClusterId, seeds: &[Address]) -> Result<(), ServerError> {
+    let (sender, answers) = mpsc::channel();
+    for seed in seeds {
+        let (seed, sender) = (seed.clone(), sender.clone());
+        let ask = move || Call::open(&seed).ok()?.cluster.map(|cluster| sender.send((seed, cluster)).is_ok());
+        // Without a thread, this seed is as good as down.
+        let _ = thread::Builder::new().name("check-seed".to_owned()).spawn(ask);
+    }
+    drop(sender);
+    let deadline = Instant::now() + RESTART_PATIENCE;
+    let mut verdict = Ok(());
+    while let Ok((via, theirs)) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+        if theirs == ours {
+            return Ok(());
+        }
+        verdict = Err(ServerError::OtherCluster { ours, theirs, via });
+    }
+    verdict
+}

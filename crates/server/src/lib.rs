@@ -1,0 +1,36 @@
+//! Drives one [`Machine`](rightlink_protocol::Machine) with real sockets, threads, a clock and a disk.
+//!
+//! ```text
+//!              ┌──────┐ clients ┌─────────────┐ requests ┌────────────────────┐ ◄──► other machines
+//! listener ──► │ door │ ──────► │ I/O threads │ ◄──────► │ the driver's thread│
+//!              └──────┘         └─────────────┘  replies │ (owns the Machine) │ ◄──► the disk's threads
+//!                  └───────────── peers ───────────────► └────────────────────┘
+//! ```
+//!
+//! Every thread is an event loop that sleeps when it has nothing to do. Threads pass each other whole
+//! batches through a `mailbox`, and wake each other only from sleep. A small machine has no I/O threads,
+//! and serves its clients from the driver's thread with the same code.
+//!
+//! Read `server` for how a machine starts, then `driver` for one turn of its loop.
+
+mod address;
+mod call;
+mod clients;
+mod directory;
+mod door;
+mod driver;
+mod error;
+mod identity;
+mod join;
+mod mailbox;
+mod member;
+mod notice;
+mod peers;
+mod process;
+mod server;
+mod stream;
+mod waiting;
+
+pub use error::ServerError;
+pub use process::run;
+pub use server::{Options, Server, Stopper};

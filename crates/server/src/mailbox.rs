@@ -1,0 +1,174 @@
+//! How threads hand each other work: in batches, with a system call only if the taker is asleep.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+use std::{io, mem, thread};
+
+use mio::event::Event;
+use mio::{Events, Poll, Registry, Token, Waker};
+
+const BELL: Token = Token(usize::MAX);
+
+/// Few enough that a turn is short, and many enough that asking for them costs little.
+const EVENTS_PER_TURN: usize = 256;
+
+const AWAKE: u8 = 0;
+const ASLEEP: u8 = 1;
+const RUNG: u8 = 2;
+
+/// Tells one thread to look in its mailboxes.
+pub struct Bell {
+    state: AtomicU8,
+    dismissed: AtomicBool,
+    waker: Waker,
+}
+
+impl Bell {
+    fn ring(&self) {
+        if self.state.swap(RUNG, Ordering::AcqRel) == ASLEEP {
+            self.waker.wake().expect("an eventfd can always be written");
+        }
+    }
+}
+
+/// Where one thread waits for its sockets and its bell.
+pub struct EventLoop {
+    poll: Poll,
+    events: Events,
+    bell: Arc<Bell>,
+}
+
+impl EventLoop {
+    pub fn new() -> io::Result<EventLoop> {
+        let poll = Poll::new()?;
+        let waker = Waker::new(poll.registry(), BELL)?;
+        let bell = Arc::new(Bell { state: AtomicU8::new(AWAKE), dismissed: AtomicBool::new(false), waker });
+        Ok(EventLoop { poll, events: Events::with_capacity(EVENTS_PER_TURN), bell })
+    }
+
+    pub fn registry(&self) -> io::Result<Registry> {
+        self.poll.registry().try_clone()
+    }
+
+    pub fn mailbox<T>(&self) -> Mailbox<T> {
+        Mailbox { items: Arc::default(), bell: self.bell.clone() }
+    }
+
+    /// Returns the sockets that are ready. Afterwards the caller must look in all its mailboxes.
+    pub fn wait(&mut self, timeout: Option<Duration>) -> impl Iterator<Item = &Event> {
+        let state = &self.bell.state;
+        let may_sleep = timeout != Some(Duration::ZERO)
+            && state.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire).is_ok();
+        let timeout = if may_sleep { timeout } else { Some(Duration::ZERO) };
+        if let Err(error) = self.poll.poll(&mut self.events, timeout) {
+            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot wait for sockets: {error}");
+        }
+        // A swap and not a store, so that we see everything that was posted before a ring that this erases.
+        state.swap(AWAKE, Ordering::AcqRel);
+        self.events.iter().filter(|event| event.token() != BELL)
+    }
+
+    /// Calls `turn` over and over on a new thread, until the [`Worker`] is dropped and once more.
+    pub fn spawn(
+        mut self,
+        name: String,
+        mut turn: impl FnMut(&mut EventLoop) + Send + 'static,
+    ) -> io::Result<Worker> {
+        let bell = self.bell.clone();
+        let thread = thread::Builder::new().name(name).spawn(move || {
+            while !self.bell.dismissed.load(Ordering::Acquire) {
+                turn(&mut self);
+            }
+            self.bell.ring();
+            turn(&mut self);
+        })?;
+        Ok(Worker { bell, thread: Some(thread) })
+    }
+}
+
+pub struct Worker {
+    bell: Arc<Bell>,
+    thread: Option<thread::JoinHandle<()>>,
+}
+
+impl Drop for Worker {
+    fn drop(&mut self) {
+        self.bell.dismissed.store(true, Ordering::Release);
+        self.bell.ring();
+        // If it panicked, that has been reported already.
+        let _ = self.thread.take().map(thread::JoinHandle::join);
+    }
+}
+
+/// A queue into one thread. Each of its users bounds it in its own way, and says how.
+pub struct Mailbox<T> {
+    items: Arc<Mutex<VecDeque<T>>>,
+    bell: Arc<Bell>,
+}
+
+impl<T> Mailbox<T> {
+    pub fn post(&self, item: T) {
+        self.lock().push_back(item);
+        self.bell.ring();
+    }
+
+    /// Leaves `batch` empty.
+    pub fn post_all(&self, batch: &mut VecDeque<T>) {
+        if !batch.is_empty() {
+            transfer(batch, &mut self.lock());
+            self.bell.ring();
+        }
+    }
+
+    pub fn take_all(&self, batch: &mut VecDeque<T>) {
+        transfer(&mut self.lock(), batch);
+    }
+
+    pub fn backlog(&self) -> usize {
+        self.lock().len()
+    }
+
+    fn lock(&self) -> MutexGuard<'_, VecDeque<T>> {
+        self.items.lock().expect("nothing panics while it holds a mailbox")
+    }
+}
+
+impl<T> Clone for Mailbox<T> {
+    fn clone(&self) -> Self {
+        Mailbox { items: self.items.clone(), bell: self.bell.clone() }
+    }
+}
+
+/// Usually the two sides just trade buffers, so nothing is copied or allocated.
+fn transfer<T>(from: &mut VecDeque<T>, to: &mut VecDeque<T>) {
+    if to.is_empty() { mem::swap(from, to) } else { to.append(from) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each side posts only after it has been posted to, so one lost wake-up would stop both for good.
+    #[test]
+    fn no_wake_up_is_lost() {
+        fn rally(mut events: EventLoop, mine: Mailbox<u32>, theirs: Mailbox<u32>) {
+            let mut batch = VecDeque::new();
+            for round in 0..20_000 {
+                theirs.post(round);
+                while batch.is_empty() {
+                    events.wait(None).for_each(drop);
+                    mine.take_all(&mut batch);
+                }
+                assert_eq!(batch.pop_front(), Some(round));
+            }
+        }
+        let (left, right) = (EventLoop::new().unwrap(), EventLoop::new().unwrap());
+        let (to_left, to_right) = (left.mailbox(), right.mailbox());
+        thread::scope(|scope| {
+            scope.spawn(|| rally(left, to_left.clone(), to_right.clone()));
+            rally(right, to_right.clone(), to_left.clone());
+        });
+    }
+}

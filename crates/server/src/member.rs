@@ -1,0 +1,135 @@
+//! A machine that is in a cluster: the protocol's state machine, joined up with its disk and its peers.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use mio::Registry;
+use mio::event::Event;
+use rightlink_disk::Disk;
+use rightlink_protocol::storage::DiskEvent;
+use rightlink_protocol::{ClientId, Config, Effect, Envelope, Machine, MachineId, Start, Time, codec};
+use rightlink_wire::Request;
+
+use crate::ServerError;
+use crate::clients::Clients;
+use crate::identity::Identity;
+use crate::mailbox::Mailbox;
+use crate::notice::{Caller, Notice};
+use crate::peers::{Me, PeerEvent, Peers};
+
+/// What a member needs besides its identity.
+pub struct Equipment {
+    pub start: Start,
+    pub cache_bytes: usize,
+    pub data_folder: PathBuf,
+    pub registry: Registry,
+    pub driver: Mailbox<Notice>,
+}
+
+pub struct Member {
+    machine: Machine,
+    peers: Peers,
+    disk: Disk,
+    /// The instant that the machine knows as [`Time::ZERO`].
+    epoch: Instant,
+    effects: Vec<Effect>,
+}
+
+impl Member {
+    /// Blocks while the disk is read.
+    pub fn start(identity: Identity, equipment: Equipment) -> Result<Member, ServerError> {
+        let Equipment { start, cache_bytes, data_folder, registry, driver } = equipment;
+        let mark_path = rightlink_disk::mark_path(identity.roster.cluster, identity.machine);
+        let options = rightlink_disk::Options { mark_path, ..Default::default() };
+        let to_driver = driver.clone();
+        let (disk, recovered) = Disk::open(&data_folder, options, move |event| {
+            to_driver.post(event.map_or_else(|error| Notice::Failed(error.into()), Notice::Disk));
+        })?;
+        if recovered.damaged {
+            tracing::warn!("the disk has lost data that it had synced; the other replicas will restore it");
+        }
+
+        let Identity { machine: id, address, roster } = identity;
+        let cluster = roster.cluster;
+        let machine = Machine::new(Time::ZERO, Config { me: id, start, roster, cache_bytes }, recovered);
+        tracing::info!("{address} is running as {id} of cluster {cluster}");
+        // Only now, so that the time spent on recovery does not count as silence from the peers.
+        let epoch = Instant::now();
+        let peers = Peers::new(epoch, Me { cluster, machine: id, address }, registry, driver);
+        Ok(Member { machine, peers, disk, epoch, effects: Vec::new() })
+    }
+
+    pub fn time(&self, now: Instant) -> Time {
+        Time::ZERO + now.saturating_duration_since(self.epoch)
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        self.peers.handle_event(event);
+    }
+
+    pub fn handle_caller(&mut self, now: Instant, caller: Caller) {
+        self.peers.handle_caller(now, caller);
+    }
+
+    pub fn handle_resolved(&mut self, now: Instant, peer: MachineId, found: Option<SocketAddr>) {
+        self.peers.handle_resolved(now, peer, found);
+    }
+
+    pub fn handle_disk(&mut self, now: Instant, event: DiskEvent) {
+        self.machine.handle_disk(self.time(now), event);
+    }
+
+    pub fn handle_requests(&mut self, now: Instant, requests: impl Iterator<Item = (ClientId, Request)>) {
+        let time = self.time(now);
+        requests.for_each(|(client, request)| self.machine.handle_request(time, client, request));
+    }
+
+    pub fn receive_from_peers(&mut self, now: Instant) {
+        let time = self.time(now);
+        for event in self.peers.receive(now) {
+            match event {
+                PeerEvent::Frame(peer, frame) => match codec::decode::<Envelope>(&frame) {
+                    Ok(envelope) if envelope.from == peer => self.machine.handle_envelope(time, envelope),
+                    Ok(envelope) => {
+                        tracing::warn!("dropped an envelope from {peer}, signed {}", envelope.from)
+                    }
+                    Err(error) => tracing::warn!("dropped a malformed envelope from {peer}: {error}"),
+                },
+                PeerEvent::LinkClosed(peer) => self.machine.handle_link_closed(time, peer),
+            }
+        }
+    }
+
+    /// Carries out what the machine wants done, and returns when to do so again at the latest.
+    ///
+    /// Syncs and round trips take longest, so they are set going before any reply is encoded or written.
+    pub fn act(&mut self, now: Instant, clients: &mut Clients) -> Option<Instant> {
+        let due = self.machine.poll(self.time(now), &mut self.effects);
+        for effect in self.effects.extract_if(.., |effect| !matches!(effect, Effect::Reply(..))) {
+            match effect {
+                Effect::Disk(request) => self.disk.submit(request),
+                Effect::Send { to, address, envelope } => {
+                    self.peers.send(now, to, address, |out| codec::encode_into(&envelope, out));
+                }
+                Effect::Reply(..) => unreachable!("replies were left in place"),
+            }
+        }
+        let peers_due = self.peers.flush(now);
+        for effect in self.effects.drain(..) {
+            if let Effect::Reply(client, response) = effect {
+                clients.reply(client, response);
+            }
+        }
+        let machine_due = (due != Time::NEVER).then(|| self.epoch + Duration::from_micros(due.as_micros()));
+        machine_due.into_iter().chain(peers_due).min()
+    }
+
+    pub fn retire(&mut self, now: Instant) {
+        self.machine.retire(self.time(now));
+    }
+
+    pub fn leads_any_group(&self) -> bool {
+        self.machine.leads_any_group()
+    }
+}

@@ -1,0 +1,30 @@
+//! What other threads tell the driver, apart from clients' requests.
+
+use std::net::SocketAddr;
+
+use rightlink_protocol::roster::Roster;
+use rightlink_protocol::storage::DiskEvent;
+use rightlink_protocol::{ClusterId, MachineId};
+use rightlink_wire::PeerHello;
+
+use crate::ServerError;
+use crate::stream::Stream;
+
+/// Each answers something that the driver asked for, or holds an open file, so they cannot pile up.
+pub enum Notice {
+    Disk(DiskEvent),
+    Caller(Caller),
+    /// A peer's name was looked up, with or without success.
+    Resolved(MachineId, Option<SocketAddr>),
+    /// A member of a cluster answered this waiting machine with a roster that lists it.
+    Admitted(Box<Roster>),
+    Failed(ServerError),
+    Stop,
+}
+
+/// A machine that has connected, and whose greeting is still to be answered.
+pub struct Caller {
+    pub stream: Stream,
+    pub cluster: ClusterId,
+    pub hello: PeerHello,
+}

@@ -1,0 +1,140 @@
+//! One connection between two machines, which carries envelopes both ways.
+//!
+//! The protocol reads a closed connection as a dead process and starts an election. So a link that is closed
+//! only because it is not needed ends differently: each side sends an empty frame, its goodbye, and reads on
+//! until it has the other's. No envelope is lost that way, and nobody is alarmed.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mio::net::TcpStream;
+use rightlink_protocol::MachineId;
+use rightlink_wire::{Hello, MAX_PEER_FRAME, WireError, frame};
+use socket2::SockRef;
+
+use super::Me;
+use crate::stream::{Input, Stream};
+
+/// TCP doubles its wait after each loss, so a connection that outlived a long partition would stay silent
+/// long after it. We give up after this long and dial afresh, which keeps every wait to a second or less.
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    Connecting,
+    /// We dialled and greeted. Envelopes follow our greeting without waiting for the answer.
+    Greeted,
+    Open,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LinkError {
+    #[error("{0}")]
+    Network(#[from] io::Error),
+    #[error("it closed the connection")]
+    Closed,
+    #[error("it refused the connection: {0}")]
+    Refused(String),
+    #[error("another machine answered at its address")]
+    Impostor,
+    #[error("{0}")]
+    Garbage(#[from] WireError),
+}
+
+pub struct Link {
+    pub peer: MachineId,
+    pub stream: Stream,
+    pub stage: Stage,
+    pub born: Instant,
+    pub last_used: Instant,
+    said_goodbye: bool,
+    heard_goodbye: bool,
+}
+
+impl Link {
+    pub fn dial(now: Instant, peer: MachineId, address: SocketAddr) -> io::Result<Link> {
+        Link::new(now, peer, Stream::new(TcpStream::connect(address)?), Stage::Connecting)
+    }
+
+    pub fn answer(now: Instant, me: &Me, peer: MachineId, mut stream: Stream) -> io::Result<Link> {
+        me.hello_to(peer).encode_frame(stream.output());
+        Link::new(now, peer, stream, Stage::Open)
+    }
+
+    fn new(now: Instant, peer: MachineId, stream: Stream, stage: Stage) -> io::Result<Link> {
+        stream.socket().set_nodelay(true)?;
+        SockRef::from(stream.socket()).set_tcp_user_timeout(Some(GIVE_UP_AFTER))?;
+        Ok(Link { peer, stream, stage, born: now, last_used: now, said_goodbye: false, heard_goodbye: false })
+    }
+
+    /// Sends our greeting if the dial has got through, and says whether it has.
+    pub fn finish_dialling(&mut self, me: &Me) -> Result<bool, LinkError> {
+        if let Some(error) = self.stream.socket().take_error()? {
+            return Err(error.into());
+        }
+        match self.stream.socket().peer_addr() {
+            Ok(_) => {
+                me.hello_to(self.peer).encode_frame(self.stream.output());
+                self.stage = Stage::Greeted;
+                Ok(true)
+            }
+            Err(error) if error.kind() == ErrorKind::NotConnected => Ok(false),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Reads once, and delivers every envelope that is whole.
+    pub fn read(
+        &mut self,
+        now: Instant,
+        me: &Me,
+        scratch: &mut [u8],
+        mut deliver: impl FnMut(Bytes),
+    ) -> Result<(), LinkError> {
+        let input = self.stream.fill(scratch);
+        // Even after an error: frames may have come in with the greeting.
+        while let Some(frame) = self.stream.next_frame(MAX_PEER_FRAME)? {
+            self.last_used = now;
+            if self.stage == Stage::Greeted {
+                self.take_answer(me, frame)?;
+            } else if frame.is_empty() {
+                self.heard_goodbye = true;
+                self.say_goodbye(now);
+            } else {
+                deliver(frame);
+            }
+        }
+        if input? == Input::Ended { Err(LinkError::Closed) } else { Ok(()) }
+    }
+
+    fn take_answer(&mut self, me: &Me, frame: Bytes) -> Result<(), LinkError> {
+        let hello = Hello::decode(frame)?;
+        if let Some(reason) = hello.error {
+            return Err(LinkError::Refused(reason));
+        }
+        if hello.cluster != Some(me.cluster.0) || hello.peer.is_none_or(|peer| peer.from != self.peer.0) {
+            return Err(LinkError::Impostor);
+        }
+        self.stage = Stage::Open;
+        Ok(())
+    }
+
+    pub fn say_goodbye(&mut self, now: Instant) {
+        if !self.said_goodbye {
+            frame::write(self.stream.output(), |_| {});
+            self.said_goodbye = true;
+            self.last_used = now;
+        }
+    }
+
+    /// Nothing more may be sent on it.
+    pub fn is_parting(&self) -> bool {
+        self.said_goodbye
+    }
+
+    pub fn has_parted(&self) -> bool {
+        self.heard_goodbye && self.stream.unsent_bytes() == 0
+    }
+}

@@ -1,0 +1,69 @@
+//! Running a machine as a whole process: its logs, limits, signals and panics.
+
+use std::io::{self, Write};
+use std::{env, mem, panic, thread};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
+use tracing::level_filters::LevelFilter;
+
+use crate::{Options, Server, ServerError};
+
+/// A machine with no more cache than this is taken to be one of many on its host.
+const SMALL_CACHE_MB: usize = 32;
+
+/// Runs a machine until SIGTERM or SIGINT, after which it hands over its groups and returns. The caller
+/// must then exit, since that is what closes the files and sockets.
+///
+/// `RIGHTLINK_LOG` sets the level of the log, and `RIGHTLINK_IO_THREADS` how many threads serve clients.
+pub fn run(options: Options) -> Result<(), ServerError> {
+    log_to_stderr();
+    exit_on_panic();
+    raise_file_limit();
+    let cannot_listen = ServerError::while_trying_to("listen for signals");
+    let mut signals = Signals::new([SIGTERM, SIGINT]).map_err(&cannot_listen)?;
+
+    let io_threads = setting("RIGHTLINK_IO_THREADS").unwrap_or_else(|| default_io_threads(&options));
+    let server = Server::open(options, io_threads)?;
+    let stopper = server.stopper();
+    let stop_on_signal = move || signals.forever().for_each(|_| stopper.stop());
+    thread::Builder::new().name("signals".to_owned()).spawn(stop_on_signal).map_err(cannot_listen)?;
+    // Closing the disk would wait for it, and it may be hung. It is made to be left at any moment.
+    server.serve_then(mem::forget)
+}
+
+fn default_io_threads(options: &Options) -> usize {
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    if options.cache_mb <= SMALL_CACHE_MB { 0 } else { (cores / 2).min(2) }
+}
+
+fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
+    let text = env::var(name).ok()?;
+    text.parse().inspect_err(|_| eprintln!("ignoring {name}={text}, which is not a valid value")).ok()
+}
+
+fn log_to_stderr() {
+    let level = setting("RIGHTLINK_LOG").unwrap_or(LevelFilter::INFO);
+    let logger = tracing_subscriber::fmt().with_writer(io::stderr).with_max_level(level).with_target(false);
+    // A log that cannot be written must not stop the machine, and a caller's own logger is left in place.
+    let _ = logger.log_internal_errors(false).try_init();
+}
+
+/// A machine with a dead thread would go on looking alive to its peers. Stopping lets them take over.
+fn exit_on_panic() {
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        let advice = "this is a bug in Rightlink, and the node has stopped. It is safe to start it again.";
+        let _ = writeln!(io::stderr(), "{advice}");
+        signal_hook::low_level::exit(101);
+    }));
+}
+
+fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!("could not raise the limit on open files: {error}");
+    }
+}

@@ -1,0 +1,148 @@
+//! Starting a machine. Everything that can be wrong with its options is found before anything is written.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use mio::net::TcpListener;
+use rightlink_protocol::Start;
+use rightlink_protocol::roster::Applicant;
+use rightlink_wire::Address;
+
+use crate::clients::{Clients, MAX_ROOMS};
+use crate::directory::{Contents, Directory};
+use crate::door::{self, Door, Rooms};
+use crate::driver::{Driver, Host, Phase};
+use crate::join::{self, Joiner};
+use crate::mailbox::{EventLoop, Mailbox, Worker};
+use crate::notice::Notice;
+use crate::waiting::Waiting;
+use crate::{ServerError, address};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub dir: PathBuf,
+    /// As `host:port`, like the other addresses.
+    pub listen: String,
+    /// Where others reach this machine, if not at `listen`. The cluster knows the machine by this address.
+    pub advertise: Option<String>,
+    /// Machines to ask for admission. They are not needed once it has been admitted.
+    pub join: Vec<String>,
+    /// Empty if the machine shares its fate with no other.
+    pub zone: String,
+    pub cache_mb: usize,
+}
+
+/// A machine that has its port and its directory. Unlike [`run`](crate::run), it leaves the process's
+/// signals, limits and logging alone.
+pub struct Server {
+    host: Host,
+    contents: Contents,
+    seeds: Vec<Address>,
+    door: Worker,
+}
+
+/// Asks a [`Server`] to hand over its groups and stop.
+#[derive(Clone)]
+pub struct Stopper(Mailbox<Notice>);
+
+impl Stopper {
+    pub fn stop(&self) {
+        self.0.post(Notice::Stop);
+    }
+}
+
+impl Server {
+    /// With no `io_threads`, the thread that calls [`Server::serve`] serves the clients' sockets too.
+    pub fn open(options: Options, io_threads: usize) -> Result<Server, ServerError> {
+        let (listen, address) = own_addresses(&options)?;
+        options.join.iter().try_for_each(|seed| address::check("--join", seed))?;
+        let seeds: Vec<_> =
+            options.join.iter().map(|s| Address::from(&**s)).filter(|s| *s != address).collect();
+
+        let listener = door::listen(listen).map_err(|error| match error.kind() {
+            ErrorKind::AddrInUse => ServerError::PortInUse(options.listen.clone()),
+            _ => address::bad("--listen", &options.listen, error),
+        })?;
+        let directory = Directory::lock(&options.dir)?;
+        let contents = directory.inspect(&address)?;
+
+        let (host, door) = start_threads(options, address, directory, &contents, listener, io_threads)
+            .map_err(ServerError::while_trying_to("start the server's threads"))?;
+        // The door is open by now, so machines that restart together do not keep each other waiting here.
+        if let Contents::Member(identity) = &contents {
+            join::check_seeds(identity.roster.cluster, &seeds)?;
+        }
+        Ok(Server { host, contents, seeds, door })
+    }
+
+    pub fn stopper(&self) -> Stopper {
+        Stopper(self.host.notices.clone())
+    }
+
+    /// Runs the machine on this thread until it is stopped or its disk fails.
+    pub fn serve(self) -> Result<(), ServerError> {
+        self.serve_then(drop)
+    }
+
+    pub(crate) fn serve_then(self, clean_up: impl FnOnce(Driver)) -> Result<(), ServerError> {
+        let Server { host, contents, seeds, door } = self;
+        let wait = |owner| {
+            let joiner = Joiner { applicant: host.me.clone(), owner, seeds, driver: host.notices.clone() };
+            Waiting::begin(joiner).map(Box::new).map_err(ServerError::while_trying_to("start a thread"))
+        };
+        let phase = match contents {
+            Contents::Member(identity) => Phase::Member(host.start_member(*identity)?),
+            Contents::Orphaned(owner) => Phase::Waiting(wait(Some(owner))?),
+            Contents::Empty => Phase::Waiting(wait(None)?),
+        };
+        let mut driver = Driver::new(host, phase);
+        let result = driver.run();
+        // First, so that peers who see their links close are refused when they dial again.
+        drop(door);
+        clean_up(driver);
+        result
+    }
+}
+
+/// Where to listen, and the address by which others know the machine.
+fn own_addresses(options: &Options) -> Result<(SocketAddr, Address), ServerError> {
+    let Options { listen, advertise, .. } = options;
+    address::check("--listen", listen)?;
+    let socket = address::resolve(listen).map_err(|error| address::bad("--listen", listen, error))?;
+    match advertise {
+        None if socket.ip().is_unspecified() => Err(ServerError::NeedsAdvertise(listen.clone())),
+        None => Ok((socket, listen.as_str().into())),
+        Some(advertise) if advertise.parse().is_ok_and(|a: SocketAddr| a.ip().is_unspecified()) => {
+            Err(address::bad("--advertise", advertise, "other machines cannot connect to it"))
+        }
+        Some(advertise) => {
+            address::check("--advertise", advertise).map(|()| (socket, advertise.as_str().into()))
+        }
+    }
+}
+
+fn start_threads(
+    options: Options,
+    address: Address,
+    directory: Directory,
+    contents: &Contents,
+    listener: TcpListener,
+    io_threads: usize,
+) -> io::Result<(Host, Worker)> {
+    let start = Start(getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?);
+    let me = Applicant { address, zone: options.zone, start };
+    let cluster = Arc::new(match contents {
+        Contents::Member(identity) => OnceLock::from(identity.roster.cluster),
+        Contents::Orphaned(owner) => OnceLock::from(owner.cluster),
+        Contents::Empty => OnceLock::new(),
+    });
+    let events = EventLoop::new()?;
+    let notices = events.mailbox();
+    let clients = Clients::new(io_threads.min(MAX_ROOMS), &events)?;
+    let rooms = Rooms { clients: clients.entrances(), driver: notices.clone() };
+    let door = Door::open(listener, cluster.clone(), rooms)?;
+    let cache_bytes = options.cache_mb.saturating_mul(1 << 20);
+    Ok((Host { me, cache_bytes, cluster, events, notices, clients, directory }, door))
+}

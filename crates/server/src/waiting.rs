@@ -1,0 +1,126 @@
+//! A machine that is in no cluster yet. It never founds one by itself: it is told to, or is admitted to one.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::mpsc::SyncSender;
+use std::time::{Duration, Instant};
+
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::codec;
+use rightlink_protocol::roster::{Applicant, Roster};
+use rightlink_wire::{Address, FailureKind, Op, Outcome};
+
+use crate::identity::{Identity, Owner};
+use crate::join::Joiner;
+use crate::notice::Caller;
+
+/// An applicant that has not asked again for so long has probably stopped.
+const APPLICATION_LASTS: Duration = Duration::from_secs(5);
+const MAX_APPLICANTS: usize = 16 * 1024;
+const MAX_CALLERS: usize = 256;
+
+pub struct Waiting {
+    me: Applicant,
+    owner: Option<Owner>,
+    applicants: BTreeMap<Address, (Applicant, Instant)>,
+    /// Founders start moments apart. Keeping the calls of the early ones saves their first envelopes.
+    callers: VecDeque<Caller>,
+    joiner: SyncSender<Address>,
+}
+
+pub enum Answer {
+    Reply(Outcome),
+    /// Become this machine, and then reply that it is done.
+    Found(Box<Identity>),
+}
+
+impl Waiting {
+    pub fn begin(joiner: Joiner) -> io::Result<Waiting> {
+        match joiner.owner {
+            None => tracing::info!("{} is waiting to join a cluster or found one", joiner.applicant.address),
+            Some(Owner { cluster, machine }) => tracing::warn!(
+                "the identity file of {machine} is missing or damaged; waiting to rejoin cluster {cluster}"
+            ),
+        }
+        let (me, owner) = (joiner.applicant.clone(), joiner.owner);
+        Ok(Waiting {
+            me,
+            owner,
+            applicants: BTreeMap::new(),
+            callers: VecDeque::new(),
+            joiner: joiner.spawn()?,
+        })
+    }
+
+    pub fn handle_caller(&mut self, caller: Caller) {
+        // If the joiner has its hands full, this caller will call again.
+        let _ = self.joiner.try_send(caller.hello.address.clone());
+        self.callers.retain(|earlier| earlier.hello.address != caller.hello.address);
+        self.callers.push_front(caller);
+        self.callers.truncate(MAX_CALLERS);
+    }
+
+    pub fn take_callers(&mut self) -> VecDeque<Caller> {
+        std::mem::take(&mut self.callers)
+    }
+
+    pub fn answer(&mut self, now: Instant, op: &Op) -> Answer {
+        if let Some(Owner { cluster, .. }) = self.owner {
+            let message = format!(
+                "{} holds data of cluster {cluster} and is waiting to rejoin it. Nothing was changed. Start \
+                 it with --join and the address of another member.",
+                self.me.address
+            );
+            return failed(FailureKind::Busy, message);
+        }
+        let Op::Admin(request) = op else { return self.not_yet() };
+        match codec::decode(request) {
+            Ok(AdminRequest::Roster) => self.list(now),
+            Ok(AdminRequest::Join(applicant)) => {
+                self.note(now, applicant);
+                self.list(now)
+            }
+            Ok(AdminRequest::Found(roster)) => self.found(*roster),
+            Ok(_) => self.not_yet(),
+            Err(error) => failed(FailureKind::Invalid, format!("the admin request is malformed: {error}")),
+        }
+    }
+
+    fn note(&mut self, now: Instant, applicant: Applicant) {
+        // A seed may be this very machine under another name.
+        if applicant.address != self.me.address && self.applicants.len() < MAX_APPLICANTS {
+            self.applicants.insert(applicant.address.clone(), (applicant, now));
+        }
+    }
+
+    fn list(&mut self, now: Instant) -> Answer {
+        self.applicants.retain(|_, (_, asked_at)| now - *asked_at < APPLICATION_LASTS);
+        let others = self.applicants.values().map(|(applicant, _)| applicant);
+        let all = [&self.me].into_iter().chain(others).cloned().collect();
+        Answer::Reply(admin_outcome(&AdminReply::Waiting(all)))
+    }
+
+    fn found(&self, roster: Roster) -> Answer {
+        let address = &self.me.address;
+        match Identity::within(roster, address) {
+            Some(identity) => Answer::Found(Box::new(identity)),
+            None => failed(
+                FailureKind::Invalid,
+                format!("the roster does not list this machine, {address}. Nothing was changed."),
+            ),
+        }
+    }
+
+    fn not_yet(&self) -> Answer {
+        let message = format!("{} is not in a cluster yet; run `rightlink init`", self.me.address);
+        failed(FailureKind::Busy, message)
+    }
+}
+
+pub fn admin_outcome(reply: &AdminReply) -> Outcome {
+    Outcome::Admin(codec::encode(reply).into())
+}
+
+fn failed(kind: FailureKind, message: String) -> Answer {
+    Answer::Reply(Outcome::failed(kind, message))
+}
