@@ -1,6 +1,6 @@
 //! How an operation ended.
 
-use rightlink_wire::{Failure, Outcome};
+use rightlink_wire::{Failure, Outcome, Route};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Completion {
@@ -10,6 +10,8 @@ pub struct Completion {
     /// hit is 1.
     pub hops: u32,
     pub root_restarts: u32,
+    /// The route that came with the successful answer, if one did.
+    pub route: Option<Box<Route>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -73,7 +73,7 @@ impl<T> Router<T> {
             _ => op.validate(),
         };
         if let Err(reason) = checked {
-            let completion = Completion { result: Err(Error::Invalid(reason)), hops: 0, root_restarts: 0 };
+            let completion = Completion { result: Err(Error::Invalid(reason)), hops: 0, root_restarts: 0, route: None };
             return self.effects.push(Effect::Done(tag, completion));
         }
         self.allowance.earn();
@@ -103,7 +103,7 @@ impl<T> Router<T> {
         self.announce(now, Event::Dialed(connection.peer));
     }
 
-    pub fn handle_response(&mut self, now: Time, connection: ConnectionId, mut response: Response) {
+    pub fn handle_response(&mut self, now: Time, connection: ConnectionId, response: Response) {
         if !self.connections.is_current(connection) {
             return;
         }
@@ -114,8 +114,8 @@ impl<T> Router<T> {
         if let Some(stamp) = response.stamp {
             self.session.hear(now, stamp);
         }
-        if let Some(route) = response.route.take() {
-            self.learn(*route);
+        if let Some(route) = &response.route {
+            self.learn(route);
         }
         if let Some(slot) = self.connections.answered(now, peer, response.id, served) {
             let attempt = self.operations[slot.0].take_attempt(response.id);
@@ -174,10 +174,10 @@ impl<T> Router<T> {
         }
     }
 
-    fn learn(&mut self, route: Route) {
+    fn learn(&mut self, route: &Route) {
         let leader = self.connections.introduce(&route.leader);
         let replicas = route.replicas.iter().map(|address| self.connections.introduce(address)).collect();
-        self.routes.learn(route.fences, route.group, Members { leader, replicas });
+        self.routes.learn(route.fences.clone(), route.group, Members { leader, replicas });
     }
 
     /// Acts on the answer to one attempt, however late it is and whatever others are open.
@@ -188,7 +188,7 @@ impl<T> Router<T> {
         let fetched_stamp = matches!(operation.op, Op::Write { .. }) && !attempt.writes;
         let failure = match response.outcome {
             Outcome::Failed(failure) => failure,
-            outcome if !fetched_stamp => return self.finish(slot, Ok(outcome)),
+            outcome if !fetched_stamp => return self.finish(slot, Ok(outcome), response.route),
             // The write itself may have gone out since, on a stamp that another response brought.
             _ if operation.open.iter().any(|attempt| attempt.writes) => return,
             _ if self.session.has_stamp(now) => return self.advance(now, slot),
@@ -320,10 +320,10 @@ impl<T> Router<T> {
 
     fn give_up(&mut self, slot: Slot) {
         let error = self.operations[slot.0].verdict();
-        self.finish(slot, Err(error));
+        self.finish(slot, Err(error), None);
     }
 
-    fn finish(&mut self, slot: Slot, result: Result<Outcome, Error>) {
+    fn finish(&mut self, slot: Slot, result: Result<Outcome, Error>, route: Option<Box<Route>>) {
         let operation = self.operations.remove(slot.0);
         if let Some(appointment) = operation.appointment {
             self.agenda.cancel(slot, appointment);
@@ -334,7 +334,7 @@ impl<T> Router<T> {
         if let Op::Write { id: Some(id), .. } = operation.op {
             self.session.settle(id);
         }
-        let completion = Completion { result, hops: operation.hops, root_restarts: operation.root_restarts };
+        let completion = Completion { result, hops: operation.hops, root_restarts: operation.root_restarts, route };
         self.effects.push(Effect::Done(operation.tag, completion));
     }
 }
