@@ -73,7 +73,8 @@ impl<T> Router<T> {
             _ => op.validate(),
         };
         if let Err(reason) = checked {
-            let completion = Completion { result: Err(Error::Invalid(reason)), hops: 0, root_restarts: 0, route: None };
+            let completion =
+                Completion { result: Err(Error::Invalid(reason)), hops: 0, root_restarts: 0, route: None };
             return self.effects.push(Effect::Done(tag, completion));
         }
         self.allowance.earn();
@@ -334,7 +335,8 @@ impl<T> Router<T> {
         if let Op::Write { id: Some(id), .. } = operation.op {
             self.session.settle(id);
         }
-        let completion = Completion { result, hops: operation.hops, root_restarts: operation.root_restarts, route };
+        let completion =
+            Completion { result, hops: operation.hops, root_restarts: operation.root_restarts, route };
         self.effects.push(Effect::Done(operation.tag, completion));
     }
 }

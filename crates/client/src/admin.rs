@@ -1,0 +1,66 @@
+//! Operators' requests. Each goes to one named machine, once: there is no routing and no retry.
+
+use std::time::Duration;
+
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::codec;
+use rightlink_wire::{Op, Outcome, Request};
+use tokio::time::{Instant, timeout_at};
+
+use crate::Error;
+use crate::client::check_address;
+use crate::connection::Connection;
+
+/// Sends one request over a connection of its own. The machine need not be in a cluster yet.
+pub async fn admin(address: &str, request: AdminRequest, timeout: Duration) -> Result<AdminReply, Error> {
+    AdminConnection::new(address, timeout).call(request).await
+}
+
+/// For a tool that asks one machine many things. It connects when first used, and again after a failure.
+pub struct AdminConnection {
+    address: String,
+    timeout: Duration,
+    connection: Option<Connection>,
+}
+
+impl AdminConnection {
+    /// `timeout` is for each call.
+    pub fn new(address: &str, timeout: Duration) -> AdminConnection {
+        AdminConnection { address: address.into(), timeout, connection: None }
+    }
+
+    pub async fn call(&mut self, request: AdminRequest) -> Result<AdminReply, Error> {
+        let (deadline, address, writes) = (Instant::now() + self.timeout, &self.address, changes(&request));
+        // Taken out while in use, so that after a timeout or a dropped future no later call reads this answer.
+        let mut connection = match self.connection.take() {
+            Some(connection) => connection,
+            None => {
+                check_address(address)?;
+                within(deadline, Connection::open(address))
+                    .await
+                    .map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?
+            }
+        };
+        let request = Request { id: 1, group: None, op: Op::Admin(codec::encode(&request).into()) };
+        let response = within(deadline, connection.call(&request))
+            .await
+            .map_err(|error| Error::lost(writes, format!("{address} did not answer ({error})")))?;
+        self.connection = Some(connection);
+        let unreadable =
+            || Error::lost(writes, format!("{address} gave an answer that this version cannot read"));
+        match response.outcome {
+            Outcome::Admin(reply) => codec::decode(&reply).map_err(|_| unreadable()),
+            Outcome::Failed(failure) => Err(Error::from_failure(writes, &failure)),
+            _ => Err(unreadable()),
+        }
+    }
+}
+
+fn changes(request: &AdminRequest) -> bool {
+    use AdminRequest::{Copies, Nodes, Roster, Status};
+    !matches!(request, Roster | Status | Nodes { .. } | Copies { .. })
+}
+
+async fn within<T>(deadline: Instant, work: impl Future<Output = std::io::Result<T>>) -> std::io::Result<T> {
+    timeout_at(deadline, work).await?
+}

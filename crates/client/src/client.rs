@@ -1,0 +1,215 @@
+//! The handle that applications hold.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::client::Router;
+use rightlink_tree::Fact;
+use rightlink_wire::{Address, Op, Outcome, Page, Route, Scan, Write};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::time::{Instant, timeout_at};
+
+use crate::connection::Connection;
+use crate::driver::{Answer, Call, Caller, Driver};
+use crate::{Error, Pages, ScanKey, ScanRange};
+
+/// How many of the given machines `connect` compares, and how long it waits for them.
+const GREETED_MACHINES: usize = 16;
+const GREETING_TIME: Duration = Duration::from_millis(100);
+/// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
+const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// For each call, or each page of a scan, retries and queueing included. At most eight minutes.
+    pub timeout: Duration,
+    /// Calls beyond this many wait their turn.
+    pub max_in_flight: usize,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { timeout: Duration::from_secs(5), max_in_flight: 16 * 1024 }
+    }
+}
+
+/// Where a key lives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Location {
+    /// The facts that the search went by, from the root down to the leaf.
+    pub path: Vec<Fact>,
+    pub route: Route,
+}
+
+/// A client of one cluster. Clones share its connections, routes and limit on calls in flight.
+///
+/// Calls that are under way together may take effect in any order. Dropping a write's future does not undo
+/// it: its outcome is then unknown.
+#[derive(Clone, Debug)]
+pub struct Client {
+    /// Bounded by `permits`.
+    calls: mpsc::UnboundedSender<Call>,
+    permits: Arc<Semaphore>,
+    timeout: Duration,
+}
+
+impl Client {
+    /// Starts a client that knows these machines, each as `host:port`. It learns the others from replies.
+    ///
+    /// Fails if an address is malformed, or if the machines are in different clusters. It is no error if
+    /// none answers just now: each call keeps trying until its timeout, as it would through a restart.
+    pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Client, Error> {
+        let addresses: Vec<Address> = addresses.iter().map(|address| address.as_ref().into()).collect();
+        if addresses.is_empty() {
+            return Err(Error::Invalid { reason: "no machine's address was given".into() });
+        }
+        addresses.iter().try_for_each(|address| check_address(address))?;
+        let cluster = common_cluster(&addresses).await?;
+        let seed = getrandom::u64().expect("the operating system has a source of randomness");
+        let (calls, inbox) = mpsc::unbounded_channel();
+        tokio::spawn(Driver::new(Router::new(seed, &addresses), inbox, cluster).run());
+        let permits = Arc::new(Semaphore::new(options.max_in_flight.clamp(1, Semaphore::MAX_PERMITS)));
+        Ok(Client { calls, permits, timeout: options.timeout.min(MAX_TIMEOUT) })
+    }
+
+    /// A clone whose calls have another timeout.
+    pub fn with_timeout(&self, timeout: Duration) -> Client {
+        Client { timeout: timeout.min(MAX_TIMEOUT), ..self.clone() }
+    }
+
+    /// The value of the latest write that was acknowledged before this call, or of a later one.
+    pub async fn get(&self, key: impl Into<Bytes>) -> Result<Option<Bytes>, Error> {
+        match self.call(Op::Get { key: key.into() }).await?.0 {
+            // A slice would keep the connection's whole read buffer alive for as long as the caller likes.
+            Outcome::Value(value) => Ok(value.as_deref().map(Bytes::copy_from_slice)),
+            _ => Err(mismatch(false)),
+        }
+    }
+
+    /// Returns once the record is on two disks. However often it is retried inside, it applies at most once.
+    pub async fn put(&self, key: impl Into<Bytes>, value: impl Into<Bytes>) -> Result<(), Error> {
+        self.write(Write::Put { key: key.into(), value: value.into() }).await
+    }
+
+    /// Succeeds whether or not the key was there.
+    pub async fn delete(&self, key: impl Into<Bytes>) -> Result<(), Error> {
+        self.write(Write::Delete { key: key.into() }).await
+    }
+
+    /// Removes the keys in `[from, to)`, from left to right, in steps that each have the whole timeout.
+    ///
+    /// It is not atomic. If a step after the first fails, the error is [`Error::Unknown`], since some keys
+    /// are gone, and it says how far the removal got.
+    pub async fn clear(&self, from: impl Into<Bytes>, to: Option<Bytes>) -> Result<(), Error> {
+        let (mut from, mut begun) = (from.into(), false);
+        loop {
+            let write = Write::Clear { from: from.clone(), to: to.clone() };
+            match self.call(Op::Write { id: None, write }).await.map(|(outcome, _)| outcome) {
+                Ok(Outcome::Cleared { cursor: None }) => return Ok(()),
+                Ok(Outcome::Cleared { cursor: Some(cursor) }) => (from, begun) = (cursor, true),
+                Ok(_) => return Err(mismatch(true)),
+                Err(error) if begun => {
+                    let (reached, reason) = (ScanKey::show(&from), error.reason());
+                    let reason = format!("the keys before {reached} are removed, and then: {reason}");
+                    return Err(Error::Unknown { reason });
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    /// One page, which may be short or empty and still have a cursor. [`Client::scan`] follows the cursors.
+    pub async fn scan_page(&self, scan: Scan) -> Result<Page, Error> {
+        if scan.is_empty() {
+            return Ok(Page::default());
+        }
+        match self.call(Op::Scan(scan)).await?.0 {
+            Outcome::Page(page) => Ok(page),
+            _ => Err(mismatch(false)),
+        }
+    }
+
+    /// The keys of `range` in order, each at most once, including every key that was acknowledged before
+    /// the scan began. It is not a snapshot: writes made meanwhile may or may not show.
+    pub fn scan(&self, range: ScanRange) -> Pages {
+        Pages::new(self.clone(), range)
+    }
+
+    pub async fn locate(&self, key: impl Into<Bytes>) -> Result<Location, Error> {
+        match self.call(Op::Locate { key: key.into() }).await? {
+            (Outcome::Located { path }, Some(route)) => Ok(Location { path, route: *route }),
+            _ => Err(mismatch(false)),
+        }
+    }
+
+    /// [`admin`](crate::admin()), with this client's timeout.
+    pub async fn admin(&self, address: &str, request: AdminRequest) -> Result<AdminReply, Error> {
+        crate::admin(address, request, self.timeout).await
+    }
+
+    async fn write(&self, write: Write) -> Result<(), Error> {
+        match self.call(Op::Write { id: None, write }).await?.0 {
+            Outcome::Written => Ok(()),
+            _ => Err(mismatch(true)),
+        }
+    }
+
+    async fn call(&self, op: Op) -> Answer {
+        const STOPPED: &str = "the runtime on which this client was made has stopped";
+        let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
+        let (reply, answer) = oneshot::channel();
+        let caller = Caller { reply, _permit: self.take_turn(deadline).await? };
+        self.calls.send(Call { op, deadline, caller }).map_err(|_| Error::unanswered(STOPPED))?;
+        answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)))
+    }
+
+    async fn take_turn(&self, deadline: Instant) -> Result<OwnedSemaphorePermit, Error> {
+        match timeout_at(deadline, self.permits.clone().acquire_owned()).await {
+            Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
+            Err(_) => Err(Error::Refused {
+                reason: "the call's time ran out behind this client's earlier calls".into(),
+                kind: Some(rightlink_wire::FailureKind::Overloaded),
+            }),
+        }
+    }
+}
+
+fn mismatch(writes: bool) -> Error {
+    Error::lost(writes, "a machine's answer does not fit the request")
+}
+
+pub(crate) fn check_address(address: &str) -> Result<(), Error> {
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
+        _ => Err(Error::Invalid { reason: format!("`{address}` is not an address of the form HOST:PORT") }),
+    }
+}
+
+/// The driver keeps to the first cluster that it meets. With a mixed list, which one would be a matter of luck.
+async fn common_cluster(addresses: &[Address]) -> Result<Option<u64>, Error> {
+    if addresses.len() == 1 {
+        return Ok(None);
+    }
+    let mut greetings: FuturesUnordered<_> =
+        addresses.iter().take(GREETED_MACHINES).cloned().map(greet).collect();
+    let (deadline, mut first) = (Instant::now() + GREETING_TIME, None);
+    while let Ok(Some(greeting)) = timeout_at(deadline, greetings.next()).await {
+        let Some((cluster, address)) = greeting else { continue };
+        let (expected, other) = first.get_or_insert((cluster, address.clone()));
+        if cluster != *expected {
+            return Err(Error::Invalid {
+                reason: format!("{other} and {address} are in different clusters"),
+            });
+        }
+    }
+    Ok(first.map(|(cluster, _)| cluster))
+}
+
+async fn greet(address: Address) -> Option<(u64, Address)> {
+    let cluster = Connection::open(&address).await.ok()?.cluster?;
+    Some((cluster, address))
+}

@@ -1,0 +1,94 @@
+//! One socket to one machine, with its buffers.
+
+use std::io;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+
+use bytes::{Bytes, BytesMut};
+use rightlink_wire::{Hello, MAX_PEER_FRAME, Request, Response, VERSION, frame};
+use tokio::io::{AsyncReadExt, AsyncWrite};
+use tokio::net::TcpStream;
+
+const READ_BYTES: usize = 64 * 1024;
+/// Reading into less room than this would cost more in system calls than a new buffer does.
+const MIN_READ_BYTES: usize = 4 * 1024;
+
+pub struct Connection {
+    stream: TcpStream,
+    inbox: BytesMut,
+    outbox: Vec<u8>,
+    /// How much of the outbox the socket has taken.
+    flushed: usize,
+    /// What the machine said in its Hello.
+    pub cluster: Option<u64>,
+}
+
+impl Connection {
+    /// Connects and exchanges Hellos. Sends no request, so a failure here has changed nothing.
+    pub async fn open(address: &str) -> io::Result<Connection> {
+        let stream = TcpStream::connect(address).await?;
+        stream.set_nodelay(true)?;
+        let mut connection =
+            Connection { stream, inbox: BytesMut::new(), outbox: Vec::new(), flushed: 0, cluster: None };
+        Hello::new(None).encode_frame(&mut connection.outbox);
+        let hello = Hello::decode(connection.exchange().await?).map_err(io::Error::other)?;
+        if let Some(error) = hello.error {
+            return Err(io::Error::other(error));
+        }
+        if hello.version != VERSION {
+            return Err(io::Error::other(format!("it speaks version {}, not {VERSION}", hello.version)));
+        }
+        connection.cluster = hello.cluster;
+        Ok(connection)
+    }
+
+    /// Only buffers the request, so that all of a batch leave in one write.
+    pub fn queue(&mut self, request: &Request) {
+        request.encode_frame(&mut self.outbox);
+    }
+
+    /// For a connection with nothing else in flight.
+    pub async fn call(&mut self, request: &Request) -> io::Result<Response> {
+        self.queue(request);
+        Response::decode(self.exchange().await?).map_err(io::Error::other)
+    }
+
+    async fn exchange(&mut self) -> io::Result<Bytes> {
+        std::future::poll_fn(|cx| self.poll_flush(cx)).await?;
+        std::future::poll_fn(|cx| self.poll_frame(cx)).await
+    }
+
+    pub fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        while self.flushed < self.outbox.len() {
+            // A socket that never quite catches up must not make the outbox grow for ever.
+            if self.flushed > self.outbox.len() / 2 {
+                self.outbox.drain(..std::mem::take(&mut self.flushed));
+            }
+            match ready!(Pin::new(&mut self.stream).poll_write(cx, &self.outbox[self.flushed..]))? {
+                0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
+                written => self.flushed += written,
+            }
+        }
+        self.outbox.clear();
+        self.flushed = 0;
+        Poll::Ready(Ok(()))
+    }
+
+    pub fn poll_response(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Response>> {
+        Poll::Ready(Response::decode(ready!(self.poll_frame(cx))?).map_err(io::Error::other))
+    }
+
+    fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Bytes>> {
+        loop {
+            if let Some(payload) = frame::split(&mut self.inbox, MAX_PEER_FRAME).map_err(io::Error::other)? {
+                return Poll::Ready(Ok(payload));
+            }
+            if self.inbox.capacity() - self.inbox.len() < MIN_READ_BYTES {
+                self.inbox.reserve(READ_BYTES);
+            }
+            if ready!(pin!(self.stream.read_buf(&mut self.inbox)).poll(cx))? == 0 {
+                return Poll::Ready(Err(io::Error::other("it closed the connection")));
+            }
+        }
+    }
+}

@@ -1,0 +1,206 @@
+//! The one task behind a client and all its clones. It owns the router and every socket.
+//!
+//! Each turn takes all the calls and responses that have arrived, polls the router once, and writes to each
+//! socket once. So the busier the client, the fewer wake-ups and system calls a request costs.
+
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures_util::future::BoxFuture;
+use rightlink_protocol::Time;
+use rightlink_protocol::client::{ConnectionId, Effect, Router};
+use rightlink_wire::{Address, Op, Outcome, Route};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tokio::time::{Instant, Sleep};
+
+use crate::Error;
+use crate::connection::Connection;
+
+const CALLS_PER_TURN: usize = 1024;
+
+pub type Answer = Result<(Outcome, Option<Box<Route>>), Error>;
+
+pub struct Call {
+    pub op: Op,
+    pub deadline: Instant,
+    pub caller: Caller,
+}
+
+pub struct Caller {
+    pub reply: oneshot::Sender<Answer>,
+    /// Held here and not by the caller, so that a call still counts after its future is dropped.
+    pub _permit: OwnedSemaphorePermit,
+}
+
+enum Socket {
+    Opening(BoxFuture<'static, io::Result<Connection>>),
+    Open(Connection),
+}
+
+struct Link {
+    id: ConnectionId,
+    address: Address,
+    socket: Socket,
+}
+
+pub struct Driver {
+    router: Router<Caller>,
+    calls: mpsc::UnboundedReceiver<Call>,
+    /// By [`ConnectionId::index`].
+    links: Vec<Option<Link>>,
+    cluster: Option<u64>,
+    /// Why a connection last failed, for the error of a call that nobody answered.
+    trouble: Option<String>,
+    epoch: Instant,
+    alarm: Pin<Box<Sleep>>,
+    batch: Vec<Call>,
+    effects: Vec<Effect<Caller>>,
+}
+
+impl Driver {
+    pub fn new(router: Router<Caller>, calls: mpsc::UnboundedReceiver<Call>, cluster: Option<u64>) -> Driver {
+        let epoch = Instant::now();
+        let alarm = Box::pin(tokio::time::sleep_until(epoch));
+        let (links, batch, effects) = Default::default();
+        Driver { router, calls, links, cluster, trouble: None, epoch, alarm, batch, effects }
+    }
+
+    /// Ends when the last handle is dropped.
+    pub async fn run(mut self) {
+        std::future::poll_fn(|cx| self.turn(cx)).await;
+    }
+
+    fn turn(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let now = self.time_of(Instant::now());
+        self.on_each_link(cx, now, Driver::receive);
+        // These ask for another turn instead of looping, so that the runtime can serve sockets in between.
+        let mut again = match self.calls.poll_recv_many(cx, &mut self.batch, CALLS_PER_TURN) {
+            Poll::Ready(0) => return Poll::Ready(()),
+            received => received.is_ready(),
+        };
+        let mut batch = std::mem::take(&mut self.batch);
+        for Call { op, deadline, caller } in batch.drain(..) {
+            self.router.submit(now, op, self.time_of(deadline), caller);
+        }
+        self.batch = batch;
+
+        let mut effects = std::mem::take(&mut self.effects);
+        let wake = self.router.poll(now, &mut effects);
+        again |= effects.iter().any(|effect| matches!(effect, Effect::Connect(..)));
+        effects.drain(..).for_each(|effect| self.carry_out(effect));
+        self.effects = effects;
+
+        again |= self.on_each_link(cx, now, Driver::flush);
+        if self.poll_alarm(cx, wake).is_ready() || again {
+            cx.waker().wake_by_ref();
+        }
+        Poll::Pending
+    }
+
+    /// Drops the links on which `work` fails, and says whether there were any.
+    fn on_each_link(
+        &mut self,
+        cx: &mut Context<'_>,
+        now: Time,
+        work: fn(&mut Driver, &mut Context<'_>, Time, &mut Link) -> io::Result<()>,
+    ) -> bool {
+        let mut links = std::mem::take(&mut self.links);
+        let mut failed = false;
+        for place in &mut links {
+            if let Some(link) = place
+                && let Err(error) = work(self, cx, now, link)
+            {
+                self.trouble = Some(format!("{}: {error}", link.address));
+                self.router.handle_closed(now, link.id);
+                (*place, failed) = (None, true);
+            }
+        }
+        self.links = links;
+        failed
+    }
+
+    fn receive(&mut self, cx: &mut Context<'_>, now: Time, link: &mut Link) -> io::Result<()> {
+        if let Socket::Opening(opening) = &mut link.socket
+            && let Poll::Ready(connection) = opening.as_mut().poll(cx)?
+        {
+            self.check_cluster(connection.cluster)?;
+            link.socket = Socket::Open(connection);
+            self.router.handle_connected(now, link.id);
+        }
+        if let Socket::Open(connection) = &mut link.socket {
+            while let Poll::Ready(response) = connection.poll_response(cx)? {
+                self.router.handle_response(now, link.id, response);
+            }
+        }
+        Ok(())
+    }
+
+    fn flush(&mut self, cx: &mut Context<'_>, _now: Time, link: &mut Link) -> io::Result<()> {
+        if let Socket::Open(connection) = &mut link.socket
+            && let Poll::Ready(result) = connection.poll_flush(cx)
+        {
+            return result;
+        }
+        Ok(())
+    }
+
+    /// An address may have passed to a machine of another cluster, which would answer from other data.
+    fn check_cluster(&mut self, theirs: Option<u64>) -> io::Result<()> {
+        match theirs.map(|theirs| (*self.cluster.get_or_insert(theirs), theirs)) {
+            Some((ours, theirs)) if ours != theirs => {
+                Err(io::Error::other(format!("it is in cluster {theirs:016x}, not {ours:016x}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn carry_out(&mut self, effect: Effect<Caller>) {
+        match effect {
+            Effect::Connect(id, address) => {
+                if self.links.len() <= id.index() {
+                    self.links.resize_with(id.index() + 1, || None);
+                }
+                let target = address.clone();
+                let socket = Socket::Opening(Box::pin(async move { Connection::open(&target).await }));
+                self.links[id.index()] = Some(Link { id, address, socket });
+            }
+            Effect::Send(id, request) => match &mut self.links[id.index()] {
+                Some(Link { id: current, socket: Socket::Open(connection), .. }) if *current == id => {
+                    connection.queue(&request);
+                }
+                _ => {}
+            },
+            Effect::Close(id) => {
+                if let Some(link) = self.links[id.index()].take_if(|link| link.id == id) {
+                    self.trouble = Some(format!("{} does not answer", link.address));
+                }
+            }
+            Effect::Done(caller, completion) => {
+                let answer = match completion.result {
+                    Ok(outcome) => Ok((outcome, completion.route)),
+                    Err(error) => Err(Error::from_routing(error, self.trouble.as_deref())),
+                };
+                // The caller may have lost interest.
+                let _ = caller.reply.send(answer);
+            }
+        }
+    }
+
+    /// An alarm that is set too early is left to ring: that is cheaper than moving it on every turn.
+    fn poll_alarm(&mut self, cx: &mut Context<'_>, wake: Time) -> Poll<()> {
+        if wake == Time::NEVER {
+            return Poll::Pending;
+        }
+        let at = self.epoch + Duration::from_micros(wake.as_micros());
+        if self.alarm.is_elapsed() || at < self.alarm.deadline() {
+            self.alarm.as_mut().reset(at);
+        }
+        self.alarm.as_mut().poll(cx)
+    }
+
+    fn time_of(&self, instant: Instant) -> Time {
+        Time::ZERO + instant.saturating_duration_since(self.epoch)
+    }
+}

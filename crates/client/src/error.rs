@@ -1,0 +1,85 @@
+//! Errors that say what happened, whether anything was changed, and what to do next.
+
+use rightlink_protocol::client::{self as routing, Cause};
+use rightlink_wire::{Failure, FailureKind};
+
+use crate::ScanKey;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The request is at fault, and sending it again will not help. Nothing was changed.
+    #[error("invalid: {reason}.\nNothing was changed.")]
+    Invalid { reason: String },
+    /// Nothing was changed, and nothing will be. `kind` is what a machine said, if one answered.
+    #[error("refused: {reason}.\nNothing was changed. {}", advice(*.kind))]
+    Refused { reason: String, kind: Option<FailureKind> },
+    /// The write may have been applied, or may yet be. A read never ends so.
+    #[error(
+        "outcome unknown: {reason}.\nThe change may have been made, or may yet be. \
+         See `rightlink status`, then read it back or make it again."
+    )]
+    Unknown { reason: String },
+}
+
+fn advice(kind: Option<FailureKind>) -> &'static str {
+    match kind {
+        Some(FailureKind::Unavailable) => "Ranges in other groups are not affected. See `rightlink status`.",
+        Some(FailureKind::Overloaded) => "Send less at once, or add machines.",
+        Some(FailureKind::DiskFull) => "Reads still work. Free some space, or add machines.",
+        Some(_) => "Try again, and see `rightlink status` if this lasts.",
+        None => "Check the addresses, and that the machines are running.",
+    }
+}
+
+impl Error {
+    /// What happened, without the sentences that follow it.
+    pub fn reason(&self) -> &str {
+        let (Error::Invalid { reason } | Error::Refused { reason, .. } | Error::Unknown { reason }) = self;
+        reason
+    }
+
+    pub(crate) fn unanswered(reason: impl Into<String>) -> Error {
+        Error::Refused { reason: reason.into(), kind: None }
+    }
+
+    /// The request may have been carried out, which matters only if it `writes`.
+    pub(crate) fn lost(writes: bool, reason: impl Into<String>) -> Error {
+        if writes { Error::Unknown { reason: reason.into() } } else { Error::unanswered(reason) }
+    }
+
+    /// `trouble` is why a connection last failed.
+    pub(crate) fn from_routing(error: routing::Error, trouble: Option<&str>) -> Error {
+        let explain = |cause: Cause| match (&cause, trouble) {
+            (Cause::Failed(failure), _) => (describe(failure), Some(failure.kind)),
+            (_, Some(trouble)) => (format!("{cause} ({trouble})"), None),
+            (_, None) => (cause.to_string(), None),
+        };
+        match error {
+            routing::Error::Invalid(reason) => Error::Invalid { reason },
+            routing::Error::Unknown(cause) => Error::Unknown { reason: explain(cause).0 },
+            routing::Error::Refused(cause) => {
+                let (reason, kind) = explain(cause);
+                Error::Refused { reason, kind }
+            }
+        }
+    }
+
+    /// For a request that was sent exactly once.
+    pub(crate) fn from_failure(writes: bool, failure: &Failure) -> Error {
+        let reason = describe(failure);
+        match failure.kind {
+            FailureKind::Invalid => Error::Invalid { reason },
+            FailureKind::Unknown | FailureKind::Forgotten if writes => Error::Unknown { reason },
+            kind => Error::Refused { reason, kind: Some(kind) },
+        }
+    }
+}
+
+/// Machines take keys for plain bytes, so it falls to the client to show the range as a person writes it.
+fn describe(failure: &Failure) -> String {
+    let message = failure.message.trim_end_matches('.');
+    match &failure.range {
+        Some(range) => format!("{}: {message}", ScanKey::show_range(range)),
+        None => message.to_string(),
+    }
+}

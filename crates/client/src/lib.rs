@@ -1,0 +1,47 @@
+//! The pipelined async client of Rightlink.
+//!
+//! ```no_run
+//! use rightlink_client::{Client, Error, Options, ScanKey, ScanRange};
+//!
+//! # async fn example() -> Result<(), Box<dyn std::error::Error>> {
+//! let client = Client::connect(&["10.0.0.1:7400", "10.0.0.2:7400"], Options::default()).await?;
+//!
+//! let key: ScanKey = "17/2027-01-01T08:00:00Z/1Z9".parse()?;
+//! match client.put(key.encode(), "belt 4").await {
+//!     Ok(()) => println!("on two disks"),
+//!     Err(Error::Unknown { .. }) => println!("may or may not be stored"),
+//!     Err(error) => println!("not stored: {error}"),
+//! }
+//! println!("{:?}", client.get(key.encode()).await?);
+//!
+//! // The twenty latest records of depot 17.
+//! let depot = ScanRange::between(ScanKey::parse_bound("17")?, ScanKey::parse_bound("18")?);
+//! let mut pages = client.scan(depot.reversed().limit(20));
+//! while let Some(rows) = pages.next_page().await? {
+//!     for (key, value) in rows.iter() {
+//!         println!("{}: {} bytes", ScanKey::show(key), value.len());
+//!     }
+//! }
+//! # Ok(())
+//! # }
+//! ```
+//!
+//! To pipeline, have many calls under way at once, from one task or from many: they share one connection
+//! to each machine. Routing and retries are [`rightlink_protocol::client`], which the simulator runs too.
+//! This crate only gives it sockets and a clock.
+
+mod admin;
+mod client;
+mod connection;
+mod driver;
+mod error;
+mod scan;
+mod scan_key;
+
+pub use admin::{AdminConnection, admin};
+pub use client::{Client, Location, Options};
+pub use error::Error;
+pub use rightlink_tree::Rows;
+pub use rightlink_wire::{FailureKind, Page, Route, Scan};
+pub use scan::{Pages, ScanError, ScanRange};
+pub use scan_key::{KeyError, ScanKey};

@@ -1,0 +1,98 @@
+//! Scans of any length, a page at a time.
+
+use bytes::Bytes;
+use futures_util::Stream;
+use rightlink_tree::Rows;
+use rightlink_wire::Scan;
+
+use crate::{Client, Error, ScanKey};
+
+/// The keys `[from, to)`. The default is everything, in ascending order.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ScanRange {
+    pub from: Bytes,
+    /// `None` is the end of the key space.
+    pub to: Option<Bytes>,
+    pub reverse: bool,
+    /// The most rows to return in all.
+    pub limit: Option<u64>,
+}
+
+impl ScanRange {
+    pub fn between(from: impl Into<Bytes>, to: impl Into<Bytes>) -> ScanRange {
+        ScanRange { from: from.into(), to: Some(to.into()), ..ScanRange::default() }
+    }
+
+    /// The same keys, greatest first.
+    pub fn reversed(self) -> ScanRange {
+        ScanRange { reverse: true, ..self }
+    }
+
+    pub fn limit(self, rows: u64) -> ScanRange {
+        ScanRange { limit: Some(rows), ..self }
+    }
+
+    /// Where the scan begins: `from`, or in reverse `to`.
+    pub fn cursor(&self) -> Option<&Bytes> {
+        if self.reverse { self.to.as_ref() } else { Some(&self.from) }
+    }
+}
+
+/// A scan met a range that it could not read. It has skipped nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{error}\nThe scan is incomplete. Its cursor is {}.", .rest.cursor().map_or("the end".into(), |key| ScanKey::show(key)))]
+pub struct ScanError {
+    pub error: Error,
+    /// What is still to be read. Pass it to [`Client::scan`] to carry on.
+    pub rest: Box<ScanRange>,
+}
+
+/// A scan under way. After an error, [`Pages::next_page`] tries again from the same place.
+#[derive(Debug)]
+pub struct Pages {
+    client: Client,
+    rest: Option<ScanRange>,
+}
+
+impl Pages {
+    pub(crate) fn new(client: Client, range: ScanRange) -> Pages {
+        Pages { client, rest: Some(range) }
+    }
+
+    /// The next rows, at least one, or `None` once the range is exhausted or the limit is reached.
+    pub async fn next_page(&mut self) -> Result<Option<Rows>, ScanError> {
+        while let Some(rest) = self.rest.as_mut().filter(|rest| rest.limit != Some(0)) {
+            let max_rows = rest.limit.map_or(0, |limit| limit.min(Scan::MAX_ROWS.into()) as u32);
+            let mut scan = Scan {
+                from: rest.from.clone(),
+                to: rest.to.clone(),
+                reverse: rest.reverse,
+                max_rows,
+                max_bytes: 0,
+            };
+            let page = self.client.scan_page(scan.clone()).await;
+            let page = page.map_err(|error| ScanError { error, rest: Box::new(rest.clone()) })?;
+            let limit = rest.limit.map(|limit| limit.saturating_sub(page.rows.len() as u64));
+            self.rest = page.cursor.map(|cursor| {
+                scan.resume(cursor);
+                ScanRange { from: scan.from, to: scan.to, reverse: scan.reverse, limit }
+            });
+            if !page.rows.is_empty() {
+                return Ok(Some(page.rows));
+            }
+        }
+        Ok(None)
+    }
+
+    /// What lies beyond the pages returned so far, unless the range is known to be exhausted.
+    pub fn rest(&self) -> Option<&ScanRange> {
+        self.rest.as_ref()
+    }
+
+    /// The pages as a stream, which ends after the first error.
+    pub fn into_stream(self) -> impl Stream<Item = Result<Rows, ScanError>> {
+        futures_util::stream::try_unfold(self, |mut pages| async move {
+            Ok(pages.next_page().await?.map(|rows| (rows, pages)))
+        })
+    }
+}
