@@ -1,0 +1,6 @@
+//! Whole servers, each on a thread of the test's process, reached through real sockets.
+
+mod clients;
+mod harness;
+mod startup;
+mod waiting;

@@ -1,0 +1,132 @@
+//! A machine that is started wrongly says why and changes nothing. One that is started rightly needs nobody.
+
+use std::fs;
+use std::net::TcpListener;
+
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::roster::Roster;
+use rightlink_server::{Options, Server, ServerError};
+use tempfile::{TempDir, tempdir};
+
+use crate::harness::*;
+
+fn rejection(options: Options) -> ServerError {
+    let before = options.dir.is_dir().then(|| files(&options.dir));
+    let error = Server::open(options.clone(), 0).err().expect("it should not start");
+    assert!(error.is_bad_input(), "{error}");
+    assert_eq!(options.dir.is_dir().then(|| files(&options.dir)), before);
+    error
+}
+
+fn stopped_member() -> (TempDir, Options, Box<Roster>) {
+    let dir = tempdir().unwrap();
+    let node = Node::start(options(dir.path()));
+    let roster = new_roster(&node.applicants());
+    node.connect().admin(&AdminRequest::Found(roster.clone())).unwrap();
+    (dir, node.stop(), roster)
+}
+
+#[test]
+fn a_port_in_use_is_reported_before_the_directory_is_made() {
+    let parent = tempdir().unwrap();
+    let options = options(&parent.path().join("new"));
+    let _holder = TcpListener::bind(&options.listen).unwrap();
+    assert!(matches!(rejection(options), ServerError::PortInUse(_)));
+}
+
+#[test]
+fn addresses_that_cannot_work_are_rejected() {
+    let parent = tempdir().unwrap();
+    let good = options(&parent.path().join("new"));
+    let everywhere = Options { listen: "0.0.0.0:7400".into(), ..good.clone() };
+    assert!(matches!(rejection(everywhere), ServerError::NeedsAdvertise(_)));
+    for bad in [
+        Options { listen: "127.0.0.1".into(), ..good.clone() },
+        Options { listen: "127.0.0.1:0".into(), ..good.clone() },
+        Options { advertise: Some("0.0.0.0:7400".into()), ..good.clone() },
+        Options { join: vec!["host:port".into()], ..good.clone() },
+    ] {
+        assert!(matches!(rejection(bad), ServerError::BadAddress { .. }));
+    }
+}
+
+#[test]
+fn a_directory_is_locked_while_a_node_runs_in_it() {
+    let dir = tempdir().unwrap();
+    let first = Node::start(options(dir.path()));
+    assert!(matches!(rejection(options(dir.path())), ServerError::Locked(_)));
+    first.stop();
+    Node::start(options(dir.path()));
+}
+
+#[test]
+fn someone_elses_files_are_left_alone() {
+    let dir = tempdir().unwrap();
+    let file = dir.path().join("thesis.tex");
+    fs::write(&file, "years of work").unwrap();
+    assert!(matches!(rejection(options(dir.path())), ServerError::NotOurs { .. }));
+    assert!(matches!(rejection(options(&file)), ServerError::BadDirectory { .. }));
+}
+
+#[test]
+fn a_directory_belongs_to_its_address() {
+    let (dir, ..) = stopped_member();
+    assert!(matches!(rejection(options(dir.path())), ServerError::OtherAddress { .. }));
+}
+
+#[test]
+fn a_directory_belongs_to_its_cluster() {
+    let (_dir, options, _) = stopped_member();
+    let stranger = stand_in_member(new_roster(&[]));
+    let error = rejection(Options { join: vec![free_address(), stranger], ..options });
+    assert!(matches!(error, ServerError::OtherCluster { .. }));
+}
+
+#[test]
+fn a_restart_needs_none_of_its_seeds() {
+    let (_dir, options, roster) = stopped_member();
+    let (down, silent) = (free_address(), free_address());
+    let _never_answers = TcpListener::bind(&silent).unwrap();
+    let node = Node::start(Options { join: vec![down, silent], ..options });
+    assert_eq!(node.cluster(), Some(roster.cluster));
+    node.connect().ask(get(1).op);
+}
+
+#[test]
+fn a_wiped_directory_waits_again() {
+    let (dir, options, _) = stopped_member();
+    fs::remove_dir_all(dir.path()).unwrap();
+    assert_eq!(Node::start(options).applicants().len(), 1);
+}
+
+#[test]
+fn a_lost_identity_is_asked_for_again() {
+    let (dir, options, roster) = stopped_member();
+    let path = dir.path().join("identity");
+    let identity = fs::read(&path).unwrap();
+    let options = Options { join: vec![stand_in_member(roster)], ..options };
+    for damage in [Some(&identity[1..]), None] {
+        damage.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+        let _node = Node::start(options.clone());
+        eventually("the file is back", || fs::read(&path).ok().filter(|file| *file == identity));
+    }
+}
+
+#[test]
+fn data_without_its_identity_goes_to_no_other_cluster_or_machine() {
+    let (dir, own, roster) = stopped_member();
+    fs::remove_file(dir.path().join("identity")).unwrap();
+    let before = files(dir.path());
+
+    let elsewhere = Node::start(joining(dir.path(), &stand_in_member(roster.clone())));
+    assert!(matches!(elsewhere.await_failure(), ServerError::OtherAddress { .. }));
+
+    let mut other = roster;
+    other.cluster.0 ^= 1;
+    let astray = Node::start(Options { join: vec![stand_in_member(other.clone())], ..own.clone() });
+    assert!(matches!(astray.await_failure(), ServerError::OtherCluster { .. }));
+
+    let refusal = Node::start(own).connect().admin(&AdminRequest::Found(other)).unwrap_err();
+    assert!(refusal.message.contains("waiting to rejoin"), "{refusal:?}");
+    assert_eq!(files(dir.path()), before);
+}

@@ -1,0 +1,83 @@
+//! How a machine gets into a cluster.
+
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_server::Options;
+use rightlink_wire::{FailureKind, Hello, PeerHello};
+use tempfile::tempdir;
+
+use crate::harness::*;
+
+#[test]
+fn a_waiting_machine_says_what_to_do_and_writes_nothing() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(options(dir.path()));
+    let mut wire = node.connect();
+    wire.send(|out| get(1).encode_frame(out));
+    let failure = wire.failure();
+    assert_eq!(failure.kind, FailureKind::Busy);
+    assert!(failure.message.contains("rightlink init"), "{failure:?}");
+    assert_eq!(node.cluster(), None);
+    assert!(files(dir.path()).is_empty());
+}
+
+#[test]
+fn it_lists_itself_once_and_then_those_who_asked_to_join_it() {
+    let dirs = [tempdir().unwrap(), tempdir().unwrap()];
+    let own = options(dirs[0].path());
+    let name = free_address();
+    let join = vec![own.listen.clone(), name.clone()];
+    let seed = Node::start(Options { join, advertise: Some(name.clone()), ..own });
+    let other = Node::start(Options { zone: "east".into(), ..joining(dirs[1].path(), seed.address()) });
+
+    let listed = eventually("the other has asked", || Some(seed.applicants()).filter(|all| all.len() > 1));
+    assert_eq!(*listed[0].address, name);
+    assert_eq!(listed[1..], other.applicants());
+    assert_eq!(listed[1].zone, "east");
+}
+
+#[test]
+fn it_founds_only_a_cluster_that_lists_it_and_keeps_its_connections() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(options(dir.path()));
+    let mut wire = node.connect();
+    let refusal = wire.admin(&AdminRequest::Found(new_roster(&[]))).unwrap_err();
+    assert_eq!(refusal.kind, FailureKind::Invalid);
+    assert!(files(dir.path()).is_empty());
+
+    let cluster = node.found_alone();
+    assert_eq!(node.cluster(), Some(cluster));
+    assert!(!matches!(wire.admin(&AdminRequest::Roster), Ok(AdminReply::Waiting(_))));
+}
+
+#[test]
+fn a_machine_with_no_seeds_joins_through_a_peer_that_calls_and_then_answers_it() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(options(dir.path()));
+    let roster = new_roster(&node.applicants());
+    let peer = PeerHello { from: 2, to: 1, address: stand_in_member(roster.clone()).into() };
+    let hello = Hello { peer: Some(peer), ..Hello::new(Some(roster.cluster.0)) };
+
+    let answer = Wire::open(node.address()).greet(hello);
+    assert_eq!((answer.cluster, answer.error), (Some(roster.cluster.0), None));
+    assert_eq!(answer.peer.map(|peer| peer.from), Some(1));
+}
+
+#[test]
+fn a_member_turns_away_other_versions_other_clusters_and_calls_for_other_machines() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(options(dir.path()));
+    let cluster = node.found_alone().0;
+    let call = |to| Some(PeerHello { from: 2, to, address: free_address().into() });
+    for (hello, reason) in [
+        (Hello { version: 99, ..Hello::new(None) }, "version"),
+        (Hello::new(Some(cluster ^ 1)), "in cluster"),
+        (Hello { peer: call(1), ..Hello::new(Some(cluster ^ 1)) }, "in cluster"),
+        (Hello { peer: call(1), ..Hello::new(None) }, "must name its cluster"),
+        (Hello { peer: call(3), ..Hello::new(Some(cluster)) }, "not m3"),
+    ] {
+        let mut wire = Wire::open(node.address());
+        let error = wire.greet(hello).error.unwrap();
+        assert!(error.contains(reason), "{error}");
+        assert_eq!(wire.frame(), None);
+    }
+}
