@@ -61,9 +61,12 @@ impl EventLoop {
         let state = &self.bell.state;
         let may_sleep = timeout != Some(Duration::ZERO)
             && state.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire).is_ok();
-        let timeout = if may_sleep { timeout } else { Some(Duration::ZERO) };
-        if let Err(error) = self.poll.poll(&mut self.events, timeout) {
+        let mut timeout = if may_sleep { timeout } else { Some(Duration::ZERO) };
+        while let Err(error) = self.poll.poll(&mut self.events, timeout) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot wait for sockets: {error}");
+            // Resuming a paused process interrupts the wait. Going on with no events would let its overdue
+            // timers fire before it has read the heartbeats that came meanwhile.
+            timeout = Some(Duration::ZERO);
         }
         // A swap and not a store, so that we see everything that was posted before a ring that this erases.
         state.swap(AWAKE, Ordering::AcqRel);
