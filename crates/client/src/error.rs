@@ -56,7 +56,9 @@ impl Error {
         };
         match error {
             routing::Error::Invalid(reason) => Error::Invalid { reason },
-            routing::Error::Unknown(cause) => Error::Unknown { reason: explain(cause).0 },
+            routing::Error::Unknown(cause) => Error::Unknown {
+                reason: format!("the write was sent but not confirmed; {}", explain(cause).0),
+            },
             routing::Error::Refused(cause) => {
                 let (reason, kind) = explain(cause);
                 Error::Refused { reason, kind }
@@ -77,7 +79,8 @@ impl Error {
 
 /// Machines take keys for plain bytes, so it falls to the client to show the range as a person writes it.
 fn describe(failure: &Failure) -> String {
-    let message = failure.message.trim_end_matches('.');
+    // A machine speaks of one attempt. Whether anything was changed by any of them is for the client to say.
+    let message = failure.message.trim_end_matches(" Nothing was changed.").trim_end_matches('.');
     match &failure.range {
         Some(range) => format!("{}: {message}", ScanKey::show_range(range)),
         None => message.to_string(),
