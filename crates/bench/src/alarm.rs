@@ -8,9 +8,6 @@ use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
 use rustix::time::{self, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
 
-/// Requests that are due within this time of each other share a wake-up.
-const GRAIN: Duration = Duration::from_micros(50);
-
 pub struct Alarm {
     timer: OwnedFd,
     rings_at: Instant,
@@ -29,13 +26,13 @@ impl Alarm {
         if deadline <= now {
             return Some(Duration::ZERO);
         }
-        if self.rings_at <= now || self.rings_at > deadline + GRAIN {
-            let delay = (deadline - now).max(GRAIN);
+        if self.rings_at <= now || self.rings_at > deadline {
+            let delay = deadline - now;
             let it_value = Timespec { tv_sec: delay.as_secs() as _, tv_nsec: delay.subsec_nanos().into() };
             let once = Itimerspec { it_interval: Timespec::default(), it_value };
             time::timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &once)
                 .expect("the delay is valid");
-            self.rings_at = now + delay;
+            self.rings_at = deadline;
         }
         None
     }

@@ -14,7 +14,7 @@ use crate::tally::{Sample, Tally, WINDOW, keep_example};
 use crate::workload::{CLOCK_SKEW, Check, Kind, Progress, Scanner, Workload};
 
 /// After sending this many requests, look for answers before sending more.
-const SEND_BATCH: usize = 128;
+const SEND_BATCH: usize = 256;
 
 #[derive(Clone, Copy)]
 pub struct Pace {
@@ -23,6 +23,8 @@ pub struct Pace {
     pub timeout: Duration,
     /// How many requests one client may have under way.
     pub depth: usize,
+    /// A thread sends at most this often, since waking costs more than sending. The wait counts as latency.
+    pub grain: Duration,
     pub reconnect_every: Option<Duration>,
 }
 
@@ -79,6 +81,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
 
     pub fn run(mut self) -> Tally {
         let mut completions = Vec::new();
+        let mut next_send = Duration::ZERO;
         let mut next_reconnect = self.pace.reconnect_every.unwrap_or(Duration::MAX);
         loop {
             let now = self.pace.start.elapsed();
@@ -86,9 +89,11 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
                 next_reconnect += self.pace.reconnect_every.unwrap_or_default();
                 self.driver.disconnect();
             }
-            self.send_what_is_due(now);
+            if now >= next_send && self.send_what_is_due(now) {
+                next_send = now + self.pace.grain;
+            }
             let wake = match self.agenda.peek() {
-                Some(&Reverse((due, _))) => due,
+                Some(&Reverse((due, _))) => due.max(next_send),
                 None if self.under_way.is_empty() => return self.tally,
                 None => now + self.pace.timeout,
             };
@@ -104,10 +109,11 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
         self.agenda.extend(self.workload.due(&self.seats[seat].scanner).map(|due| Reverse((due, seat))));
     }
 
-    fn send_what_is_due(&mut self, now: Duration) {
-        for _ in 0..SEND_BATCH {
+    /// Returns whether something was due, and nothing is any more.
+    fn send_what_is_due(&mut self, now: Duration) -> bool {
+        for sent in 0..SEND_BATCH {
             let Some(&Reverse((due, seat))) = self.agenda.peek().filter(|next| next.0.0 <= now) else {
-                return;
+                return sent > 0;
             };
             self.agenda.pop();
             let client = &mut self.clients[self.seats[seat].client];
@@ -118,6 +124,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
                 client.waiting.push_back(seat);
             }
         }
+        false
     }
 
     /// Sends the seat's next operation that is still worth sending.

@@ -17,9 +17,11 @@ use crate::{Args, BenchError, Report};
 /// Requests that a pipelined client may have under way.
 const PIPELINE_DEPTH: usize = 4096;
 /// Operations a second that leave a thread idle about half the time.
-const RATE_PER_THREAD: u64 = 50_000;
+const RATE_PER_THREAD: u64 = 35_000;
 const PIPELINED_RATE_PER_THREAD: u64 = 150_000;
-const MAX_THREADS: usize = 16;
+const GRAIN: Duration = Duration::from_micros(100);
+const PIPELINED_GRAIN: Duration = Duration::from_micros(250);
+const MAX_THREADS: usize = 24;
 const MAX_PRELOAD_THREADS: usize = 8;
 
 /// One thread's part of the clients.
@@ -103,6 +105,7 @@ fn measure<D: Driver>(
         duration: args.duration,
         timeout,
         depth: if args.connections.is_some() { PIPELINE_DEPTH } else { 1 },
+        grain: if args.connections.is_some() { PIPELINED_GRAIN } else { GRAIN },
         reconnect_every: args.traffic.reconnect_every,
     };
     let tallies = in_parallel(greeted, |(driver, seats)| {
