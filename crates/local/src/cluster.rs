@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::net::Ipv4Addr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -32,12 +33,21 @@ pub struct Settings {
     pub cache_mb: Option<u64>,
 }
 
+/// A place for one node other than the loopback interface, such as a network namespace.
+#[derive(Clone, Debug)]
+pub struct Host {
+    pub ip: Ipv4Addr,
+    /// The words to put before the node's command line. They must `exec` it, so that it keeps their pid.
+    pub launcher: Vec<String>,
+}
+
 /// Dropping this leaves the nodes running.
 #[derive(Debug)]
 pub struct LocalCluster {
     dir: PathBuf,
     binary: PathBuf,
     settings: Settings,
+    hosts: Vec<Host>,
     /// Kept so that a long-lived parent does not collect zombies.
     children: Mutex<Vec<Child>>,
 }
@@ -67,8 +77,14 @@ impl LocalCluster {
             settings: serde_json::from_slice(&text).map_err(LocalError::io("understand", &path))?,
             dir: dir.canonicalize().map_err(LocalError::io("resolve", dir))?,
             binary: binary.into(),
+            hosts: Vec::new(),
             children: Mutex::default(),
         })
+    }
+
+    /// Runs node I on `hosts[I]`. The directory does not remember this.
+    pub fn on_hosts(self, hosts: Vec<Host>) -> LocalCluster {
+        LocalCluster { hosts, ..self }
     }
 
     pub fn settings(&self) -> &Settings {
@@ -84,7 +100,7 @@ impl LocalCluster {
     }
 
     pub fn address(&self, node: usize) -> String {
-        self.settings.address(node)
+        self.settings.address(self.hosts.get(node).map_or(Ipv4Addr::LOCALHOST, |host| host.ip), node)
     }
 
     pub fn addresses(&self) -> Vec<String> {
@@ -92,8 +108,8 @@ impl LocalCluster {
     }
 
     pub fn node_at(&self, address: &str) -> Option<usize> {
-        let port: usize = address.strip_prefix("127.0.0.1:")?.parse().ok()?;
-        port.checked_sub(self.settings.base_port.into())
+        let port: usize = address.rsplit_once(':')?.1.parse().ok()?;
+        port.checked_sub(self.settings.base_port.into()).filter(|&node| self.address(node) == address)
     }
 
     pub fn data_dir(&self, node: usize) -> PathBuf {
@@ -171,6 +187,10 @@ impl LocalCluster {
         let others = (1..=founders).map(|step| (node + step) % founders).filter(|&other| other != node);
         let sponsors: Vec<_> = others.take(SPONSORS).map(|other| self.address(other)).collect();
         let mut command = Command::new(&self.binary);
+        if let Some((launcher, words)) = self.hosts.get(node).and_then(|host| host.launcher.split_first()) {
+            command = Command::new(launcher);
+            command.args(words).arg(&self.binary);
+        }
         command.arg("node").arg("--dir").arg(self.data_dir(node)).args(["--listen", &self.address(node)]);
         if !sponsors.is_empty() {
             command.args(["--join", &sponsors.join(",")]);
@@ -244,8 +264,8 @@ fn remove<'p>(path: &'p Path, by: fn(&'p Path) -> std::io::Result<()>) -> Result
 }
 
 impl Settings {
-    fn address(&self, node: usize) -> String {
-        format!("127.0.0.1:{}", usize::from(self.base_port) + node)
+    fn address(&self, ip: Ipv4Addr, node: usize) -> String {
+        format!("{ip}:{}", usize::from(self.base_port) + node)
     }
 
     fn require_free_port(&self, node: usize) -> Result<(), LocalError> {
@@ -253,7 +273,7 @@ impl Settings {
         let port = port.filter(|&port| port != 0).ok_or(LocalError::NoSuchPort(node))?;
         ports::is_free(port).map_err(|source| LocalError::PortInUse {
             node,
-            address: self.address(node),
+            address: self.address(Ipv4Addr::LOCALHOST, node),
             source,
         })
     }

@@ -15,7 +15,7 @@ mod error;
 mod ports;
 mod process;
 
-pub use cluster::{LocalCluster, Settings};
+pub use cluster::{Host, LocalCluster, Settings};
 pub use error::LocalError;
 pub use ports::{PortLease, lease_ports};
 pub use process::Signal;
