@@ -1,0 +1,100 @@
+//! What the nodes say of themselves: whom to aim at, and whether the last fault has been repaired.
+
+use anyhow::{Context, Result, bail, ensure};
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::{
+    AdminReply, AdminRequest, ContentsReport, MachineStatus, ProofStatus, ReplicaStatus,
+};
+use rightlink_tree::{Key, Level};
+
+use crate::cluster::Cluster;
+
+const REPLICAS: usize = 3;
+
+/// A group, by the numbers of its nodes.
+pub struct Group {
+    pub leader: usize,
+    pub followers: Vec<usize>,
+    pub load: u64,
+}
+
+pub struct Census {
+    /// By node.
+    statuses: Vec<Result<MachineStatus>>,
+}
+
+impl Census {
+    pub fn take(cluster: &Cluster) -> Census {
+        Census { statuses: cluster.nodes().into_iter().map(|node| status(cluster, node)).collect() }
+    }
+
+    /// The groups that serve.
+    pub fn groups(&self) -> Vec<Group> {
+        let group = |(leader, replica): (usize, &ReplicaStatus)| {
+            let members = replica.voters.iter().filter_map(|&voter| self.node_of(voter));
+            Group { leader, followers: members.filter(|&node| node != leader).collect(), load: replica.load }
+        };
+        self.replicas().filter(|(_, replica)| replica.serving).map(group).collect()
+    }
+
+    /// Says what is amiss, unless every group serves and has all its replicas, each on a disk that it trusts.
+    pub fn require_whole(&self, cluster: &Cluster) -> Result<()> {
+        if let Some(Err(error)) = self.statuses.iter().find(|status| status.is_err()) {
+            bail!("{error:#}");
+        }
+        for (node, ReplicaStatus { group, proof, damaged_pages, .. }) in self.replicas() {
+            ensure!(*proof == ProofStatus::Proven, "node {node} is not proven in {group:?}: {proof:?}");
+            ensure!(*damaged_pages == 0, "node {node} has {damaged_pages} damaged pages of {group:?}");
+        }
+        // A wiped node lists no replicas, and would pass the tests above.
+        for &group in cluster.roster(0)?.groups.keys() {
+            let replicas = || self.replicas().filter(move |(_, replica)| replica.group == group);
+            let (_, leader) = replicas()
+                .find(|(_, replica)| replica.serving)
+                .with_context(|| format!("{group:?} does not serve"))?;
+            let is_present =
+                |voter: &&MachineId| replicas().any(|(node, _)| Some(node) == self.node_of(**voter));
+            let present = leader.voters.iter().filter(is_present).count();
+            ensure!(present >= REPLICAS.max(leader.voters.len()), "{group:?} has only {present} replicas");
+        }
+        Ok(())
+    }
+
+    fn replicas(&self) -> impl Iterator<Item = (usize, &ReplicaStatus)> {
+        let statuses = self.statuses.iter().enumerate();
+        statuses.flat_map(|(node, status)| {
+            status.iter().flat_map(|status| &status.replicas).map(move |replica| (node, replica))
+        })
+    }
+
+    fn node_of(&self, machine: MachineId) -> Option<usize> {
+        self.statuses.iter().position(|status| status.as_ref().is_ok_and(|status| status.machine == machine))
+    }
+}
+
+/// Makes the node read all its leaves, since a page counts as damaged only once it has been read.
+pub fn require_readable(cluster: &Cluster, node: usize) -> Result<()> {
+    for ReplicaStatus { group, .. } in status(cluster, node)?.replicas {
+        let mut next = Some(Key::first());
+        while let Some(from) = next {
+            let AdminReply::Nodes { nodes, next: rest, .. } =
+                cluster.ask(node, AdminRequest::Nodes { group, level: Level::LEAF, from })?
+            else {
+                bail!("node {node} does not list its leaves");
+            };
+            ensure!(
+                nodes.iter().all(|leaf| leaf.contents != ContentsReport::Unreadable),
+                "node {node} cannot read a leaf of {group:?}"
+            );
+            next = rest;
+        }
+    }
+    Ok(())
+}
+
+fn status(cluster: &Cluster, node: usize) -> Result<MachineStatus> {
+    match cluster.ask(node, AdminRequest::Status)? {
+        AdminReply::Status(status) => Ok(*status),
+        _ => bail!("node {node} is in no cluster"),
+    }
+}

@@ -1,0 +1,141 @@
+//! The nodes under test. Dropping this kills them and deletes all that they wrote.
+
+use std::cell::OnceCell;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Output};
+use std::time::Duration;
+use std::{env, fs};
+
+use anyhow::{Context, Result, bail, ensure};
+use rightlink_local::{Host, LocalCluster, PortLease, Settings, lease_ports};
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::roster::Roster;
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+
+use crate::stopwatch::Stopwatch;
+
+/// So small that every level of the tree splits all the time, and that leaves must be read back from disk.
+const LEAF_RECORDS: u32 = 8;
+const FANOUT: u32 = 16;
+const CACHE_MB: u64 = 8;
+const START_PATIENCE: Duration = Duration::from_secs(60);
+const ADMIN_TIMEOUT: Duration = Duration::from_secs(2);
+const LOG_LINES_SHOWN: usize = 8;
+
+pub struct Cluster {
+    pub local: LocalCluster,
+    binary: PathBuf,
+    founders: OnceCell<Roster>,
+    runtime: Runtime,
+    keep: bool,
+    dir: TempDir,
+    _ports: PortLease,
+}
+
+impl Cluster {
+    pub fn create(nodes: usize, hosts: Vec<Host>, keep: bool) -> Result<Cluster> {
+        let binary = env::current_exe()?.with_file_name("rightlink");
+        ensure!(binary.is_file(), "{} is missing. `cargo build --release` makes it.", binary.display());
+        let dir = tempfile::Builder::new().prefix("rightlink-torture-").disable_cleanup(keep).tempdir()?;
+        let ports = lease_ports(nodes as u16)?;
+        let (leaf_records, fanout, cache_mb) = (Some(LEAF_RECORDS), Some(FANOUT), Some(CACHE_MB));
+        let settings = Settings { nodes, base_port: ports.base(), leaf_records, fanout, cache_mb };
+        let local = LocalCluster::create(dir.path(), &binary, settings)?.on_hosts(hosts);
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(Cluster { local, binary, founders: OnceCell::new(), runtime, keep, dir, _ports: ports })
+    }
+
+    pub fn found(&self, stopwatch: &Stopwatch) -> Result<()> {
+        self.local.start(&self.nodes())?;
+        for node in self.nodes() {
+            stopwatch.retry(START_PATIENCE, || self.ask(node, AdminRequest::Roster))?;
+        }
+        let init = self.rightlink(&[
+            "init",
+            "--leaf-records",
+            &LEAF_RECORDS.to_string(),
+            "--fanout",
+            &FANOUT.to_string(),
+        ])?;
+        // Even a founding that failed may have left marks to clean up.
+        if let Ok(roster) = self.roster(0) {
+            self.founders.get_or_init(|| roster);
+        }
+        ensure!(init.status.success(), "`rightlink init` failed: {}", String::from_utf8_lossy(&init.stderr));
+        stopwatch.note(String::from_utf8_lossy(&init.stdout).trim());
+        Ok(())
+    }
+
+    pub fn nodes(&self) -> Vec<usize> {
+        (0..self.local.settings().nodes).collect()
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.local.addresses()
+    }
+
+    /// For files of our own, which are deleted with the rest.
+    pub fn scratch(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn rightlink(&self, words: &[&str]) -> Result<Output> {
+        let mut command = Command::new(&self.binary);
+        Ok(command.args(words).env("RIGHTLINK_CLUSTER", self.addresses().join(",")).output()?)
+    }
+
+    pub fn ask(&self, node: usize, request: AdminRequest) -> Result<AdminReply> {
+        let address = self.local.address(node);
+        let reply = self.runtime.block_on(rightlink_client::admin(&address, request, ADMIN_TIMEOUT));
+        reply.with_context(|| format!("node {node}"))
+    }
+
+    pub fn roster(&self, node: usize) -> Result<Roster> {
+        match self.ask(node, AdminRequest::Roster)? {
+            AdminReply::Roster(roster) => Ok(*roster),
+            _ => bail!("node {node} is in no cluster"),
+        }
+    }
+
+    /// A node that stopped by itself has broken a promise, whatever was done to its disk.
+    pub fn require_all_running(&self) -> Result<()> {
+        Ok(self.nodes().into_iter().try_for_each(|node| self.local.require_running(node))?)
+    }
+
+    /// What a reboot does to a node, beyond killing it.
+    pub fn remove_mark(&self, node: usize) -> Result<()> {
+        let founders = self.founders.get().context("the cluster was not founded")?;
+        let machine = founders.machine_at(&self.local.address(node)).context("the node is no founder")?;
+        match rightlink_disk::mark_path(founders.cluster, machine).filter(|mark| mark.exists()) {
+            Some(mark) => Ok(fs::remove_file(mark)?),
+            None => Ok(()),
+        }
+    }
+
+    /// The end of each node's log.
+    pub fn last_words(&self) -> String {
+        let tail = |node| {
+            let log = String::from_utf8_lossy(&fs::read(self.local.log_path(node)).unwrap_or_default())
+                .into_owned();
+            let lines: Vec<_> = log.lines().collect();
+            format!("-- node {node}\n{}\n", lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n"))
+        };
+        self.nodes().into_iter().map(tail).collect()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        if let Err(error) = self.local.kill(&self.nodes()) {
+            eprintln!("cannot clean up: {error}");
+        }
+        for node in self.nodes() {
+            // It fails only where there is no mark.
+            let _ = self.remove_mark(node);
+        }
+        if self.keep {
+            eprintln!("the nodes' logs and data are in {}", self.dir.path().display());
+        }
+    }
+}

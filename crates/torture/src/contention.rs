@@ -1,0 +1,70 @@
+//! What the standard workload lacks: many clients that overwrite, delete, clear and scan the same few keys.
+//!
+//! A delete whose outcome is unknown can excuse a lost write for ever after. So the keys come in generations,
+//! each busy for only a few seconds, and only some generations see deletes or clears. Generations follow each
+//! other in time like a depot's records, so their leaves split, move and merge under the contention.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rightlink_bench::{Driver, Ticket};
+use rightlink_wire::{Op, Scan, Write};
+use slab::Slab;
+
+pub const CLIENTS: usize = 16;
+const MAX_UNDER_WAY: usize = 256;
+/// Beyond those of the standard workload.
+const DEPOTS: std::ops::Range<u32> = 1001..1004;
+const GENERATION: Duration = Duration::from_secs(4);
+const KEYS: u8 = 40;
+const HOT_KEYS: u8 = 4;
+/// The first depot keeps everything. In the others, generations expire at this age.
+const GENERATIONS_KEPT: u64 = 4;
+
+pub fn run(mut driver: impl Driver, seed: u64, rate: u32, duration: Duration) {
+    let mut rng = Rng::with_seed(seed);
+    let (start, gap) = (Instant::now(), Duration::from_secs(1) / rate.max(1));
+    let (mut due, mut under_way, mut completions) = (start, Slab::new(), Vec::new());
+    while due < start + duration || !under_way.is_empty() {
+        let now = Instant::now();
+        while due <= now {
+            let elapsed = due - start;
+            // Drawn even if it is not sent, so that a seed means the same operations.
+            let (client, op) = (rng.usize(..CLIENTS), draw(&mut rng, elapsed, seed));
+            if elapsed < duration && under_way.len() < MAX_UNDER_WAY {
+                driver.submit(now, client, Ticket(under_way.insert(())), op);
+            }
+            due += gap;
+        }
+        driver.wait(due, &mut completions);
+        completions.drain(..).for_each(|completion| under_way.remove(completion.ticket.0));
+    }
+}
+
+fn draw(rng: &mut Rng, elapsed: Duration, seed: u64) -> Op {
+    let (depot, newest) = (rng.u32(DEPOTS), elapsed.as_secs() / GENERATION.as_secs());
+    let generation = if rng.u8(..10) == 0 { rng.u64(..=newest) } else { newest };
+    let number = if rng.bool() { rng.u8(..HOT_KEYS) * (KEYS / HOT_KEYS) } else { rng.u8(..KEYS) };
+    let (from, to) = (key(depot, generation, number), Some(key(depot, generation, number + rng.u8(1..KEYS))));
+    let (deletes, clears) =
+        (!(generation + u64::from(depot)).is_multiple_of(3), (generation + u64::from(depot)) % 3 == 2);
+    let write = |write| Op::Write { id: None, write };
+    match rng.u16(..1000) {
+        0..2 if depot != DEPOTS.start && newest > GENERATIONS_KEPT => {
+            write(Write::Clear { from: key(depot, 0, 0), to: Some(key(depot, newest - GENERATIONS_KEPT, 0)) })
+        }
+        2..15 if clears => write(Write::Clear { from, to }),
+        15..100 if deletes => write(Write::Delete { key: from }),
+        0..400 => write(Write::Put { key: from, value: format!("{seed}-{}", elapsed.as_nanos()).into() }),
+        400..800 => Op::Get { key: from },
+        _ => {
+            let to = to.filter(|_| rng.u8(..4) > 0);
+            Op::Scan(Scan { from, to, reverse: rng.bool(), max_rows: rng.u32(1..30), max_bytes: 0 })
+        }
+    }
+}
+
+fn key(depot: u32, generation: u64, number: u8) -> Bytes {
+    [&depot.to_be_bytes()[..], &generation.to_be_bytes(), format!("{number:02}").as_bytes()].concat().into()
+}

@@ -1,0 +1,61 @@
+//! The clients' threads. Nothing waits for them if the run is cut short.
+
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use rightlink_bench::{Args, BenchError, Report, Share, run_with};
+
+use crate::contention;
+use crate::recorder::Recorder;
+
+const STANDARD_CLIENTS: usize = 200;
+const STANDARD_TIMEOUT: Duration = Duration::from_secs(2);
+/// Hasty clients give up during a failover, and leave unknown outcomes. Patient ones retry through it, and so
+/// test that a write applies only once.
+const CONTENDED_TIMEOUTS: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(8)];
+
+pub struct Load {
+    standard: JoinHandle<Result<Report, BenchError>>,
+    contended: Vec<JoinHandle<()>>,
+    end: Instant,
+}
+
+impl Load {
+    pub fn start(recorder: &Recorder, seed: u64, rate: u32, duration: Duration) -> Result<Load> {
+        let millis = duration.as_millis();
+        let args = Args::from_words(&format!(
+            "--rate {rate} --clients {STANDARD_CLIENTS} --duration {millis}ms --seed {seed}"
+        ))?;
+        let ours = recorder.clone();
+        let standard = thread::spawn(move || {
+            run_with(|share| ours.connect(STANDARD_TIMEOUT, share), STANDARD_TIMEOUT, &args)
+        });
+
+        let mut contended = Vec::new();
+        for (index, timeout) in (1..).zip(CONTENDED_TIMEOUTS) {
+            let driver = recorder.connect(timeout, Share { clients: contention::CLIENTS, threads: 1 })?;
+            contended.push(thread::spawn(move || {
+                contention::run(driver, seed.wrapping_add(index), rate / 4, duration)
+            }));
+        }
+        Ok(Load { standard, contended, end: Instant::now() + duration })
+    }
+
+    pub fn is_over(&self) -> bool {
+        Instant::now() >= self.end
+    }
+
+    /// Waits for the last answers. The generator has checked them too, by means of its own.
+    pub fn finish(self) -> Result<()> {
+        let panicked = |_| anyhow!("a client panicked");
+        self.contended.into_iter().try_for_each(JoinHandle::join).map_err(panicked)?;
+        let report = self.standard.join().map_err(panicked)??;
+        let (operations, errors) = (report.overall.worst.operations, report.overall.worst.errors);
+        println!("standard workload: {operations} operations, of which {errors} failed");
+        let examples = report.wrong_examples.join("\n");
+        ensure!(report.wrong_answers == 0, "{} wrong answers, such as:\n{examples}", report.wrong_answers);
+        ensure!(errors < operations, "no operation succeeded, so nothing was tested");
+        Ok(())
+    }
+}

@@ -1,0 +1,126 @@
+//! `rightlink-torture`: faults on real processes under load, with every answer recorded and checked.
+//!
+//! `load` keeps the clients busy while `nemesis` breaks things: processes through `cluster`, links through
+//! `network`, and files through `disk`. Then all is healed, and `verdict` decides whether the promises held.
+
+mod census;
+mod cluster;
+mod contention;
+mod disk;
+mod load;
+mod nemesis;
+mod network;
+mod recorder;
+mod stopwatch;
+mod verdict;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::Parser;
+
+use crate::cluster::Cluster;
+use crate::load::Load;
+use crate::nemesis::{Fault, Nemesis};
+use crate::network::Network;
+use crate::recorder::Recorder;
+use crate::stopwatch::{Interrupted, Stopwatch};
+
+/// Kills, pauses, cuts off and corrupts the nodes of a local cluster under load, and checks every answer.
+///
+/// Exits 0 if every promise held, 1 if one did not, and 2 if the run could not be set up.
+#[derive(Parser)]
+#[command(name = "rightlink-torture")]
+struct Args {
+    /// How long the load and the faults go on
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Picks the workload and the faults. Real processes do not repeat their timing [default: random]
+    #[arg(long, default_value_t = fastrand::u64(..1_000_000_000), hide_default_value = true)]
+    seed: u64,
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u16).range(3..=1000))]
+    nodes: u16,
+    /// Operations a second of the standard workload. The contended keys get half as many again
+    #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(2..))]
+    rate: u32,
+    /// Only these faults [default: all]
+    #[arg(long, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// Write what the clients sent and got back, for `tools/porcupine`
+    #[arg(long, value_name = "FILE")]
+    save_history: Option<PathBuf>,
+    /// Leave the nodes' logs and data behind
+    #[arg(long)]
+    keep: bool,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let (stopwatch, cluster, network) = match set_up(&args) {
+        Ok(parts) => parts,
+        Err(error) => {
+            eprintln!("cannot set up the run, so nothing was tested: {error:#}");
+            return ExitCode::from(2);
+        }
+    };
+    match torture(&args, &stopwatch, &cluster, network.as_ref()) {
+        Ok(()) => {
+            println!("ok: every promise held (seed {})", args.seed);
+            ExitCode::SUCCESS
+        }
+        Err(error) if error.is::<Interrupted>() || stopwatch.is_interrupted() => {
+            eprintln!("interrupted, so there is no verdict");
+            ExitCode::from(130)
+        }
+        Err(violation) => {
+            eprintln!("{}", cluster.last_words());
+            println!("VIOLATION: {violation:#}\nreplay: {}", args.replay());
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn set_up(args: &Args) -> Result<(Stopwatch, Cluster, Option<Network>)> {
+    let network = match network::enter_own_namespace() {
+        Ok(proof) => Some(Network::build(proof, args.nodes.into())?),
+        Err(reason) => {
+            println!("partitions are SKIPPED, since network namespaces cannot be made here: {reason:#}");
+            None
+        }
+    };
+    eprintln!("{}", args.replay());
+    let stopwatch = Stopwatch::start()?;
+    let hosts = network.as_ref().map(Network::hosts).unwrap_or_default();
+    let cluster = Cluster::create(args.nodes.into(), hosts, args.keep)?;
+    Ok((stopwatch, cluster, network))
+}
+
+fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Option<&Network>) -> Result<()> {
+    cluster.found(stopwatch)?;
+    let recorder = Recorder::new(cluster.addresses(), stopwatch.clone());
+    let load = Load::start(&recorder, args.seed, args.rate, args.duration)?;
+
+    let mut nemesis = Nemesis::new(cluster, network, stopwatch, args.seed, &args.faults);
+    let survived = nemesis.run(|| load.is_over());
+    println!("faults: {}", nemesis.counts());
+    let survived =
+        survived.and_then(|()| load.finish()).and_then(|()| verdict::recover(cluster, &recorder, stopwatch));
+
+    // A wrong answer is the worse news, and may be the cause of the other, so look for one in any case.
+    stopwatch.sleep(Duration::ZERO)?;
+    match (verdict::check_history(&recorder, args.save_history.as_deref()), survived) {
+        (Err(wrong), Err(other)) => Err(anyhow::anyhow!("{wrong:#}\nand also: {other:#}")),
+        (history, survived) => history.and(survived).and_then(|()| verdict::check_tree(cluster)),
+    }
+}
+
+impl Args {
+    fn replay(&self) -> String {
+        let Args { seed, nodes, rate, .. } = self;
+        let duration = humantime::format_duration(self.duration).to_string().replace(' ', "");
+        let faults: String = self.faults.iter().map(|fault| format!(" --faults {fault}")).collect();
+        format!("rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}")
+    }
+}

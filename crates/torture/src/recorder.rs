@@ -1,0 +1,99 @@
+//! Clients whose every operation goes into the history.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use rightlink_bench::{ClusterDriver, Completion, Driver, Failed, Share, Ticket};
+use rightlink_history::{Ending, History, Timing};
+use rightlink_wire::Op;
+
+use crate::stopwatch::Stopwatch;
+
+#[derive(Clone)]
+pub struct Recorder {
+    addresses: Vec<String>,
+    stopwatch: Stopwatch,
+    record: Arc<Mutex<Record>>,
+}
+
+#[derive(Default)]
+pub struct Record {
+    pub history: History,
+    pub answered: u64,
+    pub refused: u64,
+    pub unknown: u64,
+    clients: u32,
+    drivers: u32,
+    /// By driver and ticket. Here and not in the drivers, so that a run that is cut short can still be checked.
+    under_way: HashMap<(u32, Ticket), (Timing, Op)>,
+}
+
+pub struct RecordingDriver {
+    inner: ClusterDriver,
+    recorder: Recorder,
+    number: u32,
+    first_client: u32,
+}
+
+impl Recorder {
+    pub fn new(addresses: Vec<String>, stopwatch: Stopwatch) -> Recorder {
+        Recorder { addresses, stopwatch, record: Arc::default() }
+    }
+
+    pub fn connect(&self, timeout: Duration, share: Share) -> io::Result<RecordingDriver> {
+        let inner = ClusterDriver::new(&self.addresses, timeout, share)?;
+        let mut record = self.lock();
+        let (number, first_client) = (record.drivers, record.clients);
+        record.drivers += 1;
+        record.clients += share.clients as u32;
+        Ok(RecordingDriver { inner, recorder: self.clone(), number, first_client })
+    }
+
+    /// Takes all that was recorded. What is still under way has an unknown outcome.
+    pub fn close(&self) -> Record {
+        let mut record = std::mem::take(&mut *self.lock());
+        for (_, (timing, op)) in record.under_way.drain() {
+            record.history.record(timing, &op, Ending::Unknown);
+        }
+        record
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Record> {
+        self.record.lock().expect("no client panics while it records")
+    }
+}
+
+/// The clock is read here, before sending and after receiving, so an interval can only be too wide.
+impl Driver for RecordingDriver {
+    fn submit(&mut self, now: Instant, client: usize, ticket: Ticket, op: Op) {
+        let invoked = self.recorder.stopwatch.micros();
+        let timing = Timing { client: self.first_client + client as u32, invoked, completed: invoked };
+        self.recorder.lock().under_way.insert((self.number, ticket), (timing, op.clone()));
+        self.inner.submit(now, client, ticket, op);
+    }
+
+    fn wait(&mut self, deadline: Instant, completions: &mut Vec<Completion>) {
+        let earlier = completions.len();
+        self.inner.wait(deadline, completions);
+        let completed = self.recorder.stopwatch.micros();
+        let record = &mut *self.recorder.lock();
+        for completion in &completions[earlier..] {
+            let Some((timing, op)) = record.under_way.remove(&(self.number, completion.ticket)) else {
+                continue;
+            };
+            let (ending, count) = match &completion.result {
+                Ok(outcome) => (Ending::Ok(outcome), &mut record.answered),
+                Err(Failed::Refused(_)) => (Ending::Refused, &mut record.refused),
+                Err(Failed::Unknown(_)) => (Ending::Unknown, &mut record.unknown),
+            };
+            *count += 1;
+            record.history.record(Timing { completed, ..timing }, &op, ending);
+        }
+    }
+
+    fn disconnect(&mut self) {
+        self.inner.disconnect();
+    }
+}
