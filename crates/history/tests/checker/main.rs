@@ -2,4 +2,5 @@
 
 mod generate;
 mod porcupine;
+mod recorded;
 mod stories;

@@ -149,3 +149,12 @@ fn a_long_contended_history_passes_and_one_wrong_read_in_it_is_told_briefly() {
     let violation = history.0.check().unwrap_err();
     assert_eq!((violation.kind, violation.evidence.len()), (ViolationKind::LostWrite, 2), "{violation}");
 }
+
+#[test]
+#[ignore = "a measurement, which takes gigabytes: run it with --release and --nocapture"]
+fn twenty_million_operations_on_eight_keys() {
+    let history =
+        generate(1, &Shape { operations: 20_000_000, keys: 8, overlap: 1000, unknown_share: 0.01, bugs: 0 });
+    let began = std::time::Instant::now();
+    println!("{:?} in {:?}", history.check().unwrap(), began.elapsed());
+}
