@@ -78,7 +78,8 @@ fn compare(group: GroupId, one: &Holdings, other: &Holdings, report: &mut Report
             (Some(a), b) if b.is_none_or(|b| a.place() < b.place()) => (left.next(), other),
             _ => (right.next(), one),
         };
-        if let (Some(only), Some(index)) = (only, lacking.sole_index)
+        // A replica at index 0 may be blank, and waiting for its first snapshot.
+        if let (Some(only), Some(index @ Index(1..))) = (only, lacking.sole_index)
             && only.stood_at(index)
         {
             differ(&only.node.fact, format!("{} lacks this node at index {}", lacking.machine, index.0));
