@@ -1,0 +1,147 @@
+//! The state of a cluster, put together from what each machine says of itself.
+
+use std::collections::BTreeMap;
+
+use rightlink_client::{Error, FailureKind};
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, ReplicaStatus};
+use rightlink_protocol::roster::{ROSTER_GROUP, Roster};
+use rightlink_tree::GroupId;
+use rightlink_wire::Address;
+
+use crate::failure::Result;
+use crate::fleet::Fleet;
+
+pub struct Census {
+    pub roster: Roster,
+    pub machines: BTreeMap<MachineId, Presence>,
+}
+
+pub enum Presence {
+    Up(Box<MachineStatus>),
+    /// A process listens at the address, but is waiting to be admitted.
+    Waiting,
+    Down,
+}
+
+/// One group, and those of its replicas whose machines answered.
+pub struct Group<'a> {
+    pub id: GroupId,
+    pub members: &'a [MachineId],
+    pub replicas: Vec<(MachineId, &'a ReplicaStatus)>,
+}
+
+impl Census {
+    /// Asks every machine at once, so a frozen one costs one short wait.
+    pub async fn take(fleet: &Fleet) -> Result<Census> {
+        let census = Census::by(fleet, fleet.any_roster().await?).await;
+        let newest = census.up().max_by_key(|status| status.roster_edition);
+        if let Some(status) = newest.filter(|status| status.roster_edition > census.roster.edition)
+            && let Ok(AdminReply::Roster(roster)) =
+                fleet.probe(&census.address(status.machine), AdminRequest::Roster).await
+        {
+            return Ok(Census::by(fleet, *roster).await);
+        }
+        Ok(census)
+    }
+
+    async fn by(fleet: &Fleet, roster: Roster) -> Census {
+        let addresses = roster.machines.values().map(|entry| &entry.address);
+        let replies = fleet.probe_all(addresses, &AdminRequest::Status).await;
+        let presence = |(&id, reply)| match reply {
+            Ok(AdminReply::Status(status)) if status.machine == id => (id, Presence::Up(status)),
+            Err(Error::Refused { kind: Some(FailureKind::Busy), .. }) => (id, Presence::Waiting),
+            _ => (id, Presence::Down),
+        };
+        let machines = roster.machines.keys().zip(replies).map(presence).collect();
+        Census { roster, machines }
+    }
+
+    pub fn up(&self) -> impl Iterator<Item = &MachineStatus> {
+        self.machines.values().filter_map(Presence::status)
+    }
+
+    pub fn is_up(&self, machine: MachineId) -> bool {
+        self.machines.get(&machine).and_then(Presence::status).is_some()
+    }
+
+    /// A machine that is newer than this roster goes by its number.
+    pub fn address(&self, machine: MachineId) -> Address {
+        self.roster.address_of(machine).cloned().unwrap_or_else(|| machine.to_string().into())
+    }
+
+    /// Every group, the roster's included.
+    pub fn groups(&self) -> Vec<Group<'_>> {
+        let group = |id| (id, Group { id, members: self.roster.members_of(id), replicas: Vec::new() });
+        let mut groups: BTreeMap<_, _> = self.roster.groups.keys().copied().map(group).collect();
+        for status in self.up() {
+            for replica in &status.replicas {
+                if let Some(group) = groups.get_mut(&replica.group) {
+                    group.replicas.push((status.machine, replica));
+                }
+            }
+        }
+        groups.into_values().collect()
+    }
+
+    /// The groups that are home to the tree.
+    pub fn tree_groups(&self) -> Vec<Group<'_>> {
+        self.groups().into_iter().filter(|group| group.id != ROSTER_GROUP).collect()
+    }
+
+    /// Each record once, however many replicas hold it.
+    pub fn records(&self) -> u64 {
+        self.tree_groups().iter().filter_map(Group::freshest).map(|replica| replica.records).sum()
+    }
+
+    /// Each counter by name, summed over the machines that are up.
+    pub fn counters(&self) -> BTreeMap<String, u64> {
+        let mut sums = BTreeMap::new();
+        for status in self.up() {
+            let serde_json::Value::Object(counters) = serde_json::json!(status.counters) else { continue };
+            for (name, value) in counters {
+                *sums.entry(name).or_default() += value.as_u64().unwrap_or(0);
+            }
+        }
+        sums
+    }
+}
+
+impl Presence {
+    pub fn status(&self) -> Option<&MachineStatus> {
+        match self {
+            Presence::Up(status) => Some(status),
+            Presence::Waiting | Presence::Down => None,
+        }
+    }
+}
+
+impl<'a> Group<'a> {
+    /// Machines answer at different moments, so two may claim to serve. The later term is the true one.
+    pub fn leader(&self) -> Option<MachineId> {
+        let serving = self.replicas.iter().filter(|(_, replica)| replica.serving);
+        serving.max_by_key(|(_, replica)| replica.term).map(|&(machine, _)| machine)
+    }
+
+    pub fn freshest(&self) -> Option<&'a ReplicaStatus> {
+        self.replicas.iter().map(|&(_, replica)| replica).max_by_key(|replica| replica.applied)
+    }
+
+    /// The members that count toward a majority now.
+    pub fn sound_members(&self) -> usize {
+        let is_sound = |(machine, replica): &&(MachineId, &ReplicaStatus)| {
+            self.members.contains(machine)
+                && replica.voters.contains(machine)
+                && replica.proof == ProofStatus::Proven
+        };
+        self.replicas.iter().filter(is_sound).count()
+    }
+
+    pub fn is_under_replicated(&self) -> bool {
+        self.sound_members() < self.members.len()
+    }
+
+    pub fn majority(&self) -> usize {
+        self.members.len() / 2 + 1
+    }
+}

@@ -1,0 +1,30 @@
+//! `rightlink bench`
+
+use rightlink_bench::{Args, BenchError};
+
+use crate::failure::{Exit, Result};
+use crate::output::{self, count};
+use crate::target::Target;
+
+pub fn run(target: &Target, args: Args) -> Result {
+    let addresses = if args.large.merge.is_empty() { target.addresses()? } else { Vec::new() };
+    let cluster: Vec<String> = addresses.iter().map(ToString::to_string).collect();
+    let json = args.json;
+    let report = rightlink_bench::run(&cluster, target.timeout, args).map_err(|error| {
+        let exit = match error {
+            _ if error.is_bad_input() => Exit::BadInput,
+            BenchError::Preload { .. } => Exit::Unknown,
+            _ => Exit::Refused,
+        };
+        exit.because(error)
+    })?;
+    if json {
+        output::line(serde_json::json!(report))?
+    } else {
+        output::line(&report)?
+    }
+    match report.wrong_answers {
+        0 => Ok(()),
+        wrong => Err(Exit::Negative.because(format!("the cluster gave {}.", count(wrong, "wrong answer")))),
+    }
+}

@@ -1,0 +1,46 @@
+//! `rightlink hold`, which shows that no answer depends on background work.
+
+use std::time::Duration;
+
+use rightlink_protocol::admin::{AdminRequest, Chore};
+
+use crate::census::Census;
+use crate::failure::{Exit, Result};
+use crate::output::{count, list, note};
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    work: Work,
+    /// For how long, such as 30s. 0s resumes the work
+    #[arg(value_parser = humantime::parse_duration)]
+    duration: Duration,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Work {
+    /// Spreading news to the copies of interior nodes
+    Relays,
+    /// Telling parents of splits
+    Posts,
+    /// Handoffs between groups, and merges
+    Moves,
+}
+
+pub async fn run(target: &Target, args: Args) -> Result {
+    let chore = match args.work {
+        Work::Relays => Chore::Relays,
+        Work::Posts => Chore::Posts,
+        Work::Moves => Chore::Moves,
+    };
+    let fleet = target.fleet()?;
+    let roster = Census::take(&fleet).await?.roster;
+    let addresses: Vec<_> = roster.machines.into_values().map(|entry| entry.address).collect();
+    let replies = fleet.probe_all(&addresses, &AdminRequest::Hold(chore, args.duration)).await;
+    let silent: Vec<_> = addresses.iter().zip(replies).filter(|(_, r)| r.is_err()).map(|(a, _)| a).collect();
+    if !silent.is_empty() {
+        return Err(Exit::Unknown.because(format!("no answer from {}. The others were told.", list(silent))));
+    }
+    note(format!("Told {}.", count(addresses.len(), "machine")));
+    Ok(())
+}

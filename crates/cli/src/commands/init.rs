@@ -1,0 +1,23 @@
+//! `rightlink init`
+
+use crate::failure::{Exit, Result};
+use crate::founding::{self, Shape};
+use crate::output::{self, count};
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    shape: Shape,
+}
+
+pub async fn run(target: &Target, args: Args) -> Result {
+    let fleet = target.fleet()?;
+    let roster = founding::found(&fleet, args.shape).await?;
+    let founders: Vec<_> = roster.machines.values().map(|entry| entry.address.clone()).collect();
+    let census = founding::until_serving(&fleet, &founders, || Ok(())).await.map_err(|failure| {
+        Exit::Unknown.because(format!("cluster {} is founded, but {}", roster.cluster, failure.message))
+    })?;
+    let (machines, groups) = (count(founders.len(), "machine"), count(census.tree_groups().len(), "group"));
+    output::line(format!("Founded cluster {}: {machines}, {groups}, all serving.", roster.cluster))
+}

@@ -1,0 +1,180 @@
+//! `rightlink local up`, `start` and `down`
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use rightlink_local::{LocalCluster, LocalError, Settings};
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_wire::Address;
+
+use crate::failure::{Exit, Result};
+use crate::fleet::{Fleet, was_answered};
+use crate::founding::{self, Shape};
+use crate::output::{self, count, note};
+
+const DEFAULT_NODES: usize = 3;
+const DEFAULT_BASE_PORT: u16 = 7400;
+/// Hundreds of processes that start at once on one box answer slowly.
+const TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Holds the settings, and node I's data (node-I/), pid (node-I.pid) and log (node-I.log)
+    #[arg(long, global = true, value_name = "D", default_value = "rightlink-data")]
+    dir: PathBuf,
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Start a cluster and return when it serves. On an existing directory, restart the nodes that are down
+    Up(Wishes),
+    /// Start one node, again or as a new one, without waiting for its groups
+    Start {
+        /// The node's number, from 0
+        #[arg(long, value_name = "I")]
+        node: u16,
+    },
+    /// Stop every node. The data stays
+    Down,
+}
+
+#[derive(clap::Args)]
+struct Wishes {
+    /// How many nodes [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    nodes: Option<u16>,
+    /// Node I listens on 127.0.0.1:(P+I) [default: 7400]
+    #[arg(long, value_name = "P", value_parser = clap::value_parser!(u16).range(1..))]
+    base_port: Option<u16>,
+    /// Each node's memory for leaves, in MiB
+    #[arg(long, value_name = "M", value_parser = clap::value_parser!(u64).range(1..=1 << 24))]
+    cache_mb: Option<u64>,
+    #[command(flatten)]
+    shape: Shape,
+}
+
+pub async fn run(Args { dir, action }: Args) -> Result {
+    let opened = LocalCluster::open(&dir, &this_program()?);
+    match action {
+        Action::Up(wishes) => announce(&up(&dir, opened, &wishes).await?),
+        Action::Start { node } => start(&opened?, node.into()).await,
+        Action::Down => {
+            let local = opened?;
+            note(format!("Stopped {}.", count(local.stop(&local.nodes())?, "node")));
+            Ok(())
+        }
+    }
+}
+
+pub fn this_program() -> Result<PathBuf> {
+    std::env::current_exe()
+        .map_err(|error| Exit::Refused.because(format!("cannot find this program: {error}")))
+}
+
+async fn up(
+    dir: &Path,
+    opened: std::result::Result<LocalCluster, LocalError>,
+    wishes: &Wishes,
+) -> Result<LocalCluster> {
+    if let Err(LocalError::NoCluster(_)) = opened {
+        let usual = Settings {
+            nodes: DEFAULT_NODES,
+            base_port: DEFAULT_BASE_PORT,
+            leaf_records: None,
+            fanout: None,
+            cache_mb: None,
+        };
+        let local = LocalCluster::create(dir, &this_program()?, wishes.over(&usual))?;
+        // Data that was there before the settings is not ours to delete.
+        let is_fresh = local.nodes().iter().all(|&node| !local.data_dir(node).exists());
+        if let Err(failure) = bring_up(&local).await {
+            if is_fresh {
+                local.destroy()?
+            } else {
+                local.kill(&local.nodes())?
+            }
+            return Err(failure.exit.because(format!("{}\nNo node was left running.", failure.message)));
+        }
+        return Ok(local);
+    }
+    let local = opened?;
+    if wishes.over(local.settings()) != *local.settings() {
+        return Err(Exit::BadInput.because(format!(
+            "{} holds a cluster with other settings (see local.json there). Nothing was changed. Give only \
+             --dir to restart it, or add a node with `rightlink local start`.",
+            dir.display()
+        )));
+    }
+    bring_up(&local).await.map(|()| local)
+}
+
+impl Wishes {
+    fn over(&self, settings: &Settings) -> Settings {
+        Settings {
+            nodes: self.nodes.map_or(settings.nodes, usize::from),
+            base_port: self.base_port.unwrap_or(settings.base_port),
+            leaf_records: self.shape.leaf_records.or(settings.leaf_records),
+            fanout: self.shape.fanout.or(settings.fanout),
+            cache_mb: self.cache_mb.or(settings.cache_mb),
+        }
+    }
+}
+
+/// Starts the nodes that are down, founds the cluster if nobody has, and waits until it serves.
+pub async fn bring_up(local: &LocalCluster) -> Result {
+    let nodes = local.nodes();
+    let started = local.start(&nodes)?;
+    let fleet = Fleet::new(addresses(local, &nodes), TIMEOUT);
+    until_answering(local, &fleet, &started).await?;
+
+    let replies = fleet.probe_all(fleet.seeds(), &AdminRequest::Roster).await;
+    if replies.iter().all(|reply| matches!(reply, Ok(AdminReply::Waiting(_)))) {
+        let Settings { leaf_records, fanout, .. } = *local.settings();
+        founding::found(&fleet, Shape { leaf_records, fanout }).await?;
+    }
+    let all_running = || Ok(started.iter().try_for_each(|&node| local.require_running(node))?);
+    founding::until_serving(&fleet, &addresses(local, &started), all_running).await.map(drop)
+}
+
+async fn start(local: &LocalCluster, node: usize) -> Result {
+    let started = local.start(&[node])?;
+    until_answering(local, &Fleet::new(addresses(local, &started), TIMEOUT), &started).await?;
+    let state = if started.is_empty() { "was already running" } else { "is running" };
+    note(format!("Node {node} {state} on {}.", local.address(node)));
+    Ok(())
+}
+
+async fn until_answering(local: &LocalCluster, fleet: &Fleet, nodes: &[usize]) -> Result {
+    let deadline = Instant::now() + founding::patience(nodes.len());
+    let mut silent = nodes.to_vec();
+    loop {
+        let replies = fleet.probe_all(&addresses(local, &silent), &AdminRequest::Status).await;
+        silent = silent
+            .into_iter()
+            .zip(replies)
+            .filter(|(_, reply)| !was_answered(reply))
+            .map(|(n, _)| n)
+            .collect();
+        let Some(&node) = silent.first() else { return Ok(()) };
+        silent.iter().try_for_each(|&node| local.require_running(node))?;
+        if Instant::now() > deadline {
+            let log = local.log_path(node);
+            return Err(Exit::Refused.because(format!("node {node} does not answer. See {}.", log.display())));
+        }
+        founding::pause(silent.len()).await;
+    }
+}
+
+pub fn addresses(local: &LocalCluster, nodes: &[usize]) -> Vec<Address> {
+    nodes.iter().map(|&node| local.address(node).into()).collect()
+}
+
+/// Stdout is a line for the shell, so that `eval $(rightlink local up)` works.
+fn announce(local: &LocalCluster) -> Result {
+    const SEEDS: usize = 5;
+    let addresses = local.addresses();
+    note(format!("The cluster is serving on {}. To use it:", count(addresses.len(), "node")));
+    output::line(format!("export RIGHTLINK_CLUSTER={}", addresses[..addresses.len().min(SEEDS)].join(",")))
+}

@@ -1,0 +1,120 @@
+//! The commands. Their comments here are their help.
+
+mod bench;
+mod check;
+mod delete;
+mod demo;
+mod expire;
+mod get;
+mod hold;
+mod import;
+mod init;
+mod local;
+mod locate;
+mod node;
+mod put;
+mod scan;
+mod set;
+mod status;
+mod vouch;
+
+use crate::failure::{Exit, Result};
+use crate::target::Target;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Watch a local cluster under load, with machines failing. Ctrl-C removes it
+    Demo(demo::Args),
+    /// Start or stop a cluster of processes on this machine
+    Local(local::Args),
+    /// Run one machine
+    ///
+    /// With an empty directory it waits until `rightlink init` founds a cluster on it, or a machine named by
+    /// --join admits it. SIGTERM hands over its groups and stops it.
+    Node(node::Args),
+    /// Found a cluster on waiting machines, once
+    ///
+    /// The founders are the machines named by --cluster, and those that are asking to join them. Returns when
+    /// every group serves.
+    Init(init::Args),
+    /// Store a record. Returns once it is on two disks
+    Put(put::Args),
+    /// Print a record's value. Exits with 1 if there is none
+    Get(get::Args),
+    /// Remove a record, if there is one
+    Delete(delete::Args),
+    /// Print records in key order
+    ///
+    /// Every key that was acknowledged before the scan began is printed once. A scan that meets a refused
+    /// range stops there and says where to resume. It never skips.
+    #[command(
+        after_help = "The last 20 records of depot 17:\n  rightlink scan --from 17 --to 18 --reverse --limit 20"
+    )]
+    Scan(scan::Args),
+    /// Store records from JSON lines or CSV
+    ///
+    /// The input is validated first, so one bad line imports nothing. Only a pipe that carries more than
+    /// 256 MiB is imported as it is read. Of lines with the same key, the last wins.
+    #[command(after_help = import::FORMATS)]
+    Import(import::Args),
+    /// Remove a depot's records from before a time
+    Expire(expire::Args),
+    /// Show the path of the search for a key, and the machines that hold it
+    Locate(locate::Args),
+    /// Show every machine, what is wrong, and what to do about it
+    Status(status::Args),
+    /// Verify the whole tree. Exits with 1 if it is unsound, or a group is not serving
+    ///
+    /// Reads every replica, and checks that each level's fences tile the key space, that right links and
+    /// parents agree with the nodes, and that replicas hold the same data. It is safe under load: moves between
+    /// groups wait meanwhile, and requests do not. Unposted splits and stale copies cost only hops.
+    Check(check::Args),
+    /// Change a setting of the cluster
+    Set(set::Args),
+    /// Give your word that machines' disks have forgotten nothing
+    ///
+    /// After a reboot, a replica serves only once the rest of its group has confirmed that its disk is current.
+    /// If one of them will never return, your word can stand in. Vouching for a disk that was wiped or restored
+    /// can lose acknowledged writes, so do it only when `rightlink status` gives you the command.
+    Vouch(vouch::Args),
+    /// Measure the standard workload, checking every answer. Exits with 1 on a wrong one
+    Bench(Box<rightlink_bench::Args>),
+    /// Suspend one kind of background work on every machine
+    #[command(hide = true)]
+    Hold(hold::Args),
+}
+
+impl Command {
+    pub fn run(self, target: &Target) -> Result {
+        match self {
+            Command::Demo(args) => block_on(demo::run(args)),
+            Command::Local(args) => block_on(local::run(args)),
+            Command::Node(args) => node::run(args),
+            Command::Init(args) => block_on(init::run(target, args)),
+            Command::Put(args) => block_on(put::run(target, args)),
+            Command::Get(args) => block_on(get::run(target, args)),
+            Command::Delete(args) => block_on(delete::run(target, args)),
+            Command::Scan(args) => block_on(scan::run(target, args)),
+            Command::Import(args) => block_on(import::run(target, args)),
+            Command::Expire(args) => block_on(expire::run(target, args)),
+            Command::Locate(args) => block_on(locate::run(target, args)),
+            Command::Status(args) => block_on(status::run(target, args)),
+            Command::Check(args) => block_on(check::run(target, args)),
+            Command::Set(args) => block_on(set::run(target, args)),
+            Command::Vouch(args) => block_on(vouch::run(target, args)),
+            Command::Bench(args) => bench::run(target, *args),
+            Command::Hold(args) => block_on(hold::run(target, args)),
+        }
+    }
+}
+
+/// The command runs on this thread and the client's sockets on one other, so a command may block on its output.
+fn block_on(command: impl Future<Output = Result>) -> Result {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    let runtime =
+        runtime.map_err(|error| Exit::Refused.because(format!("cannot start a thread: {error}")))?;
+    let result = runtime.block_on(command);
+    // Dropping it would wait for a name lookup that has hung.
+    runtime.shutdown_background();
+    result
+}

@@ -1,0 +1,35 @@
+//! `rightlink node`
+
+use std::path::PathBuf;
+
+use rightlink_server::Options;
+
+use crate::failure::{Exit, Result};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The data directory, which is made if it does not exist
+    #[arg(long, value_name = "D")]
+    dir: PathBuf,
+    /// Where to listen for clients and other machines, as HOST:PORT
+    #[arg(long, value_name = "ADDR")]
+    listen: String,
+    /// Where others reach this machine, if not at --listen. The cluster knows it by this address
+    #[arg(long, value_name = "ADDR")]
+    advertise: Option<String>,
+    /// Machines to ask for admission while the directory is empty
+    #[arg(long, value_name = "ADDR,...", value_delimiter = ',')]
+    join: Vec<String>,
+    /// A name shared by machines that may fail together, such as a rack. A group's replicas avoid sharing one
+    #[arg(long, value_name = "Z")]
+    zone: Option<String>,
+    /// Memory for leaves, in MiB. The data may be many times larger
+    #[arg(long, value_name = "M", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
+    cache_mb: u32,
+}
+
+pub fn run(Args { dir, listen, advertise, join, zone, cache_mb }: Args) -> Result {
+    let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
+    rightlink_server::run(Options { dir, listen, advertise, join, zone, cache_mb })
+        .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
+}

@@ -1,0 +1,114 @@
+//! `rightlink status`
+
+use indicatif::{HumanBytes, HumanCount};
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::{MachineStatus, ReplicaStatus};
+use rightlink_protocol::roster::ROSTER_GROUP;
+use serde_json::{Value, json};
+
+use crate::census::{Census, Presence};
+use crate::diagnosis;
+use crate::failure::Result;
+use crate::output::{self, count};
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Print one JSON object, with every group and the sums of the machines' counters
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run(target: &Target, args: Args) -> Result {
+    let census = Census::take(&target.fleet()?).await?;
+    if args.json { output::line(to_json(&census)) } else { output::line(to_text(&census)) }
+}
+
+/// Sums over a machine's replicas of the tree.
+pub fn total(status: &MachineStatus, of: impl Fn(&ReplicaStatus) -> u64) -> u64 {
+    status.replicas.iter().filter(|replica| replica.group != ROSTER_GROUP).map(of).sum()
+}
+
+fn to_json(census: &Census) -> Value {
+    let groups = census.tree_groups();
+    let node = |(&machine, presence): (&MachineId, &Presence)| {
+        let sum = |of: fn(&ReplicaStatus) -> u64| presence.status().map_or(0, |status| total(status, of));
+        json!({
+            "address": census.address(machine),
+            "up": presence.status().is_some(),
+            "http": null,
+            "grpc": null,
+            "records": sum(|replica| replica.records),
+            "bytes": sum(|replica| replica.bytes),
+            "zone": census.roster.machines[&machine].zone,
+            "replicas": sum(|_| 1),
+            "leads": sum(|replica| replica.serving.into()),
+            "cache_bytes": presence.status().map(|status| status.cache_bytes),
+            "counters": presence.status().map(|status| &status.counters),
+        })
+    };
+    let details = groups.iter().map(|group| {
+        json!({
+            "group": group.id,
+            "leader": group.leader().map(|leader| census.address(leader)),
+            "replicas": group.members.iter().map(|&member| census.address(member)).collect::<Vec<_>>(),
+            "records": group.freshest().map(|replica| replica.records),
+            "load": group.replicas.iter().map(|(_, replica)| replica.load).max(),
+            "handoffs": group.freshest().map(|replica| replica.handoffs),
+        })
+    });
+    json!({
+        "nodes_up": census.up().count(),
+        "groups": groups.len(),
+        "groups_unavailable": groups.iter().filter(|group| group.leader().is_none()).count(),
+        "groups_under_replicated": groups.iter().filter(|group| group.is_under_replicated()).count(),
+        "nodes": census.machines.iter().map(node).collect::<Vec<_>>(),
+        "cluster": census.roster.cluster.to_string(),
+        "records": census.records(),
+        "repair_after_ms": census.roster.settings.repair_after.as_millis() as u64,
+        "problems": diagnosis::problems(census),
+        "group_details": details.collect::<Vec<_>>(),
+        "counters": census.counters(),
+    })
+}
+
+fn to_text(census: &Census) -> String {
+    let groups = census.tree_groups();
+    let summary = format!(
+        "Cluster {}: {} of {} up, {} of {} serving, {}.",
+        census.roster.cluster,
+        census.up().count(),
+        count(census.machines.len(), "machine"),
+        groups.iter().filter(|group| group.leader().is_some()).count(),
+        count(groups.len(), "group"),
+        count(census.records(), "record"),
+    );
+    let problems: Vec<_> = diagnosis::problems(census).iter().map(|problem| format!("! {problem}")).collect();
+    let verdict = if problems.is_empty() { "All is well.".into() } else { problems.join("\n") };
+    format!("{summary}\n\n{}\n\n{verdict}", machine_table(census))
+}
+
+pub fn machine_table(census: &Census) -> String {
+    let header = ["ADDRESS", "STATE", "REPLICAS", "LEADS", "RECORDS", "DATA", "REQUESTS/S", "ZONE"];
+    let mut rows = vec![header.map(String::from)];
+    for (entry, presence) in census.roster.machines.values().zip(census.machines.values()) {
+        let state = match presence {
+            Presence::Up(_) => "up",
+            Presence::Waiting => "EMPTY",
+            Presence::Down => "DOWN",
+        };
+        let sum = |of: fn(&ReplicaStatus) -> u64| presence.status().map(|status| total(status, of));
+        let number = |of| sum(of).map_or("-".into(), |sum| HumanCount(sum).to_string());
+        rows.push([
+            entry.address.to_string(),
+            state.into(),
+            number(|_| 1),
+            number(|replica| replica.serving.into()),
+            number(|replica| replica.records),
+            sum(|replica| replica.bytes).map_or("-".into(), |bytes| HumanBytes(bytes).to_string()),
+            number(|replica| replica.load),
+            entry.zone.clone(),
+        ]);
+    }
+    output::table(&rows)
+}

@@ -1,0 +1,33 @@
+//! `rightlink vouch`
+
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_wire::Address;
+
+use crate::failure::{Exit, Result};
+use crate::fleet::Fleet;
+use crate::output::note;
+use crate::target::{self, Target};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The machines, as `rightlink status` names them
+    #[arg(required = true, value_name = "ADDR", value_parser = target::address)]
+    machines: Vec<Address>,
+}
+
+pub async fn run(target: &Target, args: Args) -> Result {
+    let fleet = Fleet::new(args.machines, target.timeout);
+    // A mistyped address should be found before any machine has been vouched for.
+    for address in fleet.seeds() {
+        fleet.ask(address, AdminRequest::Status).await?;
+    }
+    for (done, address) in fleet.seeds().iter().enumerate() {
+        let outcome = fleet.ask(address, AdminRequest::Vouch).await;
+        outcome.map_err(|error| match done {
+            0 => error.into(),
+            _ => Exit::Unknown.because(format!("{}. Run the same command again.", error.reason())),
+        })?;
+        note(format!("Vouched for the disk of {address}."));
+    }
+    Ok(())
+}

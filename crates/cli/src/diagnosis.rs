@@ -1,0 +1,219 @@
+//! Says in plain words what is wrong with a cluster, and what to do about it.
+
+use std::collections::BTreeSet;
+
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::{MachineStatus, ProofStatus};
+use rightlink_protocol::roster::ROSTER_GROUP;
+
+use crate::census::{Census, Group, Presence};
+use crate::output::{count, list};
+
+/// The gravest first. A healthy cluster has none.
+pub fn problems(census: &Census) -> Vec<String> {
+    let groups = census.groups();
+    let (stopped, serving): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.leader().is_none());
+    let mut problems: Vec<_> = stopped.iter().map(|group| outage(census, group)).collect();
+    problems.extend(vouching(census, &stopped));
+    problems.extend(absences(census));
+    let weak: Vec<_> = serving.iter().filter(|group| group.is_under_replicated()).map(|g| g.id).collect();
+    if !weak.is_empty() {
+        problems.push(format!(
+            "Serving with a replica missing or still catching up: {} ({}). Nothing is lost, but another \
+             failure there may stop a range.",
+            count(weak.len(), "group"),
+            list(weak)
+        ));
+    }
+    problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
+    problems
+}
+
+fn addresses(census: &Census, machines: impl IntoIterator<Item = MachineId>) -> String {
+    list(machines.into_iter().map(|machine| census.address(machine)))
+}
+
+fn outage(census: &Census, group: &Group) -> String {
+    let effect = if group.id == ROSTER_GROUP {
+        "The roster's group is not serving, so machines cannot join and settings cannot change".into()
+    } else {
+        format!("Group {} is not serving, so requests for its keys are refused", group.id)
+    };
+    let down: Vec<_> = group.members.iter().copied().filter(|&member| !census.is_up(member)).collect();
+    let advice = if group.sound_members() >= group.majority() {
+        "It is electing a leader. If this lasts, check that they can reach each other.".into()
+    } else if down.is_empty() {
+        "The others have yet to prove that their disks forgot nothing.".into()
+    } else {
+        format!("Bring back {}.", addresses(census, down))
+    };
+    format!("{effect}. It has {} of {} replicas. {advice}", group.sound_members(), group.members.len())
+}
+
+/// An operator is asked only where waiting cannot help, and is told if the price is data.
+fn vouching(census: &Census, stopped: &[&Group]) -> Vec<String> {
+    let (mut intact, mut lossy) = (BTreeSet::new(), BTreeSet::new());
+    for group in stopped.iter().filter(|group| group.sound_members() < group.majority()) {
+        let stuck = |forgetful| -> Vec<MachineId> {
+            let is_stuck = |proof: &ProofStatus| needs_operator(census, proof) == Some(forgetful);
+            group.replicas.iter().filter(|(_, r)| is_stuck(&r.proof)).map(|&(machine, _)| machine).collect()
+        };
+        let (trusty, forgetful) = (stuck(false), stuck(true));
+        let lacking = group.majority() - group.sound_members();
+        if trusty.len() >= lacking {
+            intact.extend(trusty);
+        } else if trusty.len() + forgetful.len() >= lacking {
+            lossy.extend(trusty.into_iter().chain(forgetful));
+        }
+    }
+    let advise = |machines: BTreeSet<MachineId>, advice: &str| {
+        let names: Vec<_> = machines.into_iter().map(|machine| census.address(machine)).collect();
+        (!names.is_empty()).then(|| format!("{advice}: `rightlink vouch {}`", names.join(" ")))
+    };
+    let intact = advise(
+        intact,
+        "Some machines cannot prove that their disks forgot nothing while others are away. If those will not \
+         return, and these disks were not wiped or restored, give your word",
+    );
+    let lossy = advise(
+        lossy,
+        "Too many disks of one group have lost data, so acknowledged writes may be gone. If no better disk \
+         can be brought back, accept the loss and serve what is left",
+    );
+    intact.into_iter().chain(lossy).collect()
+}
+
+/// If the replica cannot prove itself without an operator: whether its disk is known to have lost data.
+fn needs_operator(census: &Census, proof: &ProofStatus) -> Option<bool> {
+    match proof {
+        ProofStatus::AwaitingWord { from, forgetful } => {
+            from.iter().any(|&witness| !census.is_up(witness)).then_some(*forgetful)
+        }
+        ProofStatus::MajorityForgot { forgetful } => Some(*forgetful),
+        ProofStatus::Proven | ProofStatus::CatchingUp => None,
+    }
+}
+
+fn absences(census: &Census) -> impl Iterator<Item = String> {
+    let those = |wanted: fn(&Presence) -> bool, advice: &str| {
+        let found: Vec<_> = census.machines.iter().filter(|(_, p)| wanted(p)).map(|(&id, _)| id).collect();
+        (!found.is_empty()).then(|| advice.replace("{}", &addresses(census, found)))
+    };
+    let down = those(
+        |presence| matches!(presence, Presence::Down),
+        "No answer from {}. Start `rightlink node` there again, or check the network.",
+    );
+    let waiting = those(
+        |presence| matches!(presence, Presence::Waiting),
+        "Running with a lost disk, and not yet back in the cluster: {}. If this lasts, check its --join.",
+    );
+    down.into_iter().chain(waiting)
+}
+
+fn disk_trouble(census: &Census, status: &MachineStatus) -> impl Iterator<Item = String> {
+    let address = census.address(status.machine);
+    let full = status.disk_full.then(|| format!("The disk of {address} is full. Free some space there."));
+    let pages: u64 = status.replicas.iter().map(|replica| replica.damaged_pages).sum();
+    let damaged = (pages > 0).then(|| {
+        let pages = count(pages, "damaged page");
+        format!("{address} has {pages}, not served and awaiting repair from a peer. Check its disk.")
+    });
+    full.into_iter().chain(damaged)
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_protocol::admin::ReplicaStatus;
+    use rightlink_protocol::roster::{GroupEntry, MachineEntry, Roster};
+    use rightlink_protocol::{ClusterId, Index, Term};
+    use rightlink_tree::{GroupId, Level};
+
+    use super::*;
+
+    const MEMBERS: [MachineId; 3] = [MachineId(1), MachineId(2), MachineId(3)];
+
+    fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
+        let replica = ReplicaStatus {
+            group: GroupId(1),
+            term: Term(1),
+            leader: None,
+            serving,
+            proof,
+            voters: MEMBERS.into(),
+            learners: vec![],
+            applied: Index(1),
+            nodes: vec![1],
+            records: 0,
+            bytes: 0,
+            unposted: 0,
+            handoffs: 0,
+            damaged_pages: 0,
+            load: 0,
+        };
+        Presence::Up(Box::new(MachineStatus {
+            machine,
+            roster_edition: 1,
+            replicas: vec![replica],
+            root_level: Level::LEAF,
+            cache_bytes: 0,
+            disk_full: false,
+            counters: Default::default(),
+        }))
+    }
+
+    /// One group of three. A machine without a proof is down, and the first leads if `serving`.
+    fn diagnose(proofs: [Option<ProofStatus>; 3], serving: bool) -> String {
+        let entry =
+            |id: MachineId| (id, MachineEntry { address: format!("{id}:1").into(), zone: String::new() });
+        let roster = Roster {
+            cluster: ClusterId(1),
+            edition: 1,
+            settings: Default::default(),
+            machines: MEMBERS.map(entry).into(),
+            groups: [(GroupId(1), GroupEntry { members: MEMBERS.into(), founders: vec![] })].into(),
+        };
+        let presence = |(id, proof): (MachineId, Option<_>)| {
+            (id, proof.map_or(Presence::Down, |proof| up(id, proof, serving && id == MEMBERS[0])))
+        };
+        let machines = MEMBERS.into_iter().zip(proofs).map(presence).collect();
+        problems(&Census { roster, machines }).join("\n")
+    }
+
+    fn awaiting_third(forgetful: bool) -> Option<ProofStatus> {
+        Some(ProofStatus::AwaitingWord { from: vec![MEMBERS[2]], forgetful })
+    }
+
+    const PROVEN: Option<ProofStatus> = Some(ProofStatus::Proven);
+
+    #[test]
+    fn a_healthy_cluster_has_no_problems() {
+        assert_eq!(diagnose([PROVEN, PROVEN, PROVEN], true), "");
+    }
+
+    #[test]
+    fn a_lost_majority_names_the_machines_to_bring_back() {
+        let text = diagnose([PROVEN, None, None], false);
+        assert!(
+            text.contains("1 of 3 replicas. Bring back m2:1 and m3:1.") && !text.contains("vouch"),
+            "{text}"
+        );
+    }
+
+    #[test]
+    fn after_a_power_cut_the_operator_is_given_the_command() {
+        let text = diagnose([awaiting_third(false), awaiting_third(false), None], false);
+        assert!(text.contains("give your word: `rightlink vouch m1:1 m2:1`"), "{text}");
+    }
+
+    #[test]
+    fn vouching_for_a_forgetful_disk_comes_with_a_warning() {
+        let text = diagnose([PROVEN, awaiting_third(true), None], false);
+        assert!(text.contains("accept the loss") && text.contains("`rightlink vouch m2:1`"), "{text}");
+    }
+
+    #[test]
+    fn nobody_is_asked_to_vouch_while_the_witnesses_are_up() {
+        let text = diagnose([awaiting_third(false), awaiting_third(false), PROVEN], false);
+        assert!(!text.contains("vouch"), "{text}");
+    }
+}

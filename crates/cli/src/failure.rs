@@ -1,0 +1,53 @@
+//! How a command fails: an exit code for scripts, and a message for people.
+
+use std::fmt::Display;
+
+use rightlink_local::LocalError;
+
+pub type Result<T = ()> = std::result::Result<T, Failure>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// The key was not found, or a check failed.
+    Negative = 1,
+    BadInput = 2,
+    /// Refused or unreachable. Nothing was changed.
+    Refused = 3,
+    /// Something may have been changed.
+    Unknown = 4,
+}
+
+#[derive(Clone, Debug)]
+pub struct Failure {
+    pub exit: Exit,
+    pub message: String,
+}
+
+impl Exit {
+    pub fn because(self, message: impl Display) -> Failure {
+        Failure { exit: self, message: message.to_string() }
+    }
+}
+
+impl From<rightlink_client::Error> for Failure {
+    fn from(error: rightlink_client::Error) -> Failure {
+        use rightlink_client::Error;
+        let exit = match error {
+            Error::Invalid { .. } => Exit::BadInput,
+            Error::Refused { .. } => Exit::Refused,
+            Error::Unknown { .. } => Exit::Unknown,
+        };
+        exit.because(error)
+    }
+}
+
+impl From<LocalError> for Failure {
+    fn from(error: LocalError) -> Failure {
+        let exit = match error {
+            LocalError::Exited { .. } | LocalError::NoFreePorts(_) => Exit::Refused,
+            LocalError::Undying { .. } => Exit::Unknown,
+            _ => Exit::BadInput,
+        };
+        exit.because(error)
+    }
+}

@@ -1,0 +1,89 @@
+//! Asking many machines at once. Operators' tools go to each machine themselves, and depend on no one.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use rightlink_client::{Error, admin};
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::roster::Roster;
+use rightlink_wire::Address;
+
+use crate::failure::{Exit, Failure, Result};
+
+/// Each takes a socket.
+const AT_ONCE: usize = 512;
+const SEEDS_AT_ONCE: usize = 16;
+
+pub type Reply = std::result::Result<AdminReply, Error>;
+
+pub struct Fleet {
+    /// The machines that the user named.
+    seeds: Vec<Address>,
+    timeout: Duration,
+}
+
+impl Fleet {
+    pub fn new(seeds: Vec<Address>, timeout: Duration) -> Fleet {
+        Fleet { seeds, timeout }
+    }
+
+    pub fn seeds(&self) -> &[Address] {
+        &self.seeds
+    }
+
+    pub async fn ask(&self, address: &str, request: AdminRequest) -> Reply {
+        admin(address, request, self.timeout).await
+    }
+
+    /// For a request that is answered from memory. It gives up early on a frozen machine, so that the command
+    /// can still end within its timeout.
+    pub async fn probe(&self, address: &str, request: AdminRequest) -> Reply {
+        admin(address, request, self.timeout / 4).await
+    }
+
+    pub async fn probe_all(
+        &self,
+        addresses: impl IntoIterator<Item = &Address>,
+        request: &AdminRequest,
+    ) -> Vec<Reply> {
+        for_each(addresses, |address| self.probe(address, request.clone())).await
+    }
+
+    /// The first roster to arrive, which may not be the newest.
+    pub async fn any_roster(&self) -> Result<Roster> {
+        let ask = async |seed| (seed, self.ask(seed, AdminRequest::Roster).await);
+        let mut replies =
+            stream::iter(self.seeds.iter().map(|seed| &**seed)).map(ask).buffer_unordered(SEEDS_AT_ONCE);
+        let mut failure = Exit::BadInput.because("no machine's address was given.");
+        while let Some((seed, reply)) = replies.next().await {
+            failure = match reply {
+                Ok(AdminReply::Roster(roster)) => return Ok(*roster),
+                Ok(_) => Exit::Refused.because(format!("{seed} is in no cluster yet. Run `rightlink init`.")),
+                Err(error) => error.into(),
+            };
+        }
+        Err(failure)
+    }
+}
+
+/// Does the work concurrently, and returns the results in the order of the items. A slow item holds up only
+/// its own place in the window.
+pub async fn for_each<T, F: Future>(
+    items: impl IntoIterator<Item = T>,
+    work: impl Fn(T) -> F,
+) -> Vec<F::Output> {
+    let work = &work;
+    let numbered = stream::iter(items).enumerate().map(|(i, item)| async move { (i, work(item).await) });
+    let mut results: Vec<_> = numbered.buffer_unordered(AT_ONCE).collect().await;
+    results.sort_by_key(|&(i, _)| i);
+    results.into_iter().map(|(_, result)| result).collect()
+}
+
+/// Whether a machine answered at all, be it only to say no.
+pub fn was_answered(reply: &Reply) -> bool {
+    matches!(reply, Ok(_) | Err(Error::Refused { kind: Some(_), .. }))
+}
+
+pub fn unexpected(address: &str) -> Failure {
+    Exit::Refused.because(format!("{address} gave an answer that does not fit. Is it another version?"))
+}

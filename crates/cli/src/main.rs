@@ -1,0 +1,65 @@
+//! The `rightlink` program. Each command is a module of [`commands`]; what several share is beside it.
+
+mod census;
+mod commands;
+mod diagnosis;
+mod failure;
+mod fleet;
+mod founding;
+mod output;
+mod record;
+mod target;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const EPILOGUE: &str = "\
+Getting started:
+  rightlink demo                                     watch a cluster at work
+  eval \"$(rightlink local up)\"                       start one of your own
+  rightlink put 17/2027-01-01T08:00:00Z/1Z9 hello
+  rightlink scan --from 17 --to 18
+
+A key is DEPOT/TIME/PARCEL, where TIME is RFC 3339 or whole microseconds since 1970.
+
+Exit codes:
+  0  done
+  1  not found, or a check failed
+  2  bad input
+  3  refused or unreachable; nothing was changed
+  4  outcome unknown; the change may or may not have been made";
+
+/// An ordered key-value store: one B-link tree, replicated across many machines
+#[derive(Parser)]
+#[command(name = "rightlink", version, after_help = EPILOGUE, max_term_width = 110)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+    #[command(flatten)]
+    target: target::Target,
+}
+
+fn main() -> ExitCode {
+    let Cli { command, target } = Cli::parse();
+    // Many commands hold a socket to each of hundreds of machines. If the limit stays low, they say so then.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+
+    match command.run(&target) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(failure) => {
+            output::note(failure.message);
+            ExitCode::from(failure.exit as u8)
+        }
+    }
+}
+
+#[test]
+fn the_command_line_is_consistent() {
+    <Cli as clap::CommandFactory>::command().debug_assert();
+}
