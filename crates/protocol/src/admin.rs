@@ -6,10 +6,11 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Link};
+use rightlink_wire::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::roster::{Applicant, Roster};
-use crate::{Index, MachineId, Term};
+use crate::{Index, MachineId, Term, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -72,6 +73,12 @@ pub enum AdminReply {
         copies: Vec<CopyReport>,
         next: Option<Key>,
     },
+}
+
+impl From<AdminReply> for Outcome {
+    fn from(reply: AdminReply) -> Outcome {
+        Outcome::Admin(codec::encode(&reply).into())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -39,3 +39,12 @@ pub struct Term(pub u64);
 /// A position in one group's Raft log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Index(pub u64);
+
+impl Index {
+    /// A group's first state counts as an entry, so that an empty replica is behind it.
+    pub(crate) const FOUNDING: Index = Index(1);
+
+    pub fn next(self) -> Index {
+        Index(self.0 + 1)
+    }
+}

@@ -1,15 +1,42 @@
 //! Every protocol of Rightlink, as state machines with no sockets, files, clock, threads or ambient
 //! randomness. The server and the simulator drive this same code.
+//!
+//! [`Machine`] is one node process and [`client`] is one client. Inside a machine, from the bottom up:
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `persist` | the log, pages, the cache, checkpoints and recovery |
+//! | `consensus` | one replica's Raft |
+//! | `state` | what a group replicates: its nodes, write ids and handoffs |
+//! | `ops` | the operations on that state: read, write, split, post, handoff |
+//! | `replica` | a replica's roles: elections, rejoining, snapshots, and all that a leader does |
+//! | `routing` | copies of interior nodes, relays, and the searches that use them |
+//! | [`roster`] | which machines form each group |
 
 pub mod admin;
 pub mod client;
+mod clock;
 pub mod codec;
+mod consensus;
+mod env;
+mod gossip;
+mod health;
 mod ids;
+mod load;
 mod machine;
+mod message;
+mod ops;
+mod peers;
+mod persist;
+mod query;
+mod replica;
 pub mod roster;
+mod routing;
+mod state;
 pub mod storage;
 mod time;
 
 pub use ids::{ClientId, ClusterId, Index, MachineId, Start, Term};
-pub use machine::{Config, Effect, Envelope, Machine};
+pub use machine::{Config, Effect, Machine};
+pub use message::Envelope;
 pub use time::Time;

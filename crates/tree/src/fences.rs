@@ -106,6 +106,15 @@ impl High {
         self.key().is_some_and(|high| key == &high[..])
     }
 
+    pub fn is_passed_by(&self, point: Point<'_>) -> bool {
+        let Some(high) = self.key() else { return false };
+        match point {
+            Point::At(key) => key >= &high[..],
+            Point::Below(key) => key > &high[..],
+            Point::End => true,
+        }
+    }
+
     fn as_bound(&self) -> Bound<&[u8]> {
         self.key().map_or(Bound::Unbounded, |high| Bound::Excluded(high))
     }
@@ -182,12 +191,7 @@ impl Fences {
 
     /// Whether `point` lies to the right of these fences, so that a search for it must move right.
     pub fn is_beyond(&self, point: Point<'_>) -> bool {
-        let Some(high) = self.high.key() else { return false };
-        match point {
-            Point::At(key) => key >= &high[..],
-            Point::Below(key) => key > &high[..],
-            Point::End => true,
-        }
+        self.high.is_passed_by(point)
     }
 
     pub fn encloses(&self, inner: &Fences) -> bool {

@@ -31,6 +31,10 @@ impl RangeSet {
         point.floor_in(&self.by_low).map(to_fences).filter(|range| range.covers(point))
     }
 
+    pub fn covers(&self, point: Point<'_>) -> bool {
+        point.floor_in(&self.by_low).is_some_and(|(_, high)| !high.is_passed_by(point))
+    }
+
     pub fn encloses(&self, fences: &Fences) -> bool {
         self.covering(Point::At(&fences.low)).is_some_and(|range| range.encloses(fences))
     }

@@ -74,10 +74,16 @@ impl Records {
         self.range(&fences.low, fences.high.key().map(|high| &high[..]))
     }
 
-    /// Adds `record` in place of any with the same key, which it returns the presence of.
+    /// Adds `record` in place of any with the same key, and says whether there was one.
     pub fn insert(&mut self, record: Record<'_>) -> bool {
         let found = self.search(record.key);
         let offset = self.packed.len() as u32;
+        if self.packed.capacity() - self.packed.len() < record.packed_len() {
+            // Doubling would leave most leaves half empty for the sake of one late record.
+            self.packed.reserve_exact(
+                4 * record.packed_len().min(1024) + record.packed_len() + self.packed.len() / 4,
+            );
+        }
         record.pack_into(&mut self.packed);
         match found {
             Ok(position) => {

@@ -3,19 +3,24 @@
 //! It is changed through a replica group of its own, and every machine keeps a copy. No request, split or
 //! failover waits for it.
 
+mod change;
+mod placement;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::GroupId;
+use rightlink_tree::{GroupId, LeafLimits};
 use rightlink_wire::Address;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::change::Change;
 use crate::{ClusterId, MachineId, Start};
 
 /// The group whose log holds the roster. It holds no part of the tree.
 pub const ROSTER_GROUP: GroupId = GroupId(0);
 /// The home of the tree's first leaf.
 pub const FIRST_GROUP: GroupId = GroupId(1);
+pub(crate) const FIRST_EDITION: u64 = 1;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
@@ -49,6 +54,12 @@ impl Default for Settings {
     }
 }
 
+impl Settings {
+    pub fn leaf_limits(&self) -> LeafLimits {
+        LeafLimits { records: self.leaf_records as usize, bytes: self.leaf_bytes as usize }
+    }
+}
+
 /// How a machine introduces itself when it founds or joins a cluster.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Applicant {
@@ -72,13 +83,25 @@ pub struct GroupEntry {
     pub founders: Vec<(MachineId, Start)>,
 }
 
+impl MachineEntry {
+    fn of(applicant: &Applicant) -> MachineEntry {
+        MachineEntry { address: applicant.address.clone(), zone: applicant.zone.clone() }
+    }
+}
+
 impl Roster {
     /// The roster of a new cluster. Machines are numbered from 1, in the order given.
     pub fn found(cluster: ClusterId, settings: Settings, applicants: &[Applicant]) -> Roster {
-        let ids = (1..).map(MachineId);
-        let entry = |a: &Applicant| MachineEntry { address: a.address.clone(), zone: a.zone.clone() };
-        let machines = ids.zip(applicants.iter().map(entry)).collect();
-        Roster { cluster, edition: 1, settings, machines, groups: BTreeMap::new() }
+        let machines: BTreeMap<_, _> =
+            (1..).map(MachineId).zip(applicants.iter().map(MachineEntry::of)).collect();
+        let entry = |members: Vec<MachineId>| {
+            let founders =
+                members.iter().map(|&member| (member, applicants[member.0 as usize - 1].start)).collect();
+            GroupEntry { members, founders }
+        };
+        let groups =
+            (0..).map(GroupId).zip(placement::first_groups(&machines).into_iter().map(entry)).collect();
+        Roster { cluster, edition: FIRST_EDITION, settings, machines, groups }
     }
 
     pub fn machine_at(&self, address: &str) -> Option<MachineId> {

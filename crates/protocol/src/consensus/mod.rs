@@ -1,0 +1,337 @@
+//! One replica's Raft. Only this module knows the `raft` library.
+//!
+//! The library replicates the log and counts votes. It is never ticked: when to campaign, whom to believe,
+//! reads and snapshots are all decided in [`crate::replica`].
+
+mod convert;
+mod tail;
+mod types;
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+
+use raft::eraftpb::{self, ConfState, HardState, MessageType};
+use raft::{Raft, RaftState, StateRole};
+use rightlink_tree::GroupId;
+
+use self::convert::{machine_id, raft_id};
+use self::tail::Tail;
+pub use self::types::{Ballot, Entry, Kind, Membership, Payload, Position, RaftMessage, Saved};
+use crate::persist::{Log, LogRecord};
+use crate::storage::LogSeq;
+use crate::{Index, MachineId, Term};
+
+const APPEND_BYTES: u64 = 512 << 10;
+const APPENDS_IN_FLIGHT: usize = 64;
+
+pub struct Consensus {
+    group: GroupId,
+    raft: Raft<Tail>,
+    membership: Membership,
+    logged_ballot: Ballot,
+    /// The batches that hold this replica's latest ballot, and its latest record of any kind.
+    ballot_batch: LogSeq,
+    last_batch: LogSeq,
+    /// The last entry in each batch that is not yet synced.
+    unsynced: VecDeque<(LogSeq, Position)>,
+    /// Messages that promise something, each with the batch that must be synced first.
+    held: VecDeque<(LogSeq, MachineId, RaftMessage)>,
+}
+
+impl Consensus {
+    pub fn new(group: GroupId, me: MachineId, saved: Saved) -> Consensus {
+        let Saved { ballot, applied, membership, entries, committed } = saved;
+        let ids = |machines: &[MachineId]| machines.iter().copied().map(raft_id).collect::<Vec<_>>();
+        let commit = committed.0.clamp(applied.index.0, applied.index.0 + entries.len() as u64);
+        let hard = HardState {
+            term: ballot.term.0,
+            vote: ballot.vote.map_or(0, raft_id),
+            commit,
+            ..Default::default()
+        };
+        let conf = ConfState::from((ids(&membership.voters), ids(&membership.learners)));
+        let mut tail = Tail::new(RaftState::new(hard, conf), applied);
+        for (index, entry) in (applied.index.next().0..).zip(entries) {
+            tail.append(convert::entry_in(index, entry));
+        }
+        let config = raft::Config {
+            applied: applied.index.0,
+            max_size_per_msg: APPEND_BYTES,
+            max_inflight_msgs: APPENDS_IN_FLIGHT,
+            pre_vote: true,
+            skip_bcast_commit: true,
+            ..raft::Config::new(raft_id(me))
+        };
+        let silent = slog::Logger::root(slog::Discard, slog::o!());
+        Consensus {
+            group,
+            raft: Raft::new(&config, tail, &silent).expect("the configuration is valid"),
+            membership,
+            logged_ballot: ballot,
+            ballot_batch: LogSeq::default(),
+            last_batch: LogSeq::default(),
+            unsynced: VecDeque::new(),
+            held: VecDeque::new(),
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        Term(self.raft.term)
+    }
+
+    pub fn leader(&self) -> Option<MachineId> {
+        machine_id(self.raft.leader_id)
+    }
+
+    pub fn leads(&self) -> bool {
+        self.raft.state == StateRole::Leader
+    }
+
+    /// Whether it has passed the pre-vote and is asking for real votes.
+    pub fn is_candidate(&self) -> bool {
+        self.raft.state == StateRole::Candidate
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    /// The memberships that are in the log and not yet applied.
+    pub fn coming_memberships(&self) -> impl Iterator<Item = Membership> {
+        self.entries_after(self.applied().index).filter_map(|entry| match entry.payload {
+            Payload::Membership(membership) => Some(*membership),
+            Payload::Commands(_) => None,
+        })
+    }
+
+    pub fn last(&self) -> Position {
+        self.position(self.raft.raft_log.last_index())
+    }
+
+    pub fn last_synced(&self) -> Position {
+        self.position(self.raft.raft_log.persisted)
+    }
+
+    pub fn applied(&self) -> Position {
+        self.position(self.raft.raft_log.applied)
+    }
+
+    pub fn committed(&self) -> Index {
+        Index(self.raft.raft_log.committed)
+    }
+
+    /// The entries up to here have been dropped.
+    pub fn base(&self) -> Index {
+        self.raft.store().base().index
+    }
+
+    fn position(&self, index: u64) -> Position {
+        Position { term: Term(self.raft.raft_log.term(index).unwrap_or(0)), index: Index(index) }
+    }
+
+    fn entries_after(&self, index: Index) -> impl Iterator<Item = Entry> {
+        let log = &self.raft.raft_log;
+        let stable = (index.next().0..log.unstable.offset).map_while(|index| log.store.get(index));
+        stable
+            .chain(log.unstable_entries().iter().filter(move |entry| entry.index > index.0))
+            .map(convert::entry_out)
+    }
+
+    fn ballot(&self) -> Ballot {
+        Ballot { term: self.term(), vote: machine_id(self.raft.vote) }
+    }
+
+    pub fn save(&self) -> Saved {
+        self.save_from(self.applied(), self.membership.clone())
+    }
+
+    /// What is left of this replica once it takes a snapshot that ends at `applied`. Later entries stay if
+    /// they follow on from it, because they may have been acknowledged.
+    pub fn save_from(&self, applied: Position, membership: Membership) -> Saved {
+        let follows = self.position(applied.index.0) == applied;
+        let entries = self.entries_after(applied.index).take_while(|_| follows).collect();
+        Saved { ballot: self.ballot(), applied, membership, entries, committed: self.committed() }
+    }
+
+    pub fn step(&mut self, from: MachineId, message: RaftMessage) {
+        let RaftMessage { kind, term, .. } = message;
+        if kind == Kind::Heartbeat && message.committed.index > self.last().index {
+            // It was meant for a replica that this machine has since dropped.
+            return;
+        }
+        let matched = self.matched(from);
+        if kind == Kind::AppendReply
+            && term == self.term()
+            && message.rejected.is_some_and(|hint| hint < matched)
+        {
+            // Either this was overtaken or the follower has lost entries. Starting again is right for both.
+            self.forget_progress(from);
+        }
+        // An error only says that the message was dropped, as the network might have done.
+        let _ = self.raft.step(convert::message_in(from, self.raft.id, message));
+    }
+
+    fn step_local(&mut self, msg_type: MessageType, from: u64, entries: Vec<eraftpb::Entry>) -> bool {
+        self.raft
+            .step(eraftpb::Message { msg_type, from, entries: entries.into(), ..Default::default() })
+            .is_ok()
+    }
+
+    pub fn campaign(&mut self) {
+        // The library requires that a new leader's log be synced.
+        if self.unsynced.is_empty() && self.raft.raft_log.unstable_entries().is_empty() {
+            self.step_local(MessageType::MsgHup, self.raft.id, Vec::new());
+        }
+    }
+
+    /// Becomes a follower in `term`, which must not be below its own.
+    pub fn follow(&mut self, term: Term, leader: Option<MachineId>) {
+        assert!(term >= self.term());
+        self.raft.become_follower(term.0, leader.map_or(raft::INVALID_ID, raft_id));
+    }
+
+    /// Makes sure that this replica casts no new vote in any term up to `term`.
+    pub fn abstain_through(&mut self, term: Term) {
+        if term > self.term() {
+            self.follow(term, None);
+        }
+        if term == self.term() && self.raft.vote == raft::INVALID_ID {
+            self.raft.vote = self.raft.id;
+        }
+    }
+
+    /// Returns the entry's index, unless the replica does not lead or is handing over.
+    pub fn propose(&mut self, payload: Payload) -> Option<Index> {
+        let entry = convert::entry_in(0, Entry { term: Term::default(), payload });
+        let taken = self.leads() && self.step_local(MessageType::MsgPropose, self.raft.id, vec![entry]);
+        taken.then(|| Index(self.raft.raft_log.last_index()))
+    }
+
+    pub fn is_changing_membership(&self) -> bool {
+        self.raft.has_pending_conf()
+    }
+
+    /// Makes followers say where they are, which restarts replication after a lost message.
+    pub fn ping(&mut self) {
+        self.raft.ping();
+    }
+
+    /// Begins to hand the lead to `successor`, or with `None` gives up doing so.
+    pub fn hand_over(&mut self, successor: Option<MachineId>) {
+        match successor {
+            Some(successor) => {
+                self.step_local(MessageType::MsgTransferLeader, raft_id(successor), Vec::new());
+            }
+            None => self.raft.abort_leader_transfer(),
+        }
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.raft.lead_transferee.is_some()
+    }
+
+    /// How far the leader knows `member` to have synced its log.
+    pub fn matched(&self, member: MachineId) -> Index {
+        Index(self.raft.prs().get(raft_id(member)).map_or(0, |progress| progress.matched))
+    }
+
+    pub fn needs_snapshot(&self, member: MachineId) -> bool {
+        self.raft.prs().get(raft_id(member)).is_some_and(|progress| progress.next_idx <= self.base().0)
+    }
+
+    /// Tells `leader` that this replica has everything that it knows to be committed.
+    pub fn acknowledge_committed(&mut self, leader: MachineId) {
+        let (to, term, index) = (raft_id(leader), self.raft.term, self.raft.raft_log.committed);
+        let msg_type = MessageType::MsgAppendResponse;
+        self.raft.msgs.push(eraftpb::Message {
+            msg_type,
+            to,
+            term,
+            index,
+            commit: index,
+            ..Default::default()
+        });
+    }
+
+    /// `peer` has started again, perhaps with less than it had. Nothing meant for its last start may reach
+    /// it, and nothing that it said then may be counted.
+    pub fn handle_restart(&mut self, peer: MachineId) {
+        self.raft.msgs.retain(|message| message.to != raft_id(peer));
+        self.held.retain(|(_, to, _)| *to != peer);
+        self.forget_progress(peer);
+        if self.is_candidate() && self.membership.includes(peer) {
+            self.follow(self.term(), None);
+        }
+    }
+
+    fn forget_progress(&mut self, member: MachineId) {
+        let next = self.raft.raft_log.last_index() + 1;
+        if let Some(progress) = self.raft.mut_prs().get_mut(raft_id(member)) {
+            *progress = raft::Progress::new(next, APPENDS_IN_FLIGHT);
+        }
+    }
+
+    /// Appends a record that must be synced before this replica says anything more.
+    pub fn record(&mut self, record: &LogRecord<'_>, log: &mut Log) {
+        self.last_batch = log.append(record);
+    }
+
+    /// Writes what is new to the log, and sends the messages that may now go.
+    pub fn flush(&mut self, log: &mut Log, mut send: impl FnMut(MachineId, RaftMessage)) {
+        let (group, ballot) = (self.group, self.ballot());
+        if std::mem::replace(&mut self.logged_ballot, ballot) != ballot {
+            self.record(&LogRecord::Ballot { group, ballot }, log);
+            self.ballot_batch = self.last_batch;
+        }
+        self.log_entries(log);
+        // A leader's appends promise nothing about its own disk, so they travel while that syncs.
+        let after = if self.leads() { self.ballot_batch } else { self.last_batch };
+        let messages = self.raft.msgs.drain(..).filter_map(|message| convert::message_out(&message));
+        self.held.extend(messages.map(|(to, message)| (after, to, message)));
+        while self.held.front().is_some_and(|(batch, ..)| *batch <= log.synced()) {
+            let (_, to, message) = self.held.pop_front().expect("just seen");
+            send(to, message);
+        }
+    }
+
+    fn log_entries(&mut self, log: &mut Log) {
+        let unstable = self.raft.raft_log.unstable_entries().to_vec();
+        let Some(first) = unstable.first().map(|entry| Index(entry.index)) else { return };
+        let (last, entries) = (self.last(), Cow::Owned(unstable.iter().map(convert::entry_out).collect()));
+        self.record(
+            &LogRecord::Entries { group: self.group, first, entries, committed: self.committed() },
+            log,
+        );
+        self.unsynced.push_back((self.last_batch, last));
+        unstable.into_iter().for_each(|entry| self.raft.mut_store().append(entry));
+        self.raft.raft_log.stable_entries(last.index.0, last.term.0);
+    }
+
+    pub fn handle_logged(&mut self, synced: LogSeq) {
+        while let Some(&(_, last)) = self.unsynced.front().filter(|(batch, _)| *batch <= synced) {
+            self.unsynced.pop_front();
+            self.raft.on_persist_entries(last.index.0, last.term.0);
+        }
+    }
+
+    /// The next entry that is committed and synced here. The caller must apply it at once.
+    pub fn next_committed(&mut self) -> Option<(Index, Payload)> {
+        let log = &self.raft.raft_log;
+        let index = Some(log.applied + 1).filter(|&next| next <= log.committed.min(log.persisted))?;
+        let entry = convert::entry_out(log.store.get(index).expect("unapplied entries are kept"));
+        if let Payload::Membership(next) = &entry.payload {
+            for change in convert::changes(&self.membership, next) {
+                self.raft.apply_conf_change(&change).expect("each change is of one machine");
+            }
+            self.membership = (**next).clone();
+        }
+        self.raft.commit_apply(index);
+        Some((Index(index), entry.payload))
+    }
+
+    /// See [`Tail::trim`].
+    pub fn trim(&mut self, unwanted: Index, budget: usize) {
+        let applied = self.applied().index;
+        self.raft.mut_store().trim(unwanted, applied, budget);
+    }
+}

@@ -1,0 +1,120 @@
+//! Raft's vocabulary, in our own types, as it is sent and stored.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Index, MachineId, Term};
+
+/// A place in a log. The newer of two logs is the one whose last position compares greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub term: Term,
+    pub index: Index,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ballot {
+    pub term: Term,
+    pub vote: Option<MachineId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub voters: Vec<MachineId>,
+    /// They receive the log and count for nothing.
+    pub learners: Vec<MachineId>,
+    /// Counts the changes, from 1. An empty replica knows of none.
+    pub generation: u64,
+    /// The roster that the last change followed. A leader with an older one must not undo it.
+    pub roster_edition: u64,
+}
+
+impl Membership {
+    pub fn members(&self) -> impl Iterator<Item = MachineId> + Clone {
+        self.voters.iter().chain(&self.learners).copied()
+    }
+
+    pub fn includes(&self, machine: MachineId) -> bool {
+        self.members().any(|member| member == machine)
+    }
+
+    pub fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    pub fn has_majority(&self, agrees: impl Fn(MachineId) -> bool) -> bool {
+        self.voters.iter().filter(|&&voter| agrees(voter)).count() >= self.majority()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub term: Term,
+    pub payload: Payload,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Payload {
+    /// Any number of encoded commands.
+    Commands(Bytes),
+    /// It differs from the last by one machine, and takes effect when it is applied.
+    Membership(Box<Membership>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaftMessage {
+    pub kind: Kind,
+    pub term: Term,
+    /// What the entries follow, what is acknowledged, or a candidate's last position.
+    pub position: Position,
+    pub committed: Position,
+    pub entries: Vec<Entry>,
+    /// In a refused append, the index from which to try again.
+    pub rejected: Option<Index>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    Append,
+    AppendReply,
+    Heartbeat,
+    HeartbeatReply,
+    PreVote,
+    PreVoteReply,
+    Vote,
+    /// A request for a vote from a candidate to which the leader is handing over.
+    SuccessorVote,
+    VoteReply,
+    /// Tells the successor to campaign.
+    TimeoutNow,
+}
+
+/// All of Raft's state that survives a restart.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Saved {
+    pub ballot: Ballot,
+    /// The group's state and `membership` reflect the log up to here.
+    pub applied: Position,
+    pub membership: Membership,
+    /// The log after `applied`.
+    pub entries: Vec<Entry>,
+    pub committed: Index,
+}
+
+impl Saved {
+    pub fn founded(membership: Membership) -> Saved {
+        let applied = Position { term: Term(1), index: Index::FOUNDING };
+        let ballot = Ballot { term: applied.term, vote: None };
+        Saved { ballot, applied, membership, entries: Vec::new(), committed: applied.index }
+    }
+
+    /// Takes entries from the machine's log, and says whether they follow on from those before.
+    pub fn replay(&mut self, first: Index, entries: Vec<Entry>, committed: Index) -> bool {
+        let kept = first.0.checked_sub(self.applied.index.next().0).map(|kept| kept as usize);
+        let Some(kept) = kept.filter(|&kept| kept <= self.entries.len()) else { return false };
+        self.entries.truncate(kept);
+        self.entries.extend(entries);
+        self.committed = self.committed.max(committed);
+        true
+    }
+}

@@ -1,0 +1,92 @@
+//! What the parts of a machine share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+
+use crate::admin::{Chore, Counters};
+use crate::clock::Clock;
+use crate::health::Health;
+use crate::load::Loads;
+use crate::message::Message;
+use crate::peers::Peers;
+use crate::persist::{Cache, Log, Pages};
+use crate::query::{Answer, Errand, Query};
+use crate::roster::Roster;
+use crate::routing::{Target, Whereabouts};
+use crate::{MachineId, Start, Time};
+
+/// The services that replicas and searches draw on. They never call each other: what one has for another
+/// it leaves here, and [`crate::Machine`] delivers it.
+pub struct Env {
+    pub me: MachineId,
+    pub start: Start,
+    pub now: Time,
+    pub rng: fastrand::Rng,
+    pub roster: Arc<Roster>,
+    pub clock: Clock,
+    pub health: Health,
+    pub counters: Counters,
+    /// Until when each chore is suspended.
+    pub holds: BTreeMap<Chore, Time>,
+
+    pub peers: Peers,
+    pub whereabouts: Whereabouts,
+    pub loads: Loads,
+
+    pub log: Log,
+    pub pages: Pages,
+    pub cache: Cache,
+
+    pub answered: Vec<(Query, Answer)>,
+    pub errands: Vec<Errand>,
+    /// Something has changed that this machine's mates should hear before the next tick.
+    pub pulse_now: bool,
+    /// The earliest time at which some part wants to be polled.
+    pub wake: Time,
+}
+
+impl Env {
+    pub fn send(&mut self, to: MachineId, message: Message) {
+        self.peers.send(to, message);
+    }
+
+    /// Returns whether a leader was known.
+    pub fn send_to_leader(&mut self, group: GroupId, message: Message) -> bool {
+        let Target::Leader(leader) = self.leader_of(group) else { return false };
+        self.send(leader, message);
+        true
+    }
+
+    pub fn leader_of(&mut self, group: GroupId) -> Target {
+        self.whereabouts.target(group, self.now, &self.roster, &self.peers)
+    }
+
+    /// The machine that was taken for the group's leader has not answered.
+    pub fn doubt(&mut self, group: GroupId) {
+        self.whereabouts.doubt(group, self.now);
+    }
+
+    pub fn doubt_if_silent(&mut self, group: GroupId, span: Duration) {
+        if let Target::Leader(leader) = self.leader_of(group)
+            && leader != self.me
+            && !self.peers.heard_within(span, self.now, leader)
+        {
+            self.doubt(group);
+        }
+    }
+
+    pub fn answer(&mut self, query: Query, answer: Answer) {
+        self.answered.push((query, answer));
+    }
+
+    pub fn is_held(&self, chore: Chore) -> bool {
+        self.holds.get(&chore).is_some_and(|&until| self.now < until)
+    }
+
+    pub fn wake_at(&mut self, time: Time) {
+        self.wake = self.wake.min(time);
+    }
+}

@@ -1,0 +1,76 @@
+//! The overlay along which news reaches every machine, and the rumours that travel on it.
+
+use rightlink_wire::Stamp;
+use serde::{Deserialize, Serialize};
+
+use crate::MachineId;
+use crate::env::Env;
+use crate::load::Load;
+use crate::message::Message;
+use crate::roster::Roster;
+
+/// How many ticks pass between rumours, in a cluster with nothing new to tell.
+const TICKS_A_RUMOUR: u64 = 4;
+/// In milliseconds: how long to wait for a roster that was asked for before asking another machine.
+const ROSTER_PATIENCE: u64 = 100;
+
+/// A machine speaks to those 1, 2, 4, 8… places after it in the roster. So news reaches all `n` machines in
+/// `log n` steps and by many ways, and no machine has more than `log n` neighbours.
+pub fn neighbours(roster: &Roster, me: MachineId) -> Vec<MachineId> {
+    let machines: Vec<MachineId> = roster.machines.keys().copied().collect();
+    let position = machines.partition_point(|&machine| machine < me);
+    let distances = (0..).map(|power| 1 << power).take_while(|&distance| distance < machines.len());
+    distances.map(|distance| machines[(position + distance) % machines.len()]).collect()
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Gossip {
+    roster_edition: u64,
+    /// Of the copies that every machine holds, unless relays are suspended.
+    pub digest: Option<u64>,
+    loads: Vec<Load>,
+}
+
+#[derive(Default)]
+pub struct Gossiper {
+    ticks: u64,
+    asked_for_roster: Option<Stamp>,
+}
+
+impl Gossiper {
+    /// Tells one neighbour, each in turn, what this machine has.
+    pub fn tick(&mut self, neighbours: &[MachineId], digest: impl FnOnce() -> Option<u64>, env: &mut Env) {
+        self.ticks += 1;
+        if !neighbours.is_empty() && self.ticks.is_multiple_of(TICKS_A_RUMOUR) {
+            env.loads.expire(env.clock.read(env.now));
+            let neighbour = neighbours[(self.ticks / TICKS_A_RUMOUR) as usize % neighbours.len()];
+            let loads = env.loads.sample(env.me, &mut env.rng);
+            env.send(
+                neighbour,
+                Message::Gossip(Gossip { roster_edition: env.roster.edition, digest: digest(), loads }),
+            );
+        }
+    }
+
+    pub fn announce_roster(&mut self, neighbours: &[MachineId], env: &mut Env) {
+        self.asked_for_roster = None;
+        for &neighbour in neighbours {
+            let gossip = Gossip { roster_edition: env.roster.edition, digest: None, loads: Vec::new() };
+            env.send(neighbour, Message::Gossip(gossip));
+        }
+    }
+
+    pub fn handle(&mut self, from: MachineId, gossip: Gossip, env: &mut Env) {
+        gossip.loads.into_iter().filter(|load| load.leader != env.me).for_each(|load| env.loads.hear(load));
+        let now = env.clock.read(env.now);
+        if gossip.roster_edition > env.roster.edition {
+            if self.asked_for_roster.is_none_or(|asked| now.0 > asked.0 + ROSTER_PATIENCE) {
+                self.asked_for_roster = Some(now);
+                env.send(from, Message::WantRoster);
+            }
+        } else if gossip.roster_edition < env.roster.edition {
+            // The sender may be so far behind that nobody counts it as a neighbour.
+            self.announce_roster(&[from], env);
+        }
+    }
+}

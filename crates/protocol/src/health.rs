@@ -1,0 +1,36 @@
+//! Whether this machine is fit to lead.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// A log batch that has waited this long is late.
+const LATE: Duration = Duration::from_millis(30);
+/// A disk is slow once a batch has been late at every look for this long.
+const SLOW: Duration = Duration::from_millis(200);
+/// A disk that was slow is distrusted for this long, so that the lead does not bounce.
+const PROBATION: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Health {
+    pub disk_full: bool,
+    /// The machine is about to be stopped.
+    pub retiring: bool,
+    late_since: Option<Time>,
+    distrusted_until: Time,
+}
+
+impl Health {
+    /// `behind` says that checkpoints or reads are not keeping up.
+    pub fn tick(&mut self, now: Time, log_lag: Duration, behind: bool) {
+        if log_lag < LATE && !behind {
+            self.late_since = None;
+        } else if now - *self.late_since.get_or_insert(now) >= SLOW {
+            self.distrusted_until = now + PROBATION;
+        }
+    }
+
+    pub fn is_fit(&self, now: Time) -> bool {
+        !self.disk_full && !self.retiring && now >= self.distrusted_until
+    }
+}

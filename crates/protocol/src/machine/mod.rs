@@ -1,0 +1,373 @@
+//! One machine: events in, effects out.
+//!
+//! [`Machine`] owns the parts and carries what they have for each other. It decides nothing itself.
+
+mod front;
+mod operator;
+mod replicas;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
+
+use self::operator::Inspections;
+use self::replicas::Replicas;
+use crate::admin::{Chore, NodeReport};
+use crate::clock::Clock;
+use crate::env::Env;
+use crate::gossip::{self, Gossiper};
+use crate::message::{Envelope, Message};
+use crate::persist::Cache;
+use crate::persist::checkpoint::Checkpoints;
+use crate::persist::recovery::Recovery;
+use crate::query::{Answer, Ask, Asker, Outlook, Query};
+use crate::roster::Roster;
+use crate::routing::{Copies, Guide, Owner, RelayMessage, Relays, Searches, Survey};
+use crate::storage::{DiskEvent, DiskRequest, Recovered};
+use crate::{ClientId, Index, MachineId, Start, Time};
+
+/// The beat of pulses, posts and all other background work.
+const TICK: Duration = Duration::from_millis(50);
+
+pub struct Config {
+    pub me: MachineId,
+    /// Must differ from every earlier start. It also seeds all of the machine's randomness.
+    pub start: Start,
+    /// The roster with which the machine was admitted. A newer one on its disk takes its place.
+    pub roster: Roster,
+    /// The memory for leaves.
+    pub cache_bytes: usize,
+}
+
+#[derive(Debug)]
+pub enum Effect {
+    Reply(ClientId, Response),
+    Send { to: MachineId, address: Address, envelope: Envelope },
+    Disk(DiskRequest),
+}
+
+/// The driver calls any number of `handle_*` methods and then [`Machine::poll`]. Whatever arrived between
+/// two polls shares one log batch, one round of read confirmations and one envelope to each peer.
+pub struct Machine {
+    env: Env,
+    replicas: Replicas,
+    searches: Searches,
+    copies: Copies,
+    relays: Relays,
+    survey: Survey,
+    gossiper: Gossiper,
+    neighbours: Vec<MachineId>,
+    inspections: Inspections,
+    replies: Vec<(ClientId, Response)>,
+    link_closed: bool,
+    tick_at: Time,
+}
+
+impl Machine {
+    pub fn new(now: Time, config: Config, recovered: Recovered) -> Machine {
+        let Config { me, start, roster, cache_bytes } = config;
+        let Recovery { replicas, lineage, roster, clock, log, pages } =
+            Recovery::new(recovered, roster, start);
+        let mut env = Env {
+            me,
+            start,
+            now,
+            rng: fastrand::Rng::with_seed(start.0),
+            roster: Arc::new(roster),
+            clock: Clock::new(now, clock),
+            health: Default::default(),
+            counters: Default::default(),
+            holds: BTreeMap::new(),
+            peers: Default::default(),
+            whereabouts: Default::default(),
+            loads: Default::default(),
+            log,
+            pages,
+            cache: Cache::new(cache_bytes),
+            answered: Vec::new(),
+            errands: Vec::new(),
+            pulse_now: true,
+            wake: now,
+        };
+        if env.roster.machines.len() == 1 {
+            env.clock.hear(now, clock);
+        }
+        Machine {
+            replicas: Replicas::new(replicas, Checkpoints::new(now, lineage), &mut env),
+            searches: Searches::new(&mut env.rng),
+            copies: Copies::default(),
+            relays: Relays::default(),
+            survey: Survey::default(),
+            gossiper: Gossiper::default(),
+            neighbours: gossip::neighbours(&env.roster, me),
+            inspections: Inspections::default(),
+            replies: Vec::new(),
+            link_closed: false,
+            tick_at: now,
+            env,
+        }
+    }
+
+    /// Every request gets exactly one reply.
+    pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
+        self.env.now = now;
+        let Request { id, group, op } = request;
+        if let Err(problem) = op.validate() {
+            return self.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
+        }
+        if let Op::Admin(request) = op {
+            return self.handle_admin(client, id, &request);
+        }
+        if let Some(outcome) = front::answer_if_empty(&op) {
+            return self.reply(client, id, outcome);
+        }
+        let can_go_direct = !matches!(op, Op::Write { id: None, .. } | Op::Locate { .. });
+        match self.replicas.leading_for(group, &op).filter(|_| can_go_direct) {
+            Some((replica, knows_route)) => {
+                let asker = Asker::Client { client, id, knows_route };
+                replica.handle_query(Query { asker, ask: Ask::Op(op), arrived: now }, &mut self.env);
+            }
+            None => self.search(Owner::Client(client, id), Ask::Op(op)),
+        }
+    }
+
+    pub fn handle_envelope(&mut self, now: Time, envelope: Envelope) {
+        let Envelope { from, from_start, to_start, clock, messages } = envelope;
+        self.env.now = now;
+        self.env.clock.hear(now, clock);
+        self.env.peers.hear(now, from);
+        let mut challenged = false;
+        for message in messages {
+            let is_present_start = self.env.peers.start_of(from) == Some(from_start);
+            match message {
+                Message::Echo(echo) => {
+                    if self.env.peers.handle_echo(from, from_start, echo) {
+                        self.replicas.handle_restart(from, &mut self.env);
+                    }
+                }
+                Message::Pulse(_) | Message::Replica(..) if !is_present_start => {
+                    if !std::mem::replace(&mut challenged, true) {
+                        self.env.peers.challenge(from, &mut self.env.rng);
+                    }
+                }
+                // Rule 9: a vote or an acknowledgment for an earlier start means nothing to this one.
+                Message::Pulse(_) | Message::Replica(..) if to_start != Some(self.env.start) => {}
+                message => self.handle_message(from, message),
+            }
+        }
+    }
+
+    fn handle_message(&mut self, from: MachineId, message: Message) {
+        let env = &mut self.env;
+        match message {
+            Message::Challenge(challenge) => env.send(from, Message::Echo(challenge)),
+            Message::Echo(_) => {}
+            Message::Pulse(standings) => self.replicas.handle_pulse(from, standings, env),
+            Message::Replica(group, message) => {
+                if let Some(replica) = self.replicas.get_mut(group) {
+                    replica.handle_message(from, message, env);
+                }
+            }
+            Message::Handoff { from: other, to, message } => match self.replicas.get_mut(to) {
+                Some(replica) => replica.handle_handoff((from, other), message, env),
+                None => env.send(from, Message::Outlook(to, Outlook::NoMajority)),
+            },
+            Message::Query { ticket, group, ask, followed } => {
+                let query =
+                    Query { asker: Asker::Search { machine: from, ticket, followed }, ask, arrived: env.now };
+                match self.replicas.get_mut(group) {
+                    Some(replica) => replica.handle_query(query, env),
+                    None => env.answer(query, Answer::NotLeader(Outlook::NoMajority)),
+                }
+            }
+            Message::Answer { ticket, answer } => {
+                self.with_searches(|searches, guide| searches.handle_answer(from, ticket, answer, guide));
+            }
+            Message::WhoLeads(group) => {
+                env.send(from, Message::Outlook(group, self.replicas.outlook(group, env)))
+            }
+            Message::Outlook(group, outlook) => {
+                env.whereabouts.hear(group, from, outlook, env.now, &env.roster)
+            }
+            Message::Survey(group) => match self.replicas.current_nodes(group, env) {
+                Ok(nodes) => env.send(from, Message::Extents(group, nodes.extents().collect())),
+                Err(outlook) => env.send(from, Message::Outlook(group, outlook)),
+            },
+            Message::Extents(group, extents) => self.survey.handle_extents(group, extents),
+            Message::Relay(_) if env.is_held(Chore::Relays) => {}
+            Message::Relay(message) => self.handle_relay(from, message),
+            Message::Gossip(gossip) => {
+                if let Some(digest) = gossip.digest.filter(|_| !env.is_held(Chore::Relays)) {
+                    Relays::handle_digest(from, digest, &mut self.copies, env);
+                }
+                self.gossiper.handle(from, gossip, env);
+            }
+            Message::WantRoster => env.send(from, Message::Roster(Box::new((*env.roster).clone()))),
+            Message::Roster(roster) => self.adopt_roster(*roster),
+        }
+    }
+
+    fn handle_relay(&mut self, from: MachineId, message: RelayMessage) {
+        let env = &mut self.env;
+        match message {
+            RelayMessage::Facts { facts, onward } => {
+                self.relays.handle_facts(facts, &onward, &mut self.copies, env)
+            }
+            RelayMessage::Compare(parts) => Relays::handle_compare(from, parts, &self.copies, env),
+            RelayMessage::Subscribe { group, fences, digest } => {
+                match self.replicas.current_nodes(group, env) {
+                    Ok(nodes) => self.relays.handle_subscribe(from, &fences, digest, nodes, env),
+                    Err(outlook) => env.send(from, Message::Outlook(group, outlook)),
+                }
+            }
+        }
+    }
+
+    fn adopt_roster(&mut self, roster: Roster) {
+        if roster.edition > self.env.roster.edition {
+            self.env.roster = Arc::new(roster);
+            self.neighbours = gossip::neighbours(&self.env.roster, self.env.me);
+            self.gossiper.announce_roster(&self.neighbours, &mut self.env);
+            self.replicas.follow_roster(&mut self.env);
+        }
+    }
+
+    /// A connection to `peer` was closed or refused, so its process is probably gone.
+    pub fn handle_link_closed(&mut self, now: Time, peer: MachineId) {
+        self.env.now = now;
+        self.env.peers.close(peer);
+        self.replicas.handle_link_closed(peer, &mut self.env);
+        self.searches.handle_link_closed(peer);
+        self.link_closed = true;
+    }
+
+    pub fn handle_disk(&mut self, now: Time, event: DiskEvent) {
+        let env = &mut self.env;
+        env.now = now;
+        match event {
+            DiskEvent::Logged(seq) => {
+                env.log.handle_logged(seq);
+                self.replicas.handle_logged(env);
+            }
+            DiskEvent::Stored => {
+                if env.pages.handle_stored() {
+                    self.replicas.handle_checkpoint_durable(env);
+                }
+            }
+            DiskEvent::Read(page, records) => {
+                env.counters.pages_read += 1;
+                env.counters.pages_damaged += u64::from(records.is_none());
+                env.pages.handle_read(now, page, records);
+            }
+            DiskEvent::Full(full) => env.health.disk_full = full,
+        }
+    }
+
+    /// Does the work that is due, appends the effects, and returns when it next wants to be polled.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
+        self.env.now = now;
+        if now >= self.tick_at {
+            self.tick_at = now + TICK;
+            self.tick();
+        }
+        loop {
+            self.env.wake = self.tick_at;
+            self.poll_parts();
+            let to_self = self.env.peers.take_queued(self.env.me);
+            if to_self.is_empty() && self.env.answered.is_empty() {
+                break;
+            }
+            to_self.into_iter().for_each(|message| self.handle_message(self.env.me, message));
+        }
+        if std::mem::take(&mut self.env.pulse_now) {
+            self.replicas.pulse(&mut self.env);
+        }
+        self.replicas.persist(&mut self.env, |request| effects.push(Effect::Disk(request)));
+        self.post_envelopes(effects);
+        effects.extend(self.replies.drain(..).map(|(client, response)| Effect::Reply(client, response)));
+        self.env.wake
+    }
+
+    fn tick(&mut self) {
+        let env = &mut self.env;
+        env.pulse_now = true;
+        env.pages.tick(env.now);
+        env.health.tick(
+            env.now,
+            env.log.lag(env.now),
+            Checkpoints::is_backlog(env) || env.pages.is_stuck(env.now),
+        );
+        self.replicas.tick(env);
+        self.relays.tick(&self.neighbours, &mut self.copies, env);
+        self.survey.tick(env);
+        let relays_held = env.is_held(Chore::Relays);
+        self.gossiper.tick(&self.neighbours, || (!relays_held).then(|| self.copies.wide_digest()), env);
+    }
+
+    fn poll_parts(&mut self) {
+        self.replicas.poll(&mut self.env, |fact| self.relays.announce(fact, &mut self.copies));
+        if let Some(roster) = self.replicas.newer_roster(&self.env) {
+            self.adopt_roster(roster);
+        }
+        for errand in std::mem::take(&mut self.env.errands) {
+            self.search(Owner::Errand(errand.group, errand.id), errand.ask);
+        }
+        self.deliver_answers();
+        let news = self.env.whereabouts.take_found() | std::mem::take(&mut self.link_closed);
+        self.with_searches(|searches, guide| searches.poll(news, guide));
+        self.deliver_finished();
+        self.poll_inspections();
+        let env = &mut self.env;
+        let ask_at = env.whereabouts.poll(env.now, &env.roster, &mut env.peers);
+        env.wake_at(ask_at);
+    }
+
+    fn post_envelopes(&mut self, effects: &mut Vec<Effect>) {
+        let Env { me, start, peers, roster, counters, clock, now, .. } = &mut self.env;
+        peers.flush(|to, to_start, messages| {
+            if let Some(address) = roster.address_of(to).cloned() {
+                counters.envelopes_sent += 1;
+                let envelope =
+                    Envelope { from: *me, from_start: *start, to_start, clock: clock.read(*now), messages };
+                effects.push(Effect::Send { to, address, envelope });
+            }
+        });
+    }
+
+    fn search(&mut self, owner: Owner, ask: Ask) {
+        self.with_searches(|searches, guide| searches.begin(owner, ask, guide));
+    }
+
+    fn with_searches(&mut self, work: impl FnOnce(&mut Searches, &mut Guide<'_>)) {
+        let Machine { searches, copies, relays, survey, replicas, env, .. } = self;
+        work(
+            searches,
+            &mut Guide {
+                copies,
+                relays,
+                survey,
+                env,
+                local: &|level, point| replicas.fact_about(level, point),
+            },
+        );
+    }
+
+    /// Hands over every group that this machine leads, and takes none again, ahead of a planned stop.
+    pub fn retire(&mut self, now: Time) {
+        self.env.health.retiring = true;
+        self.tick_at = now;
+    }
+
+    pub fn leads_any_group(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.leads())
+    }
+
+    /// Every node of every replica as it stands, without reading the disk. A leaf that is not in memory
+    /// is reported as unreadable.
+    pub fn inspect(&self) -> Vec<(GroupId, Index, Vec<NodeReport>)> {
+        self.replicas.iter().map(|replica| operator::inspect(replica.core())).collect()
+    }
+}

@@ -1,0 +1,211 @@
+//! The machine's replicas: how they come and go, and the pulse, log and checkpoint that they share.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rightlink_tree::{Fact, GroupId, Level, Point};
+use rightlink_wire::Op;
+
+use crate::MachineId;
+use crate::consensus::Membership;
+use crate::env::Env;
+use crate::message::Message;
+use crate::persist::LogRecord;
+use crate::persist::checkpoint::Checkpoints;
+use crate::persist::recovery::RecoveredReplica;
+use crate::query::Outlook;
+use crate::replica::{Replica, Standing};
+use crate::roster::{FIRST_EDITION, ROSTER_GROUP, Roster};
+use crate::state::Nodes;
+use crate::storage::DiskRequest;
+
+pub struct Replicas {
+    by_group: BTreeMap<GroupId, Replica>,
+    /// Dropped during this start. If one of these is wanted again, it is no longer new.
+    dropped: BTreeSet<GroupId>,
+    checkpoints: Checkpoints,
+}
+
+impl Replicas {
+    pub fn new(
+        recovered: BTreeMap<GroupId, RecoveredReplica>,
+        checkpoints: Checkpoints,
+        env: &mut Env,
+    ) -> Replicas {
+        let by_group =
+            recovered.into_iter().map(|(group, replica)| (group, Replica::new(replica, env))).collect();
+        let mut replicas = Replicas { by_group, dropped: BTreeSet::new(), checkpoints };
+        replicas.follow_roster(env);
+        replicas
+    }
+
+    pub fn get(&self, group: GroupId) -> Option<&Replica> {
+        self.by_group.get(&group)
+    }
+
+    pub fn get_mut(&mut self, group: GroupId) -> Option<&mut Replica> {
+        self.by_group.get_mut(&group)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Replica> {
+        self.by_group.values()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Replica> {
+        self.by_group.values_mut()
+    }
+
+    /// The replica that can serve a client's request at once, and whether it is the one that was named.
+    pub fn leading_for(&mut self, named: Option<GroupId>, op: &Op) -> Option<(&mut Replica, bool)> {
+        let point = op.point()?;
+        let serves =
+            |replica: &Replica| replica.leads() && replica.core().state.nodes.serves(Level::LEAF, point);
+        match named.filter(|&group| self.get(group).is_some_and(serves)) {
+            Some(group) => self.get_mut(group).map(|replica| (replica, true)),
+            None => self.iter_mut().find(|replica| serves(replica)).map(|replica| (replica, false)),
+        }
+    }
+
+    /// The newest that any replica here knows of the node at `point`.
+    pub fn fact_about(&self, level: Level, point: Point<'_>) -> Option<Fact> {
+        let nodes =
+            self.iter().map(|replica| &replica.core().state.nodes).filter(|nodes| nodes.serves(level, point));
+        nodes
+            .filter_map(|nodes| Some(nodes.serving(level, point)?.header.fact(nodes.group())))
+            .max_by_key(Fact::link)
+    }
+
+    pub fn outlook(&self, group: GroupId, env: &Env) -> Outlook {
+        self.get(group).map_or(Outlook::NoMajority, |replica| replica.outlook(env))
+    }
+
+    /// The group's nodes, if this machine leads it and has applied all that came before its term.
+    pub fn current_nodes(&self, group: GroupId, env: &Env) -> Result<&Nodes, Outlook> {
+        match (self.outlook(group, env), self.get(group).map(Replica::core)) {
+            (Outlook::Leading, Some(core)) if core.is_current() => Ok(&core.state.nodes),
+            (outlook, _) => Err(outlook),
+        }
+    }
+
+    pub fn newer_roster(&self, env: &Env) -> Option<Roster> {
+        let roster = self.get(ROSTER_GROUP)?.core().state.ledger.roster.as_ref();
+        roster.filter(|roster| roster.edition > env.roster.edition).cloned()
+    }
+
+    /// Makes sure that there is a replica of each group in which the roster lists this machine.
+    pub fn follow_roster(&mut self, env: &mut Env) {
+        let roster = env.roster.clone();
+        for (&group, entry) in &roster.groups {
+            if entry.members.contains(&env.me) {
+                self.ensure(group, env);
+            }
+        }
+    }
+
+    /// The one way in which a replica comes to be. It starts empty and unproven, as if its disk had been
+    /// wiped, unless the roster names this very start as one of the group's founders.
+    fn ensure(&mut self, group: GroupId, env: &mut Env) {
+        if self.by_group.contains_key(&group) {
+            return;
+        }
+        let mut replica = RecoveredReplica::empty(group, &env.roster.settings);
+        let founders = env.roster.groups.get(&group).map_or(&[][..], |entry| &entry.founders);
+        let founded_as = founders.iter().find(|(founder, _)| *founder == env.me).map(|&(_, start)| start);
+        // The roster group begins with the first roster, so only a machine that still has that can found it.
+        let has_first_state = group != ROSTER_GROUP || env.roster.edition == FIRST_EDITION;
+        if founded_as.is_some_and(|start| self.checkpoints.has_run_as(start))
+            && has_first_state
+            && !self.dropped.contains(&group)
+        {
+            let voters = founders.iter().map(|&(founder, _)| founder).collect();
+            let membership = Membership { voters, generation: 1, ..Membership::default() };
+            let roster = (group == ROSTER_GROUP).then(|| Box::new((*env.roster).clone()));
+            env.log.append(&LogRecord::Founded {
+                group,
+                membership: membership.clone(),
+                roster: roster.clone(),
+            });
+            replica.found(membership, roster);
+            // In a later start, this disk may be a copy from before the group was founded.
+            replica.proven = founded_as == Some(env.start);
+        }
+        self.by_group.insert(group, Replica::new(replica, env));
+    }
+
+    pub fn handle_pulse(&mut self, from: MachineId, standings: Vec<Standing>, env: &mut Env) {
+        for standing in standings {
+            if standing.is_summons() {
+                self.ensure(standing.group, env);
+            }
+            if let Some(replica) = self.get_mut(standing.group) {
+                replica.handle_standing(from, standing, env);
+            }
+        }
+    }
+
+    pub fn pulse(&self, env: &mut Env) {
+        let mut pulses: BTreeMap<MachineId, Vec<Standing>> = BTreeMap::new();
+        for replica in self.iter() {
+            for mate in replica.mates(env) {
+                pulses.entry(mate).or_default().push(replica.standing_for(mate, env));
+            }
+        }
+        pulses.into_iter().for_each(|(mate, standings)| env.send(mate, Message::Pulse(standings)));
+    }
+
+    pub fn handle_restart(&mut self, peer: MachineId, env: &mut Env) {
+        env.pulse_now = true;
+        self.iter_mut().for_each(|replica| replica.handle_restart(peer, env));
+    }
+
+    pub fn handle_link_closed(&mut self, peer: MachineId, env: &mut Env) {
+        self.iter_mut().for_each(|replica| replica.handle_link_closed(peer, env));
+    }
+
+    pub fn handle_logged(&mut self, env: &Env) {
+        self.iter_mut().for_each(|replica| replica.handle_logged(env));
+    }
+
+    pub fn handle_checkpoint_durable(&mut self, env: &mut Env) {
+        self.checkpoints.handle_durable();
+        self.iter_mut().for_each(|replica| replica.handle_checkpoint_durable(env));
+    }
+
+    pub fn tick(&mut self, env: &mut Env) {
+        let dismissed = self
+            .iter()
+            .filter(|replica| replica.is_dismissed(env))
+            .map(|replica| replica.core().state.group());
+        for group in dismissed.collect::<Vec<_>>() {
+            let replica = self.by_group.remove(&group).expect("just seen");
+            env.log.append(&LogRecord::Dropped { group });
+            self.checkpoints.remove_group(replica.into_state().nodes);
+            self.dropped.insert(group);
+        }
+        self.iter_mut().for_each(|replica| replica.tick(env));
+    }
+
+    pub fn poll(&mut self, env: &mut Env, mut announce: impl FnMut(Fact)) {
+        for replica in self.iter_mut() {
+            replica.poll(env);
+            replica.state_mut().nodes.take_news().into_iter().for_each(&mut announce);
+        }
+    }
+
+    /// Hands the disk all that has gathered for it, and keeps the cache within its bound.
+    pub fn persist(&mut self, env: &mut Env, mut request: impl FnMut(DiskRequest)) {
+        let proven = || {
+            self.by_group.iter().filter(|(_, replica)| replica.is_proven()).map(|(&group, _)| group).collect()
+        };
+        if let Some(batch) = env.log.seal(env.now, env.start, proven) {
+            request(DiskRequest::Append(batch));
+        }
+        let changed_nodes = self.iter().map(|replica| replica.core().state.nodes.unsaved_count()).sum();
+        if self.checkpoints.is_due(changed_nodes, self.iter().any(Replica::awaits_checkpoint), env) {
+            request(self.checkpoints.take(env, |checkpoint, env| {
+                self.by_group.values_mut().for_each(|replica| replica.checkpoint(checkpoint, env));
+            }));
+        }
+        env.pages.poll(request);
+        env.cache.trim(|group, low| self.get_mut(group)?.state_mut().nodes.evict(low));
+    }
+}

@@ -1,0 +1,49 @@
+//! Deleting a range. Whole leaves are dropped without being read.
+
+use bytes::Bytes;
+use rightlink_tree::{Fences, Header, Key, Level, Point};
+use rightlink_wire::{Outcome, WriteId};
+
+use super::{Applied, split, write};
+use crate::Index;
+use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes};
+
+/// Bounds the work of one log entry.
+const LEAVES_AT_ONCE: usize = 512;
+
+pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState) -> Applied {
+    let Some(extent) = state.nodes.extent(Level::LEAF, Point::At(&fences.low)) else {
+        return Applied::Elsewhere;
+    };
+    let Some(mut here) = extent.intersect(fences) else {
+        return Applied::Done(Outcome::Cleared { cursor: None });
+    };
+    if let Some(last) = state.nodes.overlapping(Level::LEAF, &here).nth(LEAVES_AT_ONCE - 1) {
+        here.high = here.high.min(last.fences().high.clone());
+    }
+    let cleared =
+        |upto: Option<&Key>| Outcome::Cleared { cursor: upto.map(|key| Bytes::copy_from_slice(key)) };
+    // How far the first attempt got is not remembered, so a repeat reports no progress.
+    Applied::Done(write::once(id, cleared(Some(&fences.low)), state, |state| {
+        empty(&here, at, &mut state.nodes);
+        cleared(here.high.key().filter(|_| here.high < fences.high))
+    }))
+}
+
+/// Replaces the keys in `fences`, which the group serves, with one empty leaf.
+fn empty(fences: &Fences, at: Index, nodes: &mut Nodes) {
+    for bound in [Some(&fences.low), fences.high.key()].into_iter().flatten() {
+        let straddling =
+            nodes.serving(Level::LEAF, Point::At(bound)).filter(|node| node.fences().low != *bound);
+        if let Some(key) = straddling.map(Node::key) {
+            split::half_split(&key, std::slice::from_ref(bound), at, nodes);
+        }
+    }
+    let dropped = nodes.remove_overlapping(Level::LEAF, fences);
+    let (first, last) = (&dropped[0], &dropped[dropped.len() - 1]);
+    let version =
+        dropped.iter().map(|node| node.header.version).max().expect("the group serves these keys").next();
+    let header = Header { fences: fences.clone(), version, ..last.header.clone() };
+    let duties = Duties { unposted: !header.is_root, unlinked: first.duties.unlinked };
+    nodes.insert(Node { duties, ..Node::new(header, Body::Leaf(Leaf::empty()), at) });
+}

@@ -1,0 +1,253 @@
+//! Moving a run of nodes from one group to another, so that at most one serves them at any time (Rule 10).
+//!
+//! ```text
+//! giver                          receiver
+//!   ── Offer ───────────────────►
+//!   ◄──────────────────── Ready ──
+//!   logs LetGo
+//!   ── Parcel n ────────────────►  logs TakeOver, if n is the next from this giver
+//!   ◄────────────────── Taken n ──
+//!   logs Arrived, and drops the nodes
+//! ```
+//!
+//! Only the two log entries matter for safety. After `LetGo` there is no way back: whoever leads the giver
+//! sends the parcel until it is taken.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_tree::{Fact, Fences, GroupId, Level, Link, Point, Version};
+use serde::{Deserialize, Serialize};
+
+use super::{Applied, Command, Proposals};
+use crate::env::Env;
+use crate::load::Bid;
+use crate::message::Message;
+use crate::persist::Unread;
+use crate::state::{
+    Duties, Export, GroupState, HandoffNumber, Leaf, Node, NodeImage, Nodes, Outgoing, Sessions,
+};
+use crate::{Index, MachineId, Time};
+
+/// A run is out of service while it moves, so runs are kept small and a large move is many of them.
+const RUN_BYTES: usize = 2 << 20;
+const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// How long an offer stands, and how long a receiver expects what it has said it is ready for.
+const OFFER_LIFE: Duration = Duration::from_secs(2);
+
+/// Neighbouring nodes of one level.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub level: Level,
+    pub fences: Fences,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    giver: GroupId,
+    number: HandoffNumber,
+    forwarding: Fact,
+    nodes: Vec<NodeImage>,
+    /// Without these, a retry that followed the leaves would be applied a second time.
+    sessions: Sessions,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HandoffMessage {
+    Offer(Run, Bid),
+    Ready(Run),
+    Parcel(Box<Parcel>),
+    /// All handoffs up to this one.
+    Taken(HandoffNumber),
+}
+
+impl Run {
+    /// Whether the run is whole nodes that the group serves. They may have split since it was chosen.
+    fn is_whole_in(&self, nodes: &Nodes) -> bool {
+        let served = nodes
+            .extent(self.level, Point::At(&self.fences.low))
+            .is_some_and(|run| run.encloses(&self.fences));
+        served && nodes.overlapping(self.level, &self.fences).all(|node| self.fences.encloses(node.fences()))
+    }
+
+    fn bytes_in(&self, nodes: &Nodes) -> usize {
+        nodes.overlapping(self.level, &self.fences).map(Node::bytes).sum()
+    }
+}
+
+pub fn let_go(run: &Run, receiver: GroupId, at: Index, state: &mut GroupState) -> Applied {
+    if !run.is_whole_in(&state.nodes) || receiver == state.group() {
+        return Applied::Nothing;
+    }
+    let mut newest = Version::default();
+    for node in state.nodes.remove_overlapping(run.level, &run.fences) {
+        newest = newest.max(node.header.version);
+        state.nodes.insert(Node { leaving: true, changed_at: at, ..node });
+    }
+    let forwarding =
+        Fact { level: run.level, fences: run.fences.clone(), version: newest.next(), group: receiver };
+    state.ledger.handoffs.give(forwarding);
+    Applied::Reshaped(|counters| &mut counters.handoffs)
+}
+
+pub fn take_over(parcel: Parcel, at: Index, state: &mut GroupState) -> Applied {
+    let Parcel { giver, number, forwarding, nodes, sessions } = parcel;
+    if !state.ledger.handoffs.take(giver, number) {
+        return Applied::Nothing;
+    }
+    // If these keys left here and have come back, their handoff arrived, even if its receipt did not.
+    drop_nodes(state, |left| {
+        left.forwarding.level == forwarding.level && left.forwarding.fences.overlaps(&forwarding.fences)
+    });
+    state.ledger.sessions.merge(sessions);
+    let link = Link { version: forwarding.version.next(), group: forwarding.group };
+    for image in nodes {
+        let mut header = image.header;
+        header.version = link.version;
+        if header.fences.high < forwarding.fences.high {
+            header.right = Some(link);
+        }
+        let unlinked = header.fences.low == forwarding.fences.low && !header.fences.low.is_empty();
+        let duties = Duties { unposted: !header.is_root, unlinked };
+        state.nodes.insert(Node { duties, ..Node::new(header, image.body, at) }.map_leaf(Leaf::new));
+    }
+    Applied::Nothing
+}
+
+pub fn drop_arrived(receiver: GroupId, number: HandoffNumber, state: &mut GroupState) -> Applied {
+    drop_nodes(state, |outgoing| outgoing.forwarding.group == receiver && outgoing.number <= number);
+    Applied::Nothing
+}
+
+fn drop_nodes(state: &mut GroupState, arrived: impl Fn(&Outgoing) -> bool) {
+    for Outgoing { forwarding, .. } in state.ledger.handoffs.confirm(arrived) {
+        let dropped = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
+        assert!(dropped.iter().all(|node| node.leaving), "a handoff's clean-up met a live node");
+    }
+}
+
+/// The leader's half, for both sides.
+#[derive(Default)]
+pub struct Courier {
+    offered: Vec<(Run, GroupId, Time)>,
+    expected: Vec<(Run, Time)>,
+    shipments: BTreeMap<(GroupId, HandoffNumber), Shipment>,
+    /// For each giver, the latest handoff that is proposed, and where to send the receipt.
+    receiving: BTreeMap<GroupId, (HandoffNumber, MachineId)>,
+}
+
+enum Shipment {
+    Packing(Export),
+    Packed { parcel: Box<Parcel>, sent_at: Option<Time> },
+    Taken,
+}
+
+impl Courier {
+    pub fn offer(&mut self, run: Run, receiver: GroupId, bid: Bid, nodes: &Nodes, env: &mut Env) {
+        if run.bytes_in(nodes) <= RUN_BYTES
+            && send(nodes.group(), receiver, HandoffMessage::Offer(run.clone(), bid), env)
+        {
+            self.offered.push((run, receiver, env.now + OFFER_LIFE));
+        }
+    }
+
+    /// Whether this group has said that it is ready for `point`, which may be on its way.
+    pub fn expects(&self, level: Level, point: Point<'_>) -> bool {
+        self.expected.iter().any(|(run, _)| run.level == level && run.fences.covers(point))
+    }
+
+    pub fn accept(&mut self, run: Run, giver: (MachineId, GroupId), group: GroupId, env: &mut Env) {
+        self.expected.push((run.clone(), env.now + OFFER_LIFE));
+        env.send(giver.0, Message::Handoff { from: group, to: giver.1, message: HandoffMessage::Ready(run) });
+    }
+
+    pub fn handle_ready(&mut self, run: Run, receiver: GroupId, nodes: &Nodes, proposals: &mut Proposals) {
+        let was_offered =
+            self.offered.extract_if(.., |(offered, to, _)| *offered == run && *to == receiver).count() > 0;
+        if was_offered && run.bytes_in(nodes) <= 2 * RUN_BYTES {
+            proposals.push(&Command::LetGo(run, receiver));
+        }
+    }
+
+    pub fn handle_parcel(
+        &mut self,
+        parcel: Box<Parcel>,
+        from: MachineId,
+        state: &GroupState,
+        proposals: &mut Proposals,
+    ) {
+        let taken = state.ledger.handoffs.taken_from(parcel.giver);
+        let (proposed, reply_to) = self.receiving.entry(parcel.giver).or_insert((taken, from));
+        *reply_to = from;
+        if parcel.number == proposed.next() {
+            *proposed = parcel.number;
+            proposals.push(&Command::TakeOver(parcel));
+        }
+    }
+
+    pub fn handle_taken(&mut self, receiver: GroupId, number: HandoffNumber, proposals: &mut Proposals) {
+        let shipments = self.shipments.range_mut((receiver, HandoffNumber::default())..=(receiver, number));
+        let news = shipments.map(|(_, shipment)| std::mem::replace(shipment, Shipment::Taken));
+        if news.filter(|before| !matches!(before, Shipment::Taken)).count() > 0 {
+            proposals.push(&Command::Arrived { at: receiver, number });
+        }
+    }
+
+    pub fn poll(&mut self, state: &GroupState, env: &mut Env) {
+        self.offered.retain(|(.., until)| env.now < *until);
+        self.expected.retain(|(_, until)| env.now < *until);
+        self.receiving.retain(|&giver, &mut (proposed, reply_to)| {
+            let taken = state.ledger.handoffs.taken_from(giver);
+            if taken >= proposed {
+                let message = HandoffMessage::Taken(taken);
+                env.send(reply_to, Message::Handoff { from: state.group(), to: giver, message });
+            }
+            taken < proposed
+        });
+        let outgoing = state.ledger.handoffs.outgoing();
+        let key = |outgoing: &Outgoing| (outgoing.forwarding.group, outgoing.number);
+        self.shipments.retain(|shipped, _| outgoing.iter().any(|outgoing| key(outgoing) == *shipped));
+        for outgoing in outgoing {
+            let Fact { level, fences, .. } = &outgoing.forwarding;
+            let pack = || Shipment::Packing(Export::new(state.nodes.overlapping(*level, fences)));
+            if self.shipments.entry(key(outgoing)).or_insert_with(pack).advance(outgoing, state, env).is_err()
+            {
+                // Pack again from the live nodes, which are being mended.
+                self.shipments.remove(&key(outgoing));
+            }
+        }
+    }
+}
+
+impl Shipment {
+    /// Fails if a page is damaged.
+    fn advance(&mut self, outgoing: &Outgoing, state: &GroupState, env: &mut Env) -> Result<(), Unread> {
+        let (giver, receiver) = (state.group(), outgoing.forwarding.group);
+        if let Shipment::Packing(export) = self {
+            let nodes = match export.next_batch(usize::MAX, &mut env.pages) {
+                Err(Unread::Reading(_)) => return Ok(()),
+                batch => batch?,
+            };
+            let (Outgoing { number, forwarding }, sessions) =
+                (outgoing.clone(), state.ledger.sessions.clone());
+            *self = Shipment::Packed {
+                parcel: Box::new(Parcel { giver, number, forwarding, nodes, sessions }),
+                sent_at: None,
+            };
+        }
+        if let Shipment::Packed { parcel, sent_at } = self {
+            if sent_at.take_if(|at| env.now - *at >= RESEND_AFTER).is_some() {
+                env.doubt(receiver);
+            }
+            if sent_at.is_none() && env.leader_of(receiver).is_known() {
+                send(giver, receiver, HandoffMessage::Parcel(parcel.clone()), env);
+                *sent_at = Some(env.now);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn send(from: GroupId, to: GroupId, message: HandoffMessage, env: &mut Env) -> bool {
+    env.send_to_leader(to, Message::Handoff { from, to, message })
+}

@@ -1,0 +1,88 @@
+//! The operations on a group's state, one to a module.
+//!
+//! Each module has up to two halves: what the leader does to bring the operation about, and what every
+//! replica does when it applies the [`Command`]. A command is checked when it is applied, against the state
+//! that it finds, so it is harmless for a leader to propose one that has gone stale.
+
+pub mod clear;
+pub mod handoff;
+pub mod post;
+mod proposals;
+pub mod read;
+pub mod split;
+pub mod write;
+
+use rightlink_tree::{Fact, Fences, GroupId, Record};
+use rightlink_wire::{Outcome, Stamp, WriteId};
+use serde::{Deserialize, Serialize};
+
+pub use self::proposals::Proposals;
+use crate::Index;
+use crate::admin::Counters;
+use crate::roster::Change;
+use crate::state::{GroupState, HandoffNumber};
+
+/// What a group's log holds.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Command<'a> {
+    Write {
+        id: WriteId,
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        #[serde(with = "serde_bytes", borrow)]
+        value: Option<&'a [u8]>,
+    },
+    Clear {
+        id: WriteId,
+        fences: Fences,
+    },
+    ForgetSessions {
+        before: Stamp,
+    },
+    Split(split::Split),
+    Post(Vec<Fact>),
+    Relink(Fact),
+    Told(post::Duty, Vec<Fact>),
+    LetGo(handoff::Run, GroupId),
+    TakeOver(Box<handoff::Parcel>),
+    Arrived {
+        at: GroupId,
+        number: HandoffNumber,
+    },
+    Roster(Change),
+}
+
+/// What applying a command came to.
+#[derive(Debug)]
+pub enum Applied {
+    Done(Outcome),
+    /// The facts, or parts of facts, that belong to nodes of other groups.
+    Rest(Vec<Fact>),
+    /// The key has left this group since the command was proposed.
+    Elsewhere,
+    /// The tree changed shape, in the way that this counter counts.
+    Reshaped(fn(&mut Counters) -> &mut u64),
+    Nothing,
+}
+
+pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState) -> Applied {
+    match command {
+        Command::Write { id, key, value } => write::apply(&id, Record { key, value }, at, state),
+        Command::Clear { id, fences } => clear::apply(&id, &fences, at, state),
+        Command::ForgetSessions { before } => {
+            state.ledger.sessions.forget_before(before);
+            Applied::Nothing
+        }
+        Command::Split(split) => split.apply(at, &mut state.nodes),
+        Command::Post(facts) => post::take(facts, at, &mut state.nodes),
+        Command::Relink(fact) => post::relink(&fact, at, &mut state.nodes),
+        Command::Told(duty, facts) => post::discharge(duty, &facts, at, &mut state.nodes),
+        Command::LetGo(run, receiver) => handoff::let_go(&run, receiver, at, state),
+        Command::TakeOver(parcel) => handoff::take_over(*parcel, at, state),
+        Command::Arrived { at: receiver, number } => handoff::drop_arrived(receiver, number, state),
+        Command::Roster(change) => match &mut state.ledger.roster {
+            Some(roster) => Applied::Done(roster.apply(change)),
+            None => Applied::Elsewhere,
+        },
+    }
+}

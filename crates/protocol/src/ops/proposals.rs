@@ -1,0 +1,88 @@
+//! A leader's commands, from when they are accepted until they are applied.
+
+use std::collections::VecDeque;
+
+use super::Command;
+use crate::consensus::{Consensus, Payload};
+use crate::query::Query;
+use crate::{Index, codec};
+
+/// Commands gather while this many entries are in flight, so the busier a group, the larger its batches.
+const ENTRIES_IN_FLIGHT: usize = 2;
+/// An entry of this size gains nothing by waiting.
+const ENTRY_BYTES: usize = 256 << 10;
+const BACKLOG_BYTES: usize = 8 << 20;
+
+#[derive(Default)]
+pub struct Proposals {
+    unsent: VecDeque<Batch>,
+    sent: VecDeque<(Index, usize, Waiters)>,
+    bytes: usize,
+}
+
+/// For each command of an entry, the query that it came from.
+pub type Waiters = Vec<Option<Query>>;
+
+#[derive(Default)]
+struct Batch {
+    commands: Vec<u8>,
+    waiters: Waiters,
+}
+
+impl Proposals {
+    /// Proposes a command that nobody waits for.
+    pub fn push(&mut self, command: &Command<'_>) {
+        self.encode(command).push(None);
+    }
+
+    /// Proposes the command that `query` asks for.
+    pub fn push_for(&mut self, query: Query, command: impl FnOnce(&Query) -> Command<'_>) {
+        let waiters = self.encode(&command(&query));
+        waiters.push(Some(query));
+    }
+
+    fn encode(&mut self, command: &Command<'_>) -> &mut Waiters {
+        if self.unsent.back().is_none_or(|batch| batch.commands.len() >= ENTRY_BYTES) {
+            self.unsent.push_back(Batch::default());
+        }
+        let batch = self.unsent.back_mut().expect("just ensured");
+        self.bytes -= batch.commands.len();
+        codec::encode_into(command, &mut batch.commands);
+        self.bytes += batch.commands.len();
+        &mut batch.waiters
+    }
+
+    pub fn is_backlog(&self) -> bool {
+        self.bytes > BACKLOG_BYTES
+    }
+
+    pub fn flush(&mut self, consensus: &mut Consensus) {
+        while !consensus.is_handing_over()
+            && self
+                .unsent
+                .front()
+                .is_some_and(|next| self.sent.len() < ENTRIES_IN_FLIGHT || next.commands.len() >= ENTRY_BYTES)
+        {
+            let Batch { commands, waiters } = self.unsent.pop_front().expect("just seen");
+            let bytes = commands.len();
+            let index = consensus.propose(Payload::Commands(commands.into())).expect("a leader may propose");
+            self.sent.push_back((index, bytes, waiters));
+        }
+    }
+
+    /// Who waits for the entry that is about to be applied.
+    pub fn take_waiters(&mut self, index: Index) -> Waiters {
+        if self.sent.front().is_none_or(|(sent, ..)| *sent != index) {
+            return Vec::new();
+        }
+        let (_, bytes, waiters) = self.sent.pop_front().expect("just seen");
+        self.bytes -= bytes;
+        waiters
+    }
+
+    /// The queries that never reached the log, and those that did and may yet be committed.
+    pub fn abandon(self) -> (impl Iterator<Item = Query>, impl Iterator<Item = Query>) {
+        let unsent = self.unsent.into_iter().flat_map(|batch| batch.waiters);
+        (unsent.flatten(), self.sent.into_iter().flat_map(|(_, _, waiters)| waiters).flatten())
+    }
+}

@@ -1,0 +1,110 @@
+//! Lookups and scans. The caller has confirmed that this replica's state is current.
+
+use bytes::Bytes;
+use rightlink_tree::{Fences, Key, Point, Record, Records, RowsBuilder};
+use rightlink_wire::{Outcome, Page, Scan};
+
+use crate::persist::{Cache, Pages, Unread};
+use crate::state::Nodes;
+
+/// Bounds the work of one page, when leaves are tiny or empty.
+const LEAVES_A_PAGE: usize = 256;
+
+/// Why a read has no outcome.
+pub enum Miss {
+    /// The leaf may have split and moved while the read waited, so its fences are checked only now.
+    Elsewhere,
+    Unread(Unread),
+}
+
+pub struct Reader<'a> {
+    pub nodes: &'a mut Nodes,
+    pub pages: &'a mut Pages,
+    pub cache: &'a mut Cache,
+}
+
+impl Reader<'_> {
+    pub fn get(&mut self, key: &[u8]) -> Result<Outcome, Miss> {
+        let (_, records) = self.leaf(Point::At(key))?;
+        Ok(Outcome::Value(records.get(key).and_then(|record| record.value).map(Bytes::copy_from_slice)))
+    }
+
+    /// One page, from as many of this group's neighbouring leaves as it takes. If `patient`, a leaf that is
+    /// on disk makes the whole page wait; otherwise the page ends before it.
+    pub fn scan(&mut self, scan: &Scan, patient: bool) -> Result<Outcome, Miss> {
+        let mut page = PageBuilder::new(scan);
+        let mut cursor: Option<Key> = None;
+        for _ in 0..LEAVES_A_PAGE {
+            let (from, to) = match cursor.as_deref() {
+                Some(cursor) if scan.reverse => (&scan.from[..], Some(cursor)),
+                cursor => (cursor.unwrap_or(&scan.from), scan.to.as_deref()),
+            };
+            let (fences, records) =
+                match self.leaf(if scan.reverse { Point::below(to) } else { Point::At(from) }) {
+                    Ok(leaf) => leaf,
+                    Err(miss) if cursor.is_none() || (patient && matches!(miss, Miss::Unread(_))) => {
+                        return Err(miss);
+                    }
+                    Err(_) => break,
+                };
+            let rows = records.range(from, to);
+            cursor = match if scan.reverse { page.fill(rows.rev()) } else { page.fill(rows) } {
+                Some(last) if scan.reverse => Some(last.into()),
+                Some(last) => Some(Key::after(last)),
+                // The fence was read together with the rows, so no split can slip a key in between.
+                None if scan.reverse => Some(fences.low.clone()),
+                None => fences.high.key().cloned(),
+            };
+            cursor = cursor.filter(|cursor| has_keys_beyond(scan, cursor));
+            if cursor.is_none() || page.is_full() {
+                break;
+            }
+        }
+        let cursor = cursor.map(|cursor| Bytes::copy_from_slice(&cursor));
+        Ok(Outcome::Page(Page { rows: page.rows.finish(), cursor }))
+    }
+
+    fn leaf(&mut self, point: Point<'_>) -> Result<(&Fences, &Records), Miss> {
+        match self.nodes.fetch(point, self.pages, self.cache) {
+            Some((node, records)) if !node.leaving => Ok((node.fences(), records.map_err(Miss::Unread)?)),
+            _ => Err(Miss::Elsewhere),
+        }
+    }
+}
+
+fn has_keys_beyond(scan: &Scan, cursor: &[u8]) -> bool {
+    if scan.reverse { cursor > &scan.from[..] } else { scan.to.as_deref().is_none_or(|to| cursor < to) }
+}
+
+struct PageBuilder {
+    rows: RowsBuilder,
+    max_rows: usize,
+    max_bytes: usize,
+}
+
+impl PageBuilder {
+    fn new(scan: &Scan) -> PageBuilder {
+        let limit = |asked: u32, most: u32| if asked == 0 { most } else { asked.min(most) } as usize;
+        let (max_rows, max_bytes) =
+            (limit(scan.max_rows, Scan::MAX_ROWS), limit(scan.max_bytes, Scan::MAX_BYTES));
+        PageBuilder { rows: RowsBuilder::default(), max_rows, max_bytes }
+    }
+
+    fn is_full(&self) -> bool {
+        self.rows.rows() >= self.max_rows || self.rows.bytes() >= self.max_bytes
+    }
+
+    /// Returns the last key taken, if the page filled up.
+    fn fill<'a>(&mut self, records: impl Iterator<Item = Record<'a>>) -> Option<&'a [u8]> {
+        for record in records {
+            if self.rows.rows() == 0 {
+                self.rows.reserve((record.packed_len() * self.max_rows.min(64)).min(self.max_bytes));
+            }
+            self.rows.push(record.key, record.value.expect("an image holds no deletions"));
+            if self.is_full() {
+                return Some(record.key);
+            }
+        }
+        None
+    }
+}

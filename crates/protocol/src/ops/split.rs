@@ -1,0 +1,89 @@
+//! The first half of a split (Rule 2): one entry in one group's log, on any level of the tree.
+//!
+//! The parts stay in the group, linked from left to right and marked as unposted. Nothing waits for the
+//! second half, which is in [`super::post`].
+
+use std::collections::BTreeMap;
+
+use rightlink_tree::{Header, Key, Point, Version, interior_cuts, leaf_cuts};
+use serde::{Deserialize, Serialize};
+
+use super::{Applied, Command, Proposals};
+use crate::Index;
+use crate::env::Env;
+use crate::state::{Body, Duties, Node, NodeKey, Nodes};
+
+/// The leader chooses the cuts and the log carries them, so every replica splits at the same keys.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Split {
+    node: NodeKey,
+    version: Version,
+    cuts: Vec<Key>,
+}
+
+impl Split {
+    pub fn apply(self, at: Index, nodes: &mut Nodes) -> Applied {
+        if nodes.get(&self.node).is_none_or(|node| node.leaving || node.header.version != self.version) {
+            return Applied::Nothing;
+        }
+        half_split(&self.node, &self.cuts, at, nodes);
+        match self.node.0.below() {
+            None => Applied::Reshaped(|counters| &mut counters.leaf_splits),
+            Some(_) => Applied::Reshaped(|counters| &mut counters.interior_splits),
+        }
+    }
+}
+
+pub fn half_split(key: &NodeKey, cuts: &[Key], at: Index, nodes: &mut Nodes) {
+    let (group, whole) = (nodes.group(), nodes.remove(key));
+    let headers = whole.header.half_split(cuts, group);
+    if whole.header.is_root {
+        // The same entry makes the new root, so there is never a level without a parent.
+        let children = headers.iter().map(|header| header.fact(group)).collect();
+        nodes.insert(Node::new(Header::root(whole.header.level.above()), Body::Interior(children), at));
+    }
+    for (position, header) in headers.into_iter().enumerate() {
+        let body = match &whole.body {
+            Body::Leaf(leaf) => Body::Leaf(leaf.part(&header.fences, cuts.len() + 1)),
+            Body::Interior(children) => Body::Interior(children.within(&header.fences).collect()),
+        };
+        let duties =
+            Duties { unposted: !whole.header.is_root, unlinked: position == 0 && whole.duties.unlinked };
+        nodes.insert(Node { duties, ..Node::new(header, body, at) });
+    }
+}
+
+/// The leader's half: proposes a split for each node that has grown too large.
+#[derive(Default)]
+pub struct Splitter {
+    proposed: BTreeMap<NodeKey, Version>,
+}
+
+impl Splitter {
+    pub fn poll(&mut self, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) {
+        self.proposed
+            .retain(|key, version| nodes.get(key).is_some_and(|node| node.header.version == *version));
+        let due = nodes.overfull().iter().filter(|key| !self.proposed.contains_key(key));
+        for key in due.cloned().collect::<Vec<_>>() {
+            if let Some(split) = plan(key, nodes, env) {
+                self.proposed.insert(split.node.clone(), split.version);
+                proposals.push(&Command::Split(split));
+            }
+        }
+    }
+}
+
+/// `None` while a leaf is being read, or if reading it shows that it is not too large after all.
+fn plan(key: NodeKey, nodes: &mut Nodes, env: &mut Env) -> Option<Split> {
+    let (node, settings) = (nodes.get(&key)?, &env.roster.settings);
+    let version = node.header.version;
+    let cuts = match node.children() {
+        Some(children) => interior_cuts(children, settings.fanout as usize),
+        None => {
+            let records = nodes.fetch(Point::At(&key.1), &mut env.pages, &mut env.cache)?.1.ok()?;
+            let limits = settings.leaf_limits();
+            limits.exceeded_by(records.len(), records.bytes()).then(|| leaf_cuts(records, limits))?
+        }
+    };
+    Some(Split { node: key, version, cuts })
+}

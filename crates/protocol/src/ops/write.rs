@@ -1,0 +1,56 @@
+//! Puts and deletes.
+
+use std::time::Duration;
+
+use rightlink_tree::{Level, Point, Record};
+use rightlink_wire::{FailureKind, Outcome, Stamp, WriteId};
+
+use super::{Applied, Command};
+use crate::Index;
+use crate::state::{Body, GroupState, Sessions, Verdict};
+
+/// How long a group remembers a client that has stopped writing to it.
+const SESSION_LIFE: Duration = Duration::from_secs(600);
+/// Beyond this many sessions, the older half is forgotten early.
+const MAX_SESSIONS: usize = 200_000;
+
+pub fn apply(id: &WriteId, change: Record<'_>, at: Index, state: &mut GroupState) -> Applied {
+    let point = Point::At(change.key);
+    // Check the fences now, not on arrival: the leaf may have moved while this write waited in the log.
+    if !state.nodes.serves(Level::LEAF, point) {
+        return Applied::Elsewhere;
+    }
+    Applied::Done(once(id, Outcome::Written, state, |state| {
+        state.nodes.edit(Level::LEAF, point, at, |node| {
+            let Body::Leaf(leaf) = &mut node.body else { unreachable!("the lowest level holds only leaves") };
+            leaf.write(change);
+        });
+        Outcome::Written
+    }))
+}
+
+/// Rule 8: carries out `write` unless an attempt with the same id has been, or may have been.
+pub fn once(
+    id: &WriteId,
+    if_repeated: Outcome,
+    state: &mut GroupState,
+    write: impl FnOnce(&mut GroupState) -> Outcome,
+) -> Outcome {
+    match state.ledger.sessions.admit(id) {
+        Verdict::New => write(state),
+        Verdict::AlreadyApplied => if_repeated,
+        Verdict::TooOld => {
+            Outcome::failed(FailureKind::Forgotten, "the write's id is older than its group remembers")
+        }
+    }
+}
+
+/// The command that forgets idle sessions, if there are any.
+pub fn forget_sessions(sessions: &Sessions, now: Stamp) -> Option<Command<'static>> {
+    let mut before = Stamp(now.0.saturating_sub(SESSION_LIFE.as_millis() as u64));
+    if sessions.stamps().len() > MAX_SESSIONS {
+        let mut stamps: Vec<Stamp> = sessions.stamps().collect();
+        before = before.max(*stamps.select_nth_unstable(MAX_SESSIONS / 2).1);
+    }
+    sessions.stamps().any(|stamp| stamp < before).then_some(Command::ForgetSessions { before })
+}

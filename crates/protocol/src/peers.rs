@@ -1,0 +1,93 @@
+//! The other machines: which start of each is the present one, whether it is alive, and what is to go to it.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::message::Message;
+use crate::{MachineId, Start, Time};
+
+/// A machine that pulses and has not been heard for this long is taken for dead.
+pub const SILENCE: Duration = Duration::from_millis(300);
+const ENVELOPE_WEIGHT: usize = 1 << 20;
+
+#[derive(Default)]
+pub struct Peers {
+    by_id: BTreeMap<MachineId, Peer>,
+    outbox: BTreeMap<MachineId, Vec<Message>>,
+}
+
+#[derive(Default)]
+struct Peer {
+    start: Option<Start>,
+    challenge: Option<u64>,
+    heard_at: Option<Time>,
+    /// Its connection has closed since.
+    closed: bool,
+}
+
+impl Peers {
+    pub fn hear(&mut self, now: Time, from: MachineId) {
+        let peer = self.by_id.entry(from).or_default();
+        (peer.heard_at, peer.closed) = (Some(now), false);
+    }
+
+    pub fn close(&mut self, machine: MachineId) {
+        self.by_id.entry(machine).or_default().closed = true;
+    }
+
+    pub fn is_closed(&self, machine: MachineId) -> bool {
+        self.by_id.get(&machine).is_some_and(|peer| peer.closed)
+    }
+
+    pub fn heard_within(&self, span: Duration, now: Time, machine: MachineId) -> bool {
+        let peer = self.by_id.get(&machine).filter(|peer| !peer.closed);
+        peer.and_then(|peer| peer.heard_at).is_some_and(|at| now - at < span)
+    }
+
+    pub fn start_of(&self, machine: MachineId) -> Option<Start> {
+        self.by_id.get(&machine)?.start
+    }
+
+    /// Starts are random, so an unfamiliar one may be an old one whose message was delayed. Only an echo of
+    /// a number drawn since the last start was accepted shows that it is a later one.
+    pub fn challenge(&mut self, machine: MachineId, rng: &mut fastrand::Rng) {
+        let challenge = *self.by_id.entry(machine).or_default().challenge.get_or_insert_with(|| rng.u64(..));
+        self.send(machine, Message::Challenge(challenge));
+    }
+
+    /// Returns whether the machine turns out to have started again.
+    pub fn handle_echo(&mut self, from: MachineId, start: Start, echo: u64) -> bool {
+        let peer = self.by_id.entry(from).or_default();
+        let is_new =
+            peer.challenge.take_if(|challenge| *challenge == echo).is_some() && peer.start != Some(start);
+        if is_new {
+            peer.start = Some(start);
+            let queued = self.outbox.entry(from).or_default();
+            queued.retain(|message| !matches!(message, Message::Replica(..)));
+        }
+        is_new
+    }
+
+    pub fn send(&mut self, to: MachineId, message: Message) {
+        self.outbox.entry(to).or_default().push(message);
+    }
+
+    pub fn take_queued(&mut self, to: MachineId) -> Vec<Message> {
+        self.outbox.remove(&to).unwrap_or_default()
+    }
+
+    /// Empties the outbox, an envelope's worth at a time.
+    pub fn flush(&mut self, mut post: impl FnMut(MachineId, Option<Start>, Vec<Message>)) {
+        while let Some((to, mut messages)) = self.outbox.pop_first() {
+            while !messages.is_empty() {
+                let mut weight = 0;
+                let full_at = messages.iter().position(|message| {
+                    weight += message.weight();
+                    weight >= ENVELOPE_WEIGHT
+                });
+                let rest = full_at.map(|last| messages.split_off(last + 1)).unwrap_or_default();
+                post(to, self.start_of(to), std::mem::replace(&mut messages, rest));
+            }
+        }
+    }
+}

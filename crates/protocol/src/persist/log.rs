@@ -1,0 +1,130 @@
+//! The machine's one log.
+
+use std::borrow::Cow;
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+use serde::{Deserialize, Serialize};
+
+use crate::consensus::{Ballot, Entry, Membership};
+use crate::roster::Roster;
+use crate::storage::{LogBatch, LogSeq, Mark};
+use crate::{Index, Start, Time, codec};
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LogRecord<'a> {
+    /// The first record of each start. It ties the disk to the mark.
+    Started(Start),
+    Founded {
+        group: GroupId,
+        membership: Membership,
+        roster: Option<Box<Roster>>,
+    },
+    Ballot {
+        group: GroupId,
+        ballot: Ballot,
+    },
+    /// Whether the replica is known to have lost data and has not caught up since.
+    Forgetful {
+        group: GroupId,
+        forgetful: bool,
+    },
+    /// They replace any earlier entries from `first` on.
+    Entries {
+        group: GroupId,
+        first: Index,
+        entries: Cow<'a, [Entry]>,
+        committed: Index,
+    },
+    /// A checkpoint holds a snapshot up to here. This advances the mark past disks that lack it.
+    Installed {
+        group: GroupId,
+        index: Index,
+    },
+    Dropped {
+        group: GroupId,
+    },
+}
+
+pub struct Log {
+    /// The records of the batch after `sealed`.
+    open: Vec<u8>,
+    sealed: LogSeq,
+    synced: LogSeq,
+    /// When each batch after `synced` was submitted, and its size.
+    unsynced: VecDeque<(Time, usize)>,
+    unsynced_bytes: usize,
+    bytes_since_checkpoint: usize,
+}
+
+impl Log {
+    pub fn new(last: LogSeq, bytes_since_checkpoint: usize) -> Log {
+        Log {
+            open: Vec::new(),
+            sealed: last,
+            synced: last,
+            unsynced: VecDeque::new(),
+            unsynced_bytes: 0,
+            bytes_since_checkpoint,
+        }
+    }
+
+    /// Returns the batch that will hold the record.
+    pub fn append(&mut self, record: &LogRecord<'_>) -> LogSeq {
+        codec::encode_into(record, &mut self.open);
+        self.sealed.next()
+    }
+
+    /// Closes the open batch, if it holds anything.
+    pub fn seal(
+        &mut self,
+        now: Time,
+        start: Start,
+        proven: impl FnOnce() -> Vec<GroupId>,
+    ) -> Option<LogBatch> {
+        if self.open.is_empty() {
+            return None;
+        }
+        self.sealed = self.sealed.next();
+        self.unsynced.push_back((now, self.open.len()));
+        self.unsynced_bytes += self.open.len();
+        self.bytes_since_checkpoint += self.open.len();
+        let mark = Mark { start, synced: self.sealed, proven: proven() };
+        Some(LogBatch { seq: self.sealed, bytes: std::mem::take(&mut self.open).into(), mark })
+    }
+
+    pub fn handle_logged(&mut self, seq: LogSeq) {
+        while self.synced < seq {
+            self.synced = self.synced.next();
+            self.unsynced_bytes -= self.unsynced.pop_front().expect("the batch was submitted").1;
+        }
+    }
+
+    pub fn synced(&self) -> LogSeq {
+        self.synced
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
+    }
+
+    /// How long the oldest unsynced batch has been waiting.
+    pub fn lag(&self, now: Time) -> Duration {
+        self.unsynced.front().map_or(Duration::ZERO, |&(submitted, _)| now - submitted)
+    }
+
+    pub fn bytes_since_checkpoint(&self) -> usize {
+        self.bytes_since_checkpoint
+    }
+
+    /// Returns the last batch that a checkpoint taken now would cover.
+    pub fn cover(&mut self) -> LogSeq {
+        assert!(
+            self.open.is_empty(),
+            "a checkpoint must not hold the effects of a batch that it does not cover"
+        );
+        self.bytes_since_checkpoint = 0;
+        self.sealed
+    }
+}

@@ -1,0 +1,14 @@
+//! What a machine writes to its disk, and how it reads it back.
+//!
+//! Every group appends to one [`Log`], so that they share each sync. A [`checkpoint`] saves what has changed
+//! since the last, for all groups at once, after which the log before it is of no more use.
+
+mod cache;
+pub mod checkpoint;
+mod log;
+mod pages;
+pub mod recovery;
+
+pub use cache::Cache;
+pub use log::{Log, LogRecord};
+pub use pages::{Page, Pages, Unread};

@@ -1,0 +1,188 @@
+//! Pages on their way to and from the store.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use rightlink_tree::Records;
+
+use crate::Time;
+use crate::storage::{DiskRequest, PageId, StoreWrite};
+
+/// A page that was read for somebody who has not come back for it is dropped after this long.
+const UNCLAIMED: Duration = Duration::from_secs(1);
+const STUCK: Duration = Duration::from_millis(250);
+/// Pages that no checkpoint is about to take are written once they come to this much.
+const STAGE_BYTES: usize = 1 << 20;
+
+/// A claim on a page. When the last one is dropped, the next checkpoint frees the page.
+#[derive(Clone, Debug)]
+pub struct Page(Arc<Claim>);
+
+#[derive(Debug)]
+struct Claim {
+    id: PageId,
+    released: Arc<Mutex<Vec<PageId>>>,
+}
+
+impl Page {
+    pub fn id(&self) -> PageId {
+        self.0.id
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        if let Ok(mut released) = self.released.lock() {
+            released.push(self.id);
+        }
+    }
+}
+
+/// Why a page is not at hand.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unread {
+    Reading(PageId),
+    Damaged(PageId),
+}
+
+#[derive(Default)]
+pub struct Pages {
+    last_id: u64,
+    released: Arc<Mutex<Vec<PageId>>>,
+    /// Saved and not yet durable, with their sizes in `unstored_bytes`.
+    unstored: BTreeMap<PageId, Arc<Records>>,
+    unstored_bytes: usize,
+    unsubmitted: Vec<PageId>,
+    unsubmitted_bytes: usize,
+    /// For each write that the store has not reported, its pages, and whether it is a checkpoint.
+    submitted: VecDeque<(Vec<PageId>, bool)>,
+    reading: BTreeSet<PageId>,
+    /// When a read last finished, or none was outstanding.
+    progress_at: Time,
+    to_read: Vec<PageId>,
+    arrived: BTreeMap<PageId, (Arc<Records>, Time)>,
+    damaged: BTreeSet<PageId>,
+}
+
+impl Pages {
+    /// Claims a page that was found in the store.
+    pub fn adopt(&mut self, id: PageId) -> Page {
+        self.last_id = self.last_id.max(id.0);
+        Page(Arc::new(Claim { id, released: self.released.clone() }))
+    }
+
+    pub fn save(&mut self, records: Arc<Records>) -> Page {
+        let page = self.adopt(PageId(self.last_id + 1));
+        self.unstored_bytes += records.bytes();
+        self.unsubmitted_bytes += records.bytes();
+        self.unsubmitted.push(page.id());
+        self.unstored.insert(page.id(), records);
+        page
+    }
+
+    /// Begins to read those of the pages that are not at hand, and says whether all are.
+    pub fn request(&mut self, ids: impl Iterator<Item = PageId>) -> Result<(), Unread> {
+        let mut result = Ok(());
+        for id in ids.filter(|id| !self.unstored.contains_key(id) && !self.arrived.contains_key(id)) {
+            if self.damaged.contains(&id) {
+                return Err(Unread::Damaged(id));
+            }
+            if self.reading.insert(id) {
+                self.to_read.push(id);
+            }
+            result = Err(Unread::Reading(id));
+        }
+        result
+    }
+
+    /// Has the page read, only to see whether it is damaged.
+    pub fn verify(&mut self, id: PageId) {
+        let _ = self.request([id].into_iter());
+    }
+
+    /// A page that [`Pages::request`] has just found at hand.
+    pub fn take(&mut self, id: PageId) -> Arc<Records> {
+        let arrived = self.arrived.remove(&id).map(|(records, _)| records);
+        arrived.or_else(|| self.unstored.get(&id).cloned()).expect("the page is at hand")
+    }
+
+    /// Whether there is still no point in asking again.
+    pub fn is_still(&self, unread: Unread) -> bool {
+        match unread {
+            Unread::Reading(id) => self.reading.contains(&id),
+            Unread::Damaged(id) => self.damaged.contains(&id),
+        }
+    }
+
+    pub fn damaged(&self) -> &BTreeSet<PageId> {
+        &self.damaged
+    }
+
+    /// No leaf needs this damaged page any more.
+    pub fn write_off(&mut self, id: PageId) {
+        self.damaged.remove(&id);
+    }
+
+    pub fn unstored_bytes(&self) -> usize {
+        self.unstored_bytes
+    }
+
+    /// Whether the disk has left a read unanswered for far too long.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        !self.reading.is_empty() && now - self.progress_at >= STUCK
+    }
+
+    pub fn has_released(&self) -> bool {
+        self.released.lock().is_ok_and(|released| !released.is_empty())
+    }
+
+    pub fn handle_read(&mut self, now: Time, id: PageId, records: Option<Records>) {
+        self.reading.remove(&id);
+        self.progress_at = now;
+        match records {
+            Some(records) => drop(self.arrived.insert(id, (Arc::new(records), now))),
+            None => self.damaged.extend([id]),
+        }
+    }
+
+    /// Returns whether the write that is now durable was a checkpoint.
+    pub fn handle_stored(&mut self) -> bool {
+        let (ids, was_checkpoint) = self.submitted.pop_front().expect("a write was submitted");
+        for records in ids.iter().filter_map(|id| self.unstored.remove(id)) {
+            self.unstored_bytes -= records.bytes();
+        }
+        was_checkpoint
+    }
+
+    pub fn tick(&mut self, now: Time) {
+        if self.reading.is_empty() {
+            self.progress_at = now;
+        }
+        self.arrived.retain(|_, (_, at)| now - *at < UNCLAIMED);
+    }
+
+    /// Adds to `write` the pages that were saved since the last one.
+    pub fn submit(&mut self, mut write: StoreWrite) -> DiskRequest {
+        let ids = std::mem::take(&mut self.unsubmitted);
+        self.unsubmitted_bytes = 0;
+        write.pages = ids.iter().map(|id| (*id, self.unstored[id].clone())).collect();
+        if write.covers.is_some() {
+            // Only a checkpoint may free a page: until then, the rows on disk may still name it.
+            let mut released = self.released.lock().expect("no holder panics");
+            write.free = released
+                .extract_if(.., |id| !self.reading.contains(id) && !self.unstored.contains_key(id))
+                .collect();
+            self.damaged.retain(|id| !write.free.contains(id));
+        }
+        self.submitted.push_back((ids, write.covers.is_some()));
+        DiskRequest::Store(write)
+    }
+
+    pub fn poll(&mut self, mut request: impl FnMut(DiskRequest)) {
+        self.to_read.drain(..).map(DiskRequest::Read).for_each(&mut request);
+        if self.unsubmitted_bytes >= STAGE_BYTES {
+            request(self.submit(StoreWrite::default()));
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Reading the disk back after a restart, and judging whether it can be trusted.
+
+use std::collections::BTreeMap;
+
+use rightlink_tree::GroupId;
+use rightlink_wire::Stamp;
+
+use super::checkpoint::Row;
+use super::{Log, LogRecord, Page, Pages};
+use crate::consensus::{Membership, Saved};
+use crate::roster::{Roster, Settings};
+use crate::state::{GroupState, Leaf};
+use crate::storage::{LogSeq, Mark, PageId, Recovered};
+use crate::{Start, codec};
+
+/// Enough starts to recognise the mark after a run of crashes that each came before the first sync.
+const LINEAGE_KEPT: usize = 64;
+
+pub struct Recovery {
+    pub replicas: BTreeMap<GroupId, RecoveredReplica>,
+    pub lineage: Vec<Start>,
+    pub roster: Roster,
+    pub clock: Stamp,
+    pub log: Log,
+    pub pages: Pages,
+}
+
+pub struct RecoveredReplica {
+    pub saved: Saved,
+    pub state: GroupState,
+    /// It is known to have lost data.
+    pub forgetful: bool,
+    /// The mark proves that it has lost none.
+    pub proven: bool,
+}
+
+impl RecoveredReplica {
+    /// A replica with nothing in it. For all that it knows, it once had something.
+    pub fn empty(group: GroupId, settings: &Settings) -> RecoveredReplica {
+        let state = GroupState::empty(group, settings);
+        RecoveredReplica { saved: Saved::default(), state, forgetful: true, proven: false }
+    }
+
+    /// Gives an empty replica the state with which its group began.
+    pub fn found(&mut self, membership: Membership, roster: Option<Box<Roster>>) {
+        self.state.found(roster.map(|roster| *roster));
+        (self.saved, self.forgetful) = (Saved::founded(membership), false);
+    }
+
+    /// Empties a replica that was dropped, in such a way that the next checkpoint removes its rows.
+    fn reset(&mut self) {
+        self.state.nodes.retain(|_| false);
+        (self.saved, self.forgetful, self.state.ledger) = (Saved::default(), true, Default::default());
+    }
+}
+
+impl Recovery {
+    pub fn new(disk: Recovered, roster: Roster, start: Start) -> Recovery {
+        let last = LogSeq(disk.covered.0 + disk.log.len() as u64);
+        let mut recovery = Recovery {
+            replicas: BTreeMap::new(),
+            lineage: Vec::new(),
+            roster,
+            clock: Stamp::default(),
+            log: Log::new(last, disk.log.iter().map(|batch| batch.len()).sum()),
+            pages: Pages::default(),
+        };
+        let mut whole = !disk.damaged;
+        recovery.load_checkpoint(disk.rows, disk.pages);
+        for batch in &disk.log {
+            whole &= recovery.replay(batch);
+        }
+        recovery.judge(disk.mark, last, whole);
+        recovery.lineage.push(start);
+        recovery.lineage.drain(..recovery.lineage.len().saturating_sub(LINEAGE_KEPT));
+        recovery.log.append(&LogRecord::Started(start));
+        recovery
+    }
+
+    fn replica(&mut self, group: GroupId) -> &mut RecoveredReplica {
+        self.replicas.entry(group).or_insert_with(|| RecoveredReplica::empty(group, &self.roster.settings))
+    }
+
+    fn load_checkpoint(&mut self, rows: Vec<(Vec<u8>, Vec<u8>)>, stored: Vec<PageId>) {
+        // The claims on pages that no leaf turns out to name are dropped with this map, which frees them.
+        let mut claims: BTreeMap<PageId, Page> =
+            stored.into_iter().map(|id| (id, self.pages.adopt(id))).collect();
+        for (_, row) in rows {
+            match codec::decode(&row).expect("the store checks its rows and their format") {
+                Row::Machine { lineage, clock } => (self.lineage, self.clock) = (lineage, clock),
+                Row::Roster(roster) if roster.edition > self.roster.edition => {
+                    self.roster = roster.into_owned()
+                }
+                Row::Roster(_) => {}
+                Row::Group { group, saved, forgetful, ledger } => {
+                    let replica = self.replica(group);
+                    (replica.saved, replica.forgetful, replica.state.ledger) =
+                        (saved, forgetful, ledger.into_owned());
+                }
+                Row::Node { group, node } => {
+                    let mut claim = |id| claims.entry(id).or_insert_with(|| self.pages.adopt(id)).clone();
+                    let node = node.map_leaf(|row| Leaf::from_row(row, &mut claim));
+                    self.replica(group).state.nodes.insert(node);
+                }
+            }
+        }
+        self.replicas.values_mut().for_each(|replica| replica.state.nodes.take_unsaved(|_, _| {}));
+    }
+
+    /// Returns whether the batch fits onto what came before it.
+    fn replay(&mut self, mut batch: &[u8]) -> bool {
+        let mut fits = true;
+        while !batch.is_empty() {
+            match codec::decode_next(&mut batch).expect("the log checks its batches and their format") {
+                LogRecord::Started(start) => self.lineage.push(start),
+                LogRecord::Founded { group, membership, roster } => {
+                    self.replica(group).found(membership, roster);
+                }
+                LogRecord::Ballot { group, ballot } => self.replica(group).saved.ballot = ballot,
+                LogRecord::Forgetful { group, forgetful } => self.replica(group).forgetful = forgetful,
+                LogRecord::Entries { group, first, entries, committed } => {
+                    fits &= self.replica(group).saved.replay(first, entries.into_owned(), committed);
+                }
+                LogRecord::Installed { group, index } => {
+                    fits &= self.replica(group).saved.applied.index >= index
+                }
+                LogRecord::Dropped { group } => self.replica(group).reset(),
+            }
+        }
+        fits
+    }
+
+    /// The first proof of Rule 9: the mark moved with every sync, so a disk that is not behind it has
+    /// forgotten nothing. Without a mark, as after a reboot, nothing is known either way.
+    fn judge(&mut self, mark: Option<Mark>, last: LogSeq, whole: bool) {
+        let went_back =
+            mark.as_ref().is_some_and(|mark| last < mark.synced || !self.lineage.contains(&mark.start));
+        for (&group, replica) in &mut self.replicas {
+            if went_back || !whole {
+                // The next sync moves the mark, so this must be on disk by then to survive another restart.
+                replica.forgetful = true;
+                self.log.append(&LogRecord::Forgetful { group, forgetful: true });
+            }
+            replica.proven =
+                !replica.forgetful && mark.as_ref().is_some_and(|mark| mark.proven.contains(&group));
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! What one group is asked, and what it answers. A search is a series of these.
+
+use bytes::Bytes;
+use rightlink_tree::{Fact, Fences, GroupId, Level, Point};
+use rightlink_wire::{FailureKind, Op, Outcome};
+use serde::{Deserialize, Serialize};
+
+use crate::roster::Change;
+use crate::{ClientId, MachineId, Time};
+
+#[derive(Debug)]
+pub struct Query {
+    pub asker: Asker,
+    pub ask: Ask,
+    pub arrived: Time,
+}
+
+#[derive(Debug)]
+pub enum Asker {
+    /// A client that came straight to the leader. `knows_route` if it named the right group.
+    Client { client: ClientId, id: u64, knows_route: bool },
+    /// A search on some machine, and the fact that led it here.
+    Search { machine: MachineId, ticket: Ticket, followed: Option<Box<Fact>> },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SearchId(pub u64);
+
+/// Ties an answer to one step of one search.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket {
+    pub search: SearchId,
+    pub step: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Ask {
+    Op(Op),
+    /// Which child of the interior node on this level covers the point?
+    Descend(Level, Aim),
+    /// Facts from left to right, for the level above theirs.
+    Post(Vec<Fact>),
+    /// A fact for the right link of the node to its left.
+    Relink(Fact),
+    Roster(Change),
+}
+
+/// A [`Point`] that owns its key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Aim {
+    At(Bytes),
+    Below(Option<Bytes>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Done {
+        outcome: Outcome,
+        found: Option<Box<Found>>,
+    },
+    /// The facts of a post that are still to be delivered.
+    Rest(Vec<Fact>),
+    /// The interior node's own fact, and its child's.
+    Child(Vec<Fact>),
+    /// The forwarding fact of a handoff.
+    Moved(Fact),
+    /// The node has split, and its right link leaves the group.
+    Right(Fact),
+    /// The node is being handed to this group.
+    NotYet,
+    NotHere,
+    NotLeader(Outlook),
+}
+
+/// What corrects whoever was misled.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Found {
+    pub leaf: Fact,
+    pub extent: Fences,
+}
+
+/// How one replica sees its group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outlook {
+    Leading,
+    Following(MachineId),
+    /// It hears from a majority, so there should be a leader soon.
+    Electing,
+    NoMajority,
+}
+
+/// A search that a group's leader wants made.
+#[derive(Debug)]
+pub struct Errand {
+    pub group: GroupId,
+    pub id: ErrandId,
+    pub ask: Ask,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ErrandId(pub u64);
+
+impl Ask {
+    /// The place in the tree whose node must answer. The roster has none.
+    pub fn place(&self) -> Option<(Level, Point<'_>)> {
+        match self {
+            Ask::Op(op) => Some((Level::LEAF, op.point()?)),
+            Ask::Descend(level, Aim::At(key)) => Some((*level, Point::At(key))),
+            Ask::Descend(level, Aim::Below(bound)) => Some((*level, Point::below(bound.as_deref()))),
+            Ask::Post(facts) => facts.first().map(|fact| (fact.level.above(), Point::At(&fact.fences.low))),
+            Ask::Relink(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
+            Ask::Roster(_) => None,
+        }
+    }
+
+    pub fn is_write(&self) -> bool {
+        matches!(self, Ask::Op(Op::Write { .. }))
+    }
+}
+
+impl From<Point<'_>> for Aim {
+    fn from(point: Point<'_>) -> Aim {
+        match point {
+            Point::At(key) => Aim::At(Bytes::copy_from_slice(key)),
+            Point::Below(key) => Aim::Below(Some(Bytes::copy_from_slice(key))),
+            Point::End => Aim::Below(None),
+        }
+    }
+}
+
+impl Query {
+    pub fn followed(&self) -> Option<&Fact> {
+        match &self.asker {
+            Asker::Search { followed, .. } => followed.as_deref(),
+            Asker::Client { .. } => None,
+        }
+    }
+}
+
+impl Answer {
+    pub fn failed(kind: FailureKind, message: impl Into<String>) -> Answer {
+        Answer::Done { outcome: Outcome::failed(kind, message), found: None }
+    }
+}

@@ -1,0 +1,142 @@
+//! When to campaign, and whose campaign to heed. Timers decide only how soon there is a leader, never who
+//! may be one.
+
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+
+use super::{Core, Standing};
+use crate::consensus::{Kind, RaftMessage};
+use crate::env::Env;
+use crate::peers::SILENCE;
+use crate::{MachineId, Time};
+
+/// A replica that has heard its leader this recently ignores candidates. Otherwise a machine that is cut
+/// off from the leader alone could depose it again and again.
+const LOYALTY: Duration = Duration::from_millis(200);
+/// Members campaign one after another, this far apart, so that they do not split the vote.
+const STAGGER: Duration = Duration::from_millis(15);
+const FIRST_RETRY: Duration = Duration::from_millis(10);
+const LONGEST_PRE_VOTE: Duration = Duration::from_millis(150);
+/// A real vote waits for two disks, which may be slow.
+const FIRST_VOTE: Duration = Duration::from_millis(40);
+const LONGEST_VOTE: Duration = Duration::from_secs(2);
+
+pub struct Election {
+    group: GroupId,
+    leader_heard_at: Option<Time>,
+    campaign_at: Time,
+    pre_votes: u32,
+    votes: u32,
+    was_candidate: bool,
+}
+
+impl Election {
+    pub fn new(group: GroupId, env: &mut Env) -> Election {
+        let mut election = Election {
+            group,
+            leader_heard_at: None,
+            campaign_at: env.now,
+            pre_votes: 0,
+            votes: 0,
+            was_candidate: false,
+        };
+        if env.roster.members_of(group).first() != Some(&env.me) {
+            election.defer(env);
+        }
+        election
+    }
+
+    /// Gives another replica the time to lead.
+    pub fn defer(&mut self, env: &Env) {
+        self.campaign_at = env.now + SILENCE + self.turn(None, env);
+        (self.pre_votes, self.votes) = (0, 0);
+    }
+
+    /// How long this replica lets others go first.
+    fn turn(&self, gone: Option<MachineId>, env: &Env) -> Duration {
+        let members = env.roster.members_of(self.group).iter().filter(|&&member| Some(member) != gone);
+        let ahead = members.take_while(|&&member| member != env.me).count() as u32;
+        STAGGER * if env.health.is_fit(env.now) { ahead } else { ahead + 8 }
+    }
+
+    fn hear_leader(&mut self, env: &Env) {
+        self.leader_heard_at = Some(env.now);
+        self.defer(env);
+    }
+
+    /// The leader's connection closed, or it says that it no longer leads. There is nothing to wait for.
+    pub fn lose_leader(&mut self, leader: MachineId, core: &mut Core, env: &Env) {
+        core.consensus.follow(core.consensus.term(), None);
+        self.leader_heard_at = None;
+        self.campaign_at = env.now + self.turn(Some(leader), env);
+    }
+
+    pub fn handle_standing(&mut self, from: MachineId, standing: &Standing, core: &mut Core, env: &Env) {
+        let (term, leader) = (core.consensus.term(), core.consensus.leader());
+        if standing.leads && standing.term >= term {
+            if (standing.term, Some(from)) != (term, leader) {
+                core.consensus.follow(standing.term, Some(from));
+            }
+            self.hear_leader(env);
+        } else if leader == Some(from) && standing.term >= term {
+            self.lose_leader(from, core, env);
+        } else if standing.term > term && core.consensus.membership().includes(from) {
+            core.consensus.follow(standing.term, None);
+        }
+    }
+
+    /// Notes what a message says about the election, and returns whether Raft should see it.
+    pub fn admits(&mut self, from: MachineId, message: &RaftMessage, core: &Core, env: &Env) -> bool {
+        match message.kind {
+            Kind::Append | Kind::Heartbeat if message.term >= core.consensus.term() => self.hear_leader(env),
+            Kind::TimeoutNow if env.health.retiring => return false,
+            Kind::PreVote | Kind::Vote if self.is_loyal(from, core, env) => return false,
+            // A candidate with an older log cannot win this vote, so this replica should stand instead.
+            Kind::PreVote if message.position < core.consensus.last() && self.pre_votes == 0 => {
+                self.campaign_at = self.campaign_at.min(env.now);
+            }
+            Kind::Vote | Kind::SuccessorVote if message.position >= core.consensus.last() => {
+                self.leader_heard_at = None;
+                self.campaign_at = env.now + backoff(FIRST_VOTE, self.votes + 1, LONGEST_VOTE);
+            }
+            _ => {}
+        }
+        true
+    }
+
+    fn is_loyal(&self, candidate: MachineId, core: &Core, env: &Env) -> bool {
+        let follows_another = core.consensus.leader().is_some_and(|leader| leader != candidate);
+        core.consensus.leads()
+            || (follows_another && self.leader_heard_at.is_some_and(|at| env.now - at < LOYALTY))
+    }
+
+    pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
+        let is_candidate = core.consensus.is_candidate();
+        let became_candidate = !std::mem::replace(&mut self.was_candidate, is_candidate) && is_candidate;
+        if core.consensus.leads()
+            || !core.consensus.membership().voters.contains(&env.me)
+            || env.health.retiring
+        {
+            return;
+        }
+        if became_candidate {
+            self.campaign_at = env.now + jittered(backoff(FIRST_VOTE, self.votes, LONGEST_VOTE), env);
+            self.votes += 1;
+        } else if env.now >= self.campaign_at {
+            core.consensus.campaign();
+            self.campaign_at =
+                env.now + jittered(backoff(FIRST_RETRY, self.pre_votes, LONGEST_PRE_VOTE), env);
+            self.pre_votes += 1;
+        }
+        env.wake_at(self.campaign_at);
+    }
+}
+
+fn backoff(first: Duration, attempts: u32, longest: Duration) -> Duration {
+    (first * (1 << attempts.min(10))).min(longest)
+}
+
+fn jittered(span: Duration, env: &mut Env) -> Duration {
+    span + span * env.rng.u32(0..100) / 200
+}

@@ -1,0 +1,303 @@
+//! A replica while it leads: the queries that it has taken on, and the chores that fall to it.
+
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+use rightlink_wire::{FailureKind, Op, Write};
+
+use super::balance::Balancer;
+use super::rounds::Rounds;
+use super::snapshot::Snapshots;
+use super::succession::Succession;
+use super::{Ability, Core, membership, serve};
+use crate::admin::Chore;
+use crate::env::Env;
+use crate::ops::handoff::{Courier, HandoffMessage};
+use crate::ops::post::Poster;
+use crate::ops::read::Miss;
+use crate::ops::split::Splitter;
+use crate::ops::{Applied, Proposals, write};
+use crate::persist::Unread;
+use crate::persist::checkpoint::Checkpoints;
+use crate::query::{Answer, Ask, ErrandId, Outlook, Query};
+use crate::{Index, MachineId, Term, Time};
+
+const MAX_READS: usize = 32_768;
+const MAX_COLD_READS: usize = 4096;
+const MAX_PARKED: usize = 32_768;
+/// How long a query waits here for a leaf that is on its way to another group.
+const HANDOFF_WAIT: Duration = Duration::from_millis(50);
+/// How long any query waits, for an election to settle or for the disk.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// After this long a scan takes the rows that it has, rather than wait for one more leaf.
+const SCAN_PATIENCE: Duration = Duration::from_millis(20);
+const SESSION_SWEEP: Duration = Duration::from_secs(10);
+/// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
+const STAMP_LEAD: u64 = 60_000;
+
+pub struct Leader {
+    pub term: Term,
+    pub rounds: Rounds,
+    pub snapshots: Snapshots,
+    proposals: Proposals,
+    /// Queries to look at again when more of the log has been applied.
+    parked: Vec<Query>,
+    parked_at: Index,
+    /// Confirmed reads that wait for a page.
+    cold: Vec<(Query, Unread)>,
+    /// It hears from a majority that counts.
+    serving: bool,
+    majority_has_room: bool,
+    splitter: Splitter,
+    poster: Poster,
+    courier: Courier,
+    balancer: Balancer,
+    succession: Succession,
+    sweep_at: Time,
+}
+
+impl Leader {
+    pub fn new(core: &Core, env: &mut Env) -> Leader {
+        env.counters.elections_won += 1;
+        env.pulse_now = true;
+        Leader {
+            term: core.consensus.term(),
+            rounds: Rounds::default(),
+            snapshots: Snapshots::default(),
+            proposals: Proposals::default(),
+            parked: Vec::new(),
+            parked_at: Index::default(),
+            cold: Vec::new(),
+            serving: true,
+            majority_has_room: true,
+            splitter: Splitter::default(),
+            poster: Poster::default(),
+            courier: Courier::default(),
+            balancer: Balancer::new(env.now),
+            succession: Succession::new(env.now),
+            sweep_at: env.now + SESSION_SWEEP,
+        }
+    }
+
+    pub fn is_serving(&self) -> bool {
+        self.serving
+    }
+
+    pub fn handle_query(&mut self, query: Query, core: &mut Core, env: &mut Env) {
+        if !core.is_current() {
+            return self.park(query, env);
+        }
+        let place = query.ask.place();
+        if place.is_some_and(|(level, point)| !core.state.nodes.serves(level, point)) {
+            return self.redirect(query, core, env);
+        }
+        if let Some(refusal) = self.refusal(&query.ask, env) {
+            env.counters.refusals += 1;
+            return env.answer(query, refusal);
+        }
+        if let (Ask::Op(op), Some((_, point))) = (&query.ask, place) {
+            self.balancer.count(point, matches!(op, Op::Write { .. }), &core.state.nodes);
+        }
+        match (&query.ask, place) {
+            (Ask::Op(Op::Get { .. } | Op::Scan(_) | Op::Locate { .. }), _) => self.rounds.push(query),
+            (Ask::Descend(..), Some((level, point))) => {
+                let answer = serve::descend(level, point, &core.state);
+                env.answer(query, answer);
+            }
+            _ => self.proposals.push_for(query, serve::command),
+        }
+    }
+
+    /// Work is refused before anything is done for it, so a refusal always means that nothing changed.
+    fn refusal(&self, ask: &Ask, env: &Env) -> Option<Answer> {
+        let overloaded =
+            || Answer::failed(FailureKind::Overloaded, "the group's leader has more work than it can queue");
+        let Ask::Op(op) = ask else { return self.proposals.is_backlog().then(overloaded) };
+        let Op::Write { id, write } = op else {
+            return (self.rounds.waiting() >= MAX_READS).then(overloaded);
+        };
+        if id.is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
+            return Some(Answer::failed(
+                FailureKind::Busy,
+                "the write's stamp is ahead of the cluster's clock",
+            ));
+        }
+        if matches!(write, Write::Put { .. }) && (env.health.disk_full || !self.majority_has_room) {
+            return Some(Answer::failed(FailureKind::DiskFull, "the disks of the key's group are full"));
+        }
+        (self.proposals.is_backlog() || Checkpoints::is_backlog(env)).then(overloaded)
+    }
+
+    fn redirect(&mut self, query: Query, core: &Core, env: &mut Env) {
+        let Some((level, point)) = query.ask.place() else { return env.answer(query, Answer::NotHere) };
+        // Sent on at once, the query would reach the receiver before the leaf does.
+        if core.state.nodes.covering(level, point).is_some() && env.now - query.arrived < HANDOFF_WAIT {
+            return self.park(query, env);
+        }
+        let answer =
+            serve::redirect(level, point, query.followed(), self.courier.expects(level, point), &core.state);
+        env.answer(query, answer);
+    }
+
+    fn park(&mut self, query: Query, env: &mut Env) {
+        if self.parked.len() < MAX_PARKED && env.now - query.arrived < LONGEST_WAIT {
+            self.parked.push(query);
+        } else {
+            env.answer(
+                query,
+                Answer::failed(FailureKind::Busy, "the key's group is changing its leader or moving the key"),
+            );
+        }
+    }
+
+    fn read(&mut self, query: Query, core: &mut Core, env: &mut Env) {
+        let waited = env.now - query.arrived;
+        match serve::read(&query, waited < SCAN_PATIENCE, &mut core.state, env) {
+            Ok(outcome) => {
+                env.counters.reads += 1;
+                serve::finish(query, outcome, &core.state, env);
+            }
+            Err(Miss::Elsewhere) => self.redirect(query, core, env),
+            Err(Miss::Unread(unread)) if self.cold.len() < MAX_COLD_READS && waited < LONGEST_WAIT => {
+                self.cold.push((query, unread));
+            }
+            Err(Miss::Unread(_)) => {
+                env.answer(
+                    query,
+                    Answer::failed(FailureKind::Busy, "the key's leaf could not be read from disk in time"),
+                );
+            }
+        }
+    }
+
+    pub fn take_waiters(&mut self, index: Index) -> Vec<Option<Query>> {
+        self.proposals.take_waiters(index)
+    }
+
+    /// Rule 6: only now, with the entry on a majority of disks and applied, is a write acknowledged.
+    pub fn handle_applied(&mut self, waiter: Option<Query>, applied: Applied, core: &Core, env: &mut Env) {
+        match (waiter, applied) {
+            (Some(query), Applied::Done(outcome)) => {
+                env.counters.writes += 1;
+                serve::finish(query, outcome, &core.state, env);
+            }
+            (Some(query), Applied::Rest(facts)) => env.answer(query, Answer::Rest(facts)),
+            (Some(query), _) => self.redirect(query, core, env),
+            (None, Applied::Reshaped(counter)) => *counter(&mut env.counters) += 1,
+            (None, _) => {}
+        }
+    }
+
+    pub fn handle_errand(&mut self, id: ErrandId, delivered: bool) {
+        self.poster.handle_errand(id, delivered, &mut self.proposals);
+    }
+
+    pub fn handle_handoff(
+        &mut self,
+        from: (MachineId, GroupId),
+        message: HandoffMessage,
+        core: &Core,
+        env: &mut Env,
+    ) {
+        if !core.is_current() {
+            return;
+        }
+        let may_begin = !env.is_held(Chore::Moves) && membership::is_whole(core, env);
+        match message {
+            HandoffMessage::Offer(run, bid) => {
+                if may_begin && self.majority_has_room && self.balancer.accepts(&bid, core.state.group(), env)
+                {
+                    self.courier.accept(run, from, core.state.group(), env);
+                }
+            }
+            HandoffMessage::Ready(_) if env.is_held(Chore::Moves) => {}
+            HandoffMessage::Ready(run) => {
+                self.courier.handle_ready(run, from.1, &core.state.nodes, &mut self.proposals)
+            }
+            HandoffMessage::Parcel(parcel) => {
+                self.courier.handle_parcel(parcel, from.0, &core.state, &mut self.proposals)
+            }
+            HandoffMessage::Taken(number) => self.courier.handle_taken(from.1, number, &mut self.proposals),
+        }
+    }
+
+    pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
+        self.serving = core.hears_majority(Ability::Proven, env) || !self.succession.has_settled(env.now);
+        if core.is_current() {
+            if std::mem::replace(&mut self.parked_at, core.consensus.applied().index) != self.parked_at {
+                self.unpark(core, env);
+            }
+            self.serve_reads(core, env);
+            self.splitter.poll(&mut core.state.nodes, &mut self.proposals, env);
+            self.courier.poll(&core.state, env);
+            self.proposals.flush(&mut core.consensus);
+        }
+        self.snapshots.poll(core, env);
+    }
+
+    fn unpark(&mut self, core: &mut Core, env: &mut Env) {
+        for query in std::mem::take(&mut self.parked) {
+            self.handle_query(query, core, env);
+        }
+    }
+
+    fn serve_reads(&mut self, core: &mut Core, env: &mut Env) {
+        let warmed: Vec<_> = self.cold.extract_if(.., |(_, unread)| !env.pages.is_still(*unread)).collect();
+        warmed.into_iter().for_each(|(query, _)| self.read(query, core, env));
+        loop {
+            self.rounds.begin(core, env);
+            let Some(reads) = self.rounds.take_confirmed(core, env.me) else { break };
+            reads.into_iter().for_each(|query| self.read(query, core, env));
+        }
+    }
+
+    pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
+        self.succession.tick(core, env);
+        if !core.consensus.leads() {
+            return;
+        }
+        let has_room = |voter| core.mates.live(voter, env).is_none_or(|mate| !mate.disk_full);
+        self.majority_has_room = core.consensus.membership().has_majority(has_room);
+        self.rounds.ask(core, env);
+        self.snapshots.tick(core, env);
+        self.unpark(core, env);
+        std::mem::take(&mut self.cold).into_iter().for_each(|(query, _)| self.read(query, core, env));
+        if core.is_current() && self.serving {
+            self.do_chores(core, env);
+        }
+    }
+
+    fn do_chores(&mut self, core: &mut Core, env: &mut Env) {
+        membership::follow_roster(core, env);
+        if !env.is_held(Chore::Posts) {
+            self.poster.tick(&core.state.nodes, env);
+        }
+        for (run, receiver, bid) in self.balancer.tick(&core.state, env) {
+            self.courier.offer(run, receiver, bid, &core.state.nodes, env);
+        }
+        if env.now >= self.sweep_at {
+            self.sweep_at = env.now + SESSION_SWEEP;
+            let sweep = write::forget_sessions(&core.state.ledger.sessions, env.clock.read(env.now));
+            sweep.iter().for_each(|command| self.proposals.push(command));
+        }
+    }
+
+    pub fn resign(self, outlook: Outlook, env: &mut Env) {
+        env.pulse_now = true;
+        let (unsent, sent) = self.proposals.abandon();
+        let cold = self.cold.into_iter().map(|(query, _)| query);
+        for query in unsent.chain(self.rounds.abandon()).chain(self.parked).chain(cold) {
+            env.answer(query, Answer::NotLeader(outlook));
+        }
+        for query in sent {
+            // The next leader may commit it, so this must never be called a refusal.
+            env.answer(
+                query,
+                Answer::failed(
+                    FailureKind::Unknown,
+                    "the leader lost its majority while the write was in its log",
+                ),
+            );
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! What a replica knows of the others in its group, from their pulses.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+use serde::{Deserialize, Serialize};
+
+use super::Core;
+use crate::env::Env;
+use crate::peers::SILENCE;
+use crate::{Index, MachineId, Term, Time};
+
+/// A machine that is heard from but no longer mentions the group has dropped its replica.
+const STANDING_LIFE: Duration = Duration::from_secs(1);
+
+/// How far a replica has got with proving its disk. See [`super::rejoin`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Ability {
+    Asking,
+    CatchingUp,
+    Proven,
+}
+
+/// One replica's line in its machine's pulse.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    pub group: GroupId,
+    pub(super) term: Term,
+    pub(super) leads: bool,
+    pub(super) ability: Ability,
+    pub(super) committed: Index,
+    pub(super) fit_to_lead: bool,
+    pub(super) disk_full: bool,
+    /// The generation of the sender's membership, and whether the receiver is in it.
+    generation: u64,
+    counts_you: bool,
+}
+
+impl Standing {
+    pub(super) fn new(core: &Core, ability: Ability, mate: MachineId, env: &Env) -> Standing {
+        let consensus = &core.consensus;
+        Standing {
+            group: core.state.group(),
+            term: consensus.term(),
+            leads: consensus.leads(),
+            ability,
+            committed: consensus.committed(),
+            fit_to_lead: env.health.is_fit(env.now),
+            disk_full: env.health.disk_full,
+            generation: consensus.membership().generation,
+            counts_you: consensus.membership().includes(mate),
+        }
+    }
+
+    /// Whether the group's leader expects the receiver to have a replica.
+    pub fn is_summons(&self) -> bool {
+        self.leads && self.counts_you
+    }
+}
+
+#[derive(Default)]
+pub struct Mates {
+    standings: BTreeMap<MachineId, (Standing, Time)>,
+}
+
+impl Mates {
+    pub fn hear(&mut self, from: MachineId, standing: Standing, now: Time) {
+        self.standings.insert(from, (standing, now));
+    }
+
+    pub fn forget(&mut self, machine: MachineId) {
+        self.standings.remove(&machine);
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.standings.retain(|_, (_, heard_at)| now - *heard_at < STANDING_LIFE);
+    }
+
+    /// The standing of a mate that is in touch.
+    pub fn live(&self, machine: MachineId, env: &Env) -> Option<&Standing> {
+        let (standing, _) = self.standings.get(&machine)?;
+        env.peers.heard_within(SILENCE, env.now, machine).then_some(standing)
+    }
+
+    /// Everyone who is in the group by its log or by the roster, or who believes that it is.
+    pub fn all(&self, core: &Core, env: &Env) -> Vec<MachineId> {
+        let listed = env.roster.members_of(core.state.group()).iter().copied();
+        let mut all: Vec<_> = core
+            .consensus
+            .membership()
+            .members()
+            .chain(listed)
+            .chain(self.standings.keys().copied())
+            .collect();
+        all.sort_unstable();
+        all.dedup();
+        all.retain(|&machine| machine != env.me);
+        all
+    }
+
+    /// No member will ever need the log up to here.
+    pub fn committed_by_all(&self, core: &Core, env: &Env) -> Index {
+        let others = core.consensus.membership().members().filter(|&member| member != env.me);
+        let committed =
+            |member| self.standings.get(&member).map_or(Index(0), |(standing, _)| standing.committed);
+        others.map(committed).min().unwrap_or(core.consensus.committed())
+    }
+
+    /// Whether a leader has applied a membership without this replica, no older than any that it knows.
+    pub fn dismiss(&self, core: &Core, env: &Env) -> bool {
+        let known = core.consensus.membership().generation;
+        let mut live = self.standings.keys().filter_map(|&mate| self.live(mate, env));
+        live.any(|standing| standing.leads && !standing.counts_you && standing.generation >= known)
+    }
+}

@@ -1,0 +1,56 @@
+//! Bringing a group's membership into line with the roster, one machine at a time.
+//!
+//! A newcomer joins as a learner, and votes only once it is proven and has caught up. Nobody leaves until
+//! everyone who should be a voter is one, so a group never has fewer copies than it had.
+
+use super::{Ability, Core};
+use crate::MachineId;
+use crate::consensus::{Membership, Payload};
+use crate::env::Env;
+
+/// A learner may be this many entries behind when it is promoted.
+const NEAR: u64 = 64;
+
+/// Whether every machine that the roster lists is a voter.
+pub fn is_whole(core: &Core, env: &Env) -> bool {
+    let voters = &core.consensus.membership().voters;
+    env.roster.members_of(core.state.group()).iter().all(|member| voters.contains(member))
+}
+
+pub fn follow_roster(core: &mut Core, env: &Env) {
+    let (listed, present) = (env.roster.members_of(core.state.group()), core.consensus.membership());
+    if listed.is_empty()
+        || env.roster.edition < present.roster_edition
+        || core.consensus.is_changing_membership()
+    {
+        return;
+    }
+    if let Some(next) = next_step(listed, core, env) {
+        let next =
+            Membership { generation: present.generation + 1, roster_edition: env.roster.edition, ..next };
+        core.consensus.propose(Payload::Membership(Box::new(next)));
+    }
+}
+
+fn next_step(listed: &[MachineId], core: &Core, env: &Env) -> Option<Membership> {
+    let mut next = core.consensus.membership().clone();
+    let is_ready = |member| {
+        let proven = core.mates.live(member, env).is_some_and(|mate| mate.ability == Ability::Proven);
+        member == env.me
+            || (proven && core.consensus.matched(member).0 + NEAR >= core.consensus.committed().0)
+    };
+    if let Some(unwanted) = next.learners.iter().position(|learner| !listed.contains(learner)) {
+        next.learners.remove(unwanted);
+    } else if let Some(&newcomer) = listed.iter().find(|&&member| !next.includes(member)) {
+        next.learners.push(newcomer);
+    } else if let Some(ready) = next.learners.iter().position(|&learner| is_ready(learner)) {
+        next.voters.push(next.learners.remove(ready));
+    } else if next.learners.is_empty() {
+        // A leader that is to leave hands over first, and its successor removes it.
+        let leaver = next.voters.iter().position(|&voter| !listed.contains(&voter) && voter != env.me)?;
+        next.voters.remove(leaver);
+    } else {
+        return None;
+    }
+    next.has_majority(is_ready).then_some(next)
+}

@@ -1,0 +1,215 @@
+//! The upkeep of a replica's pages: finding damaged ones, replacing them from a peer, and rewriting leaves
+//! that are spread over too many.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use rightlink_tree::{Fences, Key, Level, Point, Records};
+use serde::{Deserialize, Serialize};
+
+use super::{Core, ReplicaMessage};
+use crate::env::Env;
+use crate::persist::Unread;
+use crate::state::{Leaf, Node, NodeKey};
+use crate::storage::PageId;
+use crate::{Index, MachineId, Time};
+
+/// At twenty ticks a second, the scrub reads 5 GB in about twenty minutes.
+const SCRUBS_A_TICK: usize = 8;
+/// The scrub rests for this many times as long as a pass took, and at least `SHORTEST_REST`.
+const REST_FACTOR: u32 = 10;
+const SHORTEST_REST: Duration = Duration::from_secs(60);
+const TIDIES_A_TICK: usize = 32;
+const MAX_UNTIDY: usize = 1 << 16;
+const MENDS_AT_ONCE: usize = 32;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum MendMessage {
+    /// Your records for these fences, as of this entry or a later one. The page's id is only echoed.
+    Want {
+        page: PageId,
+        fences: Fences,
+        since: Index,
+    },
+    Records {
+        page: PageId,
+        fences: Fences,
+        as_of: Index,
+        records: Arc<Records>,
+    },
+}
+
+#[derive(Default)]
+pub struct Mender {
+    /// The damaged pages that this replica's leaves need.
+    wounds: BTreeMap<PageId, Wound>,
+    /// The machine's damaged pages that have been looked for among this replica's leaves.
+    looked_for: Vec<PageId>,
+    untidy: VecDeque<Key>,
+    scrub: Scrub,
+}
+
+struct Wound {
+    /// Of the first leaf that uses the page.
+    fences: Fences,
+    /// What had been applied when the damage was found.
+    since: Index,
+    /// A peer's records, waiting until this replica has applied as much as that peer had.
+    cure: Option<(Index, Arc<Records>)>,
+}
+
+#[derive(Default)]
+struct Scrub {
+    next: Key,
+    began: Option<Time>,
+    rest_until: Time,
+}
+
+impl Mender {
+    pub fn damaged(&self) -> usize {
+        self.wounds.len()
+    }
+
+    pub fn tidy(&mut self, leaves: Vec<NodeKey>) {
+        let room = MAX_UNTIDY.saturating_sub(self.untidy.len());
+        self.untidy.extend(leaves.into_iter().take(room).map(|(_, low)| low));
+    }
+
+    pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
+        self.scrub.tick(core, env);
+        self.rewrite_untidy(core, env);
+        self.find_wounds(core, env);
+        let peers: Vec<MachineId> = core
+            .consensus
+            .membership()
+            .members()
+            .filter(|&member| core.mates.live(member, env).is_some())
+            .collect();
+        for (&page, wound) in self.wounds.iter().filter(|(_, wound)| wound.cure.is_none()).take(MENDS_AT_ONCE)
+        {
+            if let Some(&peer) = env.rng.choice(&peers) {
+                let want = MendMessage::Want { page, fences: wound.fences.clone(), since: wound.since };
+                core.send(peer, ReplicaMessage::Mend(want), env);
+            }
+        }
+    }
+
+    fn rewrite_untidy(&mut self, core: &mut Core, env: &mut Env) {
+        for low in
+            self.untidy.drain(..self.untidy.len().min(TIDIES_A_TICK)).collect::<Vec<_>>().into_iter().rev()
+        {
+            let nodes = &mut core.state.nodes;
+            if !nodes.covering(Level::LEAF, Point::At(&low)).and_then(Node::leaf).is_some_and(Leaf::is_untidy)
+            {
+                continue;
+            }
+            match nodes.fetch(Point::At(&low), &mut env.pages, &mut env.cache) {
+                Some((_, Ok(_))) => nodes.rearrange(Point::At(&low), Leaf::flatten),
+                Some((_, Err(Unread::Reading(_)))) => self.untidy.push_front(low),
+                _ => {}
+            }
+        }
+    }
+
+    fn find_wounds(&mut self, core: &mut Core, env: &mut Env) {
+        let damaged = env.pages.damaged();
+        self.wounds.retain(|page, _| damaged.contains(page));
+        if damaged.iter().eq(&self.looked_for) {
+            return;
+        }
+        self.looked_for = damaged.iter().copied().collect();
+        let (since, mut found) = (core.consensus.applied().index, BTreeMap::new());
+        for node in core.state.nodes.iter() {
+            for page in node.leaf().into_iter().flat_map(Leaf::pages).filter(|page| damaged.contains(page)) {
+                found.entry(page).or_insert_with(|| node.fences().clone());
+            }
+        }
+        for (page, fences) in found {
+            self.wounds.entry(page).or_insert(Wound { fences, since, cure: None });
+        }
+    }
+
+    pub fn handle(&mut self, from: MachineId, message: MendMessage, core: &mut Core, env: &mut Env) {
+        match message {
+            MendMessage::Want { page, fences, since } => {
+                let as_of = core.consensus.applied().index;
+                // If some of it is still on disk, it will have been read by the time that the peer asks again.
+                if let Some(records) = (as_of >= since).then(|| gather(&fences, core, env)).flatten() {
+                    let records = MendMessage::Records { page, fences, as_of, records: Arc::new(records) };
+                    core.send(from, ReplicaMessage::Mend(records), env);
+                }
+            }
+            MendMessage::Records { page, fences, as_of, records } => {
+                if let Some(wound) =
+                    self.wounds.get_mut(&page).filter(|wound| wound.fences == fences && as_of >= wound.since)
+                {
+                    wound.cure.get_or_insert((as_of, records));
+                }
+            }
+        }
+    }
+
+    pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
+        let applied = core.consensus.applied().index;
+        self.wounds.retain(|&page, wound| {
+            let nodes = &mut core.state.nodes;
+            let uses_page = |node: &&Node| node.leaf().is_some_and(|leaf| leaf.pages().any(|id| id == page));
+            let hurt: Vec<&Node> = nodes.overlapping(Level::LEAF, &wound.fences).filter(uses_page).collect();
+            let in_memory = hurt.iter().all(|node| node.leaf().and_then(Leaf::image).is_some());
+            // Records from this replica's future would show writes that it has not applied.
+            let cure = wound
+                .cure
+                .take_if(|(as_of, _)| *as_of <= applied)
+                .map(|(_, records)| env.pages.save(records));
+            if !in_memory && cure.is_none() {
+                return true;
+            }
+            for fences in hurt.into_iter().map(|node| node.fences().clone()).collect::<Vec<_>>() {
+                nodes.rearrange(Point::At(&fences.low), |leaf| match &cure {
+                    Some(sound) => leaf.mend(page, sound, fences.clone()),
+                    None => leaf.flatten(),
+                });
+            }
+            // Another leaf that shares the page will find it damaged again.
+            env.pages.write_off(page);
+            env.counters.pages_repaired += 1;
+            self.looked_for.clear();
+            false
+        });
+    }
+}
+
+/// This replica's records for `fences`, if it has leaves for all of them and they are in memory.
+fn gather(fences: &Fences, core: &mut Core, env: &mut Env) -> Option<Records> {
+    let (mut gathered, mut all_read) = (Records::default(), true);
+    let mut next = Some(fences.low.clone());
+    while let Some(low) = next.filter(|low| fences.contains(low)) {
+        let (node, records) = core.state.nodes.fetch(Point::At(&low), &mut env.pages, &mut env.cache)?;
+        all_read &= records.is_ok_and(|records| records.within(fences).all(|record| gathered.push(record)));
+        next = node.fences().high.key().cloned();
+    }
+    all_read.then_some(gathered)
+}
+
+impl Scrub {
+    /// Reads pages that nobody is asking for, so that damage is found while other replicas are still sound.
+    fn tick(&mut self, core: &Core, env: &mut Env) {
+        if env.now < self.rest_until {
+            return;
+        }
+        let began = *self.began.get_or_insert(env.now);
+        let rest = Fences::new(&self.next, None);
+        let mut leaves = core.state.nodes.overlapping(Level::LEAF, &rest);
+        for leaf in leaves.by_ref().take(SCRUBS_A_TICK).filter_map(Node::leaf) {
+            leaf.pages().for_each(|page| env.pages.verify(page));
+        }
+        match leaves.next() {
+            Some(node) => self.next = node.fences().low.clone(),
+            None => {
+                let rest_until = env.now + ((env.now - began) * REST_FACTOR).max(SHORTEST_REST);
+                *self = Scrub { rest_until, ..Scrub::default() };
+            }
+        }
+    }
+}

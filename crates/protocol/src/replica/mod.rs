@@ -1,0 +1,365 @@
+//! One machine's replica of one group.
+//!
+//! [`Replica`] only directs traffic. Each concern has a module that owns its state: [`election`], [`rejoin`],
+//! [`snapshot`], [`mend`], and for as long as the replica leads, [`leader`].
+
+mod balance;
+mod election;
+mod leader;
+mod mates;
+mod membership;
+mod mend;
+mod rejoin;
+mod rounds;
+mod serve;
+mod snapshot;
+mod succession;
+
+use std::borrow::Cow;
+
+use rightlink_tree::GroupId;
+use serde::{Deserialize, Serialize};
+
+use self::election::Election;
+use self::leader::Leader;
+pub use self::mates::Standing;
+use self::mates::{Ability, Mates};
+use self::mend::{MendMessage, Mender};
+use self::rejoin::{Proof, RejoinMessage};
+use self::rounds::Round;
+use self::snapshot::{Intake, SnapshotMessage};
+use crate::admin::ReplicaStatus;
+use crate::consensus::{Ballot, Consensus, Kind, Payload, Position, RaftMessage};
+use crate::env::Env;
+use crate::message::Message;
+use crate::ops::handoff::HandoffMessage;
+use crate::persist::checkpoint::{Checkpoint, Checkpoints, Row};
+use crate::persist::recovery::RecoveredReplica;
+use crate::query::{Answer, ErrandId, Outlook, Query};
+use crate::state::GroupState;
+use crate::{MachineId, Term, codec, ops};
+
+/// How much of its log a replica keeps in memory for members that lag, and for one that takes a snapshot.
+const TAIL_BYTES: usize = 8 << 20;
+const TAIL_BYTES_IN_SNAPSHOT: usize = 32 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReplicaMessage {
+    Raft(RaftMessage),
+    /// Is this still the newest term that you know?
+    Confirm(Term, Round),
+    Confirmed(Term, Round),
+    Rejoin(RejoinMessage),
+    Snapshot(SnapshotMessage),
+    Mend(MendMessage),
+}
+
+/// What every role of a replica works on.
+pub struct Core {
+    pub consensus: Consensus,
+    pub state: GroupState,
+    mates: Mates,
+}
+
+impl Core {
+    /// Until it has applied an entry of its own term, a leader may lack what earlier ones acknowledged.
+    pub fn is_current(&self) -> bool {
+        self.consensus.leads() && self.consensus.applied().term == self.consensus.term()
+    }
+
+    fn send(&self, to: MachineId, message: ReplicaMessage, env: &mut Env) {
+        env.send(to, Message::Replica(self.state.group(), message));
+    }
+
+    /// Whether a majority, counting this replica, is in touch and at least as able as `ability`.
+    fn hears_majority(&self, ability: Ability, env: &Env) -> bool {
+        let able = |voter| {
+            voter == env.me || self.mates.live(voter, env).is_some_and(|mate| mate.ability >= ability)
+        };
+        self.consensus.membership().has_majority(able)
+    }
+}
+
+pub struct Replica {
+    core: Core,
+    proof: Proof,
+    election: Election,
+    intake: Intake,
+    mender: Mender,
+    leader: Option<Leader>,
+    /// What was applied, logged, voted and forgotten at the last checkpoint. If that stands, so does its row.
+    checkpointed: Option<(Position, Position, Ballot, bool)>,
+}
+
+impl Replica {
+    pub fn new(recovered: RecoveredReplica, env: &mut Env) -> Replica {
+        let RecoveredReplica { saved, state, forgetful, proven } = recovered;
+        let group = state.group();
+        env.pulse_now = true;
+        Replica {
+            core: Core { consensus: Consensus::new(group, env.me, saved), state, mates: Mates::default() },
+            proof: Proof::new(proven, forgetful, env),
+            election: Election::new(group, env),
+            intake: Intake::default(),
+            mender: Mender::default(),
+            leader: None,
+            checkpointed: None,
+        }
+    }
+
+    pub fn core(&self) -> &Core {
+        &self.core
+    }
+
+    pub fn state_mut(&mut self) -> &mut GroupState {
+        &mut self.core.state
+    }
+
+    pub fn into_state(self) -> GroupState {
+        self.core.state
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.proof.ability() == Ability::Proven
+    }
+
+    pub fn leads(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    pub fn outlook(&self, env: &Env) -> Outlook {
+        let followed = self.core.consensus.leader().filter(|&leader| leader != env.me);
+        match (&self.leader, followed) {
+            (Some(leader), _) if leader.is_serving() => Outlook::Leading,
+            (None, Some(leader)) if self.core.mates.live(leader, env).is_some() => Outlook::Following(leader),
+            _ if self.proof.ability() > Ability::Asking
+                && self.core.hears_majority(Ability::CatchingUp, env) =>
+            {
+                Outlook::Electing
+            }
+            _ => Outlook::NoMajority,
+        }
+    }
+
+    pub fn handle_query(&mut self, query: Query, env: &mut Env) {
+        match &mut self.leader {
+            Some(leader) if leader.is_serving() => leader.handle_query(query, &mut self.core, env),
+            _ => env.answer(query, Answer::NotLeader(self.outlook(env))),
+        }
+    }
+
+    pub fn handle_handoff(&mut self, from: (MachineId, GroupId), message: HandoffMessage, env: &mut Env) {
+        match &mut self.leader {
+            Some(leader) if leader.is_serving() => leader.handle_handoff(from, message, &self.core, env),
+            _ => env.send(from.0, Message::Outlook(self.core.state.group(), self.outlook(env))),
+        }
+    }
+
+    pub fn handle_errand(&mut self, id: ErrandId, delivered: bool) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_errand(id, delivered);
+        }
+    }
+
+    pub fn handle_message(&mut self, from: MachineId, message: ReplicaMessage, env: &mut Env) {
+        match message {
+            ReplicaMessage::Raft(message) => self.handle_raft(from, message, env),
+            ReplicaMessage::Confirm(term, round) => {
+                if self.is_proven() && term == self.core.consensus.term() {
+                    self.core.send(from, ReplicaMessage::Confirmed(term, round), env);
+                }
+            }
+            ReplicaMessage::Rejoin(message) => self.proof.handle(from, message, &mut self.core, env),
+            ReplicaMessage::Mend(message) => self.mender.handle(from, message, &mut self.core, env),
+            ReplicaMessage::Snapshot(SnapshotMessage::Fetch(fetch)) => {
+                if let Some(leader) = &mut self.leader {
+                    leader.snapshots.handle_fetch(from, fetch, &self.core, env);
+                }
+            }
+            ReplicaMessage::Snapshot(message) => {
+                if self.proof.ability() > Ability::Asking && self.leader.is_none() {
+                    self.intake.handle(from, message, &mut self.core, env);
+                }
+            }
+            ReplicaMessage::Confirmed(term, round) => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
+                    leader.rounds.handle_confirmed(from, round);
+                }
+            }
+        }
+    }
+
+    fn handle_raft(&mut self, from: MachineId, message: RaftMessage, env: &mut Env) {
+        // A follower whose disk has fallen far behind would only fill its memory.
+        let swamped = message.kind == Kind::Append && Checkpoints::is_backlog(env);
+        if swamped || self.intake.is_installing() || !self.proof.admits(&message) {
+            return;
+        }
+        if self.election.admits(from, &message, &self.core, env) {
+            self.core.consensus.step(from, message);
+        }
+    }
+
+    pub fn handle_standing(&mut self, from: MachineId, standing: Standing, env: &mut Env) {
+        if self.proof.ability() > Ability::Asking && !self.intake.is_installing() {
+            self.election.handle_standing(from, &standing, &mut self.core, env);
+        }
+        self.core.mates.hear(from, standing, env.now);
+    }
+
+    pub fn handle_link_closed(&mut self, peer: MachineId, env: &mut Env) {
+        if self.core.consensus.leader() == Some(peer) {
+            self.election.lose_leader(peer, &mut self.core, env);
+        }
+    }
+
+    pub fn handle_restart(&mut self, peer: MachineId, env: &mut Env) {
+        self.handle_link_closed(peer, env);
+        self.core.consensus.handle_restart(peer);
+        self.core.mates.forget(peer);
+        self.proof.handle_restart(peer);
+    }
+
+    pub fn handle_logged(&mut self, env: &Env) {
+        self.core.consensus.handle_logged(env.log.synced());
+    }
+
+    /// The operator's word stands in for that of members who cannot give theirs.
+    pub fn vouch(&mut self) {
+        self.proof.vouch();
+    }
+
+    /// The machines that should get this replica's pulse.
+    pub fn mates(&self, env: &Env) -> Vec<MachineId> {
+        self.core.mates.all(&self.core, env)
+    }
+
+    pub fn standing_for(&self, mate: MachineId, env: &Env) -> Standing {
+        Standing::new(&self.core, self.proof.ability(), mate, env)
+    }
+
+    /// Whether the group has gone on without this replica, so that it can be dropped.
+    pub fn is_dismissed(&self, env: &Env) -> bool {
+        !env.roster.members_of(self.core.state.group()).contains(&env.me)
+            && self.core.mates.dismiss(&self.core, env)
+    }
+
+    pub fn tick(&mut self, env: &mut Env) {
+        self.core.mates.expire(env.now);
+        if !self.intake.is_installing() {
+            self.proof.tick(&mut self.core, env);
+        }
+        self.intake.tick(&self.core, env);
+        self.mender.tick(&mut self.core, env);
+        self.change_role(env);
+        if let Some(leader) = &mut self.leader {
+            leader.tick(&mut self.core, env);
+        }
+        let in_snapshot = self.leader.as_ref().is_some_and(|leader| leader.snapshots.is_sending());
+        let everyone_has = self.core.mates.committed_by_all(&self.core, env);
+        self.core.consensus.trim(everyone_has, if in_snapshot { TAIL_BYTES_IN_SNAPSHOT } else { TAIL_BYTES });
+    }
+
+    pub fn poll(&mut self, env: &mut Env) {
+        if !self.intake.is_installing() {
+            self.proof.poll(&mut self.core, env);
+            if self.is_proven() {
+                self.election.poll(&mut self.core, env);
+            }
+        }
+        self.change_role(env);
+        self.apply_committed(env);
+        self.change_role(env);
+        if let Some(leader) = &mut self.leader {
+            leader.poll(&mut self.core, env);
+        }
+        self.intake.poll(&self.core, env);
+        self.mender.poll(&mut self.core, env);
+
+        let (group, proven) = (self.core.state.group(), self.is_proven());
+        self.core.consensus.flush(&mut env.log, |to, message| {
+            let message = if proven { message } else { rejoin::without_weight(message) };
+            env.peers.send(to, Message::Replica(group, ReplicaMessage::Raft(message)));
+        });
+    }
+
+    /// A [`Leader`] lives for exactly one term of leadership.
+    fn change_role(&mut self, env: &mut Env) {
+        let consensus = &mut self.core.consensus;
+        if consensus.leads() && !consensus.membership().voters.contains(&env.me) {
+            consensus.follow(consensus.term(), None);
+        }
+        let leads_in = consensus.leads().then(|| consensus.term());
+        if let Some(leader) = self.leader.take_if(|leader| Some(leader.term) != leads_in) {
+            self.election.defer(env);
+            leader.resign(self.outlook(env), env);
+        }
+        if leads_in.is_some() && self.leader.is_none() {
+            self.leader = Some(Leader::new(&self.core, env));
+        }
+    }
+
+    fn apply_committed(&mut self, env: &mut Env) {
+        while let Some((index, payload)) = self.core.consensus.next_committed() {
+            let Payload::Commands(commands) = payload else {
+                env.pulse_now = true;
+                continue;
+            };
+            let waiters = self.leader.as_mut().map(|leader| leader.take_waiters(index));
+            let (mut commands, mut waiters) = (&commands[..], waiters.into_iter().flatten());
+            while !commands.is_empty() {
+                let command = codec::decode_next(&mut commands).expect("a leader encoded it");
+                let applied = ops::apply(command, index, &mut self.core.state);
+                if let (Some(leader), Some(waiter)) = (&mut self.leader, waiters.next()) {
+                    leader.handle_applied(waiter, applied, &self.core, env);
+                }
+            }
+        }
+    }
+
+    pub fn awaits_checkpoint(&self) -> bool {
+        self.intake.awaits_checkpoint()
+    }
+
+    pub fn checkpoint(&mut self, checkpoint: &mut Checkpoint, env: &mut Env) {
+        let Core { consensus, state, .. } = &mut self.core;
+        self.mender.tidy(checkpoint.put_nodes(&mut state.nodes, env));
+        let (saved, forgetful) = (consensus.save(), self.proof.is_forgetful());
+        let summary = Some((saved.applied, consensus.last(), saved.ballot, forgetful));
+        if std::mem::replace(&mut self.checkpointed, summary) != summary {
+            checkpoint.put(&Row::Group {
+                group: state.group(),
+                saved,
+                forgetful,
+                ledger: Cow::Borrowed(&state.ledger),
+            });
+        }
+        self.intake.handle_checkpoint_taken();
+    }
+
+    pub fn handle_checkpoint_durable(&mut self, env: &mut Env) {
+        self.intake.handle_checkpoint_durable(&mut self.core, env);
+    }
+
+    pub fn status(&self, env: &Env) -> ReplicaStatus {
+        let Core { consensus, state, .. } = &self.core;
+        let leads = self.outlook(env) == Outlook::Leading;
+        ReplicaStatus {
+            group: state.group(),
+            term: consensus.term(),
+            leader: consensus.leader(),
+            serving: leads && self.core.is_current(),
+            proof: self.proof.status(&self.core, env),
+            voters: consensus.membership().voters.clone(),
+            learners: consensus.membership().learners.clone(),
+            applied: consensus.applied().index,
+            nodes: state.nodes.count_by_level(),
+            records: state.nodes.total().records as u64,
+            bytes: state.nodes.total().bytes as u64,
+            unposted: state.nodes.with_duties().len() as u64,
+            handoffs: state.ledger.handoffs.outgoing().len() as u64,
+            damaged_pages: self.mender.damaged() as u64,
+            load: env.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate),
+        }
+    }
+}

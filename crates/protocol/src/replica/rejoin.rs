@@ -1,0 +1,224 @@
+//! Rule 9: a replica takes part only with proof that its disk has forgotten nothing.
+//!
+//! A disk that was restored from a backup looks sound, but its replica may have voted or acknowledged since.
+//! Usually the mark settles the matter at start-up (see [`crate::persist::recovery`]). Otherwise the replica
+//! needs the others' word. Whatever it promised, it promised to one of them, so:
+//!
+//! 1. It asks every other voter for its term and its last position, and takes no part until all have said.
+//! 2. It never again votes in a term up to the highest reported.
+//! 3. It is proven once its log is as new as the newest reported. Until then it does not campaign or
+//!    confirm reads, its acknowledgments commit nothing, and it votes only for a log that is that new.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ability, Core, ReplicaMessage};
+use crate::admin::ProofStatus;
+use crate::consensus::{Kind, Membership, Position, RaftMessage};
+use crate::env::Env;
+use crate::persist::LogRecord;
+use crate::{MachineId, Term};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RejoinMessage {
+    /// The number is drawn afresh, so that a report from before the disk was lost cannot pass for an answer.
+    Ask(u64),
+    Report(u64, Box<Report>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    term: Term,
+    last: Position,
+    membership: Membership,
+    /// Memberships in its log that it has not applied. Another replica may have.
+    coming: Vec<Membership>,
+    forgetful: bool,
+}
+
+/// `None` once the disk is proven.
+pub struct Proof(Option<Inquiry>);
+
+struct Inquiry {
+    number: u64,
+    /// This replica knows that it has lost data.
+    forgetful: bool,
+    reports: BTreeMap<MachineId, Report>,
+    /// Set once the reports suffice: the log that this replica must match.
+    newest: Option<Position>,
+    vouched: bool,
+}
+
+impl Report {
+    fn of(core: &Core, forgetful: bool) -> Report {
+        let consensus = &core.consensus;
+        let (membership, coming) = (consensus.membership().clone(), consensus.coming_memberships().collect());
+        Report { term: consensus.term(), last: consensus.last(), membership, coming, forgetful }
+    }
+}
+
+impl Proof {
+    pub fn new(proven: bool, forgetful: bool, env: &mut Env) -> Proof {
+        let number = env.rng.u64(..);
+        Proof((!proven).then(|| Inquiry {
+            number,
+            forgetful,
+            reports: BTreeMap::new(),
+            newest: None,
+            vouched: false,
+        }))
+    }
+
+    pub fn ability(&self) -> Ability {
+        match &self.0 {
+            None => Ability::Proven,
+            Some(Inquiry { newest: Some(_), .. }) => Ability::CatchingUp,
+            Some(_) => Ability::Asking,
+        }
+    }
+
+    pub fn is_forgetful(&self) -> bool {
+        self.0.as_ref().is_some_and(|inquiry| inquiry.forgetful)
+    }
+
+    pub fn admits(&self, message: &RaftMessage) -> bool {
+        let Some(inquiry) = &self.0 else { return true };
+        inquiry.newest.is_some_and(|newest| match message.kind {
+            Kind::Append | Kind::Heartbeat => true,
+            // After a power cut there is no leader to catch up from, so one has to be elected first.
+            Kind::PreVote | Kind::Vote | Kind::SuccessorVote => message.position >= newest,
+            _ => false,
+        })
+    }
+
+    pub fn handle(&mut self, from: MachineId, message: RejoinMessage, core: &mut Core, env: &mut Env) {
+        match (message, &mut self.0) {
+            (RejoinMessage::Ask(number), _) => {
+                let report = Box::new(Report::of(core, self.is_forgetful()));
+                core.send(from, ReplicaMessage::Rejoin(RejoinMessage::Report(number, report)), env);
+            }
+            (RejoinMessage::Report(number, report), Some(inquiry)) if number == inquiry.number => {
+                // Under load, a goal that moved with every report would never be reached.
+                if inquiry.newest.is_none() || !inquiry.reports.contains_key(&from) {
+                    inquiry.reports.insert(from, *report);
+                    inquiry.conclude(core, env);
+                }
+            }
+            (RejoinMessage::Report(..), _) => {}
+        }
+    }
+
+    /// A witness that starts again may have lost the unsynced end of the log that it reported. Ask it anew,
+    /// or no log might ever be new enough.
+    pub fn handle_restart(&mut self, peer: MachineId) {
+        if let Some(inquiry) = &mut self.0 {
+            inquiry.reports.remove(&peer);
+        }
+    }
+
+    pub fn vouch(&mut self) {
+        if let Some(inquiry) = &mut self.0 {
+            inquiry.vouched = true;
+        }
+    }
+
+    pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
+        let Some(inquiry) = &mut self.0 else { return };
+        let mut witnesses = inquiry.witnesses(core, env).voters;
+        witnesses.extend(core.mates.all(core, env));
+        witnesses.retain(|witness| inquiry.newest.is_none() || !inquiry.reports.contains_key(witness));
+        for witness in witnesses {
+            core.send(witness, ReplicaMessage::Rejoin(RejoinMessage::Ask(inquiry.number)), env);
+        }
+        if inquiry.newest.is_none() {
+            inquiry.conclude(core, env);
+        }
+    }
+
+    pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
+        let caught_up = |inquiry: &mut Inquiry| {
+            inquiry.newest.is_some_and(|newest| core.consensus.last_synced() >= newest)
+        };
+        if self.0.take_if(caught_up).is_some() {
+            // The batch that holds this record also enters the group in the mark.
+            core.consensus
+                .record(&LogRecord::Forgetful { group: core.state.group(), forgetful: false }, &mut env.log);
+            env.pulse_now = true;
+        }
+    }
+
+    pub fn status(&self, core: &Core, env: &Env) -> ProofStatus {
+        match &self.0 {
+            None => ProofStatus::Proven,
+            Some(inquiry) if inquiry.newest.is_some() => ProofStatus::CatchingUp,
+            Some(inquiry) => inquiry.obstacle(core, env).unwrap_or(ProofStatus::CatchingUp),
+        }
+    }
+}
+
+struct Witnesses {
+    /// Without this replica.
+    voters: BTreeSet<MachineId>,
+    is_voter: bool,
+    /// How many voters may forget, with every committed entry still on another.
+    tolerated: usize,
+}
+
+impl Inquiry {
+    /// The voters of the newest membership that anyone has applied, and of any that may have followed it.
+    fn witnesses(&self, core: &Core, env: &Env) -> Witnesses {
+        let own = Report::of(core, self.forgetful);
+        let reports = || self.reports.values().chain([&own]);
+        let newest =
+            reports().map(|report| &report.membership).max_by_key(|membership| membership.generation);
+        let newest = newest.expect("there is our own");
+        let coming =
+            reports().flat_map(|report| &report.coming).filter(|next| next.generation > newest.generation);
+        let mut voters: BTreeSet<_> =
+            coming.chain([newest]).flat_map(|membership| membership.voters.clone()).collect();
+        if voters.is_empty() {
+            voters.extend(env.roster.members_of(core.state.group()));
+        }
+        let tolerated = voters.len() / 2;
+        Witnesses { is_voter: voters.remove(&env.me), voters, tolerated }
+    }
+
+    fn obstacle(&self, core: &Core, env: &Env) -> Option<ProofStatus> {
+        let Witnesses { voters, is_voter, tolerated } = self.witnesses(core, env);
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            voters.iter().partition(|voter| self.reports.contains_key(voter));
+        let lossy = heard.iter().filter(|voter| self.reports[voter].forgetful).count();
+        let forgetful = self.forgetful;
+        // A voter needs them all: the one that stays silent may be the one that holds its forgotten vote.
+        // A newcomer has promised nothing, and needs only enough to meet every majority.
+        let has_word = if is_voter {
+            silent.is_empty()
+        } else {
+            !voters.is_empty() && silent.len() + lossy <= tolerated
+        };
+        if !has_word {
+            return Some(ProofStatus::AwaitingWord { from: silent, forgetful });
+        }
+        (lossy + usize::from(forgetful && is_voter) > tolerated)
+            .then_some(ProofStatus::MajorityForgot { forgetful })
+    }
+
+    fn conclude(&mut self, core: &mut Core, env: &mut Env) {
+        if self.vouched || self.obstacle(core, env).is_none() {
+            core.consensus
+                .abstain_through(self.reports.values().map(|report| report.term).max().unwrap_or_default());
+            self.newest = Some(self.reports.values().map(|report| report.last).max().unwrap_or_default());
+            env.pulse_now = true;
+        }
+    }
+}
+
+/// An unproven replica's acknowledgment stops at what is committed already. The leader keeps sending, and
+/// can commit nothing on the strength of it.
+pub fn without_weight(mut message: RaftMessage) -> RaftMessage {
+    if message.kind == Kind::AppendReply && message.rejected.is_none() {
+        message.position.index = message.position.index.min(message.committed.index);
+    }
+    message
+}

@@ -1,0 +1,96 @@
+//! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
+
+use rightlink_tree::{Fact, Fences, Level, Point};
+use rightlink_wire::{Op, Outcome, Write};
+
+use crate::env::Env;
+use crate::ops::Command;
+use crate::ops::read::{Miss, Reader};
+use crate::query::{Answer, Ask, Asker, Found, Query};
+use crate::state::GroupState;
+
+/// The log's form of a query that changes something.
+pub fn command(query: &Query) -> Command<'_> {
+    match &query.ask {
+        Ask::Op(Op::Write { id, write }) => {
+            let id = id.expect("the machine that took the write gave it an id");
+            match write {
+                Write::Put { key, value } => Command::Write { id, key, value: Some(value) },
+                Write::Delete { key } => Command::Write { id, key, value: None },
+                Write::Clear { from, to } => Command::Clear { id, fences: Fences::new(from, to.as_deref()) },
+            }
+        }
+        Ask::Post(facts) => Command::Post(facts.clone()),
+        Ask::Relink(fact) => Command::Relink(fact.clone()),
+        Ask::Roster(change) => Command::Roster(change.clone()),
+        Ask::Op(_) | Ask::Descend(..) => unreachable!("a read needs no log entry"),
+    }
+}
+
+/// Serves a read whose round has been confirmed.
+pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
+    let mut reader = Reader { nodes: &mut state.nodes, pages: &mut env.pages, cache: &mut env.cache };
+    match &query.ask {
+        Ask::Op(Op::Get { key }) => reader.get(key),
+        Ask::Op(Op::Scan(scan)) => reader.scan(scan, patient),
+        Ask::Op(Op::Locate { key }) if reader.nodes.serves(Level::LEAF, Point::At(key)) => {
+            Ok(Outcome::Located { path: Vec::new() })
+        }
+        _ => Err(Miss::Elsewhere),
+    }
+}
+
+/// Answers with `outcome`, and with the facts that spare the asker its next search.
+pub fn finish(query: Query, outcome: Outcome, state: &GroupState, env: &mut Env) {
+    let needs_route = !matches!(query.asker, Asker::Client { knows_route: true, .. });
+    let found = query.ask.place().filter(|_| needs_route).and_then(|(level, point)| {
+        let leaf = state.nodes.serving(level, point)?.header.fact(state.group());
+        Some(Box::new(Found { leaf, extent: state.nodes.extent(level, point)? }))
+    });
+    // The group found the leaf by its index, which is the same as following its right links to the end.
+    let moved_right = query
+        .followed()
+        .zip(found.as_ref())
+        .is_some_and(|(sent_to, found)| sent_to.fences.low < found.leaf.fences.low);
+    env.counters.moves_right += u64::from(moved_right);
+    env.answer(query, Answer::Done { outcome, found });
+}
+
+/// One step down the tree, from an interior node that this group serves.
+pub fn descend(level: Level, point: Point<'_>, state: &GroupState) -> Answer {
+    let Some(node) = state.nodes.serving(level, point) else { return Answer::NotHere };
+    let child = node.children().and_then(|children| children.covering(point));
+    Answer::Child(child.cloned().into_iter().chain([node.header.fact(state.group())]).collect())
+}
+
+/// Rule 4: where a search should go for a point that this group does not serve.
+pub fn redirect(
+    level: Level,
+    point: Point<'_>,
+    followed: Option<&Fact>,
+    expected: bool,
+    state: &GroupState,
+) -> Answer {
+    match state.ledger.handoffs.forwarding(level, point) {
+        Some(fact) if followed.is_none_or(|followed| followed.version < fact.version) => {
+            Answer::Moved(fact.clone())
+        }
+        // The search knows of a later move than the last one from here, so that move leads back here.
+        Some(_) => Answer::NotYet,
+        None if expected => Answer::NotYet,
+        None => followed
+            .and_then(|followed| right_link(point, followed, state))
+            .map_or(Answer::NotHere, Answer::Right),
+    }
+}
+
+/// The link out of the rightmost part of the followed node that is still here.
+fn right_link(point: Point<'_>, followed: &Fact, state: &GroupState) -> Option<Fact> {
+    let part = state
+        .nodes
+        .nearest_left(followed.level, point)
+        .filter(|node| node.fences().overlaps(&followed.fences))?;
+    let (link, low) = (part.header.right?, part.fences().high.key()?.clone());
+    let fences = Fences { low, high: followed.fences.high.clone() };
+    Some(Fact { level: followed.level, fences, version: link.version, group: link.group })
+}

@@ -1,0 +1,84 @@
+//! How a leader keeps its followers with it, and when it steps down or hands over.
+
+use std::time::Duration;
+
+use super::{Ability, Core};
+use crate::env::Env;
+use crate::peers::SILENCE;
+use crate::{MachineId, Time};
+
+/// Writes wait while the lead is handed over, so an attempt that stalls is given up.
+const HAND_OVER_LIMIT: Duration = Duration::from_millis(150);
+/// How long the roster's choice must have been ready before it gets the lead back.
+const STEADY: Duration = Duration::from_secs(2);
+/// A successor may be this many entries behind.
+const NEAR: u64 = 64;
+
+pub struct Succession {
+    elected_at: Time,
+    handing_over_since: Time,
+    /// The member that should be leading instead, and when it may.
+    heir: Option<(MachineId, Time)>,
+}
+
+impl Succession {
+    pub fn new(now: Time) -> Succession {
+        Succession { elected_at: now, handing_over_since: now, heir: None }
+    }
+
+    /// Whether the followers' pulses have had time to show the election.
+    pub fn has_settled(&self, now: Time) -> bool {
+        now - self.elected_at >= SILENCE
+    }
+
+    pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
+        if self.has_settled(env.now) && !core.hears_majority(Ability::CatchingUp, env) {
+            return core.consensus.follow(core.consensus.term(), None);
+        }
+        if any_follower_lags(core, env) {
+            core.consensus.ping();
+        }
+        if core.consensus.is_handing_over() {
+            if env.now - self.handing_over_since >= HAND_OVER_LIMIT {
+                core.consensus.hand_over(None);
+                self.heir = self.heir.map(|(heir, _)| (heir, env.now + STEADY));
+            }
+        } else if let Some(heir) = self.heir_due(core, env) {
+            self.handing_over_since = env.now;
+            core.consensus.hand_over(Some(heir));
+        }
+    }
+
+    fn heir_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {
+        let listed = env.roster.members_of(core.state.group());
+        let fit = env.health.is_fit(env.now);
+        let mut ahead = listed.iter().copied().take_while(|&member| !fit || member != env.me);
+        let heir = ahead.find(|&member| can_succeed(member, core, env));
+        let due = env.now + if fit { STEADY } else { Duration::ZERO };
+        self.heir = heir.map(|heir| match self.heir {
+            Some((same, since)) if same == heir && (fit || !env.health.retiring) => (heir, since),
+            _ => (heir, due),
+        });
+        self.heir.filter(|&(_, due)| env.now >= due).map(|(heir, _)| heir)
+    }
+}
+
+fn can_succeed(member: MachineId, core: &Core, env: &Env) -> bool {
+    let consensus = &core.consensus;
+    let willing =
+        |mate: &super::Standing| mate.ability == Ability::Proven && (mate.fit_to_lead || env.health.retiring);
+    consensus.membership().voters.contains(&member)
+        && core.mates.live(member, env).is_some_and(willing)
+        && consensus.matched(member).0 + NEAR >= consensus.last().index.0
+}
+
+/// While all are up to date, pulses are the only heartbeat.
+fn any_follower_lags(core: &Core, env: &Env) -> bool {
+    let consensus = &core.consensus;
+    consensus.membership().members().any(|member| {
+        let behind = |mate: &super::Standing| mate.committed < consensus.committed();
+        core.mates
+            .live(member, env)
+            .is_some_and(|mate| behind(mate) || consensus.matched(member) < consensus.last().index)
+    })
+}

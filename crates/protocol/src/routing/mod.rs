@@ -1,0 +1,17 @@
+//! Finding the group that holds a key, on behalf of a client or a leader. All that is kept here is a hint
+//! (Rule 1): wrong or missing, it costs hops and never an answer.
+
+mod copies;
+mod relay;
+mod search;
+mod searches;
+mod survey;
+mod trail;
+mod whereabouts;
+
+pub use copies::Copies;
+pub use relay::{RelayMessage, Relays};
+pub use search::Guide;
+pub use searches::{Finished, Owner, Searches};
+pub use survey::Survey;
+pub use whereabouts::{Target, Whereabouts};

@@ -1,0 +1,277 @@
+//! One search, step by step.
+
+use std::time::Duration;
+
+use rightlink_tree::{Fact, GroupId, Level, Point};
+use rightlink_wire::{Failure, FailureKind, Op, Outcome};
+
+use super::survey::Finding;
+use super::trail::Trail;
+use super::{Copies, Owner, Relays, Survey, Target};
+use crate::env::Env;
+use crate::message::Message;
+use crate::query::{Answer, Ask, Found, Outlook, SearchId, Ticket};
+use crate::roster::ROSTER_GROUP;
+use crate::{MachineId, Time};
+
+const GIVE_UP: Duration = Duration::from_millis(1200);
+/// How long to wait for an answer from a machine that is silent, and from one that is only busy.
+const SILENT_TIMEOUT: Duration = Duration::from_millis(100);
+const BUSY_TIMEOUT: Duration = Duration::from_millis(400);
+const PAUSE: Duration = Duration::from_millis(10);
+/// After so many fruitless rounds, the facts that a search needs may be on machines that are down.
+const RESTARTS_BEFORE_SURVEY: u32 = 3;
+
+/// All that a search consults.
+pub struct Guide<'a> {
+    pub copies: &'a mut Copies,
+    pub relays: &'a mut Relays,
+    pub survey: &'a mut Survey,
+    /// What this machine's own replicas know.
+    pub local: &'a dyn Fn(Level, Point<'_>) -> Option<Fact>,
+    pub env: &'a mut Env,
+}
+
+pub struct Search {
+    pub owner: Owner,
+    ask: Ask,
+    began: Time,
+    pub wake: Time,
+    trail: Trail,
+    step: u32,
+    asking: Option<Asking>,
+    /// Groups that a survey named, and that did not have the key.
+    surveyed: Vec<GroupId>,
+    /// The steps that carried the write and have not been answered with a clear no.
+    maybe_applied: Vec<u32>,
+    pub forwards: u32,
+    pub root_restarts: u32,
+}
+
+struct Asking {
+    group: GroupId,
+    lead: Option<Fact>,
+    machine: MachineId,
+    since: Time,
+}
+
+/// What a search does next.
+pub enum Next {
+    Wait(Duration),
+    /// Until a leader is found.
+    Stall,
+    /// With the facts that the leader sent, and the leader.
+    End(Outcome, Option<(Box<Found>, MachineId)>),
+}
+
+impl Search {
+    pub fn new(owner: Owner, ask: Ask, now: Time) -> Search {
+        Search {
+            owner,
+            ask,
+            began: now,
+            wake: now,
+            trail: Trail::default(),
+            step: 0,
+            asking: None,
+            surveyed: Vec::new(),
+            maybe_applied: Vec::new(),
+            forwards: 0,
+            root_restarts: 0,
+        }
+    }
+
+    pub fn waits_for(&self, machine: MachineId) -> bool {
+        self.asking.as_ref().is_some_and(|asking| asking.machine == machine)
+    }
+
+    pub fn wake_up(&mut self, id: SearchId, guide: &mut Guide<'_>) -> Next {
+        if let Some(Asking { group, machine, since, .. }) = self.asking {
+            let (waited, env) = (guide.env.now - since, &mut *guide.env);
+            let silent = machine != env.me && !env.peers.heard_within(SILENT_TIMEOUT, env.now, machine);
+            let lost = env.peers.is_closed(machine) || (silent && waited >= SILENT_TIMEOUT);
+            if !lost && waited < BUSY_TIMEOUT {
+                return Next::Wait(SILENT_TIMEOUT);
+            }
+            if env.leader_of(group) == Target::Leader(machine) {
+                env.doubt(group);
+            }
+        }
+        self.advance(id, guide)
+    }
+
+    /// Takes the next step.
+    pub fn advance(&mut self, id: SearchId, guide: &mut Guide<'_>) -> Next {
+        self.asking = None;
+        if guide.env.now - self.began >= GIVE_UP {
+            return self.fail(FailureKind::Busy, "the key's group could not be reached in time".into(), None);
+        }
+        let lead = match self.choose_lead(guide) {
+            Ok(lead) => lead,
+            Err(next) => return next,
+        };
+        let group = lead.as_ref().map_or(ROSTER_GROUP, |lead| lead.group);
+        match guide.env.leader_of(group) {
+            Target::Leader(machine) => {
+                self.ask(id, Asking { group, lead, machine, since: guide.env.now }, guide.env)
+            }
+            Target::Seeking => Next::Stall,
+            Target::Down => self.refuse(group, lead.as_ref(), guide.env),
+        }
+    }
+
+    /// The fact to follow. The roster needs none.
+    fn choose_lead(&mut self, guide: &mut Guide<'_>) -> Result<Option<Fact>, Next> {
+        let Some((level, point)) = self.ask.place() else { return Ok(None) };
+        let known = |level| {
+            (guide.local)(level, point)
+                .into_iter()
+                .chain(guide.copies.covering(level, point).cloned())
+                .max_by_key(Fact::link)
+        };
+        let lead = self.trail.lead(level, guide.copies.root_level(), known);
+        let dead_end = match &lead {
+            Some(fact) if guide.env.leader_of(fact.group) != Target::Down => return Ok(lead),
+            Some(fact) => Some(fact.group),
+            None if self.root_restarts >= RESTARTS_BEFORE_SURVEY => None,
+            None => return Err(self.restart(guide.env)),
+        };
+        match guide.survey.find(dead_end, level, point, guide.env) {
+            Finding::Pending => Err(Next::Wait(PAUSE)),
+            Finding::HeldBy(fact) if !self.surveyed.contains(&fact.group) => Ok(Some(fact)),
+            _ if lead.is_some() => Ok(lead),
+            _ => Err(self.restart(guide.env)),
+        }
+    }
+
+    /// Every lead is spent, so the facts that the search needs are still on their way.
+    fn restart(&mut self, env: &mut Env) -> Next {
+        env.counters.root_restarts += u64::from(matches!(self.owner, Owner::Client(..)));
+        self.root_restarts += 1;
+        (self.trail, self.surveyed) = Default::default();
+        Next::Wait(PAUSE * self.root_restarts.min(8))
+    }
+
+    fn ask(&mut self, id: SearchId, asking: Asking, env: &mut Env) -> Next {
+        self.step += 1;
+        let ask = match (self.ask.place(), &asking.lead, &self.ask) {
+            (Some((level, point)), Some(lead), _) if lead.level > level => {
+                Ask::Descend(lead.level, point.into())
+            }
+            // A write that goes to a dead machine can no longer be refused, so find a live leader first.
+            (.., Ask::Op(Op::Write { write, .. })) if !env.whereabouts.is_fresh(asking.group, env.now) => {
+                Ask::Op(Op::Locate { key: write.key().clone() })
+            }
+            _ => self.ask.clone(),
+        };
+        if ask.is_write() || matches!(ask, Ask::Roster(_)) {
+            self.maybe_applied.push(self.step);
+        }
+        self.forwards += u32::from(asking.machine != env.me);
+        let (ticket, followed) = (Ticket { search: id, step: self.step }, asking.lead.clone().map(Box::new));
+        env.send(asking.machine, Message::Query { ticket, group: asking.group, ask, followed });
+        self.asking = Some(asking);
+        Next::Wait(SILENT_TIMEOUT)
+    }
+
+    /// `None` if the answer changes nothing.
+    pub fn handle_answer(
+        &mut self,
+        from: MachineId,
+        ticket: Ticket,
+        answer: Answer,
+        guide: &mut Guide<'_>,
+    ) -> Option<Next> {
+        let failure = match &answer {
+            Answer::Done { outcome: Outcome::Failed(failure), .. } => Some(failure.kind),
+            _ => None,
+        };
+        if failure != Some(FailureKind::Unknown) {
+            self.maybe_applied.retain(|&step| step != ticket.step);
+        }
+        let asking = self.asking.take_if(|_| ticket.step == self.step);
+        if let Some(Asking { group, .. }) = asking {
+            let outlook = if let Answer::NotLeader(outlook) = answer { outlook } else { Outlook::Leading };
+            let outlook = if failure == Some(FailureKind::Unknown) { Outlook::Electing } else { outlook };
+            guide.env.whereabouts.hear(group, from, outlook, guide.env.now, &guide.env.roster);
+        }
+        match answer {
+            Answer::Done { outcome: Outcome::Located { .. }, .. } if self.ask.is_write() => drop(asking?),
+            Answer::Done { outcome: Outcome::Failed(Failure { kind, message, .. }), .. } => {
+                asking?;
+                return Some(match kind {
+                    FailureKind::Busy | FailureKind::Unknown => Next::Wait(PAUSE),
+                    _ => self.fail(kind, message, None),
+                });
+            }
+            Answer::Done { outcome, found: facts } => {
+                facts.iter().for_each(|facts| guide.relays.learn(&facts.leaf, guide.copies));
+                return Some(Next::End(outcome, facts.map(|facts| (facts, from))));
+            }
+            other => return self.follow(asking?.lead, other, ticket.search, guide),
+        }
+        Some(self.advance(ticket.search, guide))
+    }
+
+    /// Goes on from an answer that is only a direction.
+    fn follow(
+        &mut self,
+        lead: Option<Fact>,
+        answer: Answer,
+        id: SearchId,
+        guide: &mut Guide<'_>,
+    ) -> Option<Next> {
+        let counters = &mut guide.env.counters;
+        match &answer {
+            Answer::Rest(facts) if facts.is_empty() => return Some(Next::End(Outcome::Written, None)),
+            Answer::NotYet => return Some(Next::Wait(PAUSE / 2)),
+            Answer::NotLeader(_) => return Some(self.advance(id, guide)),
+            Answer::Moved(_) => counters.moves_followed += 1,
+            Answer::Right(_) => counters.moves_right += 1,
+            Answer::NotHere => counters.moves_up += 1,
+            _ => {}
+        }
+        if let Some(lead) = lead {
+            self.trail.spend(&lead);
+            self.surveyed.extend((lead.version == Default::default()).then_some(lead.group));
+        }
+        match answer {
+            Answer::Rest(facts) => (self.ask, self.trail) = (Ask::Post(facts), Trail::default()),
+            Answer::Child(facts) => facts.iter().for_each(|fact| guide.relays.learn(fact, guide.copies)),
+            Answer::Moved(fact) => guide.relays.learn(&fact, guide.copies),
+            Answer::Right(link) => self.trail.move_right(link),
+            _ => {}
+        }
+        Some(self.advance(id, guide))
+    }
+
+    fn refuse(&self, group: GroupId, lead: Option<&Fact>, env: &mut Env) -> Next {
+        env.counters.refusals += 1;
+        let members = env.roster.members_of(group);
+        let is_silent = |&&member: &&MachineId| {
+            member != env.me && !env.peers.heard_within(BUSY_TIMEOUT, env.now, member)
+        };
+        let silent: Vec<&str> = members
+            .iter()
+            .filter(is_silent)
+            .filter_map(|&member| Some(&**env.roster.address_of(member)?))
+            .collect();
+        let message = match silent[..] {
+            [] => format!("group {group} has no majority of replicas that can vouch for their disks"),
+            _ => {
+                let (up, all) = (members.len() - silent.len(), members.len());
+                format!("group {group} has {up} of {all} replicas (unreachable: {})", silent.join(", "))
+            }
+        };
+        self.fail(FailureKind::Unavailable, message, lead.filter(|lead| lead.level == Level::LEAF))
+    }
+
+    /// Rule 8: a write is refused only if no attempt can ever apply.
+    fn fail(&self, kind: FailureKind, message: String, about: Option<&Fact>) -> Next {
+        let kind = if self.maybe_applied.is_empty() { kind } else { FailureKind::Unknown };
+        Next::End(
+            Outcome::Failed(Failure { kind, message, range: about.map(|fact| fact.fences.clone()) }),
+            None,
+        )
+    }
+}

@@ -1,0 +1,153 @@
+//! Searches: carrying a request from this machine to the group that can answer it.
+//!
+//! The machine asks one group at a time and each answer comes back to it. So it always knows which group is
+//! silent, its copies learn from every wrong turn, and it can say for certain whether a write may have been
+//! applied.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+use rightlink_wire::{FailureKind, Op, Outcome, SessionId, WriteId};
+
+use super::search::{Next, Search};
+use super::{Guide, Relays};
+use crate::env::Env;
+use crate::query::{Answer, Ask, ErrandId, Found, SearchId, Ticket};
+use crate::{ClientId, MachineId, Time};
+
+const MAX_SEARCHES: usize = 65_536;
+/// How often a search that waits for a leader looks whether the group has gone down.
+const STALL_CHECK: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug)]
+pub enum Owner {
+    Client(ClientId, u64),
+    Errand(GroupId, ErrandId),
+}
+
+pub struct Finished {
+    pub owner: Owner,
+    pub outcome: Outcome,
+    /// With the leader that answered.
+    pub found: Option<(Box<Found>, MachineId)>,
+    pub forwards: u32,
+    pub root_restarts: u32,
+}
+
+pub struct Searches {
+    /// The machine numbers the writes of simple clients under a session of its own.
+    session: SessionId,
+    next: SearchId,
+    active: BTreeMap<SearchId, Search>,
+    timers: BTreeSet<(Time, SearchId)>,
+    /// Those that wait for a leader to be found.
+    stalled: BTreeSet<SearchId>,
+    finished: Vec<Finished>,
+}
+
+impl Searches {
+    pub fn new(rng: &mut fastrand::Rng) -> Searches {
+        Searches {
+            session: SessionId(rng.u64(..)),
+            // An answer meant for an earlier start of this machine must match no search.
+            next: SearchId(rng.u64(..1 << 62)),
+            active: BTreeMap::new(),
+            timers: BTreeSet::new(),
+            stalled: BTreeSet::new(),
+            finished: Vec::new(),
+        }
+    }
+
+    pub fn begin(&mut self, owner: Owner, mut ask: Ask, guide: &mut Guide<'_>) {
+        let id = self.next;
+        self.next.0 += 1;
+        let mut refusal = (self.active.len() >= MAX_SEARCHES).then(|| {
+            Outcome::failed(
+                FailureKind::Overloaded,
+                "this machine is forwarding more requests than it can queue",
+            )
+        });
+        if let Ask::Op(Op::Write { id: unnamed @ None, .. }) = &mut ask {
+            let settled_below = self.active.keys().next().unwrap_or(&id).0;
+            let stamp = guide.env.clock.issue(guide.env.now);
+            *unnamed =
+                stamp.map(|stamp| WriteId { session: self.session, number: id.0, stamp, settled_below });
+            refusal = refusal.or(stamp
+                .is_none()
+                .then(|| Outcome::failed(FailureKind::Busy, "this machine has heard from no other yet")));
+        }
+        if let Some(outcome) = refusal {
+            return self.finished.push(Finished {
+                owner,
+                outcome,
+                found: None,
+                forwards: 0,
+                root_restarts: 0,
+            });
+        }
+        if let Ask::Op(op) = &ask
+            && let Some(parent) = op.point().and_then(|point| guide.copies.note_use(point, guide.env.now))
+        {
+            Relays::subscribe(&parent, guide.copies, guide.env);
+        }
+        let mut search = Search::new(owner, ask, guide.env.now);
+        let next = search.advance(id, guide);
+        self.active.insert(id, search);
+        self.proceed(id, next, guide.env);
+    }
+
+    pub fn handle_answer(&mut self, from: MachineId, ticket: Ticket, answer: Answer, guide: &mut Guide<'_>) {
+        let Some(search) = self.active.get_mut(&ticket.search) else { return };
+        if let Some(next) = search.handle_answer(from, ticket, answer, guide) {
+            self.proceed(ticket.search, next, guide.env);
+        }
+    }
+
+    /// Searches that wait for an answer from `machine` need not wait any longer.
+    pub fn handle_link_closed(&mut self, machine: MachineId) {
+        self.stalled
+            .extend(self.active.iter().filter(|(_, search)| search.waits_for(machine)).map(|(&id, _)| id));
+    }
+
+    /// `news` says that a leader has been found or lost.
+    pub fn poll(&mut self, news: bool, guide: &mut Guide<'_>) {
+        let mut due = if news { std::mem::take(&mut self.stalled) } else { BTreeSet::new() };
+        while let Some(&(_, id)) = self.timers.first().filter(|(wake, _)| *wake <= guide.env.now) {
+            self.timers.pop_first();
+            due.insert(id);
+        }
+        for id in due {
+            if let Some(next) = self.active.get_mut(&id).map(|search| search.wake_up(id, guide)) {
+                self.proceed(id, next, guide.env);
+            }
+        }
+        if let Some(&(wake, _)) = self.timers.first() {
+            guide.env.wake_at(wake);
+        }
+    }
+
+    pub fn take_finished(&mut self) -> Vec<Finished> {
+        std::mem::take(&mut self.finished)
+    }
+
+    fn proceed(&mut self, id: SearchId, next: Next, env: &Env) {
+        let search = self.active.get_mut(&id).expect("the search is active");
+        self.timers.remove(&(search.wake, id));
+        self.stalled.remove(&id);
+        let pause = match next {
+            Next::Wait(pause) => pause,
+            Next::Stall => {
+                self.stalled.insert(id);
+                STALL_CHECK
+            }
+            Next::End(outcome, found) => {
+                let Search { owner, forwards, root_restarts, .. } =
+                    self.active.remove(&id).expect("just seen");
+                return self.finished.push(Finished { owner, outcome, found, forwards, root_restarts });
+            }
+        };
+        search.wake = env.now + pause;
+        self.timers.insert((search.wake, id));
+    }
+}

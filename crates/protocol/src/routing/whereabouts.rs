@@ -1,0 +1,137 @@
+//! Who leads each group, and which groups are down.
+//!
+//! When a leader stops answering, the machine asks the group's members once on behalf of all the searches
+//! that wait, so a failure causes no storm of retries.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+
+use crate::message::Message;
+use crate::peers::Peers;
+use crate::query::Outlook;
+use crate::roster::Roster;
+use crate::{MachineId, Time};
+
+/// A group is down when none of its members has had hope of a leader for this long.
+const DOWN_AFTER: Duration = Duration::from_millis(450);
+/// Or for this long, if each has either said so or closed its connection.
+const SURELY_DOWN_AFTER: Duration = Duration::from_millis(200);
+const FIRST_PAUSE: Duration = Duration::from_millis(2);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const UNWANTED_AFTER: Duration = Duration::from_secs(5);
+/// A leader that answered this recently is trusted with a write.
+const FRESH: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Leader(MachineId),
+    Seeking,
+    Down,
+}
+
+impl Target {
+    pub fn is_known(self) -> bool {
+        matches!(self, Target::Leader(_))
+    }
+}
+
+#[derive(Default)]
+pub struct Whereabouts {
+    /// The machine taken for each group's leader, and when it last showed that it is.
+    leaders: BTreeMap<GroupId, (MachineId, Option<Time>)>,
+    seeking: BTreeMap<GroupId, Seeking>,
+    found_any: bool,
+}
+
+struct Seeking {
+    hopeful_at: Time,
+    hopeless: BTreeSet<MachineId>,
+    /// Named by a follower. It may be missing from an old roster.
+    rumoured: Option<MachineId>,
+    wanted_at: Time,
+    ask_at: Time,
+    pause: Duration,
+}
+
+impl Whereabouts {
+    pub fn target(&mut self, group: GroupId, now: Time, roster: &Roster, peers: &Peers) -> Target {
+        let members = roster.members_of(group);
+        if !self.seeking.contains_key(&group) {
+            let guess = self.leaders.get(&group).map(|&(leader, _)| leader).or(members.first().copied());
+            if let Some(leader) = guess.filter(|&leader| !peers.is_closed(leader)) {
+                return Target::Leader(leader);
+            }
+        }
+        let seeking = self.seek(group, now);
+        seeking.wanted_at = now;
+        let all_said =
+            members.iter().all(|member| seeking.hopeless.contains(member) || peers.is_closed(*member));
+        let limit = if all_said { SURELY_DOWN_AFTER } else { DOWN_AFTER };
+        if now - seeking.hopeful_at >= limit { Target::Down } else { Target::Seeking }
+    }
+
+    pub fn is_fresh(&self, group: GroupId, now: Time) -> bool {
+        self.leaders.get(&group).and_then(|&(_, shown_at)| shown_at).is_some_and(|at| now - at < FRESH)
+    }
+
+    pub fn doubt(&mut self, group: GroupId, now: Time) {
+        self.seek(group, now);
+    }
+
+    fn seek(&mut self, group: GroupId, now: Time) -> &mut Seeking {
+        self.leaders.remove(&group);
+        self.seeking.entry(group).or_insert(Seeking {
+            hopeful_at: now,
+            hopeless: BTreeSet::new(),
+            rumoured: None,
+            wanted_at: now,
+            ask_at: now,
+            pause: FIRST_PAUSE,
+        })
+    }
+
+    pub fn hear(&mut self, group: GroupId, from: MachineId, outlook: Outlook, now: Time, roster: &Roster) {
+        if outlook == Outlook::Leading {
+            self.leaders.insert(group, (from, Some(now)));
+            self.found_any |= self.seeking.remove(&group).is_some();
+            return;
+        }
+        let guess =
+            self.leaders.get(&group).map(|&(leader, _)| leader).or(roster.members_of(group).first().copied());
+        if guess != Some(from) && !self.seeking.contains_key(&group) {
+            return;
+        }
+        let seeking = self.seek(group, now);
+        if outlook == Outlook::NoMajority {
+            seeking.hopeless.insert(from);
+            return;
+        }
+        (seeking.hopeful_at, seeking.hopeless) = (now, BTreeSet::new());
+        if let Outlook::Following(leader) = outlook {
+            seeking.rumoured = Some(leader);
+        }
+    }
+
+    /// Whether a leader that was being sought has been found since the last call.
+    pub fn take_found(&mut self) -> bool {
+        std::mem::take(&mut self.found_any)
+    }
+
+    /// Returns when it next has to ask.
+    pub fn poll(&mut self, now: Time, roster: &Roster, peers: &mut Peers) -> Time {
+        self.seeking.retain(|_, seeking| now - seeking.wanted_at < UNWANTED_AFTER);
+        for (&group, seeking) in self.seeking.iter_mut().filter(|(_, seeking)| now >= seeking.ask_at) {
+            let members = roster.members_of(group);
+            for &member in
+                members.iter().chain(seeking.rumoured.iter().filter(|leader| !members.contains(leader)))
+            {
+                peers.send(member, Message::WhoLeads(group));
+            }
+            seeking.ask_at = now + seeking.pause;
+            seeking.pause = (seeking.pause * 5 / 4).min(LONGEST_PAUSE);
+        }
+        self.seeking.values().map(|seeking| seeking.ask_at).min().unwrap_or(Time::NEVER)
+    }
+}

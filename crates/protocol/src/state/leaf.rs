@@ -1,0 +1,224 @@
+//! A leaf's records, wherever they are.
+//!
+//! On disk a leaf is a stack of immutable pages, each holding changes to those beneath it. That lets every
+//! log entry be applied without reading the disk: a write to a cold leaf joins its patch, and the parts of a
+//! cold leaf that splits share its pages. So a slow or damaged page never holds up a group's log, and a late
+//! upload costs a small page rather than a rewritten leaf.
+
+use std::sync::Arc;
+
+use rightlink_tree::{Fences, Record, Records};
+use serde::{Deserialize, Serialize};
+
+use crate::persist::{Page, Pages, Unread};
+use crate::storage::PageId;
+
+/// A leaf with more pages than this is read and written again as one.
+const MAX_LAYERS: usize = 4;
+
+#[derive(Clone, Debug)]
+pub struct Leaf {
+    /// Oldest first. If there are none, `image` is the only copy.
+    layers: Vec<Layer<Page>>,
+    /// Changes that are in no layer yet.
+    patch: Option<Arc<Records>>,
+    /// The layers and the patch, combined.
+    image: Option<Arc<Records>>,
+    size: Size,
+    /// Read since the cache last looked.
+    used: bool,
+    /// The cache knows of the image.
+    cached: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Layer<P> {
+    page: P,
+    /// Set if only a part of the page belongs to this leaf.
+    clip: Option<Box<Fences>>,
+}
+
+/// Exact while the leaf is in memory. Otherwise each write is taken for a new key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    pub records: usize,
+    pub bytes: usize,
+}
+
+/// A leaf as a checkpoint names it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeafRow {
+    layers: Vec<Layer<PageId>>,
+    size: Size,
+}
+
+impl Size {
+    fn of(records: &Records) -> Size {
+        Size { records: records.len(), bytes: records.bytes() }
+    }
+}
+
+impl Leaf {
+    pub fn empty() -> Leaf {
+        Leaf::new(Arc::default())
+    }
+
+    pub fn new(image: Arc<Records>) -> Leaf {
+        Leaf { size: Size::of(&image), image: Some(image), ..Leaf::stacked(Vec::new(), Size::default()) }
+    }
+
+    /// A leaf that goes straight to disk.
+    pub fn spilled(image: Arc<Records>, pages: &mut Pages) -> Leaf {
+        let mut leaf = Leaf::new(image);
+        leaf.save(pages);
+        leaf.evict();
+        leaf
+    }
+
+    pub fn from_row(row: LeafRow, mut adopt: impl FnMut(PageId) -> Page) -> Leaf {
+        if row.layers.is_empty() {
+            return Leaf::empty();
+        }
+        let layers = row.layers.into_iter().map(|layer| Layer { page: adopt(layer.page), clip: layer.clip });
+        Leaf::stacked(layers.collect(), row.size)
+    }
+
+    fn stacked(layers: Vec<Layer<Page>>, size: Size) -> Leaf {
+        Leaf { layers, patch: None, image: None, size, used: false, cached: false }
+    }
+
+    pub fn size(&self) -> Size {
+        self.size
+    }
+
+    pub fn image(&self) -> Option<&Arc<Records>> {
+        self.image.as_ref()
+    }
+
+    pub fn pages(&self) -> impl Iterator<Item = PageId> {
+        self.layers.iter().map(|layer| layer.page.id())
+    }
+
+    pub fn write(&mut self, change: Record<'_>) {
+        match &mut self.image {
+            Some(image) => {
+                Arc::make_mut(image).apply(change);
+                self.size = Size::of(image);
+            }
+            None if change.value.is_some() => {
+                self.size.records += 1;
+                self.size.bytes += change.packed_len();
+            }
+            None => self.size.records = self.size.records.saturating_sub(1),
+        }
+        if !self.layers.is_empty() {
+            let patch = Arc::make_mut(self.patch.get_or_insert_default());
+            patch.insert(change);
+            if patch.bytes() > self.size.bytes / 4 {
+                self.flatten();
+            }
+        }
+    }
+
+    /// The part of this leaf inside `fences`, which is one of `parts`.
+    pub fn part(&self, fences: &Fences, parts: usize) -> Leaf {
+        if let Some(image) = &self.image {
+            return Leaf::new(Arc::new(image.clip(fences)));
+        }
+        let share = |layer: &Layer<Page>| {
+            let clip = layer.clip.as_ref().map_or(Some(fences.clone()), |clip| clip.intersect(fences))?;
+            Some(Layer { page: layer.page.clone(), clip: Some(Box::new(clip)) })
+        };
+        let size = Size { records: self.size.records / parts, bytes: self.size.bytes / parts };
+        let mut part = Leaf::stacked(self.layers.iter().filter_map(share).collect(), size);
+        part.patch = self.patch.as_ref().map(|patch| Arc::new(patch.clip(fences)));
+        if part.layers.is_empty() { Leaf::new(part.combine(Vec::new())) } else { part }
+    }
+
+    /// Asks for the pages that [`Leaf::fetch`] needs, and says whether they are all at hand.
+    pub fn prefetch(&self, pages: &mut Pages) -> Result<(), Unread> {
+        if self.image.is_some() { Ok(()) } else { pages.request(self.pages()) }
+    }
+
+    /// The leaf's records, or what they are waiting for.
+    pub fn fetch(&mut self, pages: &mut Pages) -> Result<&Arc<Records>, Unread> {
+        self.prefetch(pages)?;
+        if self.image.is_none() {
+            let image = self.combine(self.pages().map(|id| pages.take(id)).collect());
+            self.size = Size::of(&image);
+            self.image = Some(image);
+        } else {
+            self.used = true;
+        }
+        Ok(self.image.as_ref().expect("just set"))
+    }
+
+    /// Lays the patch over `pages`, which are those of the layers.
+    fn combine(&self, pages: Vec<Arc<Records>>) -> Arc<Records> {
+        let clipped = pages.into_iter().zip(&self.layers).map(|(page, layer)| match &layer.clip {
+            Some(clip) => Arc::new(page.clip(clip)),
+            None => page,
+        });
+        let mut stack = clipped.chain(self.patch.clone()).peekable();
+        // A patch can end up at the bottom, when a split leaves it nothing to lie on.
+        let mut image =
+            stack.next_if(|page| page.iter().all(|record| record.value.is_some())).unwrap_or_default();
+        for changes in stack {
+            let image = Arc::make_mut(&mut image);
+            changes.iter().for_each(|change| image.apply(change));
+        }
+        image
+    }
+
+    /// Whether reading the leaf and writing it again would save reads or free a shared page.
+    pub fn is_untidy(&self) -> bool {
+        self.layers.len() > MAX_LAYERS || self.layers.iter().any(|layer| layer.clip.is_some())
+    }
+
+    /// Gives up the pages if the image can stand in for them, so that the next save writes it whole.
+    pub fn flatten(&mut self) {
+        if self.image.is_some() {
+            self.layers.clear();
+            self.patch = None;
+        }
+    }
+
+    /// Puts whatever is only in memory into a page.
+    pub fn save(&mut self, pages: &mut Pages) -> LeafRow {
+        if self.layers.len() >= MAX_LAYERS || self.is_untidy() {
+            self.flatten();
+        }
+        let unsaved = if self.layers.is_empty() { self.image.clone() } else { self.patch.take() };
+        if let Some(records) = unsaved.filter(|records| !records.is_empty()) {
+            self.layers.push(Layer { page: pages.save(records), clip: None });
+        }
+        let layers =
+            self.layers.iter().map(|layer| Layer { page: layer.page.id(), clip: layer.clip.clone() });
+        LeafRow { layers: layers.collect(), size: self.size }
+    }
+
+    /// Replaces a damaged page, and all beneath it, with `sound`: another replica's records for `fences`,
+    /// as of any time since the page was written. The layers above hold every later change, so they turn
+    /// either into the same leaf.
+    pub fn mend(&mut self, damaged: PageId, sound: &Page, fences: Fences) {
+        if let Some(position) = self.layers.iter().position(|layer| layer.page.id() == damaged) {
+            self.layers.splice(..=position, [Layer { page: sound.clone(), clip: Some(Box::new(fences)) }]);
+        }
+    }
+
+    /// The memory that the cache could win back from this leaf, the first time that there is any.
+    pub fn offer_to_cache(&mut self) -> Option<usize> {
+        let image = self.image.as_ref().filter(|_| !self.cached && !self.layers.is_empty())?;
+        self.cached = true;
+        Some(image.memory())
+    }
+
+    /// Drops the image unless it was read lately or is the only copy. Returns its memory if it stays cached.
+    pub fn evict(&mut self) -> Option<usize> {
+        self.cached = false;
+        if !std::mem::take(&mut self.used) && !self.layers.is_empty() {
+            self.image = None;
+        }
+        self.offer_to_cache()
+    }
+}

@@ -1,0 +1,60 @@
+//! The state that a group replicates: its nodes of the tree, and the ledger beside them.
+//!
+//! Every replica that has applied the same log holds the same state, although each lays it out on its own
+//! disk in its own way. The operations that change it are in [`crate::ops`].
+
+mod export;
+mod handoffs;
+mod leaf;
+mod node;
+mod nodes;
+mod sessions;
+
+use rightlink_tree::{GroupId, Header, Level};
+use serde::{Deserialize, Serialize};
+
+pub use export::Export;
+pub use handoffs::{HandoffNumber, Handoffs, Outgoing};
+pub use leaf::{Leaf, LeafRow, Size};
+pub use node::{Body, Duties, Node, NodeImage};
+pub use nodes::{NodeKey, Nodes};
+pub use sessions::{Sessions, Verdict};
+
+use crate::Index;
+use crate::roster::{FIRST_GROUP, Roster, Settings};
+
+pub struct GroupState {
+    pub nodes: Nodes,
+    pub ledger: Ledger,
+}
+
+/// All that a group replicates besides its nodes. It is small, and is saved and sent whole.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub sessions: Sessions,
+    pub handoffs: Handoffs,
+    /// Only the roster group has one.
+    pub roster: Option<Roster>,
+}
+
+impl GroupState {
+    pub fn empty(group: GroupId, settings: &Settings) -> GroupState {
+        GroupState { nodes: Nodes::new(group, settings), ledger: Ledger::default() }
+    }
+
+    /// Fills an empty state with what the group begins with. The first group has the whole tree: one leaf.
+    pub fn found(&mut self, roster: Option<Roster>) {
+        self.ledger.roster = roster;
+        if self.group() == FIRST_GROUP {
+            self.nodes.insert(Node::new(
+                Header::root(Level::LEAF),
+                Body::Leaf(Leaf::empty()),
+                Index::FOUNDING,
+            ));
+        }
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.nodes.group()
+    }
+}

@@ -1,0 +1,100 @@
+//! The primary copy of one node of the tree.
+
+use std::sync::Arc;
+
+use rightlink_tree::{FactMap, Fences, Header, Records};
+use serde::{Deserialize, Serialize};
+
+use super::{Leaf, NodeKey};
+use crate::Index;
+
+/// `L` is the form that a leaf's records take: live, written out whole, or as the names of pages.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Node<L = Leaf> {
+    pub header: Header,
+    pub duties: Duties,
+    /// The group has let go of this node. It serves nothing and changes no more.
+    pub leaving: bool,
+    /// The last log entry that changed anything here.
+    pub changed_at: Index,
+    pub body: Body<L>,
+}
+
+/// A node in the form in which it crosses the network.
+pub type NodeImage = Node<Arc<Records>>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Body<L = Leaf> {
+    Leaf(L),
+    Interior(FactMap),
+}
+
+/// Who is still to be told of this node. These flags are replicated with it, so the second half of a split
+/// falls to whoever leads its group next.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Duties {
+    /// Its parent.
+    pub unposted: bool,
+    /// Its left neighbour, whose right link still names the group that it moved from.
+    pub unlinked: bool,
+}
+
+impl Duties {
+    pub fn any(self) -> bool {
+        self.unposted || self.unlinked
+    }
+}
+
+impl<L> Node<L> {
+    pub fn new(header: Header, body: Body<L>, changed_at: Index) -> Node<L> {
+        Node { header, duties: Duties::default(), leaving: false, changed_at, body }
+    }
+
+    pub fn fences(&self) -> &Fences {
+        &self.header.fences
+    }
+
+    pub fn key(&self) -> NodeKey {
+        (self.header.level, self.header.fences.low.clone())
+    }
+
+    pub fn leaf(&self) -> Option<&L> {
+        match &self.body {
+            Body::Leaf(leaf) => Some(leaf),
+            Body::Interior(_) => None,
+        }
+    }
+
+    pub fn children(&self) -> Option<&FactMap> {
+        match &self.body {
+            Body::Leaf(_) => None,
+            Body::Interior(children) => Some(children),
+        }
+    }
+
+    pub fn map_leaf<M>(self, convert: impl FnOnce(L) -> M) -> Node<M> {
+        let body = match self.body {
+            Body::Leaf(leaf) => Body::Leaf(convert(leaf)),
+            Body::Interior(children) => Body::Interior(children),
+        };
+        Node {
+            header: self.header,
+            duties: self.duties,
+            leaving: self.leaving,
+            changed_at: self.changed_at,
+            body,
+        }
+    }
+}
+
+impl Node {
+    /// Roughly what it takes to send this node.
+    pub fn bytes(&self) -> usize {
+        let fact_bytes = 24 + 2 * self.header.fences.low.len();
+        fact_bytes
+            + match &self.body {
+                Body::Leaf(leaf) => leaf.size().bytes,
+                Body::Interior(children) => children.len() * fact_bytes,
+            }
+    }
+}

@@ -1,0 +1,300 @@
+//! The nodes that one group is home to, and the indexes that say which of them need attention.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, RangeSet, Records};
+
+use super::{Body, Leaf, Node, Size};
+use crate::Index;
+use crate::persist::{Cache, Pages, Unread};
+use crate::roster::Settings;
+
+/// A node's level and low key. A low key never changes.
+pub type NodeKey = (Level, Key);
+
+pub struct Nodes {
+    group: GroupId,
+    levels: Vec<BTreeMap<Key, Slot>>,
+    /// For each level, the keys that this group serves: maximal runs of nodes that are not leaving.
+    extents: Vec<RangeSet>,
+    index: Indexes,
+    /// Facts that copies should hear of: about interior nodes, and posted to them.
+    news: Vec<Fact>,
+}
+
+struct Slot {
+    node: Node,
+    /// Whether it is in `Indexes::unsaved`, which saves a search on each write.
+    unsaved: bool,
+}
+
+struct Indexes {
+    leaf_limits: LeafLimits,
+    fanout: usize,
+    total: Size,
+    overfull: BTreeSet<NodeKey>,
+    with_duties: BTreeSet<NodeKey>,
+    /// Changed or removed since the last checkpoint.
+    unsaved: BTreeSet<NodeKey>,
+}
+
+/// What the indexes know of one node.
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    size: Size,
+    overfull: bool,
+    has_duties: bool,
+}
+
+impl Nodes {
+    pub fn new(group: GroupId, settings: &Settings) -> Nodes {
+        let index = Indexes {
+            leaf_limits: settings.leaf_limits(),
+            fanout: settings.fanout as usize,
+            total: Size::default(),
+            overfull: BTreeSet::new(),
+            with_duties: BTreeSet::new(),
+            unsaved: BTreeSet::new(),
+        };
+        Nodes { group, levels: Vec::new(), extents: Vec::new(), index, news: Vec::new() }
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
+    /// The node whose fences cover `point`, even if it is leaving.
+    pub fn covering(&self, level: Level, point: Point<'_>) -> Option<&Node> {
+        self.nearest_left(level, point).filter(|node| node.fences().covers(point))
+    }
+
+    /// The node that has authority over `point`, if it is here.
+    pub fn serving(&self, level: Level, point: Point<'_>) -> Option<&Node> {
+        self.covering(level, point).filter(|node| !node.leaving)
+    }
+
+    /// The last node that begins at or before `point`.
+    pub fn nearest_left(&self, level: Level, point: Point<'_>) -> Option<&Node> {
+        point.floor_in(self.levels.get(level.index())?).map(|(_, slot)| &slot.node)
+    }
+
+    pub fn get(&self, (level, low): &NodeKey) -> Option<&Node> {
+        self.levels.get(level.index())?.get(low).map(|slot| &slot.node)
+    }
+
+    pub fn overlapping<'a>(
+        &'a self,
+        level: Level,
+        fences: &Fences,
+    ) -> impl DoubleEndedIterator<Item = &'a Node> + use<'a> {
+        let slots =
+            self.levels.get(level.index()).map(|nodes| fences.overlapping(nodes, |s| &s.node.fences().high));
+        slots.unwrap_or_default().map(|(_, slot)| &slot.node)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Node> {
+        self.levels.iter().flat_map(BTreeMap::values).map(|slot| &slot.node)
+    }
+
+    /// The run of neighbouring nodes around `point` that this group serves.
+    pub fn extent(&self, level: Level, point: Point<'_>) -> Option<Fences> {
+        self.extents.get(level.index())?.covering(point)
+    }
+
+    pub fn serves(&self, level: Level, point: Point<'_>) -> bool {
+        self.extents.get(level.index()).is_some_and(|extents| extents.covers(point))
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = (Level, Fences)> {
+        (0..).map(Level).zip(&self.extents).flat_map(|(level, set)| set.iter().map(move |run| (level, run)))
+    }
+
+    pub fn count_by_level(&self) -> Vec<u64> {
+        self.levels.iter().map(|nodes| nodes.len() as u64).collect()
+    }
+
+    /// The size of all the leaves that are not leaving.
+    pub fn total(&self) -> Size {
+        self.index.total
+    }
+
+    pub fn overfull(&self) -> &BTreeSet<NodeKey> {
+        &self.index.overfull
+    }
+
+    pub fn with_duties(&self) -> &BTreeSet<NodeKey> {
+        &self.index.with_duties
+    }
+
+    pub fn insert(&mut self, node: Node) {
+        let (level, low) = node.key();
+        while self.levels.len() <= level.index() {
+            self.levels.push(BTreeMap::new());
+            self.extents.push(RangeSet::default());
+        }
+        assert!(
+            self.overlapping(level, node.fences()).next().is_none(),
+            "two nodes cover {:?}",
+            node.fences()
+        );
+        if !node.leaving {
+            self.extents[level.index()].insert(node.fences());
+        }
+        if let Body::Interior(children) = &node.body {
+            self.news.push(node.header.fact(self.group));
+            self.news.extend(children.iter().filter(|_| node.header.is_root).cloned());
+        }
+        self.index.update(&node, Entry::default(), self.index.entry(&node));
+        self.index.unsaved.insert(node.key());
+        self.levels[level.index()].insert(low, Slot { node, unsaved: true });
+    }
+
+    pub fn remove(&mut self, key: &NodeKey) -> Node {
+        let Slot { node, .. } = self.levels[key.0.index()].remove(&key.1).expect("the node is here");
+        self.extents[key.0.index()].remove(node.fences());
+        self.index.update(&node, self.index.entry(&node), Entry::default());
+        self.index.unsaved.insert(key.clone());
+        node
+    }
+
+    /// Removes every node that overlaps `fences`, and returns them from left to right.
+    pub fn remove_overlapping(&mut self, level: Level, fences: &Fences) -> Vec<Node> {
+        let keys: Vec<NodeKey> = self.overlapping(level, fences).map(Node::key).collect();
+        keys.iter().map(|key| self.remove(key)).collect()
+    }
+
+    pub fn retain(&mut self, keep: impl Fn(&Node) -> bool) {
+        for key in self.iter().filter(|node| !keep(node)).map(Node::key).collect::<Vec<_>>() {
+            self.remove(&key);
+        }
+    }
+
+    /// Changes the node that has authority over `point`, as the log entry `at`. Its fences must stay.
+    pub fn edit<R>(
+        &mut self,
+        level: Level,
+        point: Point<'_>,
+        at: Index,
+        change: impl FnOnce(&mut Node) -> R,
+    ) -> Option<R> {
+        let slot = covering_slot(&mut self.levels, level, point).filter(|slot| !slot.node.leaving)?;
+        slot.node.changed_at = at;
+        self.index.mark_unsaved(slot);
+        Some(self.index.track(&mut slot.node, change))
+    }
+
+    /// Changes how the leaf at `point` is stored, but not what it holds.
+    pub fn rearrange(&mut self, point: Point<'_>, change: impl FnOnce(&mut Leaf)) {
+        if let Some(slot) = covering_slot(&mut self.levels, Level::LEAF, point) {
+            self.index.mark_unsaved(slot);
+            change(leaf_of(&mut slot.node));
+        }
+    }
+
+    /// The leaf at `point`, even if it is leaving, and its records once they have been read.
+    pub fn fetch(
+        &mut self,
+        point: Point<'_>,
+        pages: &mut Pages,
+        cache: &mut Cache,
+    ) -> Option<(&Node, Result<&Arc<Records>, Unread>)> {
+        let node = &mut covering_slot(&mut self.levels, Level::LEAF, point)?.node;
+        let fetched = self.index.track(node, |node| leaf_of(node).fetch(pages).map(drop));
+        if let Some(memory) = leaf_of(node).offer_to_cache() {
+            cache.admit(self.group, node.fences().low.clone(), memory);
+        }
+        let image = node.leaf().and_then(Leaf::image);
+        Some((node, fetched.map(|()| image.expect("just fetched"))))
+    }
+
+    /// See [`Leaf::evict`].
+    pub fn evict(&mut self, low: &Key) -> Option<usize> {
+        leaf_of(&mut self.levels.first_mut()?.get_mut(low)?.node).evict()
+    }
+
+    /// Visits each node that changed since the last call, with `None` for one that was removed.
+    pub fn take_unsaved(&mut self, mut visit: impl FnMut(&NodeKey, Option<&mut Node>)) {
+        for key in std::mem::take(&mut self.index.unsaved) {
+            let slot = self.levels[key.0.index()].get_mut(&key.1);
+            visit(
+                &key,
+                slot.map(|slot| {
+                    slot.unsaved = false;
+                    &mut slot.node
+                }),
+            );
+        }
+    }
+
+    pub fn unsaved_count(&self) -> usize {
+        self.index.unsaved.len()
+    }
+
+    pub fn announce(&mut self, fact: Fact) {
+        self.news.push(fact);
+    }
+
+    pub fn take_news(&mut self) -> Vec<Fact> {
+        std::mem::take(&mut self.news)
+    }
+}
+
+fn covering_slot<'a>(
+    levels: &'a mut [BTreeMap<Key, Slot>],
+    level: Level,
+    point: Point<'_>,
+) -> Option<&'a mut Slot> {
+    let (_, slot) = point.floor_in_mut(levels.get_mut(level.index())?)?;
+    Some(slot).filter(|slot| !slot.node.fences().is_beyond(point))
+}
+
+fn leaf_of(node: &mut Node) -> &mut Leaf {
+    match &mut node.body {
+        Body::Leaf(leaf) => leaf,
+        Body::Interior(_) => unreachable!("the lowest level holds only leaves"),
+    }
+}
+
+impl Indexes {
+    fn entry(&self, node: &Node) -> Entry {
+        if node.leaving {
+            return Entry::default();
+        }
+        let size = node.leaf().map(Leaf::size).unwrap_or_default();
+        let overfull = match &node.body {
+            Body::Leaf(_) => self.leaf_limits.exceeded_by(size.records, size.bytes),
+            Body::Interior(children) => children.len() > self.fanout,
+        };
+        Entry { size, overfull, has_duties: node.duties.any() }
+    }
+
+    fn track<R>(&mut self, node: &mut Node, change: impl FnOnce(&mut Node) -> R) -> R {
+        let before = self.entry(node);
+        let result = change(node);
+        self.update(node, before, self.entry(node));
+        result
+    }
+
+    fn update(&mut self, node: &Node, before: Entry, after: Entry) {
+        self.total.records = self.total.records + after.size.records - before.size.records;
+        self.total.bytes = self.total.bytes + after.size.bytes - before.size.bytes;
+        let sets = [
+            (&mut self.overfull, before.overfull, after.overfull),
+            (&mut self.with_duties, before.has_duties, after.has_duties),
+        ];
+        for (set, was, is) in sets {
+            match (was, is) {
+                (false, true) => assert!(set.insert(node.key())),
+                (true, false) => assert!(set.remove(&node.key())),
+                _ => {}
+            }
+        }
+    }
+
+    fn mark_unsaved(&mut self, slot: &mut Slot) {
+        if !std::mem::replace(&mut slot.unsaved, true) {
+            self.unsaved.insert(slot.node.key());
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The ids of recent writes, by which a write that is sent twice takes effect once.
+//!
+//! They are kept for each client rather than for each write. A client says with every write which of its
+//! earlier ones it has finished with, so a group remembers only those that are still in flight.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use rightlink_wire::{SessionId, Stamp, WriteId};
+use serde::{Deserialize, Serialize};
+
+/// A client that never settles its writes loses the oldest ids beyond this many.
+const MAX_UNSETTLED: usize = 1 << 20;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Sessions {
+    by_id: BTreeMap<SessionId, Session>,
+    /// Every write whose session was forgotten has a stamp below this.
+    floor: Stamp,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+struct Session {
+    newest: Stamp,
+    settled_below: u64,
+    /// The numbers from `settled_below` on that have been applied, ascending. Pipelined writes arrive in
+    /// any order, so the highest alone would not do.
+    applied: VecDeque<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    New,
+    AlreadyApplied,
+    /// It may have been applied, so it must not be now.
+    TooOld,
+}
+
+impl Sessions {
+    /// Judges a write, and records it as applied if it is new.
+    pub fn admit(&mut self, id: &WriteId) -> Verdict {
+        if id.stamp < self.floor {
+            return Verdict::TooOld;
+        }
+        let session = self.by_id.entry(id.session).or_default();
+        session.newest = session.newest.max(id.stamp);
+        session.settle_below(id.settled_below);
+        session.record(id.number)
+    }
+
+    /// Takes in what another group remembers, along with some of its leaves.
+    pub fn merge(&mut self, other: Sessions) {
+        self.floor = self.floor.max(other.floor);
+        for (id, theirs) in other.by_id {
+            let ours = self.by_id.entry(id).or_default();
+            ours.newest = ours.newest.max(theirs.newest);
+            ours.settle_below(theirs.settled_below);
+            for number in theirs.applied {
+                ours.record(number);
+            }
+        }
+    }
+
+    /// Forgets the sessions that have not written since `stamp`.
+    pub fn forget_before(&mut self, stamp: Stamp) {
+        self.by_id.retain(|_, session| {
+            if session.newest < stamp {
+                self.floor = self.floor.max(Stamp(session.newest.0 + 1));
+            }
+            session.newest >= stamp
+        });
+    }
+
+    /// When each session last wrote.
+    pub fn stamps(&self) -> impl ExactSizeIterator<Item = Stamp> {
+        self.by_id.values().map(|session| session.newest)
+    }
+}
+
+impl Session {
+    fn settle_below(&mut self, number: u64) {
+        self.settled_below = self.settled_below.max(number);
+        while self.applied.front().is_some_and(|&applied| applied < self.settled_below) {
+            self.applied.pop_front();
+        }
+    }
+
+    fn record(&mut self, number: u64) -> Verdict {
+        if number < self.settled_below {
+            return Verdict::TooOld;
+        }
+        if self.applied.back().is_none_or(|&last| last < number) {
+            self.applied.push_back(number);
+        } else if let Err(position) = self.applied.binary_search(&number) {
+            self.applied.insert(position, number);
+        } else {
+            return Verdict::AlreadyApplied;
+        }
+        if self.applied.len() > MAX_UNSETTLED {
+            self.settle_below(self.applied[1]);
+        }
+        Verdict::New
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn id(number: u64, settled_below: u64, stamp: u64) -> WriteId {
+        WriteId { session: SessionId(7), number, stamp: Stamp(stamp), settled_below }
+    }
+
+    #[test]
+    fn pipelined_writes_apply_once_in_any_order() {
+        let mut sessions = Sessions::default();
+        let verdicts = [3, 1, 3, 2, 1].map(|number| sessions.admit(&id(number, 1, 10)));
+        use Verdict::*;
+        assert_eq!(verdicts, [New, New, AlreadyApplied, New, AlreadyApplied]);
+    }
+
+    #[test]
+    fn a_settled_write_is_not_applied_when_a_copy_arrives_late() {
+        let mut sessions = Sessions::default();
+        sessions.admit(&id(1, 1, 10));
+        sessions.admit(&id(2, 2, 10));
+        assert_eq!(sessions.admit(&id(1, 1, 10)), Verdict::TooOld);
+    }
+
+    #[test]
+    fn ids_and_the_floor_survive_a_move() {
+        let (mut giver, mut taker) = (Sessions::default(), Sessions::default());
+        giver.admit(&id(1, 1, 10));
+        taker.merge(giver.clone());
+        assert_eq!(taker.admit(&id(1, 1, 10)), Verdict::AlreadyApplied);
+
+        giver.forget_before(Stamp(11));
+        let mut taker = Sessions::default();
+        taker.merge(giver);
+        assert_eq!(taker.admit(&id(2, 1, 20)), Verdict::New);
+        assert_eq!(taker.admit(&id(1, 1, 10)), Verdict::TooOld);
+    }
+}
