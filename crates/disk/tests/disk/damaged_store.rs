@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use rightlink_protocol::storage::StoreWrite;
+
 use crate::rig::*;
 
 fn three_checkpoints(rig: &Rig) -> Backup {
@@ -73,6 +75,28 @@ fn an_index_that_has_gone_back_or_is_another_disks_is_noticed() {
     rig.restore(&old);
     fs::write(rig.path("index"), &three_checkpoints(&other).0["index"]).unwrap();
     assert!(assert_all_or_nothing(&rig, "another's"));
+}
+
+#[test]
+fn rows_that_go_bad_under_a_running_disk_are_not_laundered_by_later_commits() {
+    let rows = |suffix: u8, value: &[u8]| StoreWrite {
+        rows: (0..20_000u32)
+            .map(|i| ([&i.to_be_bytes()[..], &[suffix]].concat(), Some(value.to_vec())))
+            .collect(),
+        ..StoreWrite::default()
+    };
+    let (rig, value) = (Rig::in_memory(), noise(1, 1000));
+    let (open, _) = rig.open();
+    // Far more than the cache holds, so that most must be read from the file again.
+    open.store(rows(0, &value));
+    let index = fs::read(rig.path("index")).unwrap();
+    let copies = index.windows(16).enumerate().filter(|(_, window)| *window == &value[..16]);
+    copies.for_each(|(offset, _)| rig.flip("index", offset, 0));
+    // A new neighbour for every row has each bad one copied, under a fresh checksum.
+    open.store(rows(1, b""));
+    drop(open);
+    let (_, recovered) = rig.open();
+    assert!(recovered.damaged && recovered.rows.is_empty());
 }
 
 #[test]

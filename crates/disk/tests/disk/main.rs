@@ -4,6 +4,7 @@ mod crashes;
 mod damaged_log;
 mod damaged_store;
 mod failures;
+mod full;
 mod healthy;
 mod marks;
 mod rig;
