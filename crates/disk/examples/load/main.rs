@@ -2,7 +2,6 @@
 //!
 //! `load DIR SECONDS MB_PER_SECOND READS_PER_SECOND` fills an empty directory. `load DIR` times a restart.
 
-mod rivals;
 mod workload;
 
 use std::collections::VecDeque;
@@ -13,10 +12,10 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use rightlink_disk::Disk;
 use rightlink_protocol::Start;
 use rightlink_protocol::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq, Mark};
 
-use crate::rivals::Disk;
 use crate::workload::Workload;
 
 const BATCHES_PER_SECOND: u64 = 4000;

@@ -49,12 +49,7 @@ impl LogFile {
         file.set_len(head.len)?;
         file.sync()?;
         note.write(&head)?;
-        let sector = match std::env::var("LOG").as_deref() {
-            Ok("buffered") => None,
-            Ok("direct-4k") => os::bypass_cache(&file.file).map(|_| BLOCK_BYTES),
-            _ => os::bypass_cache(&file.file),
-        }
-        .unwrap_or(BLOCK_BYTES);
+        let sector = os::bypass_cache(&file.file).unwrap_or(BLOCK_BYTES);
         Ok(LogFile { file, note, head, sector, buffer: Vec::new(), peak: 0, period_start: Instant::now() })
     }
 
