@@ -26,7 +26,6 @@ mod space;
 mod stamp;
 pub mod store;
 
-use std::fs::File;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -59,7 +58,7 @@ pub struct Disk {
     store: Sender<Job>,
     readers: Readers,
     writers: Vec<JoinHandle<()>>,
-    _lock: File,
+    _lock: recovery::Lock,
 }
 
 impl Disk {

@@ -22,13 +22,22 @@ use crate::store::{self, FoundStore, Store};
 const SET_ASIDE: &str = "damaged";
 const DATA_FILES: [&str; 4] = [store::INDEX_FILE, store::PAGE_FILE, log::FILE, log::HEAD_FILE];
 
-/// Creates the directory if need be. It is this process's until the file is closed.
-pub(crate) fn lock(dir: &Path) -> Result<File> {
+pub(crate) struct Lock(File);
+
+impl Drop for Lock {
+    /// Closing is not enough: a child that another thread is just starting shares the file for a moment.
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
+/// Creates the directory if need be, and keeps other processes out of it.
+pub(crate) fn lock(dir: &Path) -> Result<Lock> {
     create_dir_durably(&std::path::absolute(dir).doing("find", dir)?)?;
     let path = dir.join("disk.lock");
     let file = File::options().append(true).create(true).open(&path).doing("open", &path)?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => Ok(Lock(file)),
         Err(TryLockError::WouldBlock) => Err(DiskError::Locked { dir: dir.to_owned() }),
         Err(TryLockError::Error(error)) => Err(error).doing("lock", &path),
     }

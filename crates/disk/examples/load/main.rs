@@ -59,7 +59,7 @@ fn main() {
         report(dir, &mut progress.lock().unwrap(), live_bytes, started.elapsed());
     } else {
         let (pages, batches) = (recovered.pages.len(), recovered.log.len());
-        println!("restart {:.0?} with {pages} pages and {batches} batches", started.elapsed());
+        println!("restart {} ms with {pages} pages and {batches} batches", started.elapsed().as_millis());
     }
     std::process::exit(0);
 }

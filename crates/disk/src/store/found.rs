@@ -1,5 +1,6 @@
 //! The store as a start finds it.
 
+use std::io;
 use std::sync::{Arc, Mutex};
 
 use rightlink_protocol::storage::{LogSeq, PageId};
@@ -32,7 +33,10 @@ impl FoundStore {
 
     /// `None` unless the index is whole, and holds the `confirmed` commits.
     pub fn read(context: &Arc<Context>, disk: DiskId, confirmed: u64) -> Result<Option<FoundStore>> {
-        let opened = Index::open(DataFile::open_uncached(context, INDEX_FILE)?, disk)?;
+        let file = DataFile::open_uncached(context, INDEX_FILE)?;
+        // All of it is about to be read, a block at a time and in no order. Fetch it in one sweep first.
+        let _ = io::copy(&mut &file.file, &mut io::sink());
+        let opened = Index::open(file, disk)?;
         let current = opened.filter(|(index, _)| index.summary.commits >= confirmed);
         current.map(|(index, contents)| FoundStore::with_index(context, index, contents)).transpose()
     }

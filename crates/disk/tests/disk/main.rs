@@ -3,8 +3,10 @@
 mod crashes;
 mod damaged_log;
 mod damaged_store;
+mod decoders;
 mod failures;
 mod full;
 mod healthy;
+mod killed;
 mod marks;
 mod rig;

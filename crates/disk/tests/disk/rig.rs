@@ -16,7 +16,7 @@ use rightlink_tree::{Record, Records};
 use tempfile::TempDir;
 
 pub struct Rig {
-    _root: TempDir,
+    _root: Option<TempDir>,
     pub dir: PathBuf,
     pub mark: PathBuf,
     pub before_sync: Option<SyncHook>,
@@ -32,8 +32,14 @@ impl Rig {
         tempfile::tempdir_in("/dev/shm").map_or_else(|_| Rig::new(), Rig::within)
     }
 
+    /// Another process's directory.
+    pub fn borrowed(dir: PathBuf) -> Rig {
+        Rig { _root: None, mark: dir.with_file_name("mark"), dir, before_sync: None }
+    }
+
     fn within(root: TempDir) -> Rig {
-        Rig { dir: root.path().join("data"), mark: root.path().join("mark"), _root: root, before_sync: None }
+        let dir = root.path().join("data");
+        Rig { _root: Some(root), ..Rig::borrowed(dir) }
     }
 
     pub fn try_open(&self) -> Result<(Open, Recovered), DiskError> {
