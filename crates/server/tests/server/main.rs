@@ -1,6 +1,7 @@
 //! Whole servers, each on a thread of the test's process, reached through real sockets.
 
 mod clients;
+mod cluster;
 mod harness;
 mod startup;
 mod waiting;

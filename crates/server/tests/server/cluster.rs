@@ -1,0 +1,75 @@
+//! Three servers as one cluster.
+
+use std::fs;
+
+use bytes::Bytes;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_wire::{FailureKind, Op, Outcome, Write};
+use tempfile::{TempDir, tempdir};
+
+use crate::harness::*;
+
+/// Only the first is told to found it. The others learn of it when they next ask to join.
+fn three_nodes() -> (TempDir, [Node; 3]) {
+    let root = tempdir().unwrap();
+    let first = Node::with_io_threads(options(&root.path().join("0")), 0);
+    let [second, third] =
+        [1, 2].map(|n| Node::with_io_threads(joining(&root.path().join(n.to_string()), first.address()), n));
+    let founders = eventually("all have applied", || Some(first.applicants()).filter(|all| all.len() == 3));
+    assert_eq!(first.connect().admin(&AdminRequest::Found(new_roster(&founders))), Ok(AdminReply::Done));
+    (root, [first, second, third])
+}
+
+fn served(node: &Node, op: Op) -> Outcome {
+    eventually("the request is served", || match node.connect().ask(op.clone()) {
+        Outcome::Failed(failure) if failure.kind != FailureKind::Invalid => None,
+        outcome => Some(outcome),
+    })
+}
+
+fn put(node: &Node, key: &'static str) {
+    let write = Write::Put { key: key.into(), value: key.into() };
+    assert_eq!(served(node, Op::Write { id: None, write }), Outcome::Written);
+}
+
+fn assert_has(node: &Node, key: &'static str) {
+    assert_eq!(served(node, Op::Get { key: key.into() }), Outcome::Value(Some(Bytes::from(key))));
+}
+
+#[test]
+fn writes_outlive_each_stop_and_a_restart_of_all() {
+    let (_root, mut nodes) = three_nodes();
+    for key in ["a", "b", "c"] {
+        let [first, second, third] = nodes;
+        put(&first, "early");
+        let options = first.stop();
+        put(&second, key);
+        assert_has(&third, key);
+        nodes = [second, third, Node::start(options)];
+        assert_has(&nodes[2], key);
+    }
+    for node in nodes.map(Node::stop).map(Node::start).iter() {
+        ["early", "a", "b", "c"].into_iter().for_each(|key| assert_has(node, key));
+    }
+}
+
+#[test]
+fn a_wiped_machine_with_no_seeds_finds_its_way_back() {
+    let (_root, [first, second, third]) = three_nodes();
+    [&first, &second, &third].into_iter().for_each(|node| put(node, "kept"));
+    let options = first.stop();
+    fs::remove_dir_all(&options.dir).unwrap();
+    assert_has(&Node::start(options), "kept");
+}
+
+#[test]
+fn founding_again_is_harmless_and_founding_another_cluster_is_refused() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(options(dir.path()));
+    let founders = node.applicants();
+    let found = AdminRequest::Found(new_roster(&founders));
+    assert_eq!(node.connect().admin(&found), Ok(AdminReply::Done));
+    assert_eq!(node.connect().admin(&found), Ok(AdminReply::Done));
+    let refusal = node.connect().admin(&AdminRequest::Found(new_roster(&founders))).unwrap_err();
+    assert_eq!(refusal.kind, FailureKind::Invalid);
+}
