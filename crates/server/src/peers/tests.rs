@@ -12,6 +12,8 @@ struct End {
     notices: Mailbox<Notice>,
     heard: Vec<PeerEvent>,
     clock_lead: Duration,
+    /// Callers wait at the door meanwhile.
+    is_distracted: bool,
     _door: Worker,
 }
 
@@ -25,7 +27,15 @@ impl End {
         let _door = Door::open(listener, Arc::default(), rooms).unwrap();
         let me = Me { cluster: ClusterId(1), machine: MachineId(id), address };
         let peers = Peers::new(Instant::now(), me, events.registry().unwrap(), notices.clone());
-        End { peers, events, notices, heard: Vec::new(), clock_lead: Duration::ZERO, _door }
+        End {
+            peers,
+            events,
+            notices,
+            heard: Vec::new(),
+            clock_lead: Duration::ZERO,
+            is_distracted: false,
+            _door,
+        }
     }
 
     fn name(&self) -> (MachineId, Address) {
@@ -40,7 +50,9 @@ impl End {
         self.events.wait(Some(Duration::from_millis(1))).for_each(|event| self.peers.handle_event(event));
         let now = Instant::now() + self.clock_lead;
         let mut notices = VecDeque::new();
-        self.notices.take_all(&mut notices);
+        if !self.is_distracted {
+            self.notices.take_all(&mut notices);
+        }
         for notice in notices {
             match notice {
                 Notice::Caller(caller) => self.peers.handle_caller(now, caller),
@@ -93,11 +105,29 @@ fn machines_that_dial_at_once_settle_on_one_link() {
     let (mut a, mut b) = (End::new(1), End::new(2));
     a.send(b.name(), b"ping");
     b.send(a.name(), b"pong");
+    // The dials cross only if each has greeted the other before it hears the other's greeting.
+    (a.is_distracted, b.is_distracted) = (true, true);
+    until([&mut a, &mut b], |ends| ends.iter().all(|end| end.notices.backlog() == 1));
+    (a.is_distracted, b.is_distracted) = (false, false);
     until([&mut a, &mut b], |ends| {
         ends.iter().all(|end| end.peers.links.len() == 2 && !end.heard.is_empty())
     });
     let [near, far] = a.route().unwrap();
     assert_eq!(b.route(), Some([far, near]));
+    assert_eq!((a.heard, b.heard), (vec![frame(2, b"pong")], vec![frame(1, b"ping")]));
+}
+
+#[test]
+fn a_call_overtakes_a_dial_that_has_not_got_through() {
+    let (mut a, mut b) = (End::new(1), End::new(2));
+    b.send(a.name(), b"pong");
+    while a.notices.backlog() == 0 {
+        b.turn();
+    }
+    a.send(b.name(), b"ping");
+    a.peers.flush(Instant::now());
+    until([&mut a, &mut b], |ends| ends.iter().all(|end| !end.heard.is_empty()));
+    assert_eq!((a.peers.links.len(), b.peers.links.len()), (1, 1));
     assert_eq!((a.heard, b.heard), (vec![frame(2, b"pong")], vec![frame(1, b"ping")]));
 }
 
