@@ -58,3 +58,13 @@ computer with a load average of about 20, in nanoseconds a write:
 
 It has not been profiled. One client is one task, so this caps it at one to two million operations a second,
 before encoding and system calls.
+
+**On real processes.** Three nodes from a debug build, on the same computer at a load average of about 40. One
+async client kept so many inserts in flight on one depot, and that depot's leader got SIGSTOP. One run each, and
+no call failed:
+
+| In flight | 1 | 256 | 4,096 | 16,000 |
+|---|---|---|---|---|
+| Slowest call | 338 ms | 343 ms | 389 ms | 596 ms |
+
+With two of the three nodes killed, a put was refused after 0.72 s and a get after 0.31 s.
