@@ -1,0 +1,185 @@
+//! Each command's output and exit code.
+
+use std::io::{BufRead, BufReader, Write};
+use std::process::{Command, Stdio};
+
+use rightlink_local::LocalCluster;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use serde_json::json;
+
+use crate::support::*;
+
+fn csv(rows: impl Iterator<Item = (u32, u64, u64)>) -> String {
+    rows.map(|(depot, micros, value)| format!("{depot},{micros},P,{value}\n")).collect()
+}
+
+fn values(cluster: &Cluster, options: &str) -> Vec<u64> {
+    let rows = cluster.run(&format!("scan {options}")).succeeds();
+    rows.lines().map(|row| row.split_once('\t').unwrap().1.parse().unwrap()).collect()
+}
+
+#[test]
+fn a_record_is_put_read_located_and_deleted() {
+    let cluster = Cluster::up(3, "");
+    let (key, same_key) = ("17/2027-01-01T00:00:00Z/1Z9", "17/1798761600000000/1Z9");
+    assert_eq!(cluster.run(&format!("get {key}")).fails(1, "not found").stdout, "");
+    assert_eq!(cluster.run(&format!("put {key} belt-4")).succeeds(), "");
+    assert_eq!(cluster.run(&format!("get {same_key}")).succeeds(), "belt-4\n");
+    assert_eq!(cluster.run("scan").succeeds(), format!("{key}\tbelt-4\n"));
+    let row = json!({"depot": 17, "micros": 1_798_761_600_000_000_u64, "parcel": "1Z9", "value": "belt-4"});
+    assert_eq!(cluster.run("scan --json").succeeds(), format!("{row}\n"));
+
+    let place = cluster.run(&format!("locate {key} --json")).json();
+    let replicas = place["replicas"].as_array().unwrap();
+    assert!(replicas.len() == 3 && replicas.contains(&place["leader"]), "{place}");
+    assert_eq!(place["path"].as_array().unwrap().last().unwrap()["group"], place["group"]);
+
+    cluster.run(&format!("delete {key}")).succeeds();
+    cluster.run(&format!("get {key}")).fails(1, "not found");
+    cluster.run(&format!("delete {key}")).succeeds();
+}
+
+#[test]
+fn scans_and_expiry_keep_to_their_bounds() {
+    let cluster = Cluster::up(3, "--leaf-records 8");
+    let rows = [1, 2, u32::MAX]
+        .into_iter()
+        .zip(1..)
+        .flat_map(|(depot, n)| (0..100).map(move |t| (depot, t, 100 * n + t)));
+    assert_eq!(run(&mut cluster.command("import"), &csv(rows)).succeeds(), "Imported 300 records.\n");
+    assert_eq!(values(&cluster, ""), Vec::from_iter(100..400));
+    assert_eq!(values(&cluster, "--from 2 --to 3"), Vec::from_iter(200..300));
+    assert_eq!(values(&cluster, "--from 1/98 --to 2/1/P"), [198, 199, 200]);
+    assert_eq!(values(&cluster, "--to 2/50 --reverse --limit 3"), [249, 248, 247]);
+    assert!(values(&cluster, "--from 2 --to 1").is_empty() && values(&cluster, "--limit 0").is_empty());
+
+    cluster.run("expire --depot 2 --before 60").succeeds();
+    cluster.run("expire --depot 4294967295 --before 2027-01-01T00:00:00Z").succeeds();
+    assert_eq!(values(&cluster, ""), Vec::from_iter((100..200).chain(260..300)));
+    assert_eq!(cluster.check()["records"], 140);
+}
+
+#[test]
+fn an_import_keeps_the_last_line_for_each_key_and_reads_what_scan_prints() {
+    let cluster = Cluster::up(3, "--leaf-records 8");
+    let file = cluster.dir().join("scans.csv");
+    std::fs::write(&file, csv((0..5_000).map(|line| (1, line % 250, line)))).unwrap();
+    cluster.run(&format!("import {}", file.display())).succeeds();
+    assert_eq!(values(&cluster, ""), Vec::from_iter(4_750..5_000));
+
+    let exported = cluster.run("scan --json").succeeds();
+    cluster.run("expire --depot 1 --before 250").succeeds();
+    assert!(values(&cluster, "").is_empty());
+    let mut import = cluster.command("import").stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    import.stdin.take().unwrap().write_all(exported.as_bytes()).unwrap();
+    assert!(import.wait().unwrap().success());
+    assert_eq!(cluster.run("scan --json").succeeds(), exported);
+}
+
+#[test]
+fn a_reader_that_leaves_early_is_no_error() {
+    let cluster = Cluster::up(3, "");
+    cluster.run("put 1/1/P v").succeeds();
+    for words in ["scan", "get 1/1/P", "status", "check", "locate 1"] {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let ran = run(cluster.command(words).stdout(writer), "");
+        assert_eq!((ran.code, &ran.stderr[..]), (Some(0), ""), "{words}");
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_is_founded_once_on_the_machines_that_wait() {
+    let cluster = Cluster::waiting(3);
+    cluster.run("status").fails(3, "rightlink init");
+    cluster.run("put 1/1/P v --timeout 1s").fails(3, "rightlink init");
+    let first = cluster.local.address(0);
+    eventually("the others have asked to join the first", async || {
+        let reply = rightlink_client::admin(&first, AdminRequest::Roster, PATIENCE).await;
+        matches!(reply, Ok(AdminReply::Waiting(all)) if all.len() == 3).then_some(())
+    })
+    .await;
+    assert!(cluster.run(&format!("init --fanout 64 --cluster {first}")).succeeds().contains("3 machines"));
+    cluster.run("put 1/1/P v").succeeds();
+
+    cluster.run("init").fails(3, "only once");
+    assert_eq!(cluster.run("get 1/1/P").succeeds(), "v\n");
+    assert_eq!(cluster.check()["fanout"], 64);
+    assert!(cluster.run("status").succeeds().contains("All is well"));
+    cluster.run("set repair-after 5s").succeeds();
+    until("the setting has spread", || cluster.status()["repair_after_ms"] == 5_000).await;
+}
+
+#[test]
+fn one_machine_is_a_cluster_too_with_a_warning() {
+    let cluster = Cluster::waiting(1);
+    let ran = cluster.run("init");
+    assert!(ran.code == Some(0) && ran.stderr.contains("fewer than three"), "{ran:?}");
+    cluster.run("put 1/1/P v").succeeds();
+
+    cluster.local_command("down").succeeds();
+    assert_eq!(cluster.local.pid(0), None);
+    for words in ["get 1/1/P", "put 1/1/P w", "scan", "status", "check", "init", "set repair-after 1s"] {
+        cluster.run(&format!("{words} --timeout 300ms")).fails(3, "Nothing was changed");
+    }
+    cluster.local_command("up").succeeds();
+    assert_eq!(cluster.run("get 1/1/P").succeeds(), "v\n");
+}
+
+/// A machine that greets, takes the request and never answers may be carrying it out.
+#[test]
+fn a_write_that_is_never_answered_has_an_unknown_outcome() {
+    use rightlink_wire::{Hello, Op, Outcome, Request, Response, Stamp, frame};
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap();
+    let serve = |mut stream: std::net::TcpStream| -> std::io::Result<()> {
+        let (mut inbox, mut out, mut is_greeted) = (bytes::BytesMut::new(), Vec::new(), false);
+        Hello::new(Some(1)).encode_frame(&mut out);
+        loop {
+            stream.write_all(&std::mem::take(&mut out))?;
+            let mut byte = [0];
+            std::io::Read::read_exact(&mut stream, &mut byte)?;
+            inbox.extend(byte);
+            let Some(payload) = frame::split(&mut inbox, 1 << 20).unwrap() else { continue };
+            if std::mem::replace(&mut is_greeted, true)
+                && let Ok(Request { id, op: Op::Locate { .. } | Op::Get { .. }, .. }) =
+                    Request::decode(payload)
+            {
+                let located = Response::plain(id, Outcome::Located { path: Vec::new() });
+                Response { stamp: Some(Stamp(1)), ..located }.encode_frame(&mut out);
+            }
+        }
+    };
+    std::thread::spawn(move || {
+        listener.incoming().flatten().for_each(|s| drop(std::thread::spawn(move || serve(s))))
+    });
+    rightlink(&format!("put 1/1/P v --cluster {address} --timeout 3s")).fails(4, "outcome unknown");
+}
+
+#[test]
+fn bench_reports_the_standard_figures() {
+    let cluster = Cluster::up(3, "");
+    let ran = cluster.run("bench --rate 500 --clients 16 --duration 1s --preload 1000 --json");
+    assert!(ran.code == Some(0) && ran.stderr.contains("measuring"), "{ran:?}");
+    let report = ran.json();
+    assert!(report["operations"].as_u64() > Some(0) && report["wrong_answers"] == 0, "{report}");
+}
+
+#[test]
+fn the_demo_works_without_a_terminal_and_cleans_up_on_ctrl_c() {
+    let temp = tempfile::tempdir().unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["demo", "--nodes", "3", "--rate", "500", "--duration", "2m"]).env("TMPDIR", temp.path());
+    let mut demo = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut output = BufReader::new(demo.stdout.take().unwrap()).lines();
+    let frame = output.next().unwrap().unwrap();
+    assert!(frame.contains("0 wrong") && !frame.contains('\x1b'), "{frame}");
+
+    let dir = std::fs::read_dir(temp.path()).unwrap().next().unwrap().unwrap().path();
+    let local = LocalCluster::open(&dir, BINARY.as_ref()).unwrap();
+    let pids: Vec<u32> = local.nodes().iter().map(|&node| local.pid(node).unwrap()).collect();
+    let pid = rustix::process::Pid::from_child(&demo);
+    rustix::process::kill_process(pid, rustix::process::Signal::INT).unwrap();
+    assert!(demo.wait().unwrap().success());
+    assert!(!dir.exists() && pids.iter().all(|pid| !std::fs::exists(format!("/proc/{pid}")).unwrap()));
+}

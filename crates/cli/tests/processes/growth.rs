@@ -1,0 +1,101 @@
+//! Data outgrows a cache, a log and a group, and the cluster gains a machine.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+
+use crate::support::*;
+
+const MIB: usize = 1 << 20;
+
+fn bulky_records(total_bytes: usize) -> Records {
+    const VALUE_BYTES: usize = 4096;
+    let record = |i| {
+        let key = key(1 + i as u32 % 16);
+        let value: Bytes = value_of(&key).iter().copied().cycle().take(VALUE_BYTES).collect();
+        (key, value)
+    };
+    (0..total_bytes / VALUE_BYTES).map(record).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn data_many_times_the_cache_is_read_back_from_disk() {
+    const CACHE_MIB: usize = 2;
+    let cluster = Cluster::up(3, &format!("--cache-mb {CACHE_MIB}"));
+    let records = bulky_records(32 * CACHE_MIB * MIB);
+    put_all(&cluster.client().await, &records).await;
+    assert_holds_exactly(&cluster, &records).await;
+    assert!(cluster.counter("pages_read") > 0);
+    until("every cache is within its bound", || {
+        let is_bounded =
+            |node: &serde_json::Value| node["cache_bytes"].as_u64().unwrap() as usize <= CACHE_MIB * MIB;
+        cluster.status()["nodes"].as_array().unwrap().iter().all(is_bounded)
+    })
+    .await;
+
+    cluster.local.kill(&cluster.local.nodes()).unwrap();
+    cluster.local_command("up").succeeds();
+    assert_holds_exactly(&cluster, &records).await;
+    assert_eq!(cluster.converged().await["records"], records.len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_that_is_far_behind_catches_up_by_snapshot() {
+    let cluster = Cluster::up(3, "--cache-mb 8");
+    // One group then takes every write, so its log is soon cut beyond the machine that is away.
+    cluster.run("hold moves 1h").succeeds();
+    cluster.local.kill(&[2]).unwrap();
+    let mut records = bulky_records(128 * MIB);
+    put_all(&cluster.client().await, &records).await;
+
+    let load = Load::start(&cluster, 8, 4).await;
+    cluster.local_command("start --node 2").succeeds();
+    until("it has installed a snapshot", || {
+        cluster.status()["nodes"][2]["counters"]["snapshots_installed"].as_u64() > Some(0)
+    })
+    .await;
+    until("every group has three replicas", || cluster.status()["groups_under_replicated"] == 0).await;
+    cluster.converged().await;
+
+    // From here on no write is acknowledged without the machine that caught up.
+    cluster.local.kill(&[0]).unwrap();
+    load.advance(500).await;
+    records.extend(load.finish().await);
+    assert_holds_exactly(&cluster, &records).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_depots_edges_spread_over_all_groups_by_themselves() {
+    const DEPOTS: u32 = 64;
+    let cluster = Cluster::up(6, "--leaf-records 16 --cache-mb 16");
+    let groups = cluster.status()["groups"].as_u64().unwrap() as usize;
+    let (load, client) = (Load::start(&cluster, DEPOTS, DEPOTS).await, cluster.client().await);
+    eventually("every group has an edge", async || {
+        let mut homes = BTreeSet::new();
+        for depot in 1..=DEPOTS {
+            homes.insert(client.locate(key(depot)).await.unwrap().route.group);
+        }
+        (homes.len() == groups).then_some(())
+    })
+    .await;
+    cluster.check();
+    assert_holds_exactly(&cluster, &load.finish().await).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_machine_joins_by_address_and_takes_a_share() {
+    let cluster = Cluster::up(3, "--leaf-records 16 --cache-mb 16");
+    let load = Load::start(&cluster, 32, 32).await;
+    load.advance(2_000).await;
+    cluster.local_command("start --node 3").succeeds();
+    until("the new machine holds records", || cluster.status()["nodes"][3]["records"].as_u64() > Some(0))
+        .await;
+    assert_eq!(cluster.status()["nodes_up"], 4);
+
+    let acknowledged = load.finish().await;
+    let (key, value) = acknowledged.first_key_value().unwrap();
+    let (key, newcomer) = (rightlink_client::ScanKey::show(key), cluster.local.address(3));
+    assert_eq!(cluster.run(&format!("get {key} --cluster {newcomer}")).succeeds().trim_end(), *value);
+    assert_holds_exactly(&cluster, &acknowledged).await;
+    cluster.converged().await;
+}

@@ -1,0 +1,11 @@
+//! The built program, driven from outside: real processes, sockets and disks.
+//!
+//! Tests wait for conditions, with deadlines that only a hang can miss. Each has a cluster of its own, which
+//! is removed when the test ends, however it ends.
+
+mod bad_input;
+mod commands;
+mod failures;
+mod growth;
+mod split_storm;
+mod support;

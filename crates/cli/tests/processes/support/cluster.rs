@@ -1,0 +1,144 @@
+//! A local cluster that lasts as long as one test.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::sync::{Condvar, Mutex, PoisonError};
+
+use rightlink_client::{Client, Options};
+use rightlink_local::{LocalCluster, PortLease, Settings, lease_ports};
+use serde_json::Value;
+use tempfile::TempDir;
+
+use super::{BINARY, PATIENCE, Ran, eventually, rightlink, run};
+
+/// Room for the nodes that a test adds.
+const SPARE_PORTS: u16 = 4;
+const CORES_PER_CLUSTER: usize = 8;
+
+pub struct Cluster {
+    pub local: LocalCluster,
+    dir: TempDir,
+    _ports: PortLease,
+    _turn: Turn,
+}
+
+impl Cluster {
+    pub fn up(nodes: u16, options: &str) -> Cluster {
+        let (turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
+        let ports = lease_ports(nodes + SPARE_PORTS).unwrap();
+        let (path, port) = (dir.path().display(), ports.base());
+        rightlink(&format!("local up --dir {path} --nodes {nodes} --base-port {port} {options}")).succeeds();
+        let local = LocalCluster::open(dir.path(), Path::new(BINARY)).unwrap();
+        Cluster { local, dir, _ports: ports, _turn: turn }
+    }
+
+    /// Running machines on which nobody has founded a cluster.
+    pub fn waiting(nodes: u16) -> Cluster {
+        let (turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
+        let ports = lease_ports(nodes + SPARE_PORTS).unwrap();
+        let (nodes, base_port) = (nodes.into(), ports.base());
+        let settings = Settings { nodes, base_port, leaf_records: None, fanout: None, cache_mb: None };
+        let local = LocalCluster::create(dir.path(), Path::new(BINARY), settings).unwrap();
+        let cluster = Cluster { local, dir, _ports: ports, _turn: turn };
+        for node in 0..nodes {
+            cluster.local_command(&format!("start --node {node}")).succeeds();
+        }
+        cluster
+    }
+
+    pub fn dir(&self) -> &Path {
+        self.dir.path()
+    }
+
+    pub fn local_command(&self, words: &str) -> Ran {
+        rightlink(&format!("local {words} --dir {}", self.dir().display()))
+    }
+
+    pub fn command(&self, words: &str) -> Command {
+        let mut command = Command::new(BINARY);
+        command.env("RIGHTLINK_CLUSTER", self.local.addresses().join(",")).args(words.split_whitespace());
+        if !words.contains("--timeout") {
+            command.args(["--timeout", "60s"]);
+        }
+        command
+    }
+
+    pub fn run(&self, words: &str) -> Ran {
+        run(&mut self.command(words), "")
+    }
+
+    pub async fn client(&self) -> Client {
+        let options = Options { timeout: PATIENCE, ..Options::default() };
+        Client::connect(&self.local.addresses(), options).await.unwrap()
+    }
+
+    pub fn status(&self) -> Value {
+        self.run("status --json").json()
+    }
+
+    /// Summed over the machines that are up.
+    pub fn counter(&self, name: &str) -> u64 {
+        self.status()["counters"][name].as_u64().unwrap()
+    }
+
+    pub fn node_at(&self, address: &str) -> usize {
+        self.local.node_at(address).unwrap()
+    }
+
+    /// The tree must be sound now, whatever else is going on.
+    pub fn check(&self) -> Value {
+        let report = self.run("check --json --settle 60s").json();
+        assert_eq!(report["ok"], true, "{report:#}");
+        report
+    }
+
+    /// Waits until every post and relay has arrived, and every replica is there to be compared.
+    pub async fn converged(&self) -> Value {
+        let is_converged = |report: &Value| {
+            ["unposted_splits", "stale_copies", "replicas_unread"].iter().all(|&field| report[field] == 0)
+        };
+        eventually("the tree converged", async || Some(self.check()).filter(is_converged)).await
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        let nodes = self.local.nodes();
+        let _ = self.local.kill(&nodes);
+        let logs =
+            nodes.iter().map(|&node| fs::read_to_string(self.local.log_path(node)).unwrap_or_default());
+        let logs: Vec<String> = logs.collect();
+        // The others would have covered for it, and the test might not have noticed.
+        let has_crashed = logs.iter().any(|log| log.contains("panicked"));
+        if std::thread::panicking() || has_crashed {
+            for (node, log) in nodes.iter().zip(&logs) {
+                let lines: Vec<_> = log.lines().collect();
+                eprintln!("--- node {node}\n{}", lines[lines.len().saturating_sub(12)..].join("\n"));
+            }
+        }
+        assert!(std::thread::panicking() || !has_crashed, "a node panicked");
+    }
+}
+
+/// The test runner gives each test a core, but a cluster under load uses several.
+struct Turn;
+
+static RUNNING: Mutex<usize> = Mutex::new(0);
+static ENDED: Condvar = Condvar::new();
+
+impl Turn {
+    fn take() -> Turn {
+        let room =
+            std::thread::available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_PER_CLUSTER));
+        *ENDED.wait_while(RUNNING.lock().unwrap(), |running| *running >= room).unwrap() += 1;
+        Turn
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        *RUNNING.lock().unwrap_or_else(PoisonError::into_inner) -= 1;
+        ENDED.notify_one();
+    }
+}

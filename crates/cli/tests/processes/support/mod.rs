@@ -1,0 +1,32 @@
+//! What the tests share.
+
+mod cluster;
+mod load;
+mod program;
+mod raw;
+
+use std::time::{Duration, Instant};
+
+pub use cluster::Cluster;
+pub use load::{Load, Records, assert_holds_exactly, key, put_all, value_of};
+pub use program::{BINARY, Ran, rightlink, run};
+pub use raw::RawConnection;
+
+/// Long enough for a busy machine with two cores.
+pub const PATIENCE: Duration = Duration::from_secs(120);
+
+/// Tries until `attempt` gives something.
+pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        if let Some(found) = attempt().await {
+            return found;
+        }
+        assert!(Instant::now() < deadline, "it never came true that {what}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
+pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
+    eventually(what, async || holds().then_some(())).await;
+}

@@ -1,0 +1,47 @@
+//! Running `rightlink` as a script would.
+
+use std::io::{Seek, Write};
+use std::process::Command;
+
+use serde_json::Value;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_rightlink");
+
+#[derive(Debug)]
+pub struct Ran {
+    pub code: Option<i32>,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+/// `words` are split at spaces.
+pub fn rightlink(words: &str) -> Ran {
+    run(Command::new(BINARY).env_remove("RIGHTLINK_CLUSTER").args(words.split_whitespace()), "")
+}
+
+pub fn run(command: &mut Command, input: &str) -> Ran {
+    let mut stdin = tempfile::tempfile().unwrap();
+    stdin.write_all(input.as_bytes()).and_then(|()| stdin.rewind()).unwrap();
+    let output = command.stdin(stdin).output().unwrap();
+    let [stdout, stderr] = [output.stdout, output.stderr].map(|bytes| String::from_utf8_lossy(&bytes).into());
+    Ran { code: output.status.code(), stdout, stderr }
+}
+
+impl Ran {
+    #[track_caller]
+    pub fn succeeds(self) -> String {
+        assert_eq!(self.code, Some(0), "{self:#?}");
+        self.stdout
+    }
+
+    #[track_caller]
+    pub fn fails(self, code: i32, complaint: &str) -> Ran {
+        assert!(self.code == Some(code) && self.stderr.contains(complaint), "{self:#?}");
+        self
+    }
+
+    #[track_caller]
+    pub fn json(self) -> Value {
+        serde_json::from_str(&self.stdout).unwrap_or_else(|error| panic!("{error}: {self:#?}"))
+    }
+}
