@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rightlink_client::{Client, Error, Route, ScanKey};
 use rightlink_local::Signal;
+use rightlink_protocol::{ClusterId, MachineId};
 use rightlink_wire::{FailureKind, Op, Outcome, Write};
 
 use crate::support::*;
@@ -89,6 +90,40 @@ async fn a_machine_with_a_wiped_disk_rejoins_and_is_filled_again() {
     cluster.local.kill(&[1]).unwrap();
     load.advance(1_000).await;
     assert_holds_exactly(&cluster, &load.finish().await).await;
+    cluster.check();
+}
+
+/// A reboot clears the marks, so no disk can prove by itself that it is not an old copy.
+fn cut_power(cluster: &Cluster) {
+    let id = ClusterId(u64::from_str_radix(cluster.status()["cluster"].as_str().unwrap(), 16).unwrap());
+    let nodes = cluster.local.nodes();
+    cluster.local.kill(&nodes).unwrap();
+    for machine in (1..=nodes.len() as u32).map(MachineId) {
+        rightlink_disk::mark_path(id, machine).into_iter().try_for_each(std::fs::remove_file).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_power_cut_an_operator_is_needed_only_if_a_machine_stays_away() {
+    let cluster = Cluster::up(3, SMALL_NODES);
+    let load = Load::start(&cluster, 16, 4).await;
+    load.advance(2_000).await;
+    cut_power(&cluster);
+    cluster.local_command("up").succeeds();
+    load.advance(2_000).await;
+    let acknowledged = load.finish().await;
+
+    cut_power(&cluster);
+    cluster.local_command("start --node 0").succeeds();
+    cluster.local_command("start --node 1").succeeds();
+    cluster.run("scan --timeout 2s").fails(3, "refused");
+    let vouch = format!("vouch {} {}", cluster.local.address(0), cluster.local.address(1));
+    until("status gives the command", || {
+        cluster.run("status").stdout.contains(&format!("`rightlink {vouch}`"))
+    })
+    .await;
+    cluster.run(&vouch).succeeds();
+    assert_holds_exactly(&cluster, &acknowledged).await;
     cluster.check();
 }
 
