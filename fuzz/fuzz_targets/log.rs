@@ -6,7 +6,7 @@
 use rightlink_disk::log::frame::{self, RunId, SECTOR_BYTES};
 use rightlink_disk::log::scan::{Run, scan};
 use rightlink_protocol::storage::LogSeq;
-use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A sector, a run, the first batch's number, and how many batches.
 type Frame = (u8, bool, u8, u8);
@@ -46,6 +46,6 @@ fn damaged_file(frames: &[Frame], damage: &[(u16, u8)]) -> Vec<u8> {
 
 /// Nonsense under good checksums.
 fn forged_frame(first: u64, len: u64, body: &[u8]) -> Vec<u8> {
-    let header = [1, first, len, XxHash3_64::oneshot_with_seed(first, body)].map(u64::to_le_bytes).concat();
-    [&header[..], &XxHash3_64::oneshot(&header).to_le_bytes(), body].concat()
+    let header = [1, first, len, xxh3_64_with_seed(body, first)].map(u64::to_le_bytes).concat();
+    [&header[..], &xxh3_64_with_seed(&header, 0).to_le_bytes(), body].concat()
 }

@@ -3,7 +3,7 @@
 use rightlink_protocol::codec;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use twox_hash::XxHash3_64;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The version of all the files' layouts. The envelope itself must never change.
 pub(crate) const FORMAT: u32 = 1;
@@ -19,7 +19,7 @@ pub(crate) enum Unreadable {
 
 /// The checksum of `bytes` as the content of `owner`, which no other owner's content passes.
 pub(crate) fn checksum(owner: u64, bytes: &[u8]) -> u64 {
-    XxHash3_64::oneshot_with_seed(owner, bytes)
+    xxh3_64_with_seed(bytes, owner)
 }
 
 pub(crate) fn seal<T: Serialize>(value: &T) -> Vec<u8> {

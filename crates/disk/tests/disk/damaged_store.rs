@@ -161,7 +161,7 @@ fn files_of_another_format_are_refused_and_left_alone() {
     let mut backup = three_checkpoints(&rig);
     let stamp = backup.0.get_mut("stamp").unwrap();
     stamp[8..16].copy_from_slice(&[99, 0, 0, 0, 0, 0, 0, 0]);
-    let sum = twox_hash::XxHash3_64::oneshot(&stamp[8..16]);
+    let sum = xxhash_rust::xxh3::xxh3_64(&stamp[8..16]);
     stamp[..8].copy_from_slice(&sum.to_le_bytes());
     rig.restore(&backup);
     assert!(matches!(rig.try_open(), Err(rightlink_disk::DiskError::Format { found: 99, .. })));
