@@ -29,6 +29,9 @@ use peer::Peer;
 pub const FIRST_TOKEN: usize = clients::MAX_SLOTS;
 
 const READ_BYTES: usize = 256 * 1024;
+/// More than a socket holds. Envelopes finish work that was already admitted, and heartbeats queue behind
+/// them, so a turn that left some unread while taking new requests would fall further behind each time.
+const READS_PER_TURN: usize = 64;
 /// Envelopes for a peer that is this far behind are dropped. The protocol sends again what matters.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
 
@@ -132,7 +135,13 @@ impl Peers {
     /// Gives each link that has something to say one turn, and hands over what has happened.
     pub fn receive(&mut self, now: Instant) -> impl Iterator<Item = PeerEvent> {
         for slot in mem::take(&mut self.to_read) {
-            let result = self.read(now, slot);
+            let mut result = self.read(now, slot);
+            for _ in 1..READS_PER_TURN {
+                if result.is_err() || !self.links.get(slot).is_some_and(|link| link.stream.is_readable()) {
+                    break;
+                }
+                result = self.read(now, slot);
+            }
             self.settle(now, slot, result);
         }
         self.events.drain(..)
