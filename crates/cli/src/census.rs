@@ -89,6 +89,10 @@ impl Census {
         self.groups().into_iter().filter(|group| group.id != ROSTER_GROUP).collect()
     }
 
+    pub fn is_serving(&self) -> bool {
+        self.groups().iter().all(|group| group.leader().is_some())
+    }
+
     /// Each record once, however many replicas hold it.
     pub fn records(&self) -> u64 {
         self.tree_groups().iter().filter_map(Group::freshest).map(|replica| replica.records).sum()

@@ -142,10 +142,15 @@ pub async fn pause(machines: usize) {
     tokio::time::sleep(Duration::from_millis(20 + machines as u64)).await;
 }
 
+/// A machine that found a group down refuses its keys until it next asks after it, which it does ten times a
+/// second. A command that ends an outage outwaits that, so that the next command is served.
+pub async fn let_good_news_spread() {
+    tokio::time::sleep(Duration::from_millis(300)).await;
+}
+
 fn is_serving(census: &Census, expected: &[Address]) -> bool {
     let up: BTreeSet<_> = census.up().map(|status| census.address(status.machine)).collect();
-    expected.iter().all(|address| up.contains(address))
-        && census.groups().iter().all(|group| group.leader().is_some())
+    expected.iter().all(|address| up.contains(address)) && census.is_serving()
 }
 
 fn is_caught_up(census: &Census) -> bool {

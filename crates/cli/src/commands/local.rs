@@ -130,12 +130,17 @@ pub async fn bring_up(local: &LocalCluster) -> Result {
     until_answering(local, &fleet, &started).await?;
 
     let replies = fleet.probe_all(fleet.seeds(), &AdminRequest::Roster).await;
-    if replies.iter().all(|reply| matches!(reply, Ok(AdminReply::Waiting(_)))) {
+    let is_new = replies.iter().all(|reply| matches!(reply, Ok(AdminReply::Waiting(_))));
+    if is_new {
         let Settings { leaf_records, fanout, .. } = *local.settings();
         founding::found(&fleet, Shape { leaf_records, fanout }).await?;
     }
     let all_running = || Ok(started.iter().try_for_each(|&node| local.require_running(node))?);
-    founding::until_serving(&fleet, &addresses(local, &started), all_running).await.map(drop)
+    founding::until_serving(&fleet, &addresses(local, &started), all_running).await?;
+    if !is_new {
+        founding::let_good_news_spread().await;
+    }
+    Ok(())
 }
 
 async fn start(local: &LocalCluster, node: usize) -> Result {

@@ -3,8 +3,10 @@
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_wire::Address;
 
+use crate::census::Census;
 use crate::failure::{Exit, Result};
 use crate::fleet::Fleet;
+use crate::founding;
 use crate::output::note;
 use crate::target::{self, Target};
 
@@ -29,5 +31,18 @@ pub async fn run(target: &Target, args: Args) -> Result {
         })?;
         note(format!("Vouched for the disk of {address}."));
     }
+    match tokio::time::timeout(target.timeout, until_all_groups_serve(&fleet)).await {
+        Ok(()) => {
+            founding::let_good_news_spread().await;
+            note("Every group is serving.");
+        }
+        Err(_) => note("Some groups are still not serving. See `rightlink status`."),
+    }
     Ok(())
+}
+
+async fn until_all_groups_serve(fleet: &Fleet) {
+    while !Census::take(fleet).await.is_ok_and(|census| census.is_serving()) {
+        founding::pause(fleet.seeds().len()).await;
+    }
 }

@@ -256,12 +256,11 @@ impl Search {
             .filter(is_silent)
             .filter_map(|&member| Some(&**env.roster.address_of(member)?))
             .collect();
-        let message = match silent[..] {
-            [] => format!("group {group} has no majority of replicas that can vouch for their disks"),
-            _ => {
-                let (up, all) = (members.len() - silent.len(), members.len());
-                format!("group {group} has {up} of {all} replicas (unreachable: {})", silent.join(", "))
-            }
+        let (up, all) = (members.len() - silent.len(), members.len());
+        let message = if 2 * up > all {
+            format!("group {group} has no majority of replicas that can vouch for their disks")
+        } else {
+            format!("group {group} has {up} of {all} replicas (unreachable: {})", silent.join(", "))
         };
         self.fail(FailureKind::Unavailable, message, lead.filter(|lead| lead.level == Level::LEAF))
     }
