@@ -42,6 +42,7 @@ fn to_json(census: &Census) -> Value {
             "bytes": sum(|replica| replica.bytes),
             "zone": census.roster.machines[&machine].zone,
             "replicas": sum(|_| 1),
+            "load": sum(|replica| replica.load),
             "leads": sum(|replica| replica.serving.into()),
             "cache_bytes": presence.status().map(|status| status.cache_bytes),
             "counters": presence.status().map(|status| &status.counters),
