@@ -38,6 +38,19 @@ pub enum AdminRequest {
     Hold(Chore, Duration),
     /// The operator's word that this machine's disk has forgotten nothing, for its unproven groups.
     Vouch,
+    /// Done once the move has been offered. The receiver may still decline it.
+    Move(Move),
+}
+
+/// A wish that some nodes live in another group, whatever the loads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub level: Level,
+    /// The run begins with the node that covers this key.
+    pub key: Key,
+    /// So many of its right neighbours go with it, as far as they share its home.
+    pub neighbours: u32,
+    pub to: GroupId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

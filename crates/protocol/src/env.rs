@@ -16,7 +16,7 @@ use crate::persist::{Cache, Log, Pages};
 use crate::query::{Answer, Errand, Query};
 use crate::roster::Roster;
 use crate::routing::{Target, Whereabouts};
-use crate::{MachineId, Start, Time};
+use crate::{Limits, MachineId, Moments, Start, Time};
 
 /// The services that replicas and searches draw on. They never call each other: what one has for another
 /// it leaves here, and [`crate::Machine`] delivers it.
@@ -26,9 +26,11 @@ pub struct Env {
     pub now: Time,
     pub rng: fastrand::Rng,
     pub roster: Arc<Roster>,
+    pub limits: Limits,
     pub clock: Clock,
     pub health: Health,
     pub counters: Counters,
+    pub moments: Moments,
     /// Until when each chore is suspended.
     pub holds: BTreeMap<Chore, Time>,
 

@@ -5,6 +5,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Level, Point};
 use rightlink_wire::{FailureKind, Op, Outcome};
 use serde::{Deserialize, Serialize};
 
+use crate::admin::Move;
 use crate::roster::Change;
 use crate::{ClientId, MachineId, Time};
 
@@ -43,6 +44,7 @@ pub enum Ask {
     /// A fact for the right link of the node to its left.
     Relink(Fact),
     Roster(Change),
+    Move(Move),
 }
 
 /// A [`Point`] that owns its key.
@@ -109,6 +111,7 @@ impl Ask {
             Ask::Descend(level, Aim::Below(bound)) => Some((*level, Point::below(bound.as_deref()))),
             Ask::Post(facts) => facts.first().map(|fact| (fact.level.above(), Point::At(&fact.fences.low))),
             Ask::Relink(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
+            Ask::Move(wish) => Some((wish.level, Point::At(&wish.key))),
             Ask::Roster(_) => None,
         }
     }

@@ -52,7 +52,8 @@ impl Member {
 
         let Identity { machine: id, address, roster } = identity;
         let cluster = roster.cluster;
-        let machine = Machine::new(Time::ZERO, Config { me: id, start, roster, cache_bytes }, recovered);
+        let config = Config { me: id, start, roster, cache_bytes, limits: Default::default() };
+        let machine = Machine::new(Time::ZERO, config, recovered);
         tracing::info!("{address} is running as {id} of cluster {cluster}");
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();

@@ -27,7 +27,7 @@ use crate::query::{Answer, Ask, Asker, Outlook, Query};
 use crate::roster::Roster;
 use crate::routing::{Copies, Guide, Owner, RelayMessage, Relays, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, Recovered};
-use crate::{ClientId, Index, MachineId, Start, Time};
+use crate::{ClientId, Index, Limits, MachineId, Moments, Start, Term, Time};
 
 /// The beat of pulses, posts and all other background work.
 const TICK: Duration = Duration::from_millis(50);
@@ -40,6 +40,7 @@ pub struct Config {
     pub roster: Roster,
     /// The memory for leaves.
     pub cache_bytes: usize,
+    pub limits: Limits,
 }
 
 #[derive(Debug)]
@@ -68,7 +69,7 @@ pub struct Machine {
 
 impl Machine {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Machine {
-        let Config { me, start, roster, cache_bytes } = config;
+        let Config { me, start, roster, cache_bytes, limits } = config;
         let Recovery { replicas, lineage, roster, clock, log, pages } =
             Recovery::new(recovered, roster, start);
         let mut env = Env {
@@ -77,9 +78,11 @@ impl Machine {
             now,
             rng: fastrand::Rng::with_seed(start.0),
             roster: Arc::new(roster),
+            limits,
             clock: Clock::new(now, clock),
             health: Default::default(),
             counters: Default::default(),
+            moments: Moments::new(),
             holds: BTreeMap::new(),
             peers: Default::default(),
             whereabouts: Default::default(),
@@ -363,6 +366,21 @@ impl Machine {
 
     pub fn leads_any_group(&self) -> bool {
         self.replicas.iter().any(|replica| replica.leads())
+    }
+
+    /// The groups that this machine believes that it leads, and in which terms.
+    pub fn leaderships(&self) -> impl Iterator<Item = (GroupId, Term)> {
+        let led = self.replicas.iter().filter(|replica| replica.leads()).map(|replica| replica.core());
+        led.map(|core| (core.state.group(), core.consensus.term()))
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.env.roster
+    }
+
+    /// The dangerous moments that have passed since the last call.
+    pub fn take_moments(&mut self) -> Moments {
+        std::mem::take(&mut self.env.moments)
     }
 
     /// Every node of every replica as it stands, without reading the disk. A leaf that is not in memory

@@ -7,11 +7,11 @@ use rightlink_tree::{Fences, GroupId, Key, Level, Records};
 use rightlink_wire::{FailureKind, Outcome};
 
 use super::Machine;
-use crate::admin::{AdminReply, AdminRequest, ContentsReport, MachineStatus, NodeReport};
+use crate::admin::{AdminReply, AdminRequest, ContentsReport, MachineStatus, Move, NodeReport};
 use crate::persist::{Pages, Unread};
 use crate::query::Ask;
 use crate::replica::Core;
-use crate::roster::Change;
+use crate::roster::{Change, ROSTER_GROUP};
 use crate::routing::Owner;
 use crate::state::{Body, Node};
 use crate::{ClientId, Index, codec};
@@ -79,15 +79,26 @@ impl Machine {
                 self.replicas.iter_mut().for_each(|replica| replica.vouch());
                 AdminReply::Done.into()
             }
+            Ok(AdminRequest::Move(wish)) => match self.obstacle_to(&wish) {
+                Some(obstacle) => invalid(obstacle),
+                None => return self.search(Owner::Client(client, id), Ask::Move(wish)),
+            },
         };
         self.reply(client, id, outcome);
+    }
+
+    fn obstacle_to(&self, wish: &Move) -> Option<String> {
+        if wish.to == ROSTER_GROUP || !self.env.roster.groups.contains_key(&wish.to) {
+            return Some(format!("there is no group {} that could hold nodes", wish.to));
+        }
+        (wish.level > self.copies.root_level()).then(|| format!("the tree has no level {}", wish.level.0))
     }
 
     fn change_roster(&mut self, client: ClientId, id: u64, change: Change) {
         self.search(Owner::Client(client, id), Ask::Roster(change));
     }
 
-    fn status(&self) -> MachineStatus {
+    pub fn status(&self) -> MachineStatus {
         MachineStatus {
             machine: self.env.me,
             roster_edition: self.env.roster.edition,

@@ -205,7 +205,7 @@ impl Replicas {
                 self.by_group.values_mut().for_each(|replica| replica.checkpoint(checkpoint, env));
             }));
         }
-        env.pages.poll(request);
+        env.pages.poll(env.limits.stage_bytes, request);
         env.cache.trim(|group, low| self.get_mut(group)?.state_mut().nodes.evict(low));
     }
 }

@@ -5,20 +5,17 @@ use rightlink_tree::{Fences, Header, Key, Level, Point};
 use rightlink_wire::{Outcome, WriteId};
 
 use super::{Applied, split, write};
-use crate::Index;
 use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes};
+use crate::{Index, Limits};
 
-/// Bounds the work of one log entry.
-const LEAVES_AT_ONCE: usize = 512;
-
-pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState) -> Applied {
+pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
     let Some(extent) = state.nodes.extent(Level::LEAF, Point::At(&fences.low)) else {
         return Applied::Elsewhere;
     };
     let Some(mut here) = extent.intersect(fences) else {
         return Applied::Done(Outcome::Cleared { cursor: None });
     };
-    if let Some(last) = state.nodes.overlapping(Level::LEAF, &here).nth(LEAVES_AT_ONCE - 1) {
+    if let Some(last) = state.nodes.overlapping(Level::LEAF, &here).nth(limits.leaves_a_clear - 1) {
         here.high = here.high.min(last.fences().high.clone());
     }
     let cleared =

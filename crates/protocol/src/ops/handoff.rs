@@ -17,9 +17,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::{Fact, Fences, GroupId, Level, Link, Point, Version};
+use rightlink_wire::{FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, Command, Proposals};
+use crate::admin::{AdminReply, Move};
 use crate::env::Env;
 use crate::load::Bid;
 use crate::message::Message;
@@ -27,10 +29,8 @@ use crate::persist::Unread;
 use crate::state::{
     Duties, Export, GroupState, HandoffNumber, Leaf, Node, NodeImage, Nodes, Outgoing, Sessions,
 };
-use crate::{Index, MachineId, Time};
+use crate::{Index, Limits, MachineId, Moment, Time};
 
-/// A run is out of service while it moves, so runs are kept small and a large move is many of them.
-const RUN_BYTES: usize = 2 << 20;
 const RESEND_AFTER: Duration = Duration::from_millis(200);
 /// How long an offer stands, and how long a receiver expects what it has said it is ready for.
 const OFFER_LIFE: Duration = Duration::from_secs(2);
@@ -54,7 +54,8 @@ pub struct Parcel {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HandoffMessage {
-    Offer(Run, Bid),
+    /// An operator's wish needs no bid.
+    Offer(Run, Option<Bid>),
     Ready(Run),
     Parcel(Box<Parcel>),
     /// All handoffs up to this one.
@@ -75,7 +76,7 @@ impl Run {
     }
 }
 
-pub fn let_go(run: &Run, receiver: GroupId, at: Index, state: &mut GroupState) -> Applied {
+pub fn let_go(run: &Run, receiver: GroupId, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
     if !run.is_whole_in(&state.nodes) || receiver == state.group() {
         return Applied::Nothing;
     }
@@ -86,7 +87,8 @@ pub fn let_go(run: &Run, receiver: GroupId, at: Index, state: &mut GroupState) -
     }
     let forwarding =
         Fact { level: run.level, fences: run.fences.clone(), version: newest.next(), group: receiver };
-    state.ledger.handoffs.give(forwarding);
+    state.ledger.handoffs.give(forwarding, limits.forwarding_facts_kept);
+    state.nodes.note(Moment::LetGo);
     Applied::Reshaped(|counters| &mut counters.handoffs)
 }
 
@@ -96,7 +98,8 @@ pub fn take_over(parcel: Parcel, at: Index, state: &mut GroupState) -> Applied {
         return Applied::Nothing;
     }
     // If these keys left here and have come back, their handoff arrived, even if its receipt did not.
-    drop_nodes(state, |left| {
+    state.nodes.note(Moment::TakenOver);
+    drop_nodes(state, Moment::NodesReturned, |left| {
         left.forwarding.level == forwarding.level && left.forwarding.fences.overlaps(&forwarding.fences)
     });
     state.ledger.sessions.merge(sessions);
@@ -107,6 +110,9 @@ pub fn take_over(parcel: Parcel, at: Index, state: &mut GroupState) -> Applied {
         if header.fences.high < forwarding.fences.high {
             header.right = Some(link);
         }
+        if header.level > Level::LEAF {
+            state.nodes.note(if header.is_root { Moment::RootMoved } else { Moment::InteriorMoved });
+        }
         let unlinked = header.fences.low == forwarding.fences.low && !header.fences.low.is_empty();
         let duties = Duties { unposted: !header.is_root, unlinked };
         state.nodes.insert(Node { duties, ..Node::new(header, image.body, at) }.map_leaf(Leaf::new));
@@ -115,12 +121,15 @@ pub fn take_over(parcel: Parcel, at: Index, state: &mut GroupState) -> Applied {
 }
 
 pub fn drop_arrived(receiver: GroupId, number: HandoffNumber, state: &mut GroupState) -> Applied {
-    drop_nodes(state, |outgoing| outgoing.forwarding.group == receiver && outgoing.number <= number);
+    drop_nodes(state, Moment::HandoffConfirmed, |outgoing| {
+        outgoing.forwarding.group == receiver && outgoing.number <= number
+    });
     Applied::Nothing
 }
 
-fn drop_nodes(state: &mut GroupState, arrived: impl Fn(&Outgoing) -> bool) {
+fn drop_nodes(state: &mut GroupState, moment: Moment, arrived: impl Fn(&Outgoing) -> bool) {
     for Outgoing { forwarding, .. } in state.ledger.handoffs.confirm(arrived) {
+        state.nodes.note(moment);
         let dropped = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
         assert!(dropped.iter().all(|node| node.leaving), "a handoff's clean-up met a live node");
     }
@@ -143,11 +152,35 @@ enum Shipment {
 }
 
 impl Courier {
-    pub fn offer(&mut self, run: Run, receiver: GroupId, bid: Bid, nodes: &Nodes, env: &mut Env) {
-        if run.bytes_in(nodes) <= RUN_BYTES
-            && send(nodes.group(), receiver, HandoffMessage::Offer(run.clone(), bid), env)
-        {
-            self.offered.push((run, receiver, env.now + OFFER_LIFE));
+    /// Returns whether the offer went out.
+    pub fn offer(
+        &mut self,
+        run: Run,
+        receiver: GroupId,
+        bid: Option<Bid>,
+        nodes: &Nodes,
+        env: &mut Env,
+    ) -> bool {
+        let sent = run.bytes_in(nodes) <= env.limits.run_bytes
+            && send(nodes.group(), receiver, HandoffMessage::Offer(run.clone(), bid), env);
+        self.offered.extend(sent.then_some((run, receiver, env.now + OFFER_LIFE)));
+        sent
+    }
+
+    /// The group must serve the wish's key.
+    pub fn offer_as_wished(&mut self, wish: &Move, nodes: &Nodes, env: &mut Env) -> Outcome {
+        let extent = nodes.extent(wish.level, Point::At(&wish.key)).expect("the key is served");
+        let onward = Fences { low: wish.key.clone(), high: extent.high };
+        let each = nodes.overlapping(wish.level, &onward).take(1 + wish.neighbours as usize);
+        let joined =
+            each.map(|node| node.fences().clone()).reduce(|run, next| Fences { high: next.high, ..run });
+        let run = Run { level: wish.level, fences: joined.expect("the key is served") };
+        if run.bytes_in(nodes) > env.limits.run_bytes {
+            Outcome::failed(FailureKind::Invalid, "those nodes are too large to move at once; name fewer")
+        } else if wish.to == nodes.group() || self.offer(run, wish.to, None, nodes, env) {
+            AdminReply::Done.into()
+        } else {
+            Outcome::failed(FailureKind::Busy, "the receiving group's leader is not known yet")
         }
     }
 
@@ -157,14 +190,23 @@ impl Courier {
     }
 
     pub fn accept(&mut self, run: Run, giver: (MachineId, GroupId), group: GroupId, env: &mut Env) {
+        env.moments |= Moment::OfferAccepted;
         self.expected.push((run.clone(), env.now + OFFER_LIFE));
         env.send(giver.0, Message::Handoff { from: group, to: giver.1, message: HandoffMessage::Ready(run) });
     }
 
-    pub fn handle_ready(&mut self, run: Run, receiver: GroupId, nodes: &Nodes, proposals: &mut Proposals) {
+    pub fn handle_ready(
+        &mut self,
+        run: Run,
+        receiver: GroupId,
+        nodes: &Nodes,
+        proposals: &mut Proposals,
+        env: &mut Env,
+    ) {
         let was_offered =
             self.offered.extract_if(.., |(offered, to, _)| *offered == run && *to == receiver).count() > 0;
-        if was_offered && run.bytes_in(nodes) <= 2 * RUN_BYTES {
+        if was_offered && run.bytes_in(nodes) <= 2 * env.limits.run_bytes {
+            env.moments |= Moment::LetGoProposed;
             proposals.push(&Command::LetGo(run, receiver));
         }
     }
@@ -175,13 +217,17 @@ impl Courier {
         from: MachineId,
         state: &GroupState,
         proposals: &mut Proposals,
+        env: &mut Env,
     ) {
         let taken = state.ledger.handoffs.taken_from(parcel.giver);
         let (proposed, reply_to) = self.receiving.entry(parcel.giver).or_insert((taken, from));
         *reply_to = from;
         if parcel.number == proposed.next() {
             *proposed = parcel.number;
+            env.moments |= Moment::TakeOverProposed;
             proposals.push(&Command::TakeOver(parcel));
+        } else if parcel.number <= taken {
+            env.moments |= Moment::ParcelRepeated;
         }
     }
 
@@ -241,6 +287,7 @@ impl Shipment {
             }
             if sent_at.is_none() && env.leader_of(receiver).is_known() {
                 send(giver, receiver, HandoffMessage::Parcel(parcel.clone()), env);
+                env.moments |= Moment::ParcelSent;
                 *sent_at = Some(env.now);
             }
         }

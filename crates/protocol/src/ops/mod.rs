@@ -17,10 +17,10 @@ use rightlink_wire::{Outcome, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
 pub use self::proposals::Proposals;
-use crate::Index;
 use crate::admin::Counters;
 use crate::roster::Change;
 use crate::state::{GroupState, HandoffNumber};
+use crate::{Index, Limits, Moment};
 
 /// What a group's log holds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -65,19 +65,20 @@ pub enum Applied {
     Nothing,
 }
 
-pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState) -> Applied {
+pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
     match command {
         Command::Write { id, key, value } => write::apply(&id, Record { key, value }, at, state),
-        Command::Clear { id, fences } => clear::apply(&id, &fences, at, state),
+        Command::Clear { id, fences } => clear::apply(&id, &fences, at, state, limits),
         Command::ForgetSessions { before } => {
             state.ledger.sessions.forget_before(before);
+            state.nodes.note(Moment::SessionsForgotten);
             Applied::Nothing
         }
         Command::Split(split) => split.apply(at, &mut state.nodes),
         Command::Post(facts) => post::take(facts, at, &mut state.nodes),
         Command::Relink(fact) => post::relink(&fact, at, &mut state.nodes),
         Command::Told(duty, facts) => post::discharge(duty, &facts, at, &mut state.nodes),
-        Command::LetGo(run, receiver) => handoff::let_go(&run, receiver, at, state),
+        Command::LetGo(run, receiver) => handoff::let_go(&run, receiver, at, state, limits),
         Command::TakeOver(parcel) => handoff::take_over(*parcel, at, state),
         Command::Arrived { at: receiver, number } => handoff::drop_arrived(receiver, number, state),
         Command::Roster(change) => match &mut state.ledger.roster {

@@ -11,12 +11,11 @@ use rightlink_tree::{Fact, Fences, Point};
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, Command, Proposals};
-use crate::Index;
 use crate::env::Env;
 use crate::query::{Ask, Errand, ErrandId};
 use crate::state::{Body, Node, NodeKey, Nodes};
+use crate::{Index, Moment};
 
-const FACTS_A_POST: usize = 256;
 const ERRANDS_IN_FLIGHT: usize = 256;
 const NODES_A_TICK: usize = 4096;
 
@@ -42,6 +41,7 @@ pub fn take(facts: Vec<Fact>, at: Index, nodes: &mut Nodes) -> Applied {
                     // The parent may have split since this fact set out. What lies beyond its high key goes
                     // on to its right sibling; dropping it would be the papers' lost insert.
                     open = fact.fences.without(&part.fences).next().map(|beyond| fact.about(beyond));
+                    nodes.note(if open.is_some() { Moment::PostPassedRight } else { Moment::PostTaken });
                     if news {
                         nodes.announce(part);
                     }
@@ -60,7 +60,11 @@ pub fn relink(fact: &Fact, at: Index, nodes: &mut Nodes) -> Applied {
             left.header.right = left.header.right.max(Some(fact.link()));
         }
     });
-    relinked.map_or(Applied::Elsewhere, |()| Applied::Rest(Vec::new()))
+    if relinked.is_none() {
+        return Applied::Elsewhere;
+    }
+    nodes.note(Moment::Relinked);
+    Applied::Rest(Vec::new())
 }
 
 /// Back at the node's home. A node that has changed since has something new to tell, so its duty stays.
@@ -68,6 +72,7 @@ pub fn discharge(duty: Duty, facts: &[Fact], at: Index, nodes: &mut Nodes) -> Ap
     for fact in facts {
         let point = Point::At(&fact.fences.low);
         if nodes.serving(fact.level, point).is_some_and(|node| node.header.version == fact.version) {
+            nodes.note(Moment::PostDischarged);
             nodes.edit(fact.level, point, at, |node| match duty {
                 Duty::Post => node.duties.unposted = false,
                 Duty::Relink => node.duties.unlinked = false,
@@ -94,7 +99,9 @@ impl Poster {
             for duty in self.open_duties(node) {
                 let fact = node.header.fact(nodes.group());
                 match errands.last_mut() {
-                    Some((Duty::Post, run)) if duty == Duty::Post && continues(run, &fact) => run.push(fact),
+                    Some((Duty::Post, run)) if duty == Duty::Post && continues(run, &fact, env) => {
+                        run.push(fact)
+                    }
                     _ => errands.push((duty, vec![fact])),
                 }
             }
@@ -109,6 +116,7 @@ impl Poster {
             let id = ErrandId(env.rng.u64(..));
             env.errands.push(Errand { group: nodes.group(), id, ask });
             env.counters.posts += 1;
+            env.moments |= Moment::PostSent;
             self.in_flight.insert(id, (duty, facts));
         }
     }
@@ -137,7 +145,7 @@ impl Poster {
     }
 }
 
-fn continues(run: &[Fact], fact: &Fact) -> bool {
+fn continues(run: &[Fact], fact: &Fact, env: &Env) -> bool {
     let last = &run[run.len() - 1];
-    run.len() < FACTS_A_POST && last.level == fact.level && last.fences.high.is(&fact.fences.low)
+    run.len() < env.limits.facts_a_post && last.level == fact.level && last.fences.high.is(&fact.fences.low)
 }

@@ -9,12 +9,10 @@ use crate::{Index, codec};
 
 /// Commands gather while this many entries are in flight, so the busier a group, the larger its batches.
 const ENTRIES_IN_FLIGHT: usize = 2;
-/// An entry of this size gains nothing by waiting.
-const ENTRY_BYTES: usize = 256 << 10;
 const BACKLOG_BYTES: usize = 8 << 20;
 
-#[derive(Default)]
 pub struct Proposals {
+    entry_bytes: usize,
     unsent: VecDeque<Batch>,
     sent: VecDeque<(Index, usize, Waiters)>,
     bytes: usize,
@@ -30,6 +28,10 @@ struct Batch {
 }
 
 impl Proposals {
+    pub fn new(entry_bytes: usize) -> Proposals {
+        Proposals { entry_bytes, unsent: VecDeque::new(), sent: VecDeque::new(), bytes: 0 }
+    }
+
     /// Proposes a command that nobody waits for.
     pub fn push(&mut self, command: &Command<'_>) {
         self.encode(command).push(None);
@@ -42,7 +44,7 @@ impl Proposals {
     }
 
     fn encode(&mut self, command: &Command<'_>) -> &mut Waiters {
-        if self.unsent.back().is_none_or(|batch| batch.commands.len() >= ENTRY_BYTES) {
+        if self.unsent.back().is_none_or(|batch| batch.commands.len() >= self.entry_bytes) {
             self.unsent.push_back(Batch::default());
         }
         let batch = self.unsent.back_mut().expect("just ensured");
@@ -58,10 +60,9 @@ impl Proposals {
 
     pub fn flush(&mut self, consensus: &mut Consensus) {
         while !consensus.is_handing_over()
-            && self
-                .unsent
-                .front()
-                .is_some_and(|next| self.sent.len() < ENTRIES_IN_FLIGHT || next.commands.len() >= ENTRY_BYTES)
+            && self.unsent.front().is_some_and(|next| {
+                self.sent.len() < ENTRIES_IN_FLIGHT || next.commands.len() >= self.entry_bytes
+            })
         {
             let Batch { commands, waiters } = self.unsent.pop_front().expect("just seen");
             let bytes = commands.len();

@@ -5,13 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use rightlink_tree::{Header, Key, Point, Version, interior_cuts, leaf_cuts};
+use rightlink_tree::{Header, Key, Level, Point, Version, interior_cuts, leaf_cuts};
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, Command, Proposals};
-use crate::Index;
 use crate::env::Env;
 use crate::state::{Body, Duties, Node, NodeKey, Nodes};
+use crate::{Index, Moment};
 
 /// The leader chooses the cuts and the log carries them, so every replica splits at the same keys.
 #[derive(Debug, Serialize, Deserialize)]
@@ -37,7 +37,9 @@ impl Split {
 pub fn half_split(key: &NodeKey, cuts: &[Key], at: Index, nodes: &mut Nodes) {
     let (group, whole) = (nodes.group(), nodes.remove(key));
     let headers = whole.header.half_split(cuts, group);
+    nodes.note(if key.0 == Level::LEAF { Moment::LeafSplit } else { Moment::InteriorSplit });
     if whole.header.is_root {
+        nodes.note(Moment::RootSplit);
         // The same entry makes the new root, so there is never a level without a parent.
         let children = headers.iter().map(|header| header.fact(group)).collect();
         nodes.insert(Node::new(Header::root(whole.header.level.above()), Body::Interior(children), at));
@@ -67,6 +69,7 @@ impl Splitter {
         for key in due.cloned().collect::<Vec<_>>() {
             if let Some(split) = plan(key, nodes, env) {
                 self.proposed.insert(split.node.clone(), split.version);
+                env.moments |= Moment::SplitProposed;
                 proposals.push(&Command::Split(split));
             }
         }

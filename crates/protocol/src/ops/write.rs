@@ -6,11 +6,9 @@ use rightlink_tree::{Level, Point, Record};
 use rightlink_wire::{FailureKind, Outcome, Stamp, WriteId};
 
 use super::{Applied, Command};
-use crate::Index;
 use crate::state::{Body, GroupState, Sessions, Verdict};
+use crate::{Index, Moment};
 
-/// How long a group remembers a client that has stopped writing to it.
-const SESSION_LIFE: Duration = Duration::from_secs(600);
 /// Beyond this many sessions, the older half is forgotten early.
 const MAX_SESSIONS: usize = 200_000;
 
@@ -18,6 +16,7 @@ pub fn apply(id: &WriteId, change: Record<'_>, at: Index, state: &mut GroupState
     let point = Point::At(change.key);
     // Check the fences now, not on arrival: the leaf may have moved while this write waited in the log.
     if !state.nodes.serves(Level::LEAF, point) {
+        state.nodes.note(Moment::WriteMissedLeaf);
         return Applied::Elsewhere;
     }
     Applied::Done(once(id, Outcome::Written, state, |state| {
@@ -38,16 +37,21 @@ pub fn once(
 ) -> Outcome {
     match state.ledger.sessions.admit(id) {
         Verdict::New => write(state),
-        Verdict::AlreadyApplied => if_repeated,
+        Verdict::AlreadyApplied => {
+            let moved = state.ledger.sessions.is_inherited(id);
+            state.nodes.note(if moved { Moment::RetryAcrossMove } else { Moment::RetryAbsorbed });
+            if_repeated
+        }
         Verdict::TooOld => {
+            state.nodes.note(Moment::WriteTooOld);
             Outcome::failed(FailureKind::Forgotten, "the write's id is older than its group remembers")
         }
     }
 }
 
 /// The command that forgets idle sessions, if there are any.
-pub fn forget_sessions(sessions: &Sessions, now: Stamp) -> Option<Command<'static>> {
-    let mut before = Stamp(now.0.saturating_sub(SESSION_LIFE.as_millis() as u64));
+pub fn forget_sessions(sessions: &Sessions, now: Stamp, life: Duration) -> Option<Command<'static>> {
+    let mut before = Stamp(now.0.saturating_sub(life.as_millis() as u64));
     if sessions.stamps().len() > MAX_SESSIONS {
         let mut stamps: Vec<Stamp> = sessions.stamps().collect();
         before = before.max(*stamps.select_nth_unstable(MAX_SESSIONS / 2).1);

@@ -1,7 +1,6 @@
 //! Checkpoints: when to take one, and the rows that it consists of.
 
 use std::borrow::Cow;
-use std::time::Duration;
 
 use rightlink_tree::GroupId;
 use rightlink_wire::Stamp;
@@ -12,13 +11,10 @@ use crate::env::Env;
 use crate::roster::Roster;
 use crate::state::{Body, LeafRow, Ledger, Node, NodeKey, Nodes};
 use crate::storage::{DiskRequest, StoreWrite};
-use crate::{Start, Time, codec};
+use crate::{Moment, Start, Time, codec};
 
-/// This much log is replayed in a fraction of a second, and bounds the leaves that exist only in memory.
-const LOG_BYTES: usize = 16 << 20;
 /// Bounds the pause that taking a checkpoint causes, when leaves are tiny or writes are scattered.
 const CHANGED_NODES: usize = 4096;
-const INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a row lives only until it is encoded")]
@@ -119,15 +115,19 @@ impl Checkpoints {
     /// `awaited` says that a replica can do nothing until the next checkpoint.
     pub fn is_due(&self, changed_nodes: usize, awaited: bool, env: &Env) -> bool {
         let logged = env.log.bytes_since_checkpoint();
-        let pressing = awaited || logged >= LOG_BYTES || changed_nodes >= CHANGED_NODES;
+        let pressing = awaited || logged >= env.limits.checkpoint_bytes || changed_nodes >= CHANGED_NODES;
         let anything = || logged > 0 || changed_nodes > 0 || env.pages.has_released();
         let new_roster = self.saved_edition != env.roster.edition;
-        !self.writing && (pressing || new_roster || (env.now - self.last_at >= INTERVAL && anything()))
+        !self.writing
+            && (pressing
+                || new_roster
+                || (env.now - self.last_at >= env.limits.checkpoint_interval && anything()))
     }
 
     /// Whether the store has fallen so far behind the log that no more should be taken on.
     pub fn is_backlog(env: &Env) -> bool {
-        env.log.bytes_since_checkpoint() > 4 * LOG_BYTES || env.log.unsynced_bytes() > 2 * LOG_BYTES
+        let limit = env.limits.backlog_bytes;
+        env.log.bytes_since_checkpoint() > limit || env.log.unsynced_bytes() > limit / 2
     }
 
     /// `add_groups` adds each replica's changes.
@@ -140,6 +140,7 @@ impl Checkpoints {
         add_groups(&mut checkpoint, env);
         (self.writing, self.last_at) = (true, env.now);
         env.counters.checkpoints += 1;
+        env.moments |= Moment::CheckpointTaken;
         let covers = Some(env.log.cover());
         env.pages.submit(StoreWrite { rows: checkpoint.rows, covers, ..StoreWrite::default() })
     }

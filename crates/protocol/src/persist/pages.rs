@@ -12,8 +12,6 @@ use crate::storage::{DiskRequest, PageId, StoreWrite};
 /// A page that was read for somebody who has not come back for it is dropped after this long.
 const UNCLAIMED: Duration = Duration::from_secs(1);
 const STUCK: Duration = Duration::from_millis(250);
-/// Pages that no checkpoint is about to take are written once they come to this much.
-const STAGE_BYTES: usize = 1 << 20;
 
 /// A claim on a page. When the last one is dropped, the next checkpoint frees the page.
 #[derive(Clone, Debug)]
@@ -179,9 +177,9 @@ impl Pages {
         DiskRequest::Store(write)
     }
 
-    pub fn poll(&mut self, mut request: impl FnMut(DiskRequest)) {
+    pub fn poll(&mut self, stage_bytes: usize, mut request: impl FnMut(DiskRequest)) {
         self.to_read.drain(..).map(DiskRequest::Read).for_each(&mut request);
-        if self.unsubmitted_bytes >= STAGE_BYTES {
+        if self.unsubmitted_bytes >= stage_bytes {
             request(self.submit(StoreWrite::default()));
         }
     }

@@ -20,7 +20,7 @@ use crate::ops::{Applied, Proposals, write};
 use crate::persist::Unread;
 use crate::persist::checkpoint::Checkpoints;
 use crate::query::{Answer, Ask, ErrandId, Outlook, Query};
-use crate::{Index, MachineId, Term, Time};
+use crate::{Index, MachineId, Moment, Term, Time};
 
 const MAX_READS: usize = 32_768;
 const MAX_COLD_READS: usize = 4096;
@@ -31,7 +31,7 @@ const HANDOFF_WAIT: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 /// After this long a scan takes the rows that it has, rather than wait for one more leaf.
 const SCAN_PATIENCE: Duration = Duration::from_millis(20);
-const SESSION_SWEEP: Duration = Duration::from_secs(10);
+const SWEEPS_A_SESSION_LIFE: u32 = 60;
 /// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
 const STAMP_LEAD: u64 = 60_000;
 
@@ -59,12 +59,13 @@ pub struct Leader {
 impl Leader {
     pub fn new(core: &Core, env: &mut Env) -> Leader {
         env.counters.elections_won += 1;
+        env.moments |= Moment::Elected;
         env.pulse_now = true;
         Leader {
             term: core.consensus.term(),
             rounds: Rounds::default(),
             snapshots: Snapshots::default(),
-            proposals: Proposals::default(),
+            proposals: Proposals::new(env.limits.entry_bytes),
             parked: Vec::new(),
             parked_at: Index::default(),
             cold: Vec::new(),
@@ -75,7 +76,7 @@ impl Leader {
             courier: Courier::default(),
             balancer: Balancer::new(env.now),
             succession: Succession::new(env.now),
-            sweep_at: env.now + SESSION_SWEEP,
+            sweep_at: env.now + env.limits.session_life / SWEEPS_A_SESSION_LIFE,
         }
     }
 
@@ -103,6 +104,10 @@ impl Leader {
             (Ask::Descend(..), Some((level, point))) => {
                 let answer = serve::descend(level, point, &core.state);
                 env.answer(query, answer);
+            }
+            (Ask::Move(wish), _) => {
+                let outcome = self.courier.offer_as_wished(wish, &core.state.nodes, env);
+                env.answer(query, Answer::Done { outcome, found: None });
             }
             _ => self.proposals.push_for(query, serve::command),
         }
@@ -157,7 +162,10 @@ impl Leader {
                 env.counters.reads += 1;
                 serve::finish(query, outcome, &core.state, env);
             }
-            Err(Miss::Elsewhere) => self.redirect(query, core, env),
+            Err(Miss::Elsewhere) => {
+                env.moments |= Moment::ReadMissedLeaf;
+                self.redirect(query, core, env);
+            }
             Err(Miss::Unread(unread)) if self.cold.len() < MAX_COLD_READS && waited < LONGEST_WAIT => {
                 self.cold.push((query, unread));
             }
@@ -205,17 +213,20 @@ impl Leader {
         let may_begin = !env.is_held(Chore::Moves) && membership::is_whole(core, env);
         match message {
             HandoffMessage::Offer(run, bid) => {
-                if may_begin && self.majority_has_room && self.balancer.accepts(&bid, core.state.group(), env)
+                let group = core.state.group();
+                if may_begin
+                    && self.majority_has_room
+                    && bid.is_none_or(|bid| self.balancer.accepts(&bid, group, env))
                 {
-                    self.courier.accept(run, from, core.state.group(), env);
+                    self.courier.accept(run, from, group, env);
                 }
             }
             HandoffMessage::Ready(_) if env.is_held(Chore::Moves) => {}
             HandoffMessage::Ready(run) => {
-                self.courier.handle_ready(run, from.1, &core.state.nodes, &mut self.proposals)
+                self.courier.handle_ready(run, from.1, &core.state.nodes, &mut self.proposals, env)
             }
             HandoffMessage::Parcel(parcel) => {
-                self.courier.handle_parcel(parcel, from.0, &core.state, &mut self.proposals)
+                self.courier.handle_parcel(parcel, from.0, &core.state, &mut self.proposals, env)
             }
             HandoffMessage::Taken(number) => self.courier.handle_taken(from.1, number, &mut self.proposals),
         }
@@ -273,11 +284,12 @@ impl Leader {
             self.poster.tick(&core.state.nodes, env);
         }
         for (run, receiver, bid) in self.balancer.tick(&core.state, env) {
-            self.courier.offer(run, receiver, bid, &core.state.nodes, env);
+            self.courier.offer(run, receiver, Some(bid), &core.state.nodes, env);
         }
         if env.now >= self.sweep_at {
-            self.sweep_at = env.now + SESSION_SWEEP;
-            let sweep = write::forget_sessions(&core.state.ledger.sessions, env.clock.read(env.now));
+            let life = env.limits.session_life;
+            self.sweep_at = env.now + life / SWEEPS_A_SESSION_LIFE;
+            let sweep = write::forget_sessions(&core.state.ledger.sessions, env.clock.read(env.now), life);
             sweep.iter().for_each(|command| self.proposals.push(command));
         }
     }

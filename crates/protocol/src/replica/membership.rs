@@ -4,9 +4,9 @@
 //! everyone who should be a voter is one, so a group never has fewer copies than it had.
 
 use super::{Ability, Core};
-use crate::MachineId;
 use crate::consensus::{Membership, Payload};
 use crate::env::Env;
+use crate::{MachineId, Moment};
 
 /// A learner may be this many entries behind when it is promoted.
 const NEAR: u64 = 64;
@@ -17,7 +17,7 @@ pub fn is_whole(core: &Core, env: &Env) -> bool {
     env.roster.members_of(core.state.group()).iter().all(|member| voters.contains(member))
 }
 
-pub fn follow_roster(core: &mut Core, env: &Env) {
+pub fn follow_roster(core: &mut Core, env: &mut Env) {
     let (listed, present) = (env.roster.members_of(core.state.group()), core.consensus.membership());
     if listed.is_empty()
         || env.roster.edition < present.roster_edition
@@ -29,6 +29,7 @@ pub fn follow_roster(core: &mut Core, env: &Env) {
         let next =
             Membership { generation: present.generation + 1, roster_edition: env.roster.edition, ..next };
         core.consensus.propose(Payload::Membership(Box::new(next)));
+        env.moments |= Moment::MembershipProposed;
     }
 }
 

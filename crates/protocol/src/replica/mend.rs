@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use rightlink_tree::{Fences, Key, Level, Point, Records};
 use serde::{Deserialize, Serialize};
@@ -13,13 +12,12 @@ use crate::env::Env;
 use crate::persist::Unread;
 use crate::state::{Leaf, Node, NodeKey};
 use crate::storage::PageId;
-use crate::{Index, MachineId, Time};
+use crate::{Index, MachineId, Moment, Time};
 
 /// At twenty ticks a second, the scrub reads 5 GB in about twenty minutes.
 const SCRUBS_A_TICK: usize = 8;
-/// The scrub rests for this many times as long as a pass took, and at least `SHORTEST_REST`.
+/// The scrub rests for this many times as long as a pass took.
 const REST_FACTOR: u32 = 10;
-const SHORTEST_REST: Duration = Duration::from_secs(60);
 const TIDIES_A_TICK: usize = 32;
 const MAX_UNTIDY: usize = 1 << 16;
 const MENDS_AT_ONCE: usize = 32;
@@ -174,6 +172,7 @@ impl Mender {
             // Another leaf that shares the page will find it damaged again.
             env.pages.write_off(page);
             env.counters.pages_repaired += 1;
+            env.moments |= Moment::PageMended;
             self.looked_for.clear();
             false
         });
@@ -207,7 +206,8 @@ impl Scrub {
         match leaves.next() {
             Some(node) => self.next = node.fences().low.clone(),
             None => {
-                let rest_until = env.now + ((env.now - began) * REST_FACTOR).max(SHORTEST_REST);
+                let rest_until =
+                    env.now + ((env.now - began) * REST_FACTOR).max(env.limits.shortest_scrub_rest);
                 *self = Scrub { rest_until, ..Scrub::default() };
             }
         }

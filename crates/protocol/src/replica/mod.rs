@@ -37,11 +37,10 @@ use crate::persist::checkpoint::{Checkpoint, Checkpoints, Row};
 use crate::persist::recovery::RecoveredReplica;
 use crate::query::{Answer, ErrandId, Outlook, Query};
 use crate::state::GroupState;
-use crate::{MachineId, Term, codec, ops};
+use crate::{MachineId, Moment, Term, codec, ops};
 
-/// How much of its log a replica keeps in memory for members that lag, and for one that takes a snapshot.
-const TAIL_BYTES: usize = 8 << 20;
-const TAIL_BYTES_IN_SNAPSHOT: usize = 32 << 20;
+/// A leader keeps so many times as much of its log while a member takes a snapshot.
+const TAILS_IN_SNAPSHOT: usize = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
@@ -96,6 +95,9 @@ impl Replica {
         let RecoveredReplica { saved, state, forgetful, proven } = recovered;
         let group = state.group();
         env.pulse_now = true;
+        if proven && saved.ballot.term > Term(1) {
+            env.moments |= Moment::ProvenByMark;
+        }
         Replica {
             core: Core { consensus: Consensus::new(group, env.me, saved), state, mates: Mates::default() },
             proof: Proof::new(proven, forgetful, env),
@@ -257,7 +259,8 @@ impl Replica {
         }
         let in_snapshot = self.leader.as_ref().is_some_and(|leader| leader.snapshots.is_sending());
         let everyone_has = self.core.mates.committed_by_all(&self.core, env);
-        self.core.consensus.trim(everyone_has, if in_snapshot { TAIL_BYTES_IN_SNAPSHOT } else { TAIL_BYTES });
+        let tails = if in_snapshot { TAILS_IN_SNAPSHOT } else { 1 };
+        self.core.consensus.trim(everyone_has, tails * env.limits.tail_bytes);
     }
 
     pub fn poll(&mut self, env: &mut Env) {
@@ -309,10 +312,14 @@ impl Replica {
             let (mut commands, mut waiters) = (&commands[..], waiters.into_iter().flatten());
             while !commands.is_empty() {
                 let command = codec::decode_next(&mut commands).expect("a leader encoded it");
-                let applied = ops::apply(command, index, &mut self.core.state);
+                let applied = ops::apply(command, index, &mut self.core.state, &env.limits);
                 if let (Some(leader), Some(waiter)) = (&mut self.leader, waiters.next()) {
                     leader.handle_applied(waiter, applied, &self.core, env);
                 }
+            }
+            let moments = self.core.state.nodes.take_moments();
+            if self.leader.is_some() {
+                env.moments |= moments;
             }
         }
     }

@@ -18,7 +18,7 @@ use crate::admin::ProofStatus;
 use crate::consensus::{Kind, Membership, Position, RaftMessage};
 use crate::env::Env;
 use crate::persist::LogRecord;
-use crate::{MachineId, Term};
+use crate::{MachineId, Moment, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RejoinMessage {
@@ -140,7 +140,8 @@ impl Proof {
         let caught_up = |inquiry: &mut Inquiry| {
             inquiry.newest.is_some_and(|newest| core.consensus.last_synced() >= newest)
         };
-        if self.0.take_if(caught_up).is_some() {
+        if let Some(Inquiry { forgetful, .. }) = self.0.take_if(caught_up) {
+            env.moments |= if forgetful { Moment::ProvenAfterLoss } else { Moment::ProvenByWord };
             // The batch that holds this record also enters the group in the mark.
             core.consensus
                 .record(&LogRecord::Forgetful { group: core.state.group(), forgetful: false }, &mut env.log);
@@ -206,6 +207,7 @@ impl Inquiry {
 
     fn conclude(&mut self, core: &mut Core, env: &mut Env) {
         if self.vouched || self.obstacle(core, env).is_none() {
+            env.moments |= if self.vouched { Moment::Vouched } else { Moment::WordGiven };
             core.consensus
                 .abstain_through(self.reports.values().map(|report| report.term).max().unwrap_or_default());
             self.newest = Some(self.reports.values().map(|report| report.last).max().unwrap_or_default());

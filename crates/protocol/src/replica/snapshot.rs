@@ -18,9 +18,8 @@ use crate::consensus::{Consensus, Membership, Position};
 use crate::env::Env;
 use crate::persist::{LogRecord, Unread};
 use crate::state::{Export, Leaf, Ledger, Node, NodeImage};
-use crate::{Index, MachineId, Term, Time};
+use crate::{Index, MachineId, Moment, Term, Time};
 
-const CHUNK_BYTES: usize = 512 << 10;
 /// The pause between chunks. It keeps a transfer to about 100 MB a second, and clients' delays short.
 const PACE: Duration = Duration::from_millis(4);
 const ASK_AGAIN: Duration = Duration::from_millis(200);
@@ -118,7 +117,7 @@ impl Snapshots {
             if outflow.sent.is_some() {
                 return true;
             }
-            match outflow.export.next_batch(CHUNK_BYTES, &mut env.pages) {
+            match outflow.export.next_batch(env.limits.snapshot_chunk_bytes, &mut env.pages) {
                 Ok(nodes) => {
                     let last = outflow.export.is_finished().then(|| outflow.remainder.clone());
                     let chunk = Box::new(Chunk { answers: outflow.asked, as_of: outflow.as_of, nodes, last });
@@ -209,6 +208,7 @@ impl Intake {
                 inflow.nodes.extend(nodes.into_iter().map(spill));
                 (inflow.next.chunk, inflow.ask_at, inflow.advanced_at) =
                     (inflow.next.chunk + 1, env.now + PACE, env.now);
+                env.moments |= if last.is_some() { Moment::SnapshotInMemory } else { Moment::ChunkReceived };
                 if let Some(remainder) = last {
                     install(as_of, std::mem::take(&mut inflow.nodes), remainder, core, env);
                     *self = Intake::Installing { checkpoint_taken: false };
@@ -250,6 +250,7 @@ impl Intake {
                 LogRecord::Installed { group: core.state.group(), index: core.consensus.applied().index };
             core.consensus.record(&record, &mut env.log);
             env.counters.snapshots_installed += 1;
+            env.moments |= Moment::SnapshotInstalled;
             *self = Intake::Idle;
         }
     }

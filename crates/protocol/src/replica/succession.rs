@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::{Ability, Core};
 use crate::env::Env;
 use crate::peers::SILENCE;
-use crate::{MachineId, Time};
+use crate::{MachineId, Moment, Time};
 
 /// Writes wait while the lead is handed over, so an attempt that stalls is given up.
 const HAND_OVER_LIMIT: Duration = Duration::from_millis(150);
@@ -45,6 +45,7 @@ impl Succession {
             }
         } else if let Some(heir) = self.heir_due(core, env) {
             self.handing_over_since = env.now;
+            env.moments |= Moment::HandingOver;
             core.consensus.hand_over(Some(heir));
         }
     }

@@ -12,7 +12,7 @@ use crate::env::Env;
 use crate::message::Message;
 use crate::query::{Answer, Ask, Found, Outlook, SearchId, Ticket};
 use crate::roster::ROSTER_GROUP;
-use crate::{MachineId, Time};
+use crate::{MachineId, Moment, Time};
 
 const GIVE_UP: Duration = Duration::from_millis(1200);
 /// How long to wait for an answer from a machine that is silent, and from one that is only busy.
@@ -138,7 +138,10 @@ impl Search {
         };
         match guide.survey.find(dead_end, level, point, guide.env) {
             Finding::Pending => Err(Next::Wait(PAUSE)),
-            Finding::HeldBy(fact) if !self.surveyed.contains(&fact.group) => Ok(Some(fact)),
+            Finding::HeldBy(fact) if !self.surveyed.contains(&fact.group) => {
+                guide.env.moments |= Moment::SurveyFollowed;
+                Ok(Some(fact))
+            }
             _ if lead.is_some() => Ok(lead),
             _ => Err(self.restart(guide.env)),
         }
@@ -221,14 +224,18 @@ impl Search {
         id: SearchId,
         guide: &mut Guide<'_>,
     ) -> Option<Next> {
-        let counters = &mut guide.env.counters;
+        let Env { counters, moments, .. } = guide.env;
+        let mut note = |counter: &mut u64, moment| {
+            *counter += 1;
+            *moments |= moment;
+        };
         match &answer {
             Answer::Rest(facts) if facts.is_empty() => return Some(Next::End(Outcome::Written, None)),
             Answer::NotYet => return Some(Next::Wait(PAUSE / 2)),
             Answer::NotLeader(_) => return Some(self.advance(id, guide)),
-            Answer::Moved(_) => counters.moves_followed += 1,
-            Answer::Right(_) => counters.moves_right += 1,
-            Answer::NotHere => counters.moves_up += 1,
+            Answer::Moved(_) => note(&mut counters.moves_followed, Moment::ForwardingFollowed),
+            Answer::Right(_) => note(&mut counters.moves_right, Moment::RightLinkFollowed),
+            Answer::NotHere => note(&mut counters.moves_up, Moment::SearchWentUp),
             _ => {}
         }
         if let Some(lead) = lead {

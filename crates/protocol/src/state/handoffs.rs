@@ -5,9 +5,6 @@ use std::collections::{BTreeMap, VecDeque};
 use rightlink_tree::{Fact, GroupId, Level, Point};
 use serde::{Deserialize, Serialize};
 
-/// A search that finds no forwarding fact asks the level above, which by then has long been told.
-const FORWARDING_FACTS_KEPT: usize = 512;
-
 /// Counts the handoffs from one group to another, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HandoffNumber(u64);
@@ -37,12 +34,12 @@ pub struct Outgoing {
 }
 
 impl Handoffs {
-    pub fn give(&mut self, forwarding: Fact) {
+    pub fn give(&mut self, forwarding: Fact, facts_kept: usize) {
         let number = self.given.entry(forwarding.group).or_default();
         *number = number.next();
         self.outgoing.push(Outgoing { number: *number, forwarding: forwarding.clone() });
         self.forwarding.push_back(forwarding);
-        if self.forwarding.len() > FORWARDING_FACTS_KEPT {
+        if self.forwarding.len() > facts_kept {
             self.forwarding.pop_front();
         }
     }

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, RangeSet, Records};
 
 use super::{Body, Leaf, Node, Size};
-use crate::Index;
 use crate::persist::{Cache, Pages, Unread};
 use crate::roster::Settings;
+use crate::{Index, Moment, Moments};
 
 /// A node's level and low key. A low key never changes.
 pub type NodeKey = (Level, Key);
@@ -21,6 +21,7 @@ pub struct Nodes {
     index: Indexes,
     /// Facts that copies should hear of: about interior nodes, and posted to them.
     news: Vec<Fact>,
+    moments: Moments,
 }
 
 struct Slot {
@@ -57,7 +58,14 @@ impl Nodes {
             with_duties: BTreeSet::new(),
             unsaved: BTreeSet::new(),
         };
-        Nodes { group, levels: Vec::new(), extents: Vec::new(), index, news: Vec::new() }
+        Nodes {
+            group,
+            levels: Vec::new(),
+            extents: Vec::new(),
+            index,
+            news: Vec::new(),
+            moments: Moments::new(),
+        }
     }
 
     pub fn group(&self) -> GroupId {
@@ -233,6 +241,14 @@ impl Nodes {
 
     pub fn announce(&mut self, fact: Fact) {
         self.news.push(fact);
+    }
+
+    pub fn note(&mut self, moment: Moment) {
+        self.moments |= moment;
+    }
+
+    pub fn take_moments(&mut self) -> Moments {
+        std::mem::take(&mut self.moments)
     }
 
     pub fn take_news(&mut self) -> Vec<Fact> {

@@ -25,6 +25,9 @@ struct Session {
     /// The numbers from `settled_below` on that have been applied, ascending. Pipelined writes arrive in
     /// any order, so the highest alone would not do.
     applied: VecDeque<u64>,
+    /// The last number that came from another group. No verdict depends on it.
+    #[serde(skip)]
+    inherited: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,9 +58,16 @@ impl Sessions {
             ours.newest = ours.newest.max(theirs.newest);
             ours.settle_below(theirs.settled_below);
             for number in theirs.applied {
-                ours.record(number);
+                if ours.record(number) == Verdict::New {
+                    ours.inherited = Some(number);
+                }
             }
         }
+    }
+
+    /// Whether the write is known to have been applied by another group.
+    pub fn is_inherited(&self, id: &WriteId) -> bool {
+        self.by_id.get(&id.session).is_some_and(|session| session.inherited == Some(id.number))
     }
 
     /// Forgets the sessions that have not written since `stamp`.

@@ -1,0 +1,51 @@
+//! The sizes and spans at which rare work begins.
+
+use std::time::Duration;
+
+/// Not settings: every real machine runs with the defaults. A simulation of a few seconds shrinks them, the
+/// same for all its machines, to reach in every run what production reaches once a day.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// How much of its log a replica keeps in memory for members that lag.
+    pub tail_bytes: usize,
+    /// A leader's entry of this size gains nothing by waiting for more commands.
+    pub entry_bytes: usize,
+    /// This much log is replayed in a fraction of a second, and bounds the leaves that exist only in memory.
+    pub checkpoint_bytes: usize,
+    pub checkpoint_interval: Duration,
+    /// With this much log and no checkpoint of it, a machine takes on no more.
+    pub backlog_bytes: usize,
+    /// Pages that no checkpoint is about to take are written once they come to this much.
+    pub stage_bytes: usize,
+    pub snapshot_chunk_bytes: usize,
+    /// A run is out of service while it moves, so runs are kept small and a large move is many of them.
+    pub run_bytes: usize,
+    /// A search that finds no forwarding fact asks the level above, which by then has long been told.
+    pub forwarding_facts_kept: usize,
+    pub facts_a_post: usize,
+    /// Bounds the work of one log entry.
+    pub leaves_a_clear: usize,
+    /// How long a group remembers a client that has stopped writing to it.
+    pub session_life: Duration,
+    pub shortest_scrub_rest: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            tail_bytes: 8 << 20,
+            entry_bytes: 256 << 10,
+            checkpoint_bytes: 16 << 20,
+            checkpoint_interval: Duration::from_secs(5),
+            backlog_bytes: 64 << 20,
+            stage_bytes: 1 << 20,
+            snapshot_chunk_bytes: 512 << 10,
+            run_bytes: 2 << 20,
+            forwarding_facts_kept: 512,
+            facts_a_post: 256,
+            leaves_a_clear: 512,
+            session_life: Duration::from_secs(600),
+            shortest_scrub_rest: Duration::from_secs(60),
+        }
+    }
+}

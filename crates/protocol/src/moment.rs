@@ -1,0 +1,68 @@
+//! The dangerous moments: steps after which a crash leaves work half done, and races that are seldom lost.
+//!
+//! A machine notes each as it passes, which costs one bit and changes nothing. The simulator reads them to
+//! aim its faults, and to prove that it has been where the bugs would be.
+
+use enumset::{EnumSet, EnumSetType};
+
+pub type Moments = EnumSet<Moment>;
+
+/// Changes to a group's state are noted by its leader, when it applies them.
+#[derive(Debug, PartialOrd, Ord, EnumSetType)]
+pub enum Moment {
+    SplitProposed,
+    LeafSplit,
+    InteriorSplit,
+    RootSplit,
+    PostSent,
+    PostTaken,
+    PostDischarged,
+    /// The parent had split since the fact set out, so a part of it went on to the right.
+    PostPassedRight,
+    Relinked,
+
+    OfferAccepted,
+    LetGoProposed,
+    LetGo,
+    ParcelSent,
+    TakeOverProposed,
+    TakenOver,
+    HandoffConfirmed,
+    InteriorMoved,
+    RootMoved,
+    /// A parcel came again after it had been taken.
+    ParcelRepeated,
+    /// Nodes came back before the receipt for their leaving did.
+    NodesReturned,
+
+    RetryAbsorbed,
+    /// The first attempt was applied by another group, whose ids came here with a leaf.
+    RetryAcrossMove,
+    SessionsForgotten,
+    WriteTooOld,
+    /// The leaf left while the write waited in the log.
+    WriteMissedLeaf,
+    /// The leaf left while the read waited for its round.
+    ReadMissedLeaf,
+
+    RightLinkFollowed,
+    ForwardingFollowed,
+    SearchWentUp,
+    SurveyFollowed,
+
+    Elected,
+    HandingOver,
+    MembershipProposed,
+    CheckpointTaken,
+    ChunkReceived,
+    SnapshotInMemory,
+    SnapshotInstalled,
+    PageMended,
+
+    ProvenByMark,
+    /// An unproven replica has heard enough to know what it must catch up with.
+    WordGiven,
+    ProvenByWord,
+    ProvenAfterLoss,
+    Vouched,
+}
