@@ -27,3 +27,6 @@ is *unsettled*, and fails a check only if it is still there after `--settle`.
 **The limit.** All reports are held in memory, for every replica. A million leaves with two replicas each are built
 and verified in about 2 s in the test (unoptimised build, shared box). Tollgate's 18 million would need the levels
 to be streamed.
+
+**Measured.** On 1,000 local nodes with 8-record leaves (43,051 leaves, 6,000 replicas, no load), a check took 3.1 s,
+on a 32-core box that was busy with other work.

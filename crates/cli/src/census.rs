@@ -141,6 +141,10 @@ impl<'a> Group<'a> {
         self.replicas.iter().filter(is_sound).count()
     }
 
+    pub fn is_electing(&self) -> bool {
+        self.leader().is_none() && self.sound_members() >= self.majority()
+    }
+
     pub fn is_under_replicated(&self) -> bool {
         self.sound_members() < self.members.len()
     }

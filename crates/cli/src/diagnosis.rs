@@ -40,7 +40,7 @@ fn outage(census: &Census, group: &Group) -> String {
         format!("Group {} is not serving, so requests for its keys are refused", group.id)
     };
     let down: Vec<_> = group.members.iter().copied().filter(|&member| !census.is_up(member)).collect();
-    let advice = if group.sound_members() >= group.majority() {
+    let advice = if group.is_electing() {
         "It is electing a leader. If this lasts, check that they can reach each other.".into()
     } else if down.is_empty() {
         "The others have yet to prove that their disks forgot nothing.".into()
