@@ -1,0 +1,78 @@
+//! The `rightlink-sim` program.
+
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::process::ExitCode;
+
+use clap::Parser;
+use rightlink_sim::batch::{Batch, ENOUGH_FOR_COVERAGE, replay_command};
+use rightlink_sim::seed;
+use rightlink_sim::world::Detail;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs whole clusters under simulated faults, and exits with 1 if a promise is broken
+#[derive(Parser)]
+#[command(name = "rightlink-sim", version)]
+struct Args {
+    /// The seeds to run. A thousand or more must also reach every dangerous moment
+    #[arg(long, default_value = "0..1000", value_parser = parse_range, conflicts_with = "seed")]
+    seeds: Range<u64>,
+    /// Runs this one seed, in the same way every time
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Prints the seed's faults, operations and dangerous moments
+    #[arg(long, requires = "seed")]
+    trace: bool,
+    /// Prints every message and every request to a disk as well
+    #[arg(long, requires = "trace")]
+    messages: bool,
+    /// How many seeds to run at once [default: one on each core]
+    #[arg(long)]
+    jobs: Option<NonZeroUsize>,
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, String> {
+    let range = text.split_once("..").and_then(|(from, to)| Some(from.parse().ok()?..to.parse().ok()?));
+    range
+        .filter(|range| !range.is_empty())
+        .ok_or("expected a range of one seed or more, such as 0..1000".into())
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let passed = match args.seed {
+        Some(seed) if args.messages => replay(seed, Detail::Everything),
+        Some(seed) => replay(seed, if args.trace { Detail::Story } else { Detail::Nothing }),
+        None => {
+            let jobs = args.jobs.or(std::thread::available_parallelism().ok());
+            run_batch(args.seeds, jobs.map_or(1, usize::from))
+        }
+    };
+    if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn replay(seed: u64, detail: Detail) -> bool {
+    let run = seed::run(seed, detail);
+    let verdict = run.verdict.as_ref().map_or_else(|violation| violation.to_string(), |()| "ok".into());
+    // The reader may be `head`, which goes away early.
+    let _ = writeln!(std::io::stdout(), "{}seed {seed}: {verdict}", run.trace);
+    if run.verdict.is_err() && detail == Detail::Nothing {
+        eprintln!("  replay: {}", replay_command(seed));
+    }
+    run.verdict.is_ok()
+}
+
+fn run_batch(seeds: Range<u64>, jobs: usize) -> bool {
+    let batch = Batch::run(seeds, jobs, |seed, violation| {
+        println!("seed {seed}: {violation}\n  replay: {}", replay_command(seed));
+    });
+    println!("{batch}");
+    let missed = if batch.seeds >= ENOUGH_FOR_COVERAGE { batch.missed() } else { Vec::new() };
+    if !missed.is_empty() {
+        println!("never reached: {}", missed.join(", "));
+    }
+    batch.failures.is_empty() && missed.is_empty()
+}

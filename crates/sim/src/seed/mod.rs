@@ -1,0 +1,92 @@
+//! One seed's run: a cluster, a workload and faults are drawn, and then the cluster is healed and judged.
+
+mod nemesis;
+mod outage;
+mod plan;
+mod workload;
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use rightlink_protocol::admin::Chore;
+
+use self::nemesis::Nemesis;
+pub use self::plan::{Plan, Theme};
+pub use self::workload::{Mix, Workload};
+use crate::world::{Coverage, Crash, Detail, Fault, World};
+use crate::{Violation, catch_panic};
+
+/// How long a cluster that has lost more than it promises to survive is given to say something wrong.
+const AFTERMATH: Duration = Duration::from_secs(3);
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Run {
+    pub verdict: Result<(), Violation>,
+    pub coverage: Coverage,
+    pub simulated: Duration,
+    pub trace: String,
+}
+
+pub fn run(seed: u64, detail: Detail) -> Run {
+    let mut rng = Rng::with_seed(seed);
+    let mut plan = Plan::draw(&mut rng);
+    plan.setup.detail = detail;
+    let mut world = World::new(plan.setup.clone());
+    world.remark(format_args!("{plan:?}"));
+    let verdict = catch_panic(|| play(&plan, &mut world, &mut rng));
+    let simulated = Duration::from_micros(world.now().as_micros());
+    Run { verdict, coverage: world.coverage().clone(), simulated, trace: world.trace.take() }
+}
+
+fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
+    world.await_groups()?;
+    let mut workload = Workload::new(plan.mix.clone(), world, rng.fork());
+    let mut nemesis = Nemesis::new(plan, &workload, rng.fork());
+    let end = world.now() + plan.length;
+    while world.now() < end {
+        workload.step(world)?;
+        nemesis.step(world)?;
+    }
+    nemesis.finish(world)?;
+    match plan.theme {
+        Theme::Faults => {}
+        Theme::Outage => outage::stage(world, &mut workload, rng)?,
+        Theme::BeyondPromise => {
+            workload.run_for(AFTERMATH, world)?;
+            return world.check_history();
+        }
+    }
+    // A wrong answer explains more than the lack of progress that may follow from it.
+    let progress = demand_progress(world, &mut workload, rng);
+    world.check_history().and(progress)
+}
+
+fn demand_progress(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {
+    world.hold(Chore::Moves, Duration::from_secs(3600));
+    world.await_groups()?;
+    workload.drain(world)?;
+    world.settle()?;
+    workload.demand_service(world)?;
+    if rng.u8(..4) == 0 {
+        // Whatever was right only in memory is now wrong.
+        for machine in world.machines() {
+            world.inject(Fault::Crash(machine, Crash::PowerCut))?;
+        }
+        world.heal();
+        world.settle()?;
+    }
+    world.read_back(rng.bool()).map(drop)
+}
+
+fn pick<T: Copy>(options: &[T], rng: &mut Rng) -> T {
+    options[rng.usize(..options.len())]
+}
+
+fn millis(options: &[u64], rng: &mut Rng) -> Duration {
+    Duration::from_millis(pick(options, rng))
+}
+
+/// Anything up to twice `mean`.
+fn roughly(mean: Duration, rng: &mut Rng) -> Duration {
+    Duration::from_micros(rng.u64(..=2 * mean.as_micros() as u64))
+}

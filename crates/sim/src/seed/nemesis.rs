@@ -1,0 +1,252 @@
+//! Draws faults, and ends each after a while. It keeps within the promise unless the plan says otherwise.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use enumset::{EnumSet, EnumSetType};
+use fastrand::Rng;
+use rightlink_protocol::admin::{AdminRequest, Chore};
+use rightlink_protocol::{MachineId, Moment, Time};
+
+use super::{Plan, Theme, Workload, millis, pick, roughly};
+use crate::Violation;
+use crate::world::{ClientNo, Crash, DiskHealth, Fault, Injury, Party, Strike, Weather, World};
+
+const MAX_MACHINES: usize = 12;
+const CRASHES: [Crash; 3] = [Crash::Kill, Crash::Vanish, Crash::PowerCut];
+
+#[derive(Debug, EnumSetType)]
+pub enum Mischief {
+    Crash,
+    CrashAll,
+    Pause,
+    Retire,
+    Partition,
+    Weather,
+    CloseLink,
+    AilingDisk,
+    LoseDisk,
+    DamagePages,
+    Join,
+    Hold,
+    Vouch,
+    Ambush,
+}
+
+pub struct Nemesis {
+    plan: Plan,
+    rng: Rng,
+    clients: Vec<ClientNo>,
+    strike_at: Time,
+    /// Faults that are to come, most of which end earlier ones.
+    due: Vec<(Time, Fault)>,
+    /// The machines that are down or paused, and when that ends.
+    absent: BTreeMap<MachineId, Time>,
+    /// The machines whose disks have lost something, and have not recovered.
+    injured: BTreeSet<MachineId>,
+    backed_up: BTreeSet<MachineId>,
+    retired: BTreeSet<MachineId>,
+}
+
+impl Nemesis {
+    pub fn new(plan: &Plan, workload: &Workload, rng: Rng) -> Nemesis {
+        let (strike_at, due, absent, injured, backed_up, retired) = Default::default();
+        let (plan, clients) = (plan.clone(), workload.clients().to_vec());
+        Nemesis { plan, rng, clients, strike_at, due, absent, injured, backed_up, retired }
+    }
+
+    pub fn step(&mut self, world: &mut World) -> Result<(), Violation> {
+        let now = world.now();
+        for (_, fault) in self.due.extract_if(.., |(at, _)| *at <= now) {
+            world.inject(fault)?;
+        }
+        self.bring_back_absent(world)?;
+        if now >= self.strike_at {
+            self.strike_at = now + roughly(self.plan.fault_gap, &mut self.rng);
+            self.injured.retain(|&machine| !world.has_recovered(machine));
+            if let Some(mischief) = self.rng.choice(self.plan.mischief) {
+                self.strike(mischief, world)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self, world: &mut World) -> Result<(), Violation> {
+        self.retired.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::Kill)))?;
+        world.heal();
+        Ok(())
+    }
+
+    /// An ambush chooses its own victim, so absences are noticed rather than planned.
+    fn bring_back_absent(&mut self, world: &mut World) -> Result<(), Violation> {
+        for machine in world.machines() {
+            let cure = match world.machine(machine) {
+                None => Fault::Restart(machine),
+                Some(_) if world.is_paused(machine) => Fault::Resume(machine),
+                Some(_) => continue,
+            };
+            let back_at = *self
+                .absent
+                .entry(machine)
+                .or_insert_with(|| world.now() + roughly(self.plan.fault_span, &mut self.rng));
+            if world.now() >= back_at {
+                self.absent.remove(&machine);
+                world.inject(cure)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn later(&mut self, fault: Fault, world: &World) {
+        self.due.push((world.now() + roughly(self.plan.fault_span, &mut self.rng), fault));
+    }
+
+    /// Half the time, the leader of some node of the tree.
+    fn victim(&mut self, world: &World) -> MachineId {
+        let homes: Vec<_> = world.nodes().map(|node| node.fact.group).collect();
+        let leader = self.rng.choice(homes).and_then(|group| world.leader_of(group));
+        leader.filter(|_| self.rng.bool()).unwrap_or_else(|| pick(&world.machines(), &mut self.rng))
+    }
+
+    fn strike(&mut self, mischief: Mischief, world: &mut World) -> Result<(), Violation> {
+        let (victim, crash) = (self.victim(world), pick(&CRASHES, &mut self.rng));
+        match mischief {
+            Mischief::Crash => world.inject(Fault::Crash(victim, crash))?,
+            Mischief::CrashAll if self.rng.u8(..3) == 0 => {
+                world
+                    .machines()
+                    .into_iter()
+                    .try_for_each(|machine| world.inject(Fault::Crash(machine, crash)))?;
+            }
+            Mischief::Pause => world.inject(Fault::Pause(victim))?,
+            Mischief::Retire => {
+                self.retired.insert(victim);
+                self.later(Fault::Crash(victim, Crash::Kill), world);
+                world.inject(Fault::Retire(victim))?;
+            }
+            Mischief::Partition => self.partition(victim, world)?,
+            Mischief::Weather => world.inject(Fault::Weather(self.weather()))?,
+            Mischief::CloseLink => {
+                world.inject(Fault::CloseLink(pick(&world.machines(), &mut self.rng), victim))?
+            }
+            Mischief::AilingDisk => {
+                use DiskHealth::*;
+                let health = pick(&[Slow(10), Slow(100), Hung, StoreHung, NearlyFull, Full], &mut self.rng);
+                self.later(Fault::Disk(victim, Sound), world);
+                world.inject(Fault::Disk(victim, health))?;
+            }
+            Mischief::LoseDisk => self.lose_disk(victim, crash, world)?,
+            Mischief::DamagePages if self.may_injure(victim, world) => {
+                self.injured.insert(victim);
+                world.inject(Fault::Injure(
+                    victim,
+                    Injury::DamagePages(pick(&[0.05, 0.3, 1.0], &mut self.rng)),
+                ))?;
+            }
+            Mischief::Join
+                if world.machines().len() < MAX_MACHINES.min(self.plan.setup.machines as usize + 3) =>
+            {
+                world.inject(Fault::Join)?;
+            }
+            Mischief::Hold => {
+                let span = roughly(self.plan.fault_span * 2, &mut self.rng);
+                world.hold(pick(&[Chore::Posts, Chore::Relays], &mut self.rng), span);
+            }
+            // The operator's word must be true.
+            Mischief::Vouch if self.injured.is_empty() => world.tell(victim, &AdminRequest::Vouch),
+            Mischief::Ambush => self.ambush(crash, world)?,
+            Mischief::CrashAll | Mischief::DamagePages | Mischief::Join | Mischief::Vouch => {}
+        }
+        Ok(())
+    }
+
+    fn partition(&mut self, victim: MachineId, world: &mut World) -> Result<(), Violation> {
+        let machines = world.machines().into_iter().map(Party::Machine);
+        let everyone = machines.chain(self.clients.iter().copied().map(Party::Client));
+        let share = pick(&[0.0, 0.25, 0.5], &mut self.rng);
+        let (near, mut far): (Vec<_>, Vec<_>) =
+            everyone.partition(|&party| party == Party::Machine(victim) || self.rng.f64() < share);
+        if self.rng.bool() {
+            // Those that are left out make a bridge: they reach both sides.
+            far.retain(|_| self.rng.bool());
+        }
+        self.later(Fault::Reconnect, world);
+        world.inject(match self.rng.u8(..5) {
+            0 => Fault::CutOneWay(near, far),
+            1 => Fault::CutOneWay(far, near),
+            2 => Fault::Isolate(victim),
+            _ => Fault::Cut(near, far),
+        })
+    }
+
+    fn weather(&mut self) -> Weather {
+        let rng = &mut self.rng;
+        Weather {
+            loss: pick(&[0.0, 0.01, 0.05, 0.25], rng),
+            repeat: pick(&[0.0, 0.02, 0.2], rng),
+            straggle: pick(&[0.0, 0.02, 0.3], rng),
+            longest_delay: millis(&[20, 300, 2500], rng),
+        }
+    }
+
+    fn ambush(&mut self, crash: Crash, world: &mut World) -> Result<(), Violation> {
+        for _ in 0..2 {
+            let moment = self.rng.choice(EnumSet::<Moment>::all()).expect("there are moments");
+            let strikes = [Strike::Crash(crash), Strike::Crash(crash), Strike::Pause, Strike::Isolate];
+            world.inject(Fault::Ambush {
+                moment,
+                strike: pick(&strikes, &mut self.rng),
+                cuts_short: self.rng.bool(),
+            })?;
+        }
+        self.later(Fault::Reconnect, world);
+        Ok(())
+    }
+
+    fn lose_disk(&mut self, victim: MachineId, crash: Crash, world: &mut World) -> Result<(), Violation> {
+        let beyond = self.plan.theme == Theme::BeyondPromise;
+        if self.rng.u8(..3) == 0 && has_company(victim, world) {
+            self.backed_up.insert(victim);
+            return world.inject(Fault::Backup(victim));
+        }
+        let victim = self.rng.choice(&self.backed_up).copied().filter(|_| self.rng.bool()).unwrap_or(victim);
+        if !self.may_injure(victim, world) {
+            return Ok(());
+        }
+        use Injury::*;
+        // Without the mark, nothing shows that a disk is old. Only the others' word makes up for it.
+        let injuries =
+            if beyond { &[Wipe, DamageStore][..] } else { &[Wipe, DamageStore, DamageLog, Restore, Restore] };
+        self.injured.insert(victim);
+        world.inject(Fault::Crash(victim, crash))?;
+        world.inject(Fault::Injure(victim, pick(injuries, &mut self.rng)))?;
+        if self.rng.u8(..3) == 0 {
+            // The only other holder of a write may be away when this machine comes back.
+            let other = self.victim(world);
+            world.inject(Fault::Crash(other, Crash::Kill))?;
+        }
+        if self.rng.u8(..3) == 0 {
+            // It starts twice before it has caught up.
+            let soon = world.now() + millis(&[0, 5, 60], &mut self.rng);
+            world.inject(Fault::Restart(victim))?;
+            self.due.push((soon, Fault::Crash(victim, pick(&CRASHES, &mut self.rng))));
+        }
+        Ok(())
+    }
+
+    /// The promise is that each group survives one forgetful disk at a time, if it has another.
+    fn may_injure(&self, victim: MachineId, world: &World) -> bool {
+        let shares_group = |other: &MachineId| {
+            let mut groups = world.roster().groups.values().map(|entry| &entry.members);
+            *other != victim && groups.any(|members| members.contains(&victim) && members.contains(other))
+        };
+        self.plan.theme == Theme::BeyondPromise
+            || (has_company(victim, world) && !self.injured.iter().any(shares_group))
+    }
+}
+
+/// Whether the machine is up and is the only voter of no group, in its own eyes or in another's.
+fn has_company(id: MachineId, world: &World) -> bool {
+    let machines = world.machines().into_iter().filter_map(|machine| world.machine(machine));
+    let mut replicas = machines.flat_map(|machine| machine.status().replicas);
+    world.machine(id).is_some() && !replicas.any(|replica| replica.voters == [id])
+}

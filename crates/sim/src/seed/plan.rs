@@ -1,0 +1,105 @@
+//! What a seed decides before its run begins.
+//!
+//! Each seed leaves out many kinds of fault and of operation altogether. A run with a bit of everything is
+//! like every other such run, and what one feature would expose, another tends to hide.
+
+use std::time::Duration;
+
+use enumset::EnumSet;
+use fastrand::Rng;
+use rightlink_protocol::Limits;
+use rightlink_protocol::roster::Settings;
+
+use super::nemesis::Mischief;
+use super::{Mix, millis, pick};
+use crate::world::{Detail, Setup};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Theme {
+    /// Any faults, but only one disk of a group forgets at a time. Everything is demanded.
+    Faults,
+    /// After those, one group loses its majority, and all others must go on.
+    Outage,
+    /// Any number of disks forget, in ways that can be detected. Only wrong answers count.
+    BeyondPromise,
+}
+
+#[derive(Clone, Debug)]
+pub struct Plan {
+    pub theme: Theme,
+    pub setup: Setup,
+    pub mix: Mix,
+    pub(super) mischief: EnumSet<Mischief>,
+    /// The mean time between faults, and that one lasts.
+    pub fault_gap: Duration,
+    pub fault_span: Duration,
+    /// For how long faults go on.
+    pub length: Duration,
+}
+
+impl Plan {
+    pub fn draw(rng: &mut Rng) -> Plan {
+        use Theme::*;
+        let theme = pick(&[Faults, Faults, Faults, Faults, Faults, Faults, Outage, BeyondPromise], rng);
+        let machines = match theme {
+            Outage => pick(&[4, 5, 6, 6, 7, 9, 9, 12], rng),
+            _ => pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 6, 7, 9, 12], rng),
+        };
+        let share = pick(&[0.15, 0.3, 0.6], rng);
+        let mut mischief: EnumSet<Mischief> =
+            EnumSet::<Mischief>::all().iter().filter(|_| rng.f64() < share).collect();
+        if theme == BeyondPromise {
+            mischief |= Mischief::LoseDisk;
+        }
+        let length = if rng.u8(..50) == 0 { 20_000 } else { pick(&[1500, 2500, 4000], rng) };
+        Plan {
+            theme,
+            setup: draw_setup(machines, rng),
+            mix: Mix::draw(rng),
+            mischief,
+            fault_gap: millis(&[60, 150, 300, 600], rng),
+            fault_span: millis(&[20, 100, 300, 700], rng),
+            length: Duration::from_millis(if theme == Outage { length / 2 } else { length }),
+        }
+    }
+}
+
+fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
+    let settings = Settings {
+        leaf_records: pick(&[2, 3, 4, 8, 24], rng),
+        leaf_bytes: pick(&[200, 32 << 10, 32 << 10], rng),
+        fanout: pick(&[3, 3, 4, 6, 16], rng),
+        ..Settings::default()
+    };
+    Setup {
+        seed: rng.u64(..),
+        machines,
+        zones: pick(&[0, 0, 2, 3, 4], rng),
+        settings,
+        limits: draw_limits(rng),
+        cache_bytes: pick(&[0, 600, 4000, 1 << 20], rng),
+        latency: Duration::from_micros(pick(&[100, 300, 1000, 4000], rng)),
+        sync_time: Duration::from_micros(pick(&[100, 1000, 3000, 8000], rng)),
+        clock_error: pick(&[1.0, 1.01, 1.2, 1.5], rng),
+        detail: Detail::Nothing,
+    }
+}
+
+fn draw_limits(rng: &mut Rng) -> Limits {
+    let real = Limits::default();
+    Limits {
+        tail_bytes: pick(&[0, 1000, 5000, real.tail_bytes], rng),
+        entry_bytes: pick(&[1, 200, real.entry_bytes], rng),
+        checkpoint_bytes: pick(&[300, 2000, 10_000, real.checkpoint_bytes], rng),
+        checkpoint_interval: millis(&[100, 500, 2000], rng),
+        backlog_bytes: pick(&[40_000, real.backlog_bytes, real.backlog_bytes], rng),
+        stage_bytes: pick(&[1, 500, real.stage_bytes], rng),
+        snapshot_chunk_bytes: pick(&[100, 1000, real.snapshot_chunk_bytes], rng),
+        run_bytes: pick(&[1500, real.run_bytes], rng),
+        forwarding_facts_kept: pick(&[0, 2, 16, real.forwarding_facts_kept], rng),
+        facts_a_post: pick(&[1, 3, real.facts_a_post], rng),
+        leaves_a_clear: pick(&[1, 3, real.leaves_a_clear], rng),
+        session_life: pick(&[Duration::from_millis(600), real.session_life, real.session_life], rng),
+        shortest_scrub_rest: millis(&[300, 1500], rng),
+    }
+}

@@ -1,0 +1,250 @@
+//! What clients ask while the faults go on, and the moves that an operator keeps asking for.
+//!
+//! Keys arrive in time order at the edge of each depot, and each depot has a few keys that all fight over.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rightlink_protocol::Time;
+use rightlink_protocol::admin::{AdminRequest, Move};
+use rightlink_protocol::roster::ROSTER_GROUP;
+use rightlink_tree::Level;
+use rightlink_wire::{Op, Outcome, Scan, Write};
+
+use super::{millis, pick, roughly};
+use crate::world::{ClientKind, ClientNo, Ended, Ticket, World};
+use crate::{Broken, Violation};
+
+const HOT_KEYS: u32 = 3;
+const MAX_IN_FLIGHT: usize = 48;
+const GENEROUS: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, Debug)]
+enum Kind {
+    Insert,
+    Overwrite,
+    Delete,
+    Get,
+    Scan,
+    Clear,
+}
+
+#[derive(Clone, Debug)]
+pub struct Mix {
+    /// Each kind is listed as often as it is likely.
+    kinds: Vec<Kind>,
+    depots: usize,
+    smart_clients: u32,
+    simple_clients: u32,
+    /// The share of overwrites, deletes and reads that go to the hot keys.
+    contention: f64,
+    /// The mean time between bursts, and the most operations in one.
+    gap: Duration,
+    burst: u32,
+    timeout: Duration,
+    /// The mean time between moves, if there are any but the balancer's.
+    move_gap: Option<Duration>,
+}
+
+impl Mix {
+    pub fn draw(rng: &mut Rng) -> Mix {
+        let weights: [(Kind, &[usize]); 6] = [
+            (Kind::Insert, &[4, 8, 16]),
+            (Kind::Overwrite, &[0, 4, 12]),
+            (Kind::Delete, &[0, 1, 4]),
+            (Kind::Get, &[2, 8]),
+            (Kind::Scan, &[0, 2, 4]),
+            (Kind::Clear, &[0, 0, 1]),
+        ];
+        let burst = pick(&[1, 3, 8], rng);
+        Mix {
+            kinds: weights.into_iter().flat_map(|(kind, weights)| vec![kind; pick(weights, rng)]).collect(),
+            depots: pick(&[1, 2, 4], rng),
+            smart_clients: rng.u32(1..=4),
+            simple_clients: rng.u32(0..=2),
+            contention: pick(&[0.1, 0.5, 0.9], rng),
+            gap: millis(&[4, 8, 16], rng) * (burst + 1) / 2,
+            burst,
+            timeout: millis(&[300, 1500, 4000], rng),
+            move_gap: (rng.u8(..8) > 0).then(|| millis(&[10, 30, 100], rng)),
+        }
+    }
+}
+
+pub struct Workload {
+    mix: Mix,
+    rng: Rng,
+    clients: Vec<ClientNo>,
+    /// Each depot's latest timestamp.
+    edges: Vec<u32>,
+    puts: u64,
+    in_flight: Vec<(ClientNo, Ticket)>,
+    move_at: Time,
+}
+
+impl Workload {
+    pub fn new(mix: Mix, world: &mut World, mut rng: Rng) -> Workload {
+        let machines = world.machines();
+        let mut kinds = vec![ClientKind::Smart(machines.clone()); mix.smart_clients as usize];
+        kinds.extend((0..mix.simple_clients).map(|_| ClientKind::Simple(pick(&machines, &mut rng))));
+        let clients = kinds.into_iter().map(|kind| world.add_client(kind)).collect();
+        Workload {
+            edges: vec![0; mix.depots],
+            mix,
+            rng,
+            clients,
+            puts: 0,
+            in_flight: Vec::new(),
+            move_at: Time::ZERO,
+        }
+    }
+
+    pub fn clients(&self) -> &[ClientNo] {
+        &self.clients
+    }
+
+    /// Sends one burst, and lets the time until the next pass.
+    pub fn step(&mut self, world: &mut World) -> Result<(), Violation> {
+        for (client, ticket) in std::mem::take(&mut self.in_flight) {
+            match world.take_ended(ticket) {
+                None => self.in_flight.push((client, ticket)),
+                Some(ended) => sequel(ended).into_iter().for_each(|op| self.submit(client, op, world)),
+            }
+        }
+        for _ in 0..self.rng.u32(1..=self.mix.burst) {
+            let (client, op) = (pick(&self.clients, &mut self.rng), self.next_op());
+            self.submit(client, op, world);
+        }
+        if let Some(gap) = self.mix.move_gap.filter(|_| world.now() >= self.move_at) {
+            self.move_at = world.now() + roughly(gap, &mut self.rng);
+            self.ask_for_move(world);
+        }
+        world.run_for(roughly(self.mix.gap, &mut self.rng))
+    }
+
+    pub fn run_for(&mut self, span: Duration, world: &mut World) -> Result<(), Violation> {
+        let end = world.now() + span;
+        while world.now() < end {
+            self.step(world)?;
+        }
+        Ok(())
+    }
+
+    /// Waits for what is in flight.
+    pub fn drain(&mut self, world: &mut World) -> Result<(), Violation> {
+        self.in_flight.drain(..).try_for_each(|(_, ticket)| world.wait(ticket).map(drop))
+    }
+
+    /// Through every machine, a new client must be able to write.
+    pub fn demand_service(&mut self, world: &mut World) -> Result<(), Violation> {
+        for machine in world.machines() {
+            let (client, key) = (world.add_client(ClientKind::Smart(vec![machine])), self.any_key());
+            if let Err(error) = world.call(client, self.put(key), GENEROUS)?.result {
+                return Err(Broken::Progress.by(format!("a put through {machine} was {error}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// With a value that no other put has.
+    pub fn put(&mut self, key: Bytes) -> Op {
+        self.puts += 1;
+        let padding = ".".repeat(pick(&[0, 0, 0, 10, 10, 120], &mut self.rng));
+        Op::Write { id: None, write: Write::Put { key, value: format!("v{}{padding}", self.puts).into() } }
+    }
+
+    fn submit(&mut self, client: ClientNo, op: Op, world: &mut World) {
+        if self.in_flight.len() < MAX_IN_FLIGHT {
+            self.in_flight.push((client, world.submit(client, op, self.mix.timeout)));
+        }
+    }
+
+    fn next_op(&mut self) -> Op {
+        let kind = pick(&self.mix.kinds, &mut self.rng);
+        let key = if matches!(kind, Kind::Insert) { self.new_key() } else { self.any_key() };
+        match kind {
+            Kind::Insert | Kind::Overwrite => self.put(key),
+            Kind::Delete => Op::Write { id: None, write: Write::Delete { key } },
+            Kind::Get => Op::Get { key },
+            Kind::Scan => {
+                let ((from, to), reverse) = (self.range_to(key), self.rng.bool());
+                let (max_rows, max_bytes) =
+                    (pick(&[2, 7, 0, 0], &mut self.rng), pick(&[90, 0, 0], &mut self.rng));
+                Op::Scan(Scan { from, to, reverse, max_rows, max_bytes })
+            }
+            Kind::Clear => {
+                let (depot, span) = (self.rng.usize(..self.edges.len()), pick(&[3, 10, 60], &mut self.rng));
+                let from = self.rng.u32(..=self.edges[depot]);
+                let to = Some(scan_key(depot, from + self.rng.u32(..span))).filter(|_| self.rng.u8(..30) > 0);
+                Op::Write { id: None, write: Write::Clear { from: scan_key(depot, from), to } }
+            }
+        }
+    }
+
+    fn new_key(&mut self) -> Bytes {
+        let depot = self.rng.usize(..self.edges.len());
+        self.edges[depot] += 2;
+        // The odd timestamps are left for late uploads.
+        let late = if self.rng.u8(..10) == 0 { self.rng.u32(..self.edges[depot]) } else { 0 };
+        scan_key(depot, self.edges[depot] - late)
+    }
+
+    fn any_key(&mut self) -> Bytes {
+        let depot = self.rng.usize(..self.edges.len());
+        if self.rng.f64() < self.mix.contention {
+            return format!("{depot}/hot{}", self.rng.u32(..HOT_KEYS)).into();
+        }
+        let edge = self.edges[depot];
+        let oldest = if self.rng.bool() { edge } else { edge.min(10) };
+        let age = self.rng.u32(..=oldest);
+        scan_key(depot, edge - age)
+    }
+
+    fn range_to(&mut self, key: Bytes) -> (Bytes, Option<Bytes>) {
+        let other = self.any_key();
+        match self.rng.u8(..12) {
+            0 => (Bytes::new(), Some(key)),
+            1 => (key, None),
+            _ => (key.clone().min(other.clone()), Some(key.max(other))),
+        }
+    }
+
+    fn ask_for_move(&mut self, world: &mut World) {
+        let machine = pick(&world.machines(), &mut self.rng);
+        let top = world.nodes().map(|node| node.fact.level.0).max().unwrap_or(0);
+        let level = Level(if self.rng.bool() { 0 } else { self.rng.u8(..=top) });
+        let groups: Vec<_> =
+            world.roster().groups.keys().copied().filter(|&group| group != ROSTER_GROUP).collect();
+        // Going back and forth between two groups is the hardest case.
+        let to = pick(
+            &groups[..if self.rng.u8(..4) == 0 { groups.len().min(2) } else { groups.len() }],
+            &mut self.rng,
+        );
+        let wish = Move {
+            level,
+            key: self.any_key()[..].into(),
+            neighbours: pick(&[0, 0, 1, 4], &mut self.rng),
+            to,
+        };
+        world.tell(machine, &AdminRequest::Move(wish));
+    }
+}
+
+fn scan_key(depot: usize, timestamp: u32) -> Bytes {
+    format!("{depot}/{timestamp:05}").into()
+}
+
+/// The operation that goes on from a cursor.
+fn sequel(ended: Ended) -> Option<Op> {
+    match (ended.op, ended.result.ok()?) {
+        (Op::Scan(mut scan), Outcome::Page(page)) => {
+            scan.resume(page.cursor?);
+            Some(Op::Scan(scan))
+        }
+        (Op::Write { write: Write::Clear { to, .. }, .. }, Outcome::Cleared { cursor }) => {
+            Some(Op::Write { id: None, write: Write::Clear { from: cursor?, to } })
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,64 @@
+//! What is going to happen, in order.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use rightlink_protocol::{MachineId, Start, Time};
+
+use super::clients::{ClientNo, ConnectionNo, News};
+use super::disk::Job;
+use super::host::Input;
+
+/// No healthy run comes near so many events in one second.
+const MOST_EVENTS_A_SECOND: u64 = 3_000_000;
+
+pub enum Event {
+    Input(MachineId, Input),
+    Poll(MachineId),
+    /// It is void if that start of the machine has ended.
+    Disk(MachineId, Start, Job),
+    Heard(ConnectionNo, News),
+    Wake(ClientNo),
+    /// The machine that wants to join asks again.
+    Apply,
+    Check,
+}
+
+#[derive(Default)]
+pub struct Agenda {
+    /// Events at one instant keep the order in which they were added. They are large, so they stay put.
+    order: BinaryHeap<Reverse<(Time, u64, usize)>>,
+    events: Vec<Option<Event>>,
+    vacant: Vec<usize>,
+    added: u64,
+    second_ends: Time,
+    taken_this_second: u64,
+}
+
+impl Agenda {
+    pub fn add(&mut self, at: Time, event: Event) {
+        let slot = self.vacant.pop().unwrap_or_else(|| {
+            self.events.push(None);
+            self.events.len() - 1
+        });
+        self.events[slot] = Some(event);
+        self.added += 1;
+        self.order.push(Reverse((at, self.added, slot)));
+    }
+
+    pub fn take_due(&mut self, by: Time) -> Option<(Time, Event)> {
+        let &Reverse((at, _, slot)) = self.order.peek().filter(|next| next.0.0 <= by)?;
+        self.order.pop();
+        self.vacant.push(slot);
+        if at >= self.second_ends {
+            (self.second_ends, self.taken_this_second) = (at + Duration::from_secs(1), 0);
+        }
+        self.taken_this_second += 1;
+        Some((at, self.events[slot].take().expect("each slot is queued once")))
+    }
+
+    pub fn is_spinning(&self) -> bool {
+        self.taken_this_second > MOST_EVENTS_A_SECOND
+    }
+}

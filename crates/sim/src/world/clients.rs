@@ -1,0 +1,314 @@
+//! Clients, their connections, and the history of what they were told.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_history::{Ending, History, Timing};
+use rightlink_protocol::client::{Cause, ConnectionId, Effect, Error, Router};
+use rightlink_protocol::{ClientId, MachineId, Start, Time};
+use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
+
+use super::agenda::Event;
+use super::host::Input;
+use super::trace::Brief;
+use super::{Party, World, trace};
+use crate::{Broken, Violation};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ClientNo(pub u32);
+
+/// Names one operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(u64);
+
+#[derive(Clone, Copy, Debug)]
+pub struct ConnectionNo(pub u64);
+
+impl From<ConnectionNo> for ClientId {
+    fn from(connection: ConnectionNo) -> ClientId {
+        ClientId(connection.0)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub enum ClientKind {
+    /// The real router, which knows of these machines at first.
+    Smart(Vec<MachineId>),
+    /// Sends each request once, to this machine, with no route and no write id.
+    Simple(MachineId),
+}
+
+#[derive(Clone, Debug)]
+pub struct Ended {
+    pub op: Op,
+    pub result: Result<Outcome, Error>,
+    pub hops: u32,
+    pub root_restarts: u32,
+    pub took: Duration,
+}
+
+pub enum News {
+    Connected,
+    Closed,
+    Response(Response),
+}
+
+#[derive(Default)]
+pub struct Clients {
+    clients: Vec<Client>,
+    connections: Vec<Connection>,
+    pending: BTreeMap<Ticket, Pending>,
+    ended: BTreeMap<Ticket, Ended>,
+    tickets: u64,
+    history: History,
+}
+
+enum Client {
+    Smart { router: Box<Router<Ticket>>, connections: BTreeMap<ConnectionId, ConnectionNo>, wake_at: Time },
+    Simple(MachineId),
+}
+
+struct Connection {
+    client: ClientNo,
+    machine: MachineId,
+    /// The start that accepted it.
+    start: Option<Start>,
+    /// A simple client makes one for each operation.
+    purpose: Purpose,
+}
+
+#[derive(Clone, Copy)]
+enum Purpose {
+    Router(ConnectionId),
+    Single(Ticket),
+}
+
+struct Pending {
+    client: ClientNo,
+    op: Op,
+    invoked: Time,
+    deadline: Time,
+}
+
+impl Clients {
+    pub fn is_open_to(&self, connection: ConnectionNo, start: Start) -> bool {
+        self.connections[connection.0 as usize].start == Some(start)
+    }
+
+    /// Takes the machine's open connections away from it.
+    pub fn connections_to(&mut self, machine: MachineId) -> Vec<ConnectionNo> {
+        let all =
+            (0..).map(ConnectionNo).zip(&mut self.connections).filter(|(_, open)| open.machine == machine);
+        all.filter_map(|(number, open)| open.start.take().map(|_| number)).collect()
+    }
+}
+
+impl World {
+    pub fn add_client(&mut self, kind: ClientKind) -> ClientNo {
+        self.clients.clients.push(match kind {
+            ClientKind::Simple(machine) => Client::Simple(machine),
+            ClientKind::Smart(machines) => {
+                let addresses: Vec<Address> =
+                    machines.iter().map(|id| self.hosts[id].address.clone()).collect();
+                let router = Box::new(Router::new(self.rng.u64(..), &addresses));
+                Client::Smart { router, connections: BTreeMap::new(), wake_at: Time::NEVER }
+            }
+        });
+        ClientNo(self.clients.clients.len() as u32 - 1)
+    }
+
+    /// Begins an operation, which ends within `timeout`. No two puts of one key may carry the same value.
+    pub fn submit(&mut self, client: ClientNo, op: Op, timeout: Duration) -> Ticket {
+        self.clients.tickets += 1;
+        let (ticket, deadline) = (Ticket(self.clients.tickets), self.now + timeout);
+        trace!(self, Story, "c{} #{} {}", client.0, ticket.0, Brief(&op));
+        self.clients.pending.insert(ticket, Pending { client, op: op.clone(), invoked: self.now, deadline });
+        match &mut self.clients.clients[client.0 as usize] {
+            Client::Smart { router, .. } => {
+                router.submit(self.now, op, deadline, ticket);
+                self.poll_router(client);
+            }
+            &mut Client::Simple(machine) => {
+                self.dial(client, machine, Purpose::Single(ticket));
+                self.agenda.add(deadline, Event::Wake(client));
+            }
+        }
+        ticket
+    }
+
+    /// How the operation ended, once it has. It is told only once.
+    pub fn take_ended(&mut self, ticket: Ticket) -> Option<Ended> {
+        self.clients.ended.remove(&ticket)
+    }
+
+    /// Runs until the operation has ended.
+    pub fn wait(&mut self, ticket: Ticket) -> Result<Ended, Violation> {
+        let left =
+            self.clients.pending.get(&ticket).map_or(Duration::ZERO, |pending| pending.deadline - self.now);
+        self.run_until(left, |world| !world.clients.pending.contains_key(&ticket))?;
+        self.take_ended(ticket)
+            .ok_or_else(|| Broken::Progress.by(format!("{ticket:?} outlived its deadline")))
+    }
+
+    pub fn call(&mut self, client: ClientNo, op: Op, timeout: Duration) -> Result<Ended, Violation> {
+        let ticket = self.submit(client, op, timeout);
+        self.wait(ticket)
+    }
+
+    /// Waits for every operation to end, and checks all that clients were ever told.
+    pub fn check_history(&mut self) -> Result<(), Violation> {
+        while let Some(&ticket) = self.clients.pending.keys().next() {
+            let ended = self.wait(ticket)?;
+            self.clients.ended.insert(ticket, ended);
+        }
+        self.clients.history.check().map(drop).map_err(|violation| Broken::History.by(violation))
+    }
+
+    fn end(&mut self, ticket: Ticket, result: Result<Outcome, Error>, hops: u32, root_restarts: u32) {
+        let Some(Pending { client, op, invoked, .. }) = self.clients.pending.remove(&ticket) else { return };
+        trace!(self, Story, "c{} #{} -> {}", client.0, ticket.0, Brief(&result));
+        let ending = match &result {
+            Ok(outcome) => Ending::Ok(outcome),
+            Err(Error::Unknown(_)) => Ending::Unknown,
+            Err(Error::Refused(_) | Error::Invalid(_)) => Ending::Refused,
+        };
+        let timing =
+            Timing { client: client.0, invoked: invoked.as_micros(), completed: self.now.as_micros() };
+        self.clients.history.record(timing, &op, ending);
+        self.coverage.operations += 1;
+        self.clients
+            .ended
+            .insert(ticket, Ended { op, result, hops, root_restarts, took: self.now - invoked });
+    }
+
+    pub(super) fn wake_client(&mut self, client: ClientNo) {
+        match self.clients.clients[client.0 as usize] {
+            Client::Smart { wake_at, .. } if wake_at > self.now => {}
+            Client::Smart { .. } => self.poll_router(client),
+            Client::Simple(_) => {
+                let late = |pending: &Pending| pending.client == client && pending.deadline <= self.now;
+                let tickets = self.clients.pending.iter().filter(|(_, pending)| late(pending));
+                for ticket in tickets.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
+                    self.end(ticket, Err(Error::Unknown(Cause::NoAnswer)), 1, 0);
+                }
+            }
+        }
+    }
+
+    fn poll_router(&mut self, client: ClientNo) {
+        let Client::Smart { router, wake_at, .. } = &mut self.clients.clients[client.0 as usize] else {
+            return;
+        };
+        let mut effects = Vec::new();
+        let wake = router.poll(self.now, &mut effects);
+        if std::mem::replace(wake_at, wake) != wake && wake != Time::NEVER {
+            self.agenda.add(wake.max(self.now), Event::Wake(client));
+        }
+        for effect in effects {
+            match effect {
+                Effect::Connect(id, address) => {
+                    if let Some(machine) = self.host_at(&address) {
+                        let connection = self.dial(client, machine, Purpose::Router(id));
+                        self.connections_of(client).insert(id, connection);
+                    }
+                }
+                Effect::Send(id, request) => {
+                    let connection = self.connections_of(client)[&id];
+                    self.request(connection, request);
+                }
+                Effect::Close(id) => drop(self.connections_of(client).remove(&id)),
+                Effect::Done(ticket, done) => self.end(ticket, done.result, done.hops, done.root_restarts),
+            }
+        }
+    }
+
+    fn connections_of(&mut self, client: ClientNo) -> &mut BTreeMap<ConnectionId, ConnectionNo> {
+        match &mut self.clients.clients[client.0 as usize] {
+            Client::Smart { connections, .. } => connections,
+            Client::Simple(_) => unreachable!("only a router names its connections"),
+        }
+    }
+
+    fn dial(&mut self, client: ClientNo, machine: MachineId, purpose: Purpose) -> ConnectionNo {
+        let connection = ConnectionNo(self.clients.connections.len() as u64);
+        self.clients.connections.push(Connection { client, machine, start: None, purpose });
+        self.send_to_machine(connection, Input::Dial(connection), Duration::ZERO);
+        connection
+    }
+
+    fn request(&mut self, connection: ConnectionNo, request: Request) {
+        let may_repeat = !matches!(request.op, Op::Write { .. });
+        if let Some(later) = self.network.repeat(&mut self.rng).filter(|_| may_repeat) {
+            self.send_to_machine(connection, Input::Request(connection, request.clone()), later);
+        }
+        self.send_to_machine(connection, Input::Request(connection, request), Duration::ZERO);
+    }
+
+    fn send_to_machine(&mut self, connection: ConnectionNo, input: Input, later: Duration) {
+        let Connection { client, machine, .. } = self.clients.connections[connection.0 as usize];
+        if let Some(delay) = self.network.carry(Party::Client(client), Party::Machine(machine), &mut self.rng)
+        {
+            self.agenda.add(self.now + delay + later, Event::Input(machine, input));
+        }
+    }
+
+    fn send_to_client(&mut self, connection: ConnectionNo, news: News) {
+        let Connection { client, machine, .. } = self.clients.connections[connection.0 as usize];
+        if let Some(delay) = self.network.carry(Party::Machine(machine), Party::Client(client), &mut self.rng)
+        {
+            self.agenda.add(self.now + delay, Event::Heard(connection, news));
+        }
+    }
+
+    pub(super) fn accept(&mut self, connection: ConnectionNo) {
+        let open = &mut self.clients.connections[connection.0 as usize];
+        open.start = self.hosts[&open.machine].start();
+        self.send_to_client(connection, News::Connected);
+    }
+
+    pub(super) fn hang_up(&mut self, connection: ConnectionNo) {
+        self.send_to_client(connection, News::Closed);
+    }
+
+    pub(super) fn reply(&mut self, connection: ConnectionNo, response: Response) {
+        trace!(self, Everything, "to {connection:?}: {response:?}");
+        self.send_to_client(connection, News::Response(response));
+    }
+
+    pub(super) fn hear(&mut self, connection: ConnectionNo, news: News) {
+        let Connection { client, purpose, .. } = self.clients.connections[connection.0 as usize];
+        match (purpose, &mut self.clients.clients[client.0 as usize]) {
+            (Purpose::Router(id), Client::Smart { router, .. }) => {
+                match news {
+                    News::Connected => router.handle_connected(self.now, id),
+                    News::Closed => router.handle_closed(self.now, id),
+                    News::Response(response) => router.handle_response(self.now, id, response),
+                }
+                self.poll_router(client);
+            }
+            (Purpose::Single(ticket), _) => self.hear_simply(connection, ticket, news),
+            (Purpose::Router(_), Client::Simple(_)) => unreachable!("a simple client has no router"),
+        }
+    }
+
+    fn hear_simply(&mut self, connection: ConnectionNo, ticket: Ticket, news: News) {
+        let Some(pending) = self.clients.pending.get(&ticket) else { return };
+        match news {
+            News::Connected => {
+                self.request(connection, Request { id: ticket.0, group: None, op: pending.op.clone() })
+            }
+            News::Closed => self.end(ticket, Err(Error::Unknown(Cause::Unreachable)), 0, 0),
+            News::Response(Response { outcome, forwards, root_restarts, .. }) => {
+                self.end(ticket, judge(outcome), 1 + forwards, root_restarts);
+            }
+        }
+    }
+}
+
+/// What the documented protocol lets a client conclude from its one attempt.
+fn judge(outcome: Outcome) -> Result<Outcome, Error> {
+    let Outcome::Failed(failure) = outcome else { return Ok(outcome) };
+    let in_doubt = matches!(failure.kind, FailureKind::Unknown | FailureKind::Forgotten);
+    let cause = Cause::Failed(Box::new(failure));
+    Err(if in_doubt { Error::Unknown(cause) } else { Error::Refused(cause) })
+}

@@ -1,0 +1,218 @@
+//! A disk that keeps the contract of [`rightlink_protocol::storage`], and takes every liberty that it allows.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rightlink_protocol::roster::Roster;
+use rightlink_protocol::storage::{
+    DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, PageId, Recovered, StoreWrite,
+};
+use rightlink_tree::Records;
+
+use super::around;
+use crate::{Broken, Violation};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum DiskHealth {
+    #[default]
+    Sound,
+    /// Everything takes so many times as long.
+    Slow(u32),
+    Hung,
+    /// The log and reads go on, but the store does not.
+    StoreHung,
+    /// It says so, and still has room for what it is given.
+    NearlyFull,
+    /// It says so, and writes wait.
+    Full,
+}
+
+impl DiskHealth {
+    pub fn is_full(self) -> bool {
+        matches!(self, DiskHealth::NearlyFull | DiskHealth::Full)
+    }
+}
+
+/// What a power cut leaves, and what a backup copies.
+#[derive(Clone)]
+pub struct Image {
+    /// The roster with which the machine was admitted.
+    pub roster: Roster,
+    rows: BTreeMap<Vec<u8>, Vec<u8>>,
+    /// `None` for a damaged page.
+    pages: BTreeMap<PageId, Option<Bytes>>,
+    covered: LogSeq,
+    log: VecDeque<Bytes>,
+    pub damaged: bool,
+}
+
+impl Image {
+    pub fn blank(roster: Roster) -> Image {
+        let (rows, pages, covered, log) = Default::default();
+        Image { roster, rows, pages, covered, log, damaged: false }
+    }
+
+    fn last(&self) -> LogSeq {
+        LogSeq(self.covered.0 + self.log.len() as u64)
+    }
+
+    fn append(&mut self, batch: &LogBatch) -> Result<(), Violation> {
+        // A checkpoint may have overtaken the log.
+        if batch.seq > self.covered {
+            if batch.seq != self.last().next() {
+                return Err(Broken::Storage.by(format!(
+                    "batch {:?} came after {:?}",
+                    batch.seq,
+                    self.last()
+                )));
+            }
+            self.log.push_back(batch.bytes.clone());
+        }
+        Ok(())
+    }
+
+    fn store(&mut self, write: StoreWrite) -> Result<(), Violation> {
+        for (id, records) in write.pages {
+            if self.pages.insert(id, Some(Records::clone(&records).into())).is_some() {
+                return Err(Broken::Storage.by(format!("{id:?} was written while the store held it")));
+            }
+        }
+        write.free.iter().for_each(|id| drop(self.pages.remove(id)));
+        for (key, row) in write.rows {
+            match row {
+                Some(row) => self.rows.insert(key, row),
+                None => self.rows.remove(&key),
+            };
+        }
+        if let Some(covers) = write.covers {
+            self.log.drain(..self.log.len().min((covers.0 - self.covered.0) as usize));
+            self.covered = covers;
+        }
+        Ok(())
+    }
+
+    pub fn has_damaged_pages(&self) -> bool {
+        self.pages.values().any(Option::is_none)
+    }
+
+    pub fn damage_pages(&mut self, share: f64, rng: &mut Rng) {
+        self.pages.values_mut().filter(|_| rng.f64() < share).for_each(|page| *page = None);
+    }
+
+    /// Spoils one batch, and with it all that follow. Only a later batch can show that it had been synced.
+    pub fn damage_log(&mut self, rng: &mut Rng) {
+        if let Some(spoilt) = rng.choice(0..self.log.len()) {
+            self.damaged |= spoilt + 1 < self.log.len();
+            self.log.truncate(spoilt);
+        }
+    }
+}
+
+/// Work that the disk has begun.
+#[derive(Clone, Copy, Debug)]
+pub enum Job {
+    /// So many of the queued batches share it.
+    Sync(usize),
+    Store,
+    Read(PageId),
+}
+
+pub struct Disk {
+    pub image: Image,
+    pub mark: Option<Mark>,
+    pub health: DiskHealth,
+    sync_time: Duration,
+    appends: VecDeque<LogBatch>,
+    stores: VecDeque<StoreWrite>,
+    reads: Vec<PageId>,
+    syncing: bool,
+    storing: bool,
+}
+
+impl Disk {
+    pub fn new(image: Image, sync_time: Duration) -> Disk {
+        let (mark, health, appends, stores, reads, syncing, storing) = Default::default();
+        Disk { image, mark, health, sync_time, appends, stores, reads, syncing, storing }
+    }
+
+    pub fn recover(&mut self) -> Recovered {
+        let image = &self.image;
+        let mark = self.mark.clone();
+        // The log is about to use the lost numbers again, after which the old mark would seem to fit.
+        self.mark.take_if(|mark| image.damaged || mark.synced > image.last());
+        Recovered {
+            rows: image.rows.clone().into_iter().collect(),
+            pages: image.pages.keys().copied().collect(),
+            covered: image.covered,
+            log: image.log.iter().cloned().collect(),
+            mark,
+            damaged: image.damaged,
+        }
+    }
+
+    pub fn submit(&mut self, request: DiskRequest) {
+        match request {
+            DiskRequest::Append(batch) => self.appends.push_back(batch),
+            DiskRequest::Store(write) => self.stores.push_back(write),
+            DiskRequest::Read(page) => self.reads.push(page),
+        }
+    }
+
+    /// The next job that can begin, and how long it takes.
+    pub fn begin(&mut self, rng: &mut Rng) -> Option<(Duration, Job)> {
+        let (factor, logs, stores) = match self.health {
+            DiskHealth::Hung => return None,
+            DiskHealth::Sound | DiskHealth::NearlyFull => (1, true, true),
+            DiskHealth::Slow(factor) => (factor, true, true),
+            DiskHealth::StoreHung => (1, true, false),
+            DiskHealth::Full => (1, false, false),
+        };
+        let usual = self.sync_time * factor;
+        let (usual, job) = if let Some(page) = self.reads.pop() {
+            (usual / 2, Job::Read(page))
+        } else if logs && !self.appends.is_empty() && !std::mem::replace(&mut self.syncing, true) {
+            (usual, Job::Sync(self.appends.len()))
+        } else if stores && !self.stores.is_empty() && !std::mem::replace(&mut self.storing, true) {
+            // Now the store is the faster of the two, and now the log.
+            (usual * rng.u32(1..12) / 3, Job::Store)
+        } else {
+            return None;
+        };
+        Some((around(usual, rng), job))
+    }
+
+    pub fn finish(&mut self, job: Job) -> Result<DiskEvent, Violation> {
+        match job {
+            Job::Sync(batches) => {
+                for batch in self.appends.drain(..batches) {
+                    self.image.append(&batch)?;
+                    self.mark = Some(batch.mark);
+                }
+                // The machine's first batch records what it made of the damage.
+                (self.syncing, self.image.damaged) = (false, false);
+                Ok(DiskEvent::Logged(self.mark.as_ref().expect("there was a batch").synced))
+            }
+            Job::Store => {
+                self.storing = false;
+                self.image.store(self.stores.pop_front().expect("it was queued"))?;
+                Ok(DiskEvent::Stored)
+            }
+            Job::Read(id) => {
+                let missing = || Broken::Storage.by(format!("{id:?} was read, and is not in the store"));
+                let page = self.image.pages.get(&id).ok_or_else(missing)?.clone();
+                Ok(DiskEvent::Read(id, page.map(|bytes| bytes.try_into().expect("it was written whole"))))
+            }
+        }
+    }
+
+    /// The process is gone. Of the writes that it had not been told of, the first few may have landed.
+    pub fn crash(&mut self, rng: &mut Rng) -> Result<(), Violation> {
+        let (appends, stores) = (std::mem::take(&mut self.appends), std::mem::take(&mut self.stores));
+        (self.reads, self.syncing, self.storing) = Default::default();
+        let landed = (rng.usize(..=appends.len()), rng.usize(..=stores.len()));
+        appends.iter().take(landed.0).try_for_each(|batch| self.image.append(batch))?;
+        stores.into_iter().take(landed.1).try_for_each(|write| self.image.store(write))
+    }
+}

@@ -1,0 +1,229 @@
+//! Everything that can be done to a cluster, and undone.
+
+use rightlink_protocol::storage::DiskEvent;
+use rightlink_protocol::{MachineId, Moment, Moments, Start};
+
+use super::disk::Image;
+use super::host::Input;
+use super::{DiskHealth, Party, Weather, World, trace};
+use crate::Violation;
+
+/// A fault that does not apply, such as restarting a machine that is up, does nothing.
+#[derive(Clone, Debug)]
+pub enum Fault {
+    Crash(MachineId, Crash),
+    Restart(MachineId),
+    Pause(MachineId),
+    Resume(MachineId),
+    /// The machine hands over what it leads, as before a planned stop. A crash and a restart end that.
+    Retire(MachineId),
+
+    /// Nothing more passes from any of the first parties to any of the second.
+    CutOneWay(Vec<Party>, Vec<Party>),
+    Cut(Vec<Party>, Vec<Party>),
+    /// Cuts the machine off from the other machines. Its clients still reach it.
+    Isolate(MachineId),
+    /// Undoes every cut.
+    Reconnect,
+    Weather(Weather),
+    /// The first machine's connection to the second closes, though both are well.
+    CloseLink(MachineId, MachineId),
+
+    Disk(MachineId, DiskHealth),
+    /// Copies the disk as it is, for [`Injury::Restore`].
+    Backup(MachineId),
+    /// Damaged pages aside, the machine must be down.
+    Injure(MachineId, Injury),
+
+    /// A new machine asks to be let in, until it is.
+    Join,
+    /// Strikes the next machine to pass this moment. If `cuts_short`, it has not yet done all that it decided.
+    Ambush {
+        moment: Moment,
+        strike: Strike,
+        cuts_short: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Crash {
+    /// The process dies. Its connections close and the mark stays.
+    Kill,
+    /// The same, but nobody is told.
+    Vanish,
+    /// Nobody is told, and the mark is gone.
+    PowerCut,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Injury {
+    Wipe,
+    Restore,
+    /// The disk finds its store unreadable, and begins again.
+    DamageStore,
+    DamageLog,
+    /// This share of them.
+    DamagePages(f64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Strike {
+    Crash(Crash),
+    Pause,
+    Isolate,
+}
+
+pub struct Ambush {
+    moment: Moment,
+    strike: Strike,
+    pub cuts_short: bool,
+}
+
+impl World {
+    pub fn inject(&mut self, fault: Fault) -> Result<(), Violation> {
+        trace!(self, Story, "fault: {fault:?}");
+        self.coverage.faults += 1;
+        match fault {
+            Fault::Crash(machine, crash) => return self.crash(machine, crash),
+            Fault::Restart(machine) => self.restart(machine),
+            Fault::Pause(machine) => self.pause(machine),
+            Fault::Resume(machine) => self.resume(machine),
+            Fault::Retire(machine) => self.retire(machine),
+            Fault::CutOneWay(from, to) => self.cut(&from, &to),
+            Fault::Cut(one, other) => self.cut_both_ways(&one, &other),
+            Fault::Isolate(machine) => self.isolate(machine),
+            Fault::Reconnect => self.network.cuts.clear(),
+            Fault::Weather(weather) => self.network.weather = weather,
+            Fault::CloseLink(machine, peer) => self.close_link(peer, machine),
+            Fault::Disk(machine, health) => self.set_disk_health(machine, health),
+            Fault::Backup(machine) => {
+                let host = self.host(machine);
+                host.backup = Some(host.disk.image.clone());
+            }
+            Fault::Injure(machine, injury) => self.injure(machine, injury),
+            Fault::Join => self.begin_join(),
+            Fault::Ambush { moment, strike, cuts_short } => {
+                self.ambushes.push(Ambush { moment, strike, cuts_short })
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends every fault that can be ended. What disks have lost stays lost.
+    pub fn heal(&mut self) {
+        trace!(self, Story, "heal");
+        self.ambushes.clear();
+        self.network.cuts.clear();
+        self.network.weather = Weather::default();
+        for machine in self.machines() {
+            self.set_disk_health(machine, DiskHealth::Sound);
+            self.resume(machine);
+            self.restart(machine);
+        }
+    }
+
+    /// Whether the machine has every replica that it should, each proven on its disk, and no damaged page.
+    pub fn has_recovered(&self, id: MachineId) -> bool {
+        let host = &self.hosts[&id];
+        let Some((machine, mark)) = host.machine().zip(host.disk.mark.as_ref()) else { return false };
+        let listed = self.roster().groups.iter().filter(|(_, entry)| entry.members.contains(&id));
+        let held = machine.status().replicas.into_iter().map(|replica| replica.group);
+        host.start() == Some(mark.start)
+            && !host.disk.image.has_damaged_pages()
+            && listed.map(|(&group, _)| group).chain(held).all(|group| mark.proven.contains(&group))
+    }
+
+    fn crash(&mut self, id: MachineId, crash: Crash) -> Result<(), Violation> {
+        let host = self.hosts.get_mut(&id).expect("the machine was admitted");
+        if let Some(machine) = host.machine() {
+            self.watch.see_states(id, machine.inspect());
+        }
+        let was_up = host.process.take().is_some();
+        host.refuses = crash == Crash::Kill;
+        host.disk.mark.take_if(|_| crash == Crash::PowerCut);
+        host.disk.crash(&mut self.rng)?;
+        if was_up && crash == Crash::Kill {
+            self.machines().into_iter().filter(|&peer| peer != id).for_each(|peer| self.close_link(id, peer));
+            self.clients.connections_to(id).into_iter().for_each(|connection| self.hang_up(connection));
+        }
+        Ok(())
+    }
+
+    fn restart(&mut self, id: MachineId) {
+        if self.machine(id).is_none() {
+            let start = Start(self.rng.u64(..));
+            self.boot(id, start);
+        }
+    }
+
+    fn pause(&mut self, id: MachineId) {
+        if let Some(process) = &mut self.host(id).process {
+            process.backlog.get_or_insert_default();
+        }
+    }
+
+    fn resume(&mut self, id: MachineId) {
+        if let Some(backlog) = self.host(id).process.as_mut().and_then(|process| process.backlog.take()) {
+            backlog.into_iter().for_each(|input| self.deliver(id, input));
+            self.poll_soon(id);
+        }
+    }
+
+    fn cut(&mut self, from: &[Party], to: &[Party]) {
+        self.network.cuts.extend(from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to))));
+    }
+
+    fn cut_both_ways(&mut self, one: &[Party], other: &[Party]) {
+        self.cut(one, other);
+        self.cut(other, one);
+    }
+
+    fn isolate(&mut self, id: MachineId) {
+        let everyone: Vec<Party> = self.machines().into_iter().map(Party::Machine).collect();
+        self.cut_both_ways(&[Party::Machine(id)], &everyone);
+    }
+
+    fn set_disk_health(&mut self, id: MachineId, health: DiskHealth) {
+        if std::mem::replace(&mut self.host(id).disk.health, health).is_full() != health.is_full() {
+            self.deliver(id, Input::Disk(DiskEvent::Full(health.is_full())));
+        }
+        self.begin_disk_jobs(id);
+    }
+
+    fn injure(&mut self, id: MachineId, injury: Injury) {
+        // A machine with an empty directory asks to join, and is given the roster as it is by then.
+        let roster = self.roster().clone();
+        let host = self.hosts.get_mut(&id).expect("the machine was admitted");
+        let image = &mut host.disk.image;
+        match injury {
+            Injury::DamagePages(share) => image.damage_pages(share, &mut self.rng),
+            _ if host.process.is_some() => {}
+            Injury::Wipe => *image = Image::blank(roster),
+            Injury::Restore => host.backup.iter().for_each(|backup| *image = backup.clone()),
+            Injury::DamageLog => image.damage_log(&mut self.rng),
+            Injury::DamageStore => {
+                *image = Image::blank(image.roster.clone());
+                image.damaged = true;
+            }
+        }
+    }
+
+    pub(super) fn take_ambush(&mut self, moments: Moments) -> Option<Ambush> {
+        let position = self.ambushes.iter().position(|ambush| moments.contains(ambush.moment))?;
+        let ambush = self.ambushes.remove(position);
+        // Only a crash can come between a decision and its effects for good.
+        Some(Ambush { cuts_short: ambush.cuts_short && matches!(ambush.strike, Strike::Crash(_)), ..ambush })
+    }
+
+    pub(super) fn spring(&mut self, ambush: Ambush, id: MachineId) -> Result<(), Violation> {
+        let fault = match ambush.strike {
+            Strike::Crash(crash) => {
+                *self.coverage.crashed_at.entry(ambush.moment).or_default() += 1;
+                Fault::Crash(id, crash)
+            }
+            Strike::Pause => Fault::Pause(id),
+            Strike::Isolate => Fault::Isolate(id),
+        };
+        self.inject(fault)
+    }
+}

@@ -1,0 +1,255 @@
+//! One computer: its disk, its clock, and the process that drives its [`Machine`] as the server would.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_protocol::roster::{Applicant, Roster};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest};
+use rightlink_protocol::{ClientId, Config, Effect, Envelope, Machine, MachineId, Start, Time, codec};
+use rightlink_wire::{Address, Request};
+
+use super::agenda::Event;
+use super::clients::ConnectionNo;
+use super::disk::{Disk, Image, Job};
+use super::operator::OPERATOR;
+use super::{Party, World, trace};
+use crate::Violation;
+
+/// In microseconds: how long a process may take to get round to what has arrived, so that polls have batches.
+const LONGEST_REACTION: u64 = 150;
+
+pub struct Host {
+    pub address: Address,
+    pub disk: Disk,
+    pub backup: Option<Image>,
+    /// With no process, it refuses connections. Otherwise it is silent.
+    pub refuses: bool,
+    pub process: Option<Process>,
+}
+
+pub struct Process {
+    machine: Machine,
+    pub start: Start,
+    pub clock: Clock,
+    /// What has arrived since it was paused.
+    pub backlog: Option<Vec<Input>>,
+    poll_at: Time,
+    /// The timer that the machine last asked for. A poll for that time is on the agenda.
+    alarm_at: Time,
+}
+
+pub struct Clock {
+    pub began: Time,
+    rate: f64,
+}
+
+impl Clock {
+    fn read(&self, now: Time) -> Time {
+        Time::from_micros(((now - self.began).as_micros() as f64 * self.rate) as u64)
+    }
+
+    /// The true time by which it shows `reading`.
+    fn reaches(&self, reading: Time) -> Time {
+        self.began + Duration::from_micros((reading.as_micros() as f64 / self.rate) as u64 + 2)
+    }
+}
+
+pub enum Input {
+    Envelope(MachineId, Bytes),
+    LinkClosed(MachineId),
+    Dial(ConnectionNo),
+    Request(ConnectionNo, Request),
+    FromOperator(Request),
+    Disk(DiskEvent),
+}
+
+impl Host {
+    pub fn machine(&self) -> Option<&Machine> {
+        self.process.as_ref().map(|process| &process.machine)
+    }
+
+    pub fn start(&self) -> Option<Start> {
+        self.process.as_ref().map(|process| process.start)
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| process.backlog.is_some())
+    }
+}
+
+impl World {
+    /// Sets up the computer of a machine that `roster` lists.
+    pub(super) fn admit(&mut self, applicant: &Applicant, roster: Roster) {
+        let id = roster.machine_at(&applicant.address).expect("the roster lists the applicant");
+        let disk = Disk::new(Image::blank(roster), self.setup.sync_time);
+        let host =
+            Host { address: applicant.address.clone(), disk, backup: None, refuses: true, process: None };
+        self.hosts.insert(id, host);
+        self.boot(id, applicant.start);
+    }
+
+    pub(super) fn boot(&mut self, me: MachineId, start: Start) {
+        let error = 1.0 + (self.setup.clock_error - 1.0) * self.rng.f64();
+        let clock = Clock { began: self.now, rate: if self.rng.bool() { error } else { 1.0 / error } };
+        let (cache_bytes, limits) = (self.setup.cache_bytes, self.setup.limits);
+        let host = self.host(me);
+        let config = Config { me, start, roster: host.disk.image.roster.clone(), cache_bytes, limits };
+        let machine = Machine::new(Time::ZERO, config, host.disk.recover());
+        let (poll_at, alarm_at) = (Time::NEVER, Time::NEVER);
+        host.process = Some(Process { machine, start, clock, backlog: None, poll_at, alarm_at });
+        let full = host.disk.health.is_full();
+        self.deliver(me, Input::Disk(DiskEvent::Full(full)));
+    }
+
+    pub(super) fn deliver(&mut self, id: MachineId, input: Input) {
+        let host = self.hosts.get_mut(&id).expect("the machine was admitted");
+        let Some(process) = &mut host.process else { return self.bounce(id, input) };
+        if let Some(backlog) = &mut process.backlog {
+            return backlog.push(input);
+        }
+        let (machine, now) = (&mut process.machine, process.clock.read(self.now));
+        match input {
+            Input::Envelope(from, bytes) => {
+                let envelope: Envelope = codec::decode(&bytes).expect("a machine encoded it");
+                trace!(self, Everything, "{id} from {from}: {envelope:?}");
+                machine.handle_envelope(now, envelope);
+            }
+            Input::LinkClosed(peer) => {
+                trace!(self, Everything, "{id} lost its link to {peer}");
+                machine.handle_link_closed(now, peer);
+            }
+            Input::Dial(connection) => return self.accept(connection),
+            Input::Request(connection, request) if self.clients.is_open_to(connection, process.start) => {
+                trace!(self, Everything, "{id} from {connection:?}: {request:?}");
+                machine.handle_request(now, connection.into(), request);
+            }
+            Input::Request(connection, _) => return self.hang_up(connection),
+            Input::FromOperator(request) => machine.handle_request(now, OPERATOR, request),
+            Input::Disk(event) => {
+                trace!(self, Everything, "{id} from its disk: {event:?}");
+                machine.handle_disk(now, event);
+            }
+        }
+        self.poll_soon(id);
+    }
+
+    /// Something has arrived for a process that is down.
+    fn bounce(&mut self, id: MachineId, input: Input) {
+        match input {
+            _ if !self.hosts[&id].refuses => {}
+            Input::Envelope(from, _) => self.close_link(id, from),
+            Input::Dial(connection) | Input::Request(connection, _) => self.hang_up(connection),
+            Input::LinkClosed(_) | Input::FromOperator(_) | Input::Disk(_) => {}
+        }
+    }
+
+    pub(super) fn close_link(&mut self, from: MachineId, to: MachineId) {
+        if let Some(delay) = self.network.carry(Party::Machine(from), Party::Machine(to), &mut self.rng) {
+            self.agenda.add(self.now + delay, Event::Input(to, Input::LinkClosed(from)));
+        }
+    }
+
+    pub(super) fn poll_soon(&mut self, id: MachineId) {
+        let at = self.now + Duration::from_micros(self.rng.u64(..LONGEST_REACTION));
+        if let Some(process) = self.host(id).process.as_mut().filter(|process| process.poll_at == Time::NEVER)
+        {
+            process.poll_at = at;
+            self.agenda.add(at, Event::Poll(id));
+        }
+    }
+
+    pub(super) fn retire(&mut self, id: MachineId) {
+        let now = self.now;
+        if let Some(process) = &mut self.host(id).process {
+            process.machine.retire(process.clock.read(now));
+        }
+        self.poll_soon(id);
+    }
+
+    pub(super) fn poll_machine(&mut self, id: MachineId) -> Result<(), Violation> {
+        let now = self.now;
+        let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut());
+        let Some(process) = process.filter(|process| process.poll_at <= now || process.alarm_at <= now)
+        else {
+            return Ok(());
+        };
+        process.poll_at = Time::NEVER;
+        if process.backlog.is_some() {
+            return Ok(());
+        }
+        let mut effects = Vec::new();
+        let wake = process.machine.poll(process.clock.read(now), &mut effects);
+        let alarm_at = process.clock.reaches(wake).max(now + Duration::from_micros(1));
+        if std::mem::replace(&mut process.alarm_at, alarm_at) != alarm_at {
+            self.agenda.add(alarm_at, Event::Poll(id));
+        }
+        self.watch.see_leaderships(id, &process.machine)?;
+        let moments = process.machine.take_moments();
+        for moment in moments {
+            trace!(self, Story, "{id} {moment:?}");
+            *self.coverage.reached.entry(moment).or_default() += 1;
+        }
+        let ambush = self.take_ambush(moments);
+        if ambush.as_ref().is_some_and(|ambush| ambush.cuts_short) {
+            effects.truncate(self.rng.usize(..=effects.len()));
+        }
+        effects.into_iter().for_each(|effect| self.carry_out(id, effect));
+        self.begin_disk_jobs(id);
+        ambush.map_or(Ok(()), |ambush| self.spring(ambush, id))
+    }
+
+    fn carry_out(&mut self, id: MachineId, effect: Effect) {
+        match effect {
+            Effect::Reply(OPERATOR, response) => self.answer_operator(response),
+            Effect::Reply(ClientId(connection), response) => self.reply(ConnectionNo(connection), response),
+            Effect::Send { to, envelope, .. } => self.send(id, to, &envelope),
+            Effect::Disk(request) => {
+                trace!(self, Everything, "{id} to its disk: {}", summarise(&request));
+                self.host(id).disk.submit(request);
+            }
+        }
+    }
+
+    fn send(&mut self, from: MachineId, to: MachineId, envelope: &Envelope) {
+        let delay = self.network.carry(Party::Machine(from), Party::Machine(to), &mut self.rng);
+        // The roster may list a machine that has not yet heard that it was admitted.
+        let Some(delay) = delay.filter(|_| self.hosts.contains_key(&to)) else { return };
+        let bytes = Bytes::from(codec::encode(envelope));
+        if let Some(later) = self.network.repeat(&mut self.rng).filter(|_| envelope.may_repeat()) {
+            self.agenda.add(self.now + delay + later, Event::Input(to, Input::Envelope(from, bytes.clone())));
+        }
+        self.agenda.add(self.now + delay, Event::Input(to, Input::Envelope(from, bytes)));
+    }
+
+    pub(super) fn begin_disk_jobs(&mut self, id: MachineId) {
+        let host = self.hosts.get_mut(&id).expect("the machine was admitted");
+        while let Some((start, (span, job))) = host.start().zip(host.disk.begin(&mut self.rng)) {
+            self.agenda.add(self.now + span, Event::Disk(id, start, job));
+        }
+    }
+
+    pub(super) fn finish_disk_job(&mut self, id: MachineId, start: Start, job: Job) -> Result<(), Violation> {
+        if self.host(id).start() == Some(start) {
+            let event = self.host(id).disk.finish(job)?;
+            self.begin_disk_jobs(id);
+            self.deliver(id, Input::Disk(event));
+        }
+        Ok(())
+    }
+}
+
+fn summarise(request: &DiskRequest) -> String {
+    match request {
+        DiskRequest::Append(batch) => format!("append {} bytes, {:?}", batch.bytes.len(), batch.mark),
+        DiskRequest::Read(page) => format!("read {page:?}"),
+        DiskRequest::Store(write) => {
+            let pages: Vec<_> = write.pages.iter().map(|(page, _)| page).collect();
+            format!(
+                "store {pages:?} and {} rows, free {:?}, cover {:?}",
+                write.rows.len(),
+                write.free,
+                write.covers
+            )
+        }
+    }
+}

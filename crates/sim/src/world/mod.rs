@@ -1,0 +1,221 @@
+//! A whole cluster and its clients in one thread. Nothing happens unless the [`World`] is run, and the same
+//! [`Setup`] and the same calls always give the same run.
+//!
+//! | To | See |
+//! |---|---|
+//! | let time pass | [`World::run_for`], [`World::run_until`] |
+//! | read and write | [`World::add_client`], [`World::submit`], [`World::call`] |
+//! | break and mend things | [`World::inject`], [`Fault`], [`World::heal`] |
+//! | act as an operator | [`World::tell`], [`World::ask`], [`World::hold`] |
+//! | look inside | [`World::machine`], [`World::node_at`], [`World::leader_of`], [`World::coverage`] |
+//! | pass judgement | [`World::settle`], [`World::read_back`], [`World::check_history`] |
+
+mod agenda;
+mod clients;
+mod coverage;
+mod disk;
+mod fault;
+mod host;
+mod network;
+mod operator;
+mod settle;
+mod trace;
+mod watch;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+use rightlink_protocol::roster::{Applicant, Roster, Settings};
+use rightlink_protocol::{ClusterId, Limits, Machine, MachineId, Start, Time};
+use rightlink_wire::Address;
+
+use self::agenda::{Agenda, Event};
+use self::clients::Clients;
+pub use self::clients::{ClientKind, ClientNo, Ended, Ticket};
+pub use self::coverage::Coverage;
+pub use self::disk::DiskHealth;
+use self::fault::Ambush;
+pub use self::fault::{Crash, Fault, Injury, Strike};
+use self::host::Host;
+use self::network::Network;
+pub use self::network::{Party, Weather};
+use self::operator::Operator;
+use self::trace::trace;
+pub use self::trace::{Detail, Trace};
+use self::watch::Watch;
+use crate::{Broken, Violation};
+
+/// How often the whole tree is verified. It also is at each crash.
+const CHECK_EVERY: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub seed: u64,
+    pub machines: u32,
+    /// Machines are dealt out to so many zones. With none, each stands alone.
+    pub zones: u32,
+    pub settings: Settings,
+    pub limits: Limits,
+    pub cache_bytes: usize,
+    /// The usual time for a message to travel, and for a disk to sync.
+    pub latency: Duration,
+    pub sync_time: Duration,
+    /// Each machine's clock runs up to so many times too fast or too slow.
+    pub clock_error: f64,
+    pub detail: Detail,
+}
+
+impl Default for Setup {
+    fn default() -> Setup {
+        Setup {
+            seed: 0,
+            machines: 3,
+            zones: 0,
+            settings: Settings::default(),
+            limits: Limits::default(),
+            cache_bytes: 1 << 20,
+            latency: Duration::from_micros(200),
+            sync_time: Duration::from_millis(1),
+            clock_error: 1.0,
+            detail: Detail::Nothing,
+        }
+    }
+}
+
+pub struct World {
+    pub trace: Trace,
+    setup: Setup,
+    now: Time,
+    rng: Rng,
+    agenda: Agenda,
+    network: Network,
+    hosts: BTreeMap<MachineId, Host>,
+    clients: Clients,
+    operator: Operator,
+    ambushes: Vec<Ambush>,
+    watch: Watch,
+    coverage: Coverage,
+}
+
+impl World {
+    /// A cluster that has just been founded. It serves once it has been run for a moment.
+    pub fn new(setup: Setup) -> World {
+        let mut world = World {
+            trace: Trace::new(setup.detail),
+            now: Time::ZERO,
+            rng: Rng::with_seed(setup.seed),
+            agenda: Agenda::default(),
+            network: Network::new(setup.latency),
+            hosts: BTreeMap::new(),
+            clients: Clients::default(),
+            operator: Operator::default(),
+            ambushes: Vec::new(),
+            watch: Watch::default(),
+            coverage: Coverage::default(),
+            setup,
+        };
+        let founders: Vec<Applicant> = (1..=world.setup.machines).map(|n| world.applicant(n)).collect();
+        let roster = Roster::found(ClusterId(1), world.setup.settings.clone(), &founders);
+        for founder in founders {
+            world.admit(&founder, roster.clone());
+        }
+        world.agenda.add(Time::ZERO + CHECK_EVERY, Event::Check);
+        world
+    }
+
+    fn applicant(&mut self, number: u32) -> Applicant {
+        let zone = number.checked_rem(self.setup.zones).map_or(String::new(), |zone| format!("z{zone}"));
+        Applicant { address: format!("m{number}").into(), zone, start: Start(self.rng.u64(..)) }
+    }
+
+    pub fn setup(&self) -> &Setup {
+        &self.setup
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn coverage(&self) -> &Coverage {
+        &self.coverage
+    }
+
+    /// Every machine, up or down.
+    pub fn machines(&self) -> Vec<MachineId> {
+        self.hosts.keys().copied().collect()
+    }
+
+    /// `None` while its process is down.
+    pub fn machine(&self, id: MachineId) -> Option<&Machine> {
+        self.hosts.get(&id)?.machine()
+    }
+
+    pub fn is_paused(&self, id: MachineId) -> bool {
+        self.hosts[&id].is_paused()
+    }
+
+    fn running(&self) -> impl Iterator<Item = (MachineId, &Machine)> {
+        self.hosts.iter().filter_map(|(&id, host)| Some((id, host.machine()?)))
+    }
+
+    fn host(&mut self, id: MachineId) -> &mut Host {
+        self.hosts.get_mut(&id).expect("the machine was admitted")
+    }
+
+    fn host_at(&self, address: &Address) -> Option<MachineId> {
+        self.hosts.iter().rfind(|(_, host)| host.address == *address).map(|(&id, _)| id)
+    }
+
+    /// Adds a line of the caller's own to the trace.
+    pub fn remark(&mut self, remark: impl std::fmt::Display) {
+        trace!(self, Story, "{remark}");
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Result<(), Violation> {
+        self.run_until(span, |_| false).map(drop)
+    }
+
+    /// Runs until `condition` holds, for at most `limit`, and says whether it does.
+    pub fn run_until(
+        &mut self,
+        limit: Duration,
+        mut condition: impl FnMut(&World) -> bool,
+    ) -> Result<bool, Violation> {
+        let end = self.now + limit;
+        while !condition(self) {
+            let Some((at, event)) = self.agenda.take_due(end) else {
+                self.now = end;
+                return Ok(false);
+            };
+            self.now = at;
+            self.handle(event)?;
+        }
+        Ok(true)
+    }
+
+    fn handle(&mut self, event: Event) -> Result<(), Violation> {
+        if self.agenda.is_spinning() {
+            return Err(Broken::Progress.by("the machines are busy without end, and time hardly passes"));
+        }
+        match event {
+            Event::Input(machine, input) => self.deliver(machine, input),
+            Event::Poll(machine) => self.poll_machine(machine)?,
+            Event::Disk(machine, start, job) => self.finish_disk_job(machine, start, job)?,
+            Event::Heard(connection, news) => self.hear(connection, news),
+            Event::Wake(client) => self.wake_client(client),
+            Event::Apply => self.apply_to_join(),
+            Event::Check => {
+                self.agenda.add(self.now + CHECK_EVERY, Event::Check);
+                self.check_tree()?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A span around `usual`: from half of it to one and a half times it.
+fn around(usual: Duration, rng: &mut Rng) -> Duration {
+    let micros = usual.as_micros() as u64;
+    Duration::from_micros(1 + micros / 2 + rng.u64(..=micros))
+}

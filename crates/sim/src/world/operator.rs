@@ -1,0 +1,116 @@
+//! The operator, who sits at each machine's console and so is beyond the network's reach.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore};
+use rightlink_protocol::roster::{Applicant, Roster};
+use rightlink_protocol::{ClientId, MachineId, codec};
+use rightlink_tree::GroupId;
+use rightlink_wire::{Op, Outcome, Request, Response};
+
+use super::agenda::Event;
+use super::host::Input;
+use super::{World, trace};
+use crate::Violation;
+
+pub const OPERATOR: ClientId = ClientId(u64::MAX);
+const PATIENCE: Duration = Duration::from_secs(3);
+const APPLY_EVERY: Duration = Duration::from_millis(200);
+
+#[derive(Default)]
+pub struct Operator {
+    requests: u64,
+    /// The requests whose answers are wanted, and those answers.
+    awaited: BTreeMap<u64, Option<Outcome>>,
+    /// The machine that wants to join.
+    applicant: Option<Applicant>,
+    applications: Vec<u64>,
+}
+
+impl World {
+    /// Makes a request and does not wait to see what comes of it.
+    pub fn tell(&mut self, machine: MachineId, request: &AdminRequest) {
+        trace!(self, Story, "operator to {machine}: {request:?}");
+        self.send_as_operator(machine, request);
+    }
+
+    /// Runs until the machine answers. `None` if it does not, or the request fails.
+    pub fn ask(
+        &mut self,
+        machine: MachineId,
+        request: &AdminRequest,
+    ) -> Result<Option<AdminReply>, Violation> {
+        let id = self.send_as_operator(machine, request);
+        self.operator.awaited.insert(id, None);
+        self.run_until(PATIENCE, |world| world.operator.awaited[&id].is_some())?;
+        Ok(self.operator.awaited.remove(&id).flatten().and_then(decode))
+    }
+
+    /// Suspends a chore on every machine that is up. Zero resumes it.
+    pub fn hold(&mut self, chore: Chore, span: Duration) {
+        trace!(self, Story, "operator: hold {chore:?} for {span:?}");
+        for machine in self.machines() {
+            self.send_as_operator(machine, &AdminRequest::Hold(chore, span));
+        }
+    }
+
+    /// The newest roster that any machine has.
+    pub fn roster(&self) -> &Roster {
+        let admitted = self.hosts.values().map(|host| &host.disk.image.roster);
+        let rosters = admitted.chain(self.running().map(|(_, machine)| machine.roster()));
+        rosters.max_by_key(|roster| roster.edition).expect("there is a machine")
+    }
+
+    /// Of the machines that believe they lead the group, the one with the latest term.
+    pub fn leader_of(&self, group: GroupId) -> Option<MachineId> {
+        let claims = self.running().filter_map(|(id, machine)| {
+            machine.leaderships().find(|(led, _)| *led == group).map(|(_, term)| (term, id))
+        });
+        claims.max().map(|(_, id)| id)
+    }
+
+    pub fn is_joining(&self) -> bool {
+        self.operator.applicant.is_some()
+    }
+
+    fn send_as_operator(&mut self, machine: MachineId, request: &AdminRequest) -> u64 {
+        self.operator.requests += 1;
+        let (id, op) = (self.operator.requests, Op::Admin(codec::encode(request).into()));
+        self.deliver(machine, Input::FromOperator(Request { id, group: None, op }));
+        id
+    }
+
+    pub(super) fn answer_operator(&mut self, Response { id, outcome, .. }: Response) {
+        if let Some(awaited) = self.operator.awaited.get_mut(&id) {
+            *awaited = Some(outcome);
+        } else if self.operator.applications.contains(&id)
+            && let Some(AdminReply::Roster(roster)) = decode(outcome)
+            && let Some(applicant) = self.operator.applicant.take()
+        {
+            trace!(self, Story, "{} is admitted", applicant.address);
+            self.operator.applications.clear();
+            self.admit(&applicant, *roster);
+        }
+    }
+
+    pub(super) fn begin_join(&mut self) {
+        if !self.is_joining() {
+            self.operator.applicant = Some(self.applicant(self.hosts.len() as u32 + 1));
+            self.apply_to_join();
+        }
+    }
+
+    pub(super) fn apply_to_join(&mut self) {
+        let Some(applicant) = self.operator.applicant.clone() else { return };
+        let machine = self.rng.choice(self.machines()).expect("there is a machine");
+        let id = self.send_as_operator(machine, &AdminRequest::Join(applicant));
+        self.operator.applications.push(id);
+        self.agenda.add(self.now + APPLY_EVERY, Event::Apply);
+    }
+}
+
+fn decode(outcome: Outcome) -> Option<AdminReply> {
+    let Outcome::Admin(reply) = outcome else { return None };
+    Some(codec::decode(&reply).expect("a machine encoded it"))
+}

@@ -1,0 +1,183 @@
+//! What must come true once nothing is broken.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_check::{Copies, Evidence, Page, Replica, Report, verify};
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ProofStatus, ReplicaStatus};
+use rightlink_tree::{GroupId, Key, Level};
+use rightlink_wire::{Op, Outcome, Scan};
+
+use super::{ClientKind, World, trace};
+use crate::{Broken, Violation};
+
+/// Far more than a recovery takes, so that missing it means being stuck.
+const PATIENCE: Duration = Duration::from_secs(30);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Why the cluster has not settled.
+type Unsettled = String;
+
+impl World {
+    /// Runs until every group is whole and has a leader, and every disk has recovered.
+    pub fn await_groups(&mut self) -> Result<(), Violation> {
+        self.insist(|world| Ok(world.check_groups()))
+    }
+
+    /// Runs until all work is done, the replicas agree on every record, and every copy is fresh. The cluster
+    /// must have been healed, and have no load.
+    pub fn settle(&mut self) -> Result<Report, Violation> {
+        self.hold(Chore::Posts, Duration::ZERO);
+        self.hold(Chore::Relays, Duration::ZERO);
+        self.insist(|world| match world.check_groups().and_then(|()| world.check_quiet()) {
+            Ok(()) => world.check_convergence(),
+            Err(unsettled) => Ok(Err(unsettled)),
+        })
+    }
+
+    fn insist<T>(
+        &mut self,
+        mut look: impl FnMut(&mut World) -> Result<Result<T, Unsettled>, Violation>,
+    ) -> Result<T, Violation> {
+        let deadline = self.now + PATIENCE;
+        loop {
+            match look(self)? {
+                Ok(found) => return Ok(found),
+                Err(unsettled) if self.now >= deadline => {
+                    for (_, machine) in self.hosts.iter().filter_map(|(id, host)| Some((id, host.machine()?)))
+                    {
+                        trace!(self, Story, "{:?}", machine.status());
+                    }
+                    return Err(Broken::Progress.by(unsettled));
+                }
+                Err(unsettled) => trace!(self, Story, "waiting: {unsettled}"),
+            }
+            self.run_for(LOOK_EVERY)?;
+        }
+    }
+
+    fn statuses(&self) -> Vec<(MachineId, ReplicaStatus)> {
+        let of_each = self.running().map(|(id, machine)| (id, machine.status().replicas));
+        of_each.flat_map(|(id, replicas)| replicas.into_iter().map(move |replica| (id, replica))).collect()
+    }
+
+    fn check_groups(&self) -> Result<(), Unsettled> {
+        let (roster, statuses) = (self.roster(), self.statuses());
+        if let Some((id, status)) = statuses.iter().find(|(_, status)| status.proof != ProofStatus::Proven) {
+            return Err(format!("a replica is {:?}: group {} on {id}", status.proof, status.group));
+        }
+        for (group, entry) in &roster.groups {
+            let leader = statuses.iter().find(|(_, status)| status.group == *group && status.serving);
+            let (_, leader) = leader.ok_or_else(|| format!("no leader serves group {group}"))?;
+            if leader.voters.len() != entry.members.len()
+                || entry.members.iter().any(|m| !leader.voters.contains(m))
+            {
+                return Err(format!("the voters are not the roster's in group {group}: {:?}", leader.voters));
+            }
+        }
+        if let Some((id, _)) = self.running().find(|(_, machine)| machine.roster().edition < roster.edition) {
+            return Err(format!("an old roster is still on {id}"));
+        }
+        match self.running().find(|&(id, _)| !self.has_recovered(id)) {
+            Some((id, _)) => Err(format!("the disk has not recovered on {id}")),
+            None if self.is_joining() => Err("a machine is still asking to join".into()),
+            None => Ok(()),
+        }
+    }
+
+    fn check_quiet(&self) -> Result<(), Unsettled> {
+        let statuses = self.statuses();
+        for (id, status) in &statuses {
+            let lags = statuses
+                .iter()
+                .any(|(_, other)| other.group == status.group && other.applied > status.applied);
+            let work = [(lags, "entries"), (status.unposted > 0, "posts"), (status.handoffs > 0, "handoffs")];
+            if let Some((_, what)) = work.iter().find(|(is_left, _)| *is_left) {
+                return Err(format!("there are {what} still to do in group {} on {id}", status.group));
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads every replica from its disk, as `rightlink check` does.
+    fn check_convergence(&mut self) -> Result<Result<Report, Unsettled>, Violation> {
+        let mut evidence = Evidence::default();
+        for (machine, status) in self.statuses() {
+            let mut pages = Vec::new();
+            for level in (0..status.nodes.len() as u8).map(Level) {
+                pages.extend(self.read_nodes(machine, status.group, level)?);
+            }
+            evidence.replicas.push(Replica { machine, group: status.group, leads: status.serving, pages });
+        }
+        for machine in self.running().map(|(id, _)| id).collect::<Vec<_>>() {
+            evidence.copies.push(self.read_copies(machine)?);
+        }
+        let report = verify(&evidence);
+        if let Some(finding) = report.violations.first() {
+            return Err(Broken::Tree.by(finding));
+        }
+        Ok(match report.unsettled.first() {
+            Some(finding) => Err(finding.to_string()),
+            None if !report.is_converged() => Err(format!("{} copies are stale", report.stale_copies)),
+            None if report.unreadable_leaves > 0 => Err("a leaf cannot be read".into()),
+            None if report.most_children > self.setup.settings.fanout.into() => {
+                Err("a node is overfull".into())
+            }
+            None => Ok(report),
+        })
+    }
+
+    fn read_nodes(
+        &mut self,
+        machine: MachineId,
+        group: GroupId,
+        level: Level,
+    ) -> Result<Vec<Page>, Violation> {
+        let (mut pages, mut cursor) = (Vec::new(), Some(Key::first()));
+        while let Some(from) = cursor
+            && let Some(AdminReply::Nodes { applied, nodes, next }) =
+                self.ask(machine, &AdminRequest::Nodes { group, level, from })?
+        {
+            pages.push(Page { applied, nodes });
+            cursor = next;
+        }
+        Ok(pages)
+    }
+
+    fn read_copies(&mut self, machine: MachineId) -> Result<Copies, Violation> {
+        let mut all = Vec::new();
+        for level in (1..=self.machine(machine).map_or(0, |machine| machine.status().root_level.0)).map(Level)
+        {
+            let mut cursor = Some(Key::first());
+            while let Some(from) = cursor
+                && let Some(AdminReply::Copies { copies, next }) =
+                    self.ask(machine, &AdminRequest::Copies { level, from })?
+            {
+                all.extend(copies);
+                cursor = next;
+            }
+        }
+        Ok(Copies { machine, copies: all })
+    }
+
+    /// A new client scans everything, so that [`World::check_history`] sees whatever was lost. Returns how
+    /// many records there are.
+    pub fn read_back(&mut self, reverse: bool) -> Result<usize, Violation> {
+        let client = self.add_client(ClientKind::Smart(self.machines()));
+        let (mut scan, mut records) =
+            (Scan { from: Bytes::new(), to: None, reverse, max_rows: 0, max_bytes: 0 }, 0);
+        loop {
+            let page = match self.call(client, Op::Scan(scan.clone()), TIMEOUT)?.result {
+                Ok(Outcome::Page(page)) => page,
+                other => {
+                    return Err(Broken::Progress.by(format!("the read-back ended in {other:?} at {scan:?}")));
+                }
+            };
+            records += page.rows.len();
+            let Some(cursor) = page.cursor else { return Ok(records) };
+            scan.resume(cursor);
+        }
+    }
+}

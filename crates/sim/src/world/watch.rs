@@ -1,0 +1,101 @@
+//! The invariants that hold at every instant, whatever is broken.
+//!
+//! `rightlink check` must excuse much as the lag of a replica. Here nothing lags: the watch keeps the
+//! furthest state that any replica of each group has ever applied, even one that then crashed. A group acts
+//! only on what another has applied, so those states together are the true tree at this instant.
+
+use std::collections::BTreeMap;
+
+use rightlink_check::{Evidence, Finding, Flaw, Replica, verify};
+use rightlink_protocol::admin::NodeReport;
+use rightlink_protocol::{Index, Machine, MachineId, Term};
+use rightlink_tree::{GroupId, Level, RangeSet};
+
+use super::World;
+use crate::{Broken, Violation};
+
+#[derive(Default)]
+pub struct Watch {
+    leaders: BTreeMap<(GroupId, Term), MachineId>,
+    furthest: BTreeMap<GroupId, Replica>,
+    /// States seen since the last check that were not, or are no longer, the furthest.
+    others: Vec<Replica>,
+}
+
+impl Watch {
+    pub fn see_leaderships(&mut self, id: MachineId, machine: &Machine) -> Result<(), Violation> {
+        for (group, term) in machine.leaderships() {
+            let first = *self.leaders.entry((group, term)).or_insert(id);
+            if first != id {
+                let detail = format!("{first} and {id} have both led group {group} in term {}", term.0);
+                return Err(Broken::OneLeaderATerm.by(detail));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn see_states(&mut self, id: MachineId, states: Vec<(GroupId, Index, Vec<NodeReport>)>) {
+        for (group, applied, nodes) in states {
+            let state = Replica::at(id, group, applied, nodes);
+            if self.furthest.get(&group).is_none_or(|furthest| furthest.pages[0].applied < applied) {
+                self.others.extend(self.furthest.insert(group, state));
+            } else {
+                self.others.push(state);
+            }
+        }
+    }
+
+    fn nodes(&self) -> impl Iterator<Item = &NodeReport> {
+        self.furthest.values().flat_map(|replica| &replica.pages[0].nodes)
+    }
+
+    fn check(&mut self) -> Result<(), Violation> {
+        let mut replicas = std::mem::take(&mut self.others);
+        let others = replicas.len();
+        replicas.extend(std::mem::take(&mut self.furthest).into_values());
+        let mut evidence = Evidence { replicas, ..Evidence::default() };
+        let report = verify(&evidence);
+        self.furthest = evidence.replicas.drain(others..).map(|replica| (replica.group, replica)).collect();
+        let unexcused = report.unsettled.iter().filter(|finding| !self.is_in_transit(finding));
+        match report.violations.iter().chain(unexcused).next() {
+            Some(finding) => Err(Broken::Tree.by(finding)),
+            None => Ok(()),
+        }
+    }
+
+    /// Only a handoff may leave a hole in the tree, and its giver must still have the nodes.
+    fn is_in_transit(&self, finding: &Finding) -> bool {
+        let mut leaving = self.nodes().filter(|node| node.leaving);
+        match finding.flaw {
+            Flaw::Root => leaving.any(|node| node.is_root),
+            Flaw::Gap => {
+                let mut moving = RangeSet::default();
+                let on_level = leaving.filter(|node| node.fact.level == finding.level);
+                on_level.for_each(|node| moving.insert(&node.fact.fences));
+                moving.encloses(&finding.fences)
+            }
+            _ => false,
+        }
+    }
+}
+
+impl World {
+    /// Verifies the tree as it is now. That includes that at most one group serves each key.
+    pub fn check_tree(&mut self) -> Result<(), Violation> {
+        for (&id, host) in &self.hosts {
+            host.machine().into_iter().for_each(|machine| self.watch.see_states(id, machine.inspect()));
+        }
+        self.watch.check()
+    }
+
+    /// The nodes of the true tree, as of the last [`World::check_tree`]. Those on their way are left out.
+    pub fn nodes(&self) -> impl Iterator<Item = &NodeReport> {
+        self.watch.nodes().filter(|node| !node.leaving)
+    }
+
+    /// The node that covers `key` now, unless it is on its way to another group.
+    pub fn node_at(&mut self, level: Level, key: &[u8]) -> Result<Option<NodeReport>, Violation> {
+        self.check_tree()?;
+        Ok(self.nodes().find(|node| node.fact.level == level && node.fact.fences.contains(key)).cloned())
+    }
+}
