@@ -32,6 +32,9 @@ use crate::{ClientId, Index, Limits, MachineId, Moments, Start, Term, Time};
 /// The beat of pulses, posts and all other background work.
 const TICK: Duration = Duration::from_millis(50);
 
+/// A search that stays on this machine takes a few rounds for each level. A crash is better than a hang.
+const MAX_ROUNDS: u32 = 10_000;
+
 pub struct Config {
     pub me: MachineId,
     /// Must differ from every earlier start. It also seeds all of the machine's randomness.
@@ -240,6 +243,9 @@ impl Machine {
 
     /// A connection to `peer` was closed or refused, so its process is probably gone.
     pub fn handle_link_closed(&mut self, now: Time, peer: MachineId) {
+        if peer == self.env.me {
+            return;
+        }
         self.env.now = now;
         self.env.peers.close(peer);
         self.replicas.handle_link_closed(peer, &mut self.env);
@@ -276,7 +282,8 @@ impl Machine {
             self.tick_at = now + TICK;
             self.tick();
         }
-        loop {
+        for round in 0.. {
+            assert!(round < MAX_ROUNDS, "the machine is talking to itself without end");
             self.env.wake = self.tick_at;
             self.poll_parts();
             let to_self = self.env.peers.take_queued(self.env.me);

@@ -1,6 +1,6 @@
 //! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
 
-use rightlink_tree::{Fact, Fences, Level, Point};
+use rightlink_tree::{Fact, Fences, Level, Point, Version};
 use rightlink_wire::{Op, Outcome, Write};
 
 use crate::env::Env;
@@ -92,5 +92,7 @@ fn right_link(point: Point<'_>, followed: &Fact, state: &GroupState) -> Option<F
         .filter(|node| node.fences().overlaps(&followed.fences))?;
     let (link, low) = (part.header.right?, part.fences().high.key()?.clone());
     let fences = Fences { low, high: followed.fences.high.clone() };
-    Some(Fact { level: followed.level, fences, version: link.version, group: link.group })
+    // The link's version is that of the next node, which may not reach `point`. Compared with a forwarding
+    // fact for `point`, it could pass for news of a move that never comes.
+    Some(Fact { level: followed.level, fences, version: Version::default(), group: link.group })
 }

@@ -1,0 +1,31 @@
+//! The share of the simulation that runs with every test run.
+
+use rightlink_sim::batch::{Batch, replay_command};
+use rightlink_sim::seed;
+use rightlink_sim::world::Detail;
+
+fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Batch {
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    let batch = Batch::run(seeds, threads, |seed, violation| {
+        eprintln!("seed {seed}: {violation}\n  replay: {}", replay_command(seed));
+    });
+    assert!(batch.failures.is_empty(), "these seeds failed: {:?}", batch.failures.keys());
+    batch
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    assert_all_pass(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..8 {
+        let [first, second] = [(); 2].map(|()| seed::run(seed, Detail::Everything));
+        assert!(first.trace.lines().count() > 1000);
+        assert!(first == second, "seed {seed} ran differently the second time");
+        let untraced = seed::run(seed, Detail::Nothing);
+        assert_eq!((untraced.coverage, untraced.simulated), (first.coverage, first.simulated));
+    }
+}
