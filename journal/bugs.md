@@ -1,0 +1,17 @@
+# Bugs
+
+Each bug that testing found in the store, oldest first.
+
+## A search followed a right link and waited for ever
+
+- **Symptom.** A relink was never delivered: its search was told "not yet" until it gave up, again and again.
+- **Found by** simulator seed 45.
+- **Cause.** A right link carried the version of the next node. The group at its end compared that with its
+  forwarding fact for a key further right, and took the link for news that the key was on its way back.
+- **Fix.** A link that a search follows carries no version.
+
+## A machine that lost its link to itself never returned from `poll`
+
+- **Symptom.** It sought a leader, found itself, took itself for closed, and sought again.
+- **Found by** simulator seeds 3, 10, 23, 24 and 34. The server never reports such a link.
+- **Fix.** The event is ignored, and a `poll` that goes round 10,000 times now panics rather than hang.
