@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Fact, Fences, GroupId, High, Key, Level, Link, Version};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Header {
     pub level: Level,
     pub fences: Fences,

@@ -1,0 +1,5 @@
+//! Each model is verified as it is built, and refuted with each of its flaws.
+
+mod handoff;
+mod lazy;
+mod rejoin;
