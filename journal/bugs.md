@@ -15,3 +15,11 @@ Each bug that testing found in the store, oldest first.
 - **Symptom.** It sought a leader, found itself, took itself for closed, and sought again.
 - **Found by** simulator seeds 3, 10, 23, 24 and 34. The server never reports such a link.
 - **Fix.** The event is ignored, and a `poll` that goes round 10,000 times now panics rather than hang.
+
+## A rejoining replica could miss a committed entry
+
+X acknowledges an entry and loses its disk. Y reports to X, and then gets the entry. The leader, which has not yet
+heard that X restarted, commits on X and Y, and crashes before its own copy is synced. It reports without the entry.
+X is proven, votes for it, and the entry that Y may have applied is overwritten. Found by reading, and confirmed by the
+model (`Flaw::OneRound`). A witness drops X's old promises only when X reaches it, so the first reports cannot be
+final. Fix: X asks everyone a second time, with a new number, and only those reports count.

@@ -5,6 +5,7 @@
 //! needs the others' word. Whatever it promised, it promised to one of them, so:
 //!
 //! 1. It asks every other voter for its term and its last position, and takes no part until all have said.
+//!    Then it asks them all again, because only now can nobody still be counting its old promises.
 //! 2. It never again votes in a term up to the highest reported.
 //! 3. It is proven once its log is as new as the newest reported. Until then it does not campaign or
 //!    confirm reads, its acknowledgments commit nothing, and it votes only for a log that is that new.
@@ -45,6 +46,8 @@ struct Inquiry {
     /// This replica knows that it has lost data.
     forgetful: bool,
     reports: BTreeMap<MachineId, Report>,
+    /// Those that answered an earlier number, and so had dropped all that this replica's last start said.
+    fenced: BTreeSet<MachineId>,
     /// Set once the reports suffice: the log that this replica must match.
     newest: Option<Position>,
     vouched: bool,
@@ -65,6 +68,7 @@ impl Proof {
             number,
             forgetful,
             reports: BTreeMap::new(),
+            fenced: BTreeSet::new(),
             newest: None,
             vouched: false,
         }))
@@ -125,12 +129,7 @@ impl Proof {
 
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
         let Some(inquiry) = &mut self.0 else { return };
-        let mut witnesses = inquiry.witnesses(core, env).voters;
-        witnesses.extend(core.mates.all(core, env));
-        witnesses.retain(|witness| inquiry.newest.is_none() || !inquiry.reports.contains_key(witness));
-        for witness in witnesses {
-            core.send(witness, ReplicaMessage::Rejoin(RejoinMessage::Ask(inquiry.number)), env);
-        }
+        inquiry.ask(core, env);
         if inquiry.newest.is_none() {
             inquiry.conclude(core, env);
         }
@@ -205,14 +204,33 @@ impl Inquiry {
             .then_some(ProofStatus::MajorityForgot { forgetful })
     }
 
-    fn conclude(&mut self, core: &mut Core, env: &mut Env) {
-        if self.vouched || self.obstacle(core, env).is_none() {
-            env.moments |= if self.vouched { Moment::Vouched } else { Moment::WordGiven };
-            core.consensus
-                .abstain_through(self.reports.values().map(|report| report.term).max().unwrap_or_default());
-            self.newest = Some(self.reports.values().map(|report| report.last).max().unwrap_or_default());
-            env.pulse_now = true;
+    fn ask(&self, core: &Core, env: &mut Env) {
+        let mut witnesses = self.witnesses(core, env).voters;
+        witnesses.extend(core.mates.all(core, env));
+        witnesses.extend(&self.fenced);
+        witnesses.retain(|witness| self.newest.is_none() || !self.reports.contains_key(witness));
+        for witness in witnesses {
+            core.send(witness, ReplicaMessage::Rejoin(RejoinMessage::Ask(self.number)), env);
         }
+    }
+
+    fn conclude(&mut self, core: &mut Core, env: &mut Env) {
+        if !self.vouched && self.obstacle(core, env).is_some() {
+            return;
+        }
+        let is_fenced = self.reports.keys().all(|witness| self.fenced.contains(witness));
+        if !self.vouched && self.newest.is_none() && !is_fenced {
+            // Between one report and the next, a leader may have committed with a forgotten acknowledgment.
+            // If it then lost its own copy, no report of this round shows the entry.
+            self.fenced.extend(std::mem::take(&mut self.reports).into_keys());
+            self.number = env.rng.u64(..);
+            return self.ask(core, env);
+        }
+        env.moments |= if self.vouched { Moment::Vouched } else { Moment::WordGiven };
+        core.consensus
+            .abstain_through(self.reports.values().map(|report| report.term).max().unwrap_or_default());
+        self.newest = Some(self.reports.values().map(|report| report.last).max().unwrap_or_default());
+        env.pulse_now = true;
     }
 }
 
