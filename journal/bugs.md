@@ -23,3 +23,10 @@ heard that X restarted, commits on X and Y, and crashes before its own copy is s
 X is proven, votes for it, and the entry that Y may have applied is overwritten. Found by reading, and confirmed by the
 model (`Flaw::OneRound`). A witness drops X's old promises only when X reaches it, so the first reports cannot be
 final. Fix: X asks everyone a second time, with a new number, and only those reports count.
+
+## A power cut could leave every voter waiting for a learner's log
+
+A leader sends entries while its own disk syncs them, so after a power cut a learner may have the newest log. Each voter
+took the newest report of all as its goal, and would vote only for a log that new. The learner cannot campaign, so the
+group had no leader for good. Found by reading. Fix: only voters' logs set the goal. A learner whose promotion is in the
+log counts as a voter there, so a leader now also sends learners only what it has synced.

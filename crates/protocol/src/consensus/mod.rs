@@ -35,7 +35,7 @@ pub struct Consensus {
     /// The last entry in each batch that is not yet synced.
     unsynced: VecDeque<(LogSeq, Position)>,
     /// Messages that promise something, each with the batch that must be synced first.
-    held: VecDeque<(LogSeq, MachineId, RaftMessage)>,
+    held: Vec<(LogSeq, MachineId, RaftMessage)>,
 }
 
 impl Consensus {
@@ -71,7 +71,7 @@ impl Consensus {
             ballot_batch: LogSeq::default(),
             last_batch: LogSeq::default(),
             unsynced: VecDeque::new(),
-            held: VecDeque::new(),
+            held: Vec::new(),
         }
     }
 
@@ -284,12 +284,13 @@ impl Consensus {
             self.ballot_batch = self.last_batch;
         }
         self.log_entries(log);
-        // A leader's appends promise nothing about its own disk, so they travel while that syncs.
-        let after = if self.leads() { self.ballot_batch } else { self.last_batch };
+        // A leader's appends promise nothing about its own disk, so they travel while that syncs. Not to a
+        // learner, though: after a power cut the newest log must be one that can be elected.
+        let early = if self.leads() { &self.membership.voters[..] } else { &[] };
+        let after = |to| if early.contains(&to) { self.ballot_batch } else { self.last_batch };
         let messages = self.raft.msgs.drain(..).filter_map(|message| convert::message_out(&message));
-        self.held.extend(messages.map(|(to, message)| (after, to, message)));
-        while self.held.front().is_some_and(|(batch, ..)| *batch <= log.synced()) {
-            let (_, to, message) = self.held.pop_front().expect("just seen");
+        self.held.extend(messages.map(|(to, message)| (after(to), to, message)));
+        for (_, to, message) in self.held.extract_if(.., |(batch, ..)| *batch <= log.synced()) {
             send(to, message);
         }
     }

@@ -229,7 +229,10 @@ impl Inquiry {
         env.moments |= if self.vouched { Moment::Vouched } else { Moment::WordGiven };
         core.consensus
             .abstain_through(self.reports.values().map(|report| report.term).max().unwrap_or_default());
-        self.newest = Some(self.reports.values().map(|report| report.last).max().unwrap_or_default());
+        // A log that only a learner or a former member has could never be elected.
+        let voters = self.witnesses(core, env).voters;
+        let logs = voters.iter().filter_map(|voter| self.reports.get(voter)).map(|report| report.last);
+        self.newest = Some(logs.max().unwrap_or_default());
         env.pulse_now = true;
     }
 }
