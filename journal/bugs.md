@@ -30,3 +30,10 @@ A leader sends entries while its own disk syncs them, so after a power cut a lea
 took the newest report of all as its goal, and would vote only for a log that new. The learner cannot campaign, so the
 group had no leader for good. Found by reading. Fix: only voters' logs set the goal. A learner whose promotion is in the
 log counts as a voter there, so a leader now also sends learners only what it has synced.
+
+## An old disk could make a group of one again
+
+The groups of a machine that joins begin with that machine as their only voter. Restored from a copy of that time, and
+with no mark after a reboot, it had no witnesses, was proven at its first tick and elected itself beside the real
+leader. Found by reading. Fix: a sole voter also needs a report from every member that the roster lists. A copy so old
+that its roster lists nobody else still cannot be told from a cluster of one.

@@ -186,10 +186,15 @@ impl Inquiry {
 
     fn obstacle(&self, core: &Core, env: &Env) -> Option<ProofStatus> {
         let Witnesses { voters, is_voter, tolerated } = self.witnesses(core, env);
-        let (heard, silent): (Vec<_>, Vec<_>) =
+        let (heard, mut silent): (Vec<_>, Vec<_>) =
             voters.iter().partition(|voter| self.reports.contains_key(voter));
         let lossy = heard.iter().filter(|voter| self.reports[voter].forgetful).count();
         let forgetful = self.forgetful;
+        if is_voter && voters.is_empty() {
+            // A sole voter adds others on no word but its own, so it may have forgotten that it did.
+            let listed = env.roster.members_of(core.state.group()).iter();
+            silent.extend(listed.filter(|&member| *member != env.me && !self.reports.contains_key(member)));
+        }
         // A voter needs them all: the one that stays silent may be the one that holds its forgotten vote.
         // A newcomer has promised nothing, and needs only enough to meet every majority.
         let has_word = if is_voter {
