@@ -37,3 +37,10 @@ The groups of a machine that joins begin with that machine as their only voter. 
 with no mark after a reboot, it had no witnesses, was proven at its first tick and elected itself beside the real
 leader. Found by reading. Fix: a sole voter also needs a report from every member that the roster lists. A copy so old
 that its roster lists nobody else still cannot be told from a cluster of one.
+
+## A learner's forgotten acknowledgments could count after its promotion
+
+A learner needed reports only from enough voters to meet every majority. With voters A and B, learner X could lose its
+disk and be proven on B's word, while leader A went on to promote X and to commit on acknowledgments of X's last start.
+B and X could then elect a log without that entry. Found by reading. Fix: a learner also needs the report of the leader
+of the newest term. It could not catch up without one anyway.

@@ -31,6 +31,7 @@ pub enum RejoinMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     term: Term,
+    leads: bool,
     last: Position,
     membership: Membership,
     /// Memberships in its log that it has not applied. Another replica may have.
@@ -57,7 +58,14 @@ impl Report {
     fn of(core: &Core, forgetful: bool) -> Report {
         let consensus = &core.consensus;
         let (membership, coming) = (consensus.membership().clone(), consensus.coming_memberships().collect());
-        Report { term: consensus.term(), last: consensus.last(), membership, coming, forgetful }
+        Report {
+            term: consensus.term(),
+            leads: consensus.leads(),
+            last: consensus.last(),
+            membership,
+            coming,
+            forgetful,
+        }
     }
 }
 
@@ -196,7 +204,7 @@ impl Inquiry {
             silent.extend(listed.filter(|&member| *member != env.me && !self.reports.contains_key(member)));
         }
         // A voter needs them all: the one that stays silent may be the one that holds its forgotten vote.
-        // A newcomer has promised nothing, and needs only enough to meet every majority.
+        // A newcomer has not voted, and needs only enough to meet every majority.
         let has_word = if is_voter {
             silent.is_empty()
         } else {
@@ -204,6 +212,11 @@ impl Inquiry {
         };
         if !has_word {
             return Some(ProofStatus::AwaitingWord { from: silent, forgetful });
+        }
+        // Its acknowledgments count once it is promoted, though, so the leader must have dropped them.
+        let newest = heard.iter().map(|voter| (self.reports[voter].term, self.reports[voter].leads)).max();
+        if !is_voter && !newest.is_some_and(|(_, leads)| leads) {
+            return Some(ProofStatus::CatchingUp);
         }
         (lossy + usize::from(forgetful && is_voter) > tolerated)
             .then_some(ProofStatus::MajorityForgot { forgetful })
