@@ -44,3 +44,12 @@ A learner needed reports only from enough voters to meet every majority. With vo
 disk and be proven on B's word, while leader A went on to promote X and to commit on acknowledgments of X's last start.
 B and X could then elect a log without that entry. Found by reading. Fix: a learner also needs the report of the leader
 of the newest term. It could not catch up without one anyway.
+
+## Three narrow gaps, found by reading
+
+- A wound kept the fences that its leaf had when the damage was found. If the leaf split and a part moved away, no peer
+  could supply those fences and the page was never mended. The wound now follows the leaf.
+- A repeated first fetch could begin a snapshot again on the leader. If the next fetch came while the first chunk was
+  still being read, the first nodes were sent as the second chunk, and the follower would panic on the overlap. A
+  transfer now advances only past a chunk that it has sent.
+- A deposed leader could be dismissed in the tick before it resigned, and its queries got no reply.

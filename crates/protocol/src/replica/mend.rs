@@ -161,6 +161,10 @@ impl Mender {
                 .take_if(|(as_of, _)| *as_of <= applied)
                 .map(|(_, records)| env.pages.save(records));
             if !in_memory && cure.is_none() {
+                if wound.cure.is_none() {
+                    // The leaf may have split, and no peer has the part that has since moved away.
+                    wound.fences = hurt[0].fences().clone();
+                }
                 return true;
             }
             for fences in hurt.into_iter().map(|node| node.fences().clone()).collect::<Vec<_>>() {

@@ -242,7 +242,9 @@ impl Replica {
 
     /// Whether the group has gone on without this replica, so that it can be dropped.
     pub fn is_dismissed(&self, env: &Env) -> bool {
-        !env.roster.members_of(self.core.state.group()).contains(&env.me)
+        // A deposed leader must first answer the queries that it has taken on.
+        !self.leads()
+            && !env.roster.members_of(self.core.state.group()).contains(&env.me)
             && self.core.mates.dismiss(&self.core, env)
     }
 

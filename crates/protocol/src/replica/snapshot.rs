@@ -104,7 +104,7 @@ impl Snapshots {
                     core.send(from, ReplicaMessage::Snapshot(SnapshotMessage::Chunk(chunk)), env);
                 }
             }
-            Some(outflow) if fetch.chunk == outflow.asked.chunk + 1 => {
+            Some(outflow) if fetch.chunk == outflow.asked.chunk + 1 && outflow.sent.is_some() => {
                 (outflow.asked, outflow.asked_at, outflow.sent) = (fetch, env.now, None);
             }
             None if fetch.chunk == 0 => drop(self.outflows.insert(from, Outflow::new(fetch, core, env.now))),
