@@ -53,3 +53,9 @@ of the newest term. It could not catch up without one anyway.
   still being read, the first nodes were sent as the second chunk, and the follower would panic on the overlap. A
   transfer now advances only past a chunk that it has sent.
 - A deposed leader could be dismissed in the tick before it resigned, and its queries got no reply.
+
+## After a quiet hour and a power cut, running clients could not write for an hour
+
+The cluster's clock is saved only by checkpoints, and a machine with no writes took none. After a restart of all machines
+the clock resumed from the last write. A client keeps the highest stamp that it has heard, and a leader refuses one that
+is more than a minute ahead. Found by reading. Fix: a checkpoint at least every 20 seconds.

@@ -1,6 +1,7 @@
 //! Checkpoints: when to take one, and the rows that it consists of.
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use rightlink_tree::GroupId;
 use rightlink_wire::Stamp;
@@ -15,6 +16,9 @@ use crate::{Moment, Start, Time, codec};
 
 /// Bounds the pause that taking a checkpoint causes, when leaves are tiny or writes are scattered.
 const CHANGED_NODES: usize = 4096;
+/// Even an idle machine saves the cluster's clock. If a power cut set it back by more than a minute, the
+/// stamps that clients hold would be refused as lying in the future.
+const IDLE_INTERVAL: Duration = Duration::from_secs(20);
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a row lives only until it is encoded")]
@@ -116,12 +120,10 @@ impl Checkpoints {
     pub fn is_due(&self, changed_nodes: usize, awaited: bool, env: &Env) -> bool {
         let logged = env.log.bytes_since_checkpoint();
         let pressing = awaited || logged >= env.limits.checkpoint_bytes || changed_nodes >= CHANGED_NODES;
-        let anything = || logged > 0 || changed_nodes > 0 || env.pages.has_released();
+        let anything = logged > 0 || changed_nodes > 0 || env.pages.has_released();
         let new_roster = self.saved_edition != env.roster.edition;
-        !self.writing
-            && (pressing
-                || new_roster
-                || (env.now - self.last_at >= env.limits.checkpoint_interval && anything()))
+        let interval = if anything { env.limits.checkpoint_interval } else { IDLE_INTERVAL };
+        !self.writing && (pressing || new_roster || env.now - self.last_at >= interval)
     }
 
     /// Whether the store has fallen so far behind the log that no more should be taken on.
