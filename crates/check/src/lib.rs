@@ -43,6 +43,7 @@ fn measure(levels: &[Vec<&NodeReport>], report: &mut Report) {
         report.unposted_splits += u64::from(node.unposted);
         report.unlinked_moves += u64::from(node.unlinked);
         match &node.contents {
+            ContentsReport::Leaf { records: 0, .. } => report.empty_leaves += 1,
             ContentsReport::Leaf { records, .. } => report.records += records,
             ContentsReport::Interior { children } => {
                 report.most_children = report.most_children.max(children.len() as u64);

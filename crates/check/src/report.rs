@@ -20,6 +20,8 @@ pub struct Report {
     /// In the leaves that could be read.
     pub records: u64,
     pub unreadable_leaves: u64,
+    /// Most are about to be absorbed. One may stay at the head of each extent.
+    pub empty_leaves: u64,
     /// The children of the widest interior node.
     pub most_children: u64,
     /// Nodes whose parent is still to be told of them.

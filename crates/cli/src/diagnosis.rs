@@ -9,6 +9,9 @@ use rightlink_protocol::roster::ROSTER_GROUP;
 use crate::census::{Census, Group, Presence};
 use crate::output::{count, list};
 
+/// In microseconds. Machines answer at different moments, so smaller differences mean nothing.
+const CLOCK_TOLERANCE: u64 = 60_000_000;
+
 /// The gravest first. A healthy cluster has none.
 pub fn problems(census: &Census) -> Vec<String> {
     let groups = census.groups();
@@ -26,6 +29,7 @@ pub fn problems(census: &Census) -> Vec<String> {
         ));
     }
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
+    problems.extend(wrong_clocks(census));
     problems
 }
 
@@ -121,6 +125,22 @@ fn disk_trouble(census: &Census, status: &MachineStatus) -> impl Iterator<Item =
     full.into_iter().chain(damaged)
 }
 
+/// Clocks matter only to retention.
+fn wrong_clocks(census: &Census) -> Option<String> {
+    let mut readings: Vec<u64> = census.up().map(|status| status.time_of_day.0).collect();
+    readings.sort_unstable();
+    let median = *census.roster.settings.retention.and(readings.get(readings.len() / 2))?;
+    let wrong = census.up().filter(|status| status.time_of_day.0.abs_diff(median) > CLOCK_TOLERANCE);
+    let wrong: Vec<_> = wrong.map(|status| status.machine).collect();
+    (!wrong.is_empty()).then(|| {
+        format!(
+            "The clock is more than a minute off on {}. Each group expires records by the slowest of its \
+             clocks, so old ones may be piling up. Set it right.",
+            addresses(census, wrong)
+        )
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use rightlink_protocol::admin::ReplicaStatus;
@@ -157,6 +177,7 @@ mod tests {
             root_level: Level::LEAF,
             cache_bytes: 0,
             disk_full: false,
+            time_of_day: Default::default(),
             counters: Default::default(),
         }))
     }

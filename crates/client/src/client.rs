@@ -105,12 +105,25 @@ impl Client {
     /// It is not atomic. If a step after the first fails, the error is [`Error::Unknown`], since some keys
     /// are gone, and it says how far the removal got.
     pub async fn clear(&self, from: impl Into<Bytes>, to: Option<Bytes>) -> Result<(), Error> {
+        self.clear_with_progress(from, to, |_| {}).await
+    }
+
+    /// Like [`Client::clear`]. After each step but the last, `reached` is told the key before which all is gone.
+    pub async fn clear_with_progress(
+        &self,
+        from: impl Into<Bytes>,
+        to: Option<Bytes>,
+        mut reached: impl FnMut(&[u8]),
+    ) -> Result<(), Error> {
         let (mut from, mut begun) = (from.into(), false);
         loop {
             let write = Write::Clear { from: from.clone(), to: to.clone() };
             match self.call(Op::Write { id: None, write }).await.map(|(outcome, _)| outcome) {
                 Ok(Outcome::Cleared { cursor: None }) => return Ok(()),
-                Ok(Outcome::Cleared { cursor: Some(cursor) }) => (from, begun) = (cursor, true),
+                Ok(Outcome::Cleared { cursor: Some(cursor) }) => {
+                    reached(&cursor);
+                    (from, begun) = (cursor, true);
+                }
                 Ok(_) => return Err(mismatch(true)),
                 Err(error) if begun => {
                     let (reached, reason) = (ScanKey::show(&from), error.reason());

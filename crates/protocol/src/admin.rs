@@ -10,7 +10,7 @@ use rightlink_wire::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::roster::{Applicant, Roster};
-use crate::{Index, MachineId, Term, codec};
+use crate::{Index, MachineId, Term, TimeOfDay, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -56,6 +56,7 @@ pub struct Move {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setting {
     RepairAfter(Duration),
+    Retention(Option<Duration>),
 }
 
 /// Background work that no answer depends on.
@@ -64,7 +65,7 @@ pub enum Chore {
     /// Sending and taking relays, and anti-entropy.
     Relays,
     Posts,
-    /// Beginning handoffs and merges.
+    /// Beginning handoffs, merges and expiries.
     Moves,
 }
 
@@ -103,6 +104,7 @@ pub struct MachineStatus {
     pub root_level: Level,
     pub cache_bytes: u64,
     pub disk_full: bool,
+    pub time_of_day: TimeOfDay,
     pub counters: Counters,
 }
 
@@ -167,6 +169,8 @@ pub struct Counters {
     pub leaf_splits: u64,
     pub interior_splits: u64,
     pub merges: u64,
+    /// Steps of retention, each of which dropped a run of leaves or trimmed one.
+    pub expiries: u64,
     pub posts: u64,
     pub handoffs: u64,
     pub relays_sent: u64,

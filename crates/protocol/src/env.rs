@@ -8,6 +8,7 @@ use rightlink_tree::GroupId;
 
 use crate::admin::{Chore, Counters};
 use crate::clock::Clock;
+use crate::dated::TimeOfDay;
 use crate::health::Health;
 use crate::load::Loads;
 use crate::message::Message;
@@ -28,6 +29,8 @@ pub struct Env {
     pub roster: Arc<Roster>,
     pub limits: Limits,
     pub clock: Clock,
+    /// By this machine's own clock, which is never trusted alone.
+    pub time_of_day: TimeOfDay,
     pub health: Health,
     pub counters: Counters,
     pub moments: Moments,

@@ -8,7 +8,7 @@
 //! | `persist` | the log, pages, the cache, checkpoints and recovery |
 //! | `consensus` | one replica's Raft |
 //! | `state` | what a group replicates: its nodes, write ids and handoffs |
-//! | `ops` | the operations on that state: read, write, split, post, handoff |
+//! | `ops` | the operations on that state: read, write, split, post, handoff, merge, expire |
 //! | `replica` | a replica's roles: elections, rejoining, snapshots, and all that a leader does |
 //! | `routing` | copies of interior nodes, relays, and the searches that use them |
 //! | [`roster`] | which machines form each group |
@@ -18,6 +18,7 @@ pub mod client;
 mod clock;
 pub mod codec;
 mod consensus;
+mod dated;
 mod env;
 mod gossip;
 mod health;
@@ -38,6 +39,7 @@ mod state;
 pub mod storage;
 mod time;
 
+pub use dated::TimeOfDay;
 pub use ids::{ClientId, ClusterId, Index, MachineId, Start, Term};
 pub use limits::Limits;
 pub use machine::{Config, Effect, Machine};

@@ -43,6 +43,8 @@ pub enum Ask {
     Post(Vec<Fact>),
     /// A fact for the right link of the node to its left.
     Relink(Fact),
+    /// Will the home of the node to the left of this one take it in?
+    Adopt(Fact),
     Roster(Change),
     Move(Move),
 }
@@ -110,7 +112,7 @@ impl Ask {
             Ask::Descend(level, Aim::At(key)) => Some((*level, Point::At(key))),
             Ask::Descend(level, Aim::Below(bound)) => Some((*level, Point::below(bound.as_deref()))),
             Ask::Post(facts) => facts.first().map(|fact| (fact.level.above(), Point::At(&fact.fences.low))),
-            Ask::Relink(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
+            Ask::Relink(fact) | Ask::Adopt(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
             Ask::Move(wish) => Some((wish.level, Point::At(&wish.key))),
             Ask::Roster(_) => None,
         }

@@ -2,13 +2,15 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use mio::Registry;
 use mio::event::Event;
 use rightlink_disk::Disk;
 use rightlink_protocol::storage::DiskEvent;
-use rightlink_protocol::{ClientId, Config, Effect, Envelope, Machine, MachineId, Start, Time, codec};
+use rightlink_protocol::{
+    ClientId, Config, Effect, Envelope, Machine, MachineId, Start, Time, TimeOfDay, codec,
+};
 use rightlink_wire::Request;
 
 use crate::ServerError;
@@ -106,6 +108,8 @@ impl Member {
     ///
     /// Syncs and round trips take longest, so they are set going before any reply is encoded or written.
     pub fn act(&mut self, now: Instant, clients: &mut Clients) -> Option<Instant> {
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        self.machine.handle_time_of_day(TimeOfDay(since_1970.as_micros() as u64));
         let due = self.machine.poll(self.time(now), &mut self.effects);
         for effect in self.effects.extract_if(.., |effect| !matches!(effect, Effect::Reply(..))) {
             match effect {

@@ -23,7 +23,7 @@ enum Work {
     Relays,
     /// Telling parents of splits
     Posts,
-    /// Handoffs between groups, and merges
+    /// Handoffs between groups, merges and retention
     Moves,
 }
 

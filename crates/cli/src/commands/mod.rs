@@ -41,7 +41,7 @@ pub enum Command {
     Put(put::Args),
     /// Print a record's value. Exits with 1 if there is none
     Get(get::Args),
-    /// Remove a record, if there is one
+    /// Remove a record, if there is one, or all the records in a range
     Delete(delete::Args),
     /// Print records in key order
     ///

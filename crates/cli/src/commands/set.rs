@@ -24,17 +24,37 @@ enum Change {
         #[arg(value_parser = target::duration)]
         duration: Duration,
     },
+    /// How old the TIME in a key may get before its record is removed, in every depot. This cannot be undone
+    Retention {
+        /// Such as 8h, or off
+        #[arg(value_parser = retention)]
+        duration: Retention,
+    },
+}
+
+/// `None` is off. The alias keeps `clap` from taking the argument for an optional one.
+type Retention = Option<Duration>;
+
+fn retention(text: &str) -> std::result::Result<Retention, String> {
+    match text {
+        "off" => Ok(None),
+        _ => target::duration(text).map(Some).map_err(|problem| format!("{problem}, or off")),
+    }
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
-    let Change::RepairAfter { duration } = args.change;
+    let (setting, name, value) = match args.change {
+        Change::RepairAfter { duration } => (Setting::RepairAfter(duration), "repair-after", Some(duration)),
+        Change::Retention { duration } => (Setting::Retention(duration), "retention", duration),
+    };
     let fleet = target.fleet()?;
     let census = Census::take(&fleet).await?;
     let leader = census.groups().iter().find(|group| group.id == ROSTER_GROUP).and_then(Group::leader);
     // During an election any machine will do, since it passes the request on.
     let machine = leader.or_else(|| census.up().next().map(|status| status.machine));
     let machine = machine.ok_or_else(|| Exit::Refused.because("no machine answers. Nothing was changed."))?;
-    fleet.ask(&census.address(machine), AdminRequest::Set(Setting::RepairAfter(duration))).await?;
-    note(format!("repair-after is now {}.", humantime::format_duration(duration)));
+    fleet.ask(&census.address(machine), AdminRequest::Set(setting)).await?;
+    let value = value.map_or("off".into(), |span| humantime::format_duration(span).to_string());
+    note(format!("{name} is now {value}."));
     Ok(())
 }

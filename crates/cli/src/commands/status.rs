@@ -64,6 +64,7 @@ fn to_json(census: &Census) -> Value {
             "leader": group.leader().map(|leader| census.address(leader)),
             "replicas": group.members.iter().map(|&member| census.address(member)).collect::<Vec<_>>(),
             "records": group.freshest().map(|replica| replica.records),
+            "nodes_by_level": group.freshest().map(|replica| &replica.nodes),
             "load": group.replicas.iter().map(|(_, replica)| replica.load).max(),
             "handoffs": group.freshest().map(|replica| replica.handoffs),
         })
@@ -77,6 +78,7 @@ fn to_json(census: &Census) -> Value {
         "cluster": census.roster.cluster.to_string(),
         "records": census.records(),
         "repair_after_ms": census.roster.settings.repair_after.as_millis() as u64,
+        "retention_ms": census.roster.settings.retention.map(|span| span.as_millis() as u64),
         "problems": diagnosis::problems(census),
         "group_details": details.collect::<Vec<_>>(),
         "counters": census.counters(),

@@ -17,6 +17,7 @@ use self::operator::Inspections;
 use self::replicas::Replicas;
 use crate::admin::{Chore, NodeReport};
 use crate::clock::Clock;
+use crate::dated::TimeOfDay;
 use crate::env::Env;
 use crate::gossip::{self, Gossiper};
 use crate::message::{Envelope, Message};
@@ -83,6 +84,7 @@ impl Machine {
             roster: Arc::new(roster),
             limits,
             clock: Clock::new(now, clock),
+            time_of_day: TimeOfDay::default(),
             health: Default::default(),
             counters: Default::default(),
             moments: Moments::new(),
@@ -273,6 +275,11 @@ impl Machine {
             }
             DiskEvent::Full(full) => env.health.disk_full = full,
         }
+    }
+
+    /// What the machine's wall clock shows, however wrong. Until it is first called, nothing expires.
+    pub fn handle_time_of_day(&mut self, reading: TimeOfDay) {
+        self.env.time_of_day = reading;
     }
 
     /// Does the work that is due, appends the effects, and returns when it next wants to be polled.

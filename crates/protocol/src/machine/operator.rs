@@ -106,6 +106,7 @@ impl Machine {
             root_level: self.copies.root_level(),
             cache_bytes: self.env.cache.bytes() as u64,
             disk_full: self.env.health.disk_full,
+            time_of_day: self.env.time_of_day,
             counters: self.env.counters.clone(),
         }
     }

@@ -115,7 +115,8 @@ pub fn take_over(parcel: Parcel, at: Index, state: &mut GroupState) -> Applied {
         }
         let unlinked = header.fences.low == forwarding.fences.low && !header.fences.low.is_empty();
         let duties = Duties { unposted: !header.is_root, unlinked };
-        state.nodes.insert(Node { duties, ..Node::new(header, image.body, at) }.map_leaf(Leaf::new));
+        let node = Node { duties, undated: image.undated, ..Node::new(header, image.body, at) };
+        state.nodes.insert(node.map_leaf(Leaf::new));
     }
     Applied::Nothing
 }

@@ -5,7 +5,9 @@
 //! that it finds, so it is harmless for a leader to propose one that has gone stale.
 
 pub mod clear;
+pub mod expire;
 pub mod handoff;
+pub mod merge;
 pub mod post;
 mod proposals;
 pub mod read;
@@ -40,6 +42,8 @@ pub enum Command<'a> {
         before: Stamp,
     },
     Split(split::Split),
+    Merge(merge::Merge),
+    Expire(expire::Expiry),
     Post(Vec<Fact>),
     Relink(Fact),
     Told(post::Duty, Vec<Fact>),
@@ -75,6 +79,8 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
             Applied::Nothing
         }
         Command::Split(split) => split.apply(at, &mut state.nodes),
+        Command::Merge(merge) => merge.apply(at, &mut state.nodes),
+        Command::Expire(expiry) => expiry.apply(at, &mut state.nodes),
         Command::Post(facts) => post::take(facts, at, &mut state.nodes),
         Command::Relink(fact) => post::relink(&fact, at, &mut state.nodes),
         Command::Told(duty, facts) => post::discharge(duty, &facts, at, &mut state.nodes),

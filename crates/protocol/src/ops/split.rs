@@ -51,7 +51,8 @@ pub fn half_split(key: &NodeKey, cuts: &[Key], at: Index, nodes: &mut Nodes) {
         };
         let duties =
             Duties { unposted: !whole.header.is_root, unlinked: position == 0 && whole.duties.unlinked };
-        nodes.insert(Node { duties, ..Node::new(header, body, at) });
+        let undated = whole.undated.as_ref().and_then(|span| span.intersect(&header.fences)).map(Box::new);
+        nodes.insert(Node { duties, undated, ..Node::new(header, body, at) });
     }
 }
 

@@ -6,7 +6,8 @@ use rightlink_tree::{Level, Point, Record};
 use rightlink_wire::{FailureKind, Outcome, Stamp, WriteId};
 
 use super::{Applied, Command};
-use crate::state::{Body, GroupState, Sessions, Verdict};
+use crate::dated::TimeOfDay;
+use crate::state::{Body, GroupState, Nodes, Sessions, Verdict};
 use crate::{Index, Moment};
 
 /// Beyond this many sessions, the older half is forgotten early.
@@ -20,12 +21,20 @@ pub fn apply(id: &WriteId, change: Record<'_>, at: Index, state: &mut GroupState
         return Applied::Elsewhere;
     }
     Applied::Done(once(id, Outcome::Written, state, |state| {
-        state.nodes.edit(Level::LEAF, point, at, |node| {
-            let Body::Leaf(leaf) = &mut node.body else { unreachable!("the lowest level holds only leaves") };
-            leaf.write(change);
-        });
+        change_leaf(change, at, &mut state.nodes);
         Outcome::Written
     }))
+}
+
+/// Does nothing if the group does not serve the key.
+pub fn change_leaf(change: Record<'_>, at: Index, nodes: &mut Nodes) {
+    nodes.edit(Level::LEAF, Point::At(change.key), at, |node| {
+        if change.value.is_some() && TimeOfDay::of_key(change.key).is_none() {
+            node.note_undated(change.key);
+        }
+        let Body::Leaf(leaf) = &mut node.body else { unreachable!("the lowest level holds only leaves") };
+        leaf.write(change);
+    });
 }
 
 /// Rule 8: carries out `write` unless an attempt with the same id has been, or may have been.

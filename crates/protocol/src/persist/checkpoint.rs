@@ -63,7 +63,8 @@ impl Checkpoint {
                 }
             };
             let Node { duties, leaving, changed_at, .. } = *node;
-            let node = Node { header: node.header.clone(), duties, leaving, changed_at, body };
+            let (header, undated) = (node.header.clone(), node.undated.clone());
+            let node = Node { header, duties, leaving, changed_at, undated, body };
             self.put(&Row::Node { group, node });
         });
         untidy

@@ -12,14 +12,16 @@ use super::succession::Succession;
 use super::{Ability, Core, membership, serve};
 use crate::admin::Chore;
 use crate::env::Env;
+use crate::ops::expire::Expirer;
 use crate::ops::handoff::{Courier, HandoffMessage};
+use crate::ops::merge::Merger;
 use crate::ops::post::Poster;
 use crate::ops::read::Miss;
 use crate::ops::split::Splitter;
-use crate::ops::{Applied, Proposals, write};
+use crate::ops::{Applied, Command, Proposals, write};
 use crate::persist::Unread;
 use crate::persist::checkpoint::Checkpoints;
-use crate::query::{Answer, Ask, ErrandId, Outlook, Query};
+use crate::query::{Answer, Ask, Asker, ErrandId, Outlook, Query};
 use crate::{Index, MachineId, Moment, Term, Time};
 
 const MAX_READS: usize = 32_768;
@@ -49,6 +51,8 @@ pub struct Leader {
     serving: bool,
     majority_has_room: bool,
     splitter: Splitter,
+    merger: Merger,
+    expirer: Expirer,
     poster: Poster,
     courier: Courier,
     balancer: Balancer,
@@ -72,6 +76,8 @@ impl Leader {
             serving: true,
             majority_has_room: true,
             splitter: Splitter::default(),
+            merger: Merger::default(),
+            expirer: Expirer::default(),
             poster: Poster::default(),
             courier: Courier::default(),
             balancer: Balancer::new(env.now),
@@ -109,8 +115,21 @@ impl Leader {
                 let outcome = self.courier.offer_as_wished(wish, &core.state.nodes, env);
                 env.answer(query, Answer::Done { outcome, found: None });
             }
+            (Ask::Adopt(_), _) => self.handle_plea(query, core, env),
             _ => self.proposals.push_for(query, serve::command),
         }
+    }
+
+    /// The answer only ends the search. If the node is welcome, its leader hears so as it would of an offer.
+    fn handle_plea(&mut self, query: Query, core: &Core, env: &mut Env) {
+        if let (Ask::Adopt(node), Asker::Search { machine, .. }) = (&query.ask, &query.asker)
+            && !env.is_held(Chore::Moves)
+            && membership::is_whole(core, env)
+            && let Some(run) = self.merger.adopt(node, &core.state.nodes, env)
+        {
+            self.courier.accept(run, (*machine, node.group), core.state.group(), env);
+        }
+        env.answer(query, Answer::Rest(Vec::new()));
     }
 
     /// Work is refused before anything is done for it, so a refusal always means that nothing changed.
@@ -222,6 +241,9 @@ impl Leader {
                 }
             }
             HandoffMessage::Ready(_) if env.is_held(Chore::Moves) => {}
+            HandoffMessage::Ready(run) if self.merger.gives_up(&run, &core.state.nodes) => {
+                self.proposals.push(&Command::LetGo(run, from.1));
+            }
             HandoffMessage::Ready(run) => {
                 self.courier.handle_ready(run, from.1, &core.state.nodes, &mut self.proposals, env)
             }
@@ -285,6 +307,12 @@ impl Leader {
         }
         for (run, receiver, bid) in self.balancer.tick(&core.state, env) {
             self.courier.offer(run, receiver, Some(bid), &core.state.nodes, env);
+        }
+        if !env.is_held(Chore::Moves) && !self.proposals.is_backlog() {
+            self.merger.tick(&mut core.state.nodes, &mut self.proposals, env);
+            if let Some(vouched) = core.mates.vouched_time(core, env) {
+                self.expirer.tick(vouched, &mut core.state.nodes, &mut self.proposals, env);
+            }
         }
         if env.now >= self.sweep_at {
             let life = env.limits.session_life;

@@ -7,6 +7,7 @@ use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::Core;
+use crate::dated::TimeOfDay;
 use crate::env::Env;
 use crate::peers::SILENCE;
 use crate::{Index, MachineId, Term, Time};
@@ -32,6 +33,7 @@ pub struct Standing {
     pub(super) committed: Index,
     pub(super) fit_to_lead: bool,
     pub(super) disk_full: bool,
+    time_of_day: TimeOfDay,
     /// The generation of the sender's membership, and whether the receiver is in it.
     generation: u64,
     counts_you: bool,
@@ -48,6 +50,7 @@ impl Standing {
             committed: consensus.committed(),
             fit_to_lead: env.health.is_fit(env.now),
             disk_full: env.health.disk_full,
+            time_of_day: env.time_of_day,
             generation: consensus.membership().generation,
             counts_you: consensus.membership().includes(mate),
         }
@@ -97,6 +100,18 @@ impl Mates {
         all.dedup();
         all.retain(|&machine| machine != env.me);
         all
+    }
+
+    /// The earliest time of day among the voters that are in touch, if they are a majority. It has passed
+    /// unless all of their clocks are ahead. A pulse that was delayed only makes it earlier.
+    pub fn vouched_time(&self, core: &Core, env: &Env) -> Option<TimeOfDay> {
+        let membership = core.consensus.membership();
+        let reading = |voter| match self.live(voter, env) {
+            _ if voter == env.me => Some(env.time_of_day),
+            mate => mate.map(|mate| mate.time_of_day),
+        };
+        let earliest = membership.voters.iter().filter_map(|&voter| reading(voter)).min();
+        earliest.filter(|_| membership.has_majority(|voter| reading(voter).is_some()))
     }
 
     /// No member will ever need the log up to here.

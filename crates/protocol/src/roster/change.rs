@@ -26,8 +26,11 @@ impl Roster {
                 }
                 AdminReply::Roster(Box::new(self.clone())).into()
             }
-            Change::Set(Setting::RepairAfter(span)) => {
-                self.settings.repair_after = span;
+            Change::Set(setting) => {
+                match setting {
+                    Setting::RepairAfter(span) => self.settings.repair_after = span,
+                    Setting::Retention(span) => self.settings.retention = span,
+                }
                 self.edition += 1;
                 AdminReply::Done.into()
             }

@@ -41,6 +41,8 @@ pub struct Settings {
     pub fanout: u32,
     /// How long a machine may be down before its replicas are made again elsewhere.
     pub repair_after: Duration,
+    /// How old the time in a key may get before its record is removed. `None` keeps all for ever.
+    pub retention: Option<Duration>,
 }
 
 impl Default for Settings {
@@ -50,6 +52,7 @@ impl Default for Settings {
             leaf_bytes: 32 * 1024,
             fanout: 512,
             repair_after: Duration::from_secs(300),
+            retention: None,
         }
     }
 }

@@ -202,7 +202,10 @@ impl Leaf {
     /// either into the same leaf.
     pub fn mend(&mut self, damaged: PageId, sound: &Page, fences: Fences) {
         if let Some(position) = self.layers.iter().position(|layer| layer.page.id() == damaged) {
-            self.layers.splice(..=position, [Layer { page: sound.clone(), clip: Some(Box::new(fences)) }]);
+            // The leaf may since have lost keys to a clear and won their range back by a merge. No layer
+            // records that, so `sound` may speak only for the keys that the damaged page did.
+            let clip = self.layers[position].clip.take().unwrap_or_else(|| Box::new(fences));
+            self.layers.splice(..=position, [Layer { page: sound.clone(), clip: Some(clip) }]);
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rightlink_tree::{FactMap, Fences, Header, Records};
+use rightlink_tree::{FactMap, Fences, Header, Key, Records};
 use serde::{Deserialize, Serialize};
 
 use super::{Leaf, NodeKey};
@@ -17,6 +17,8 @@ pub struct Node<L = Leaf> {
     pub leaving: bool,
     /// The last log entry that changed anything here.
     pub changed_at: Index,
+    /// Encloses every key here that has no date. Retention may drop a leaf unread only if there is none.
+    pub undated: Option<Box<Fences>>,
     pub body: Body<L>,
 }
 
@@ -47,7 +49,7 @@ impl Duties {
 
 impl<L> Node<L> {
     pub fn new(header: Header, body: Body<L>, changed_at: Index) -> Node<L> {
-        Node { header, duties: Duties::default(), leaving: false, changed_at, body }
+        Node { header, duties: Duties::default(), leaving: false, changed_at, undated: None, body }
     }
 
     pub fn fences(&self) -> &Fences {
@@ -72,6 +74,12 @@ impl<L> Node<L> {
         }
     }
 
+    pub fn note_undated(&mut self, key: &[u8]) {
+        let only = Fences::new(key, Some(&Key::after(key)));
+        let span = self.undated.get_or_insert_with(|| Box::new(only.clone()));
+        **span = Fences { low: only.low.min(span.low.clone()), high: only.high.max(span.high.clone()) };
+    }
+
     pub fn map_leaf<M>(self, convert: impl FnOnce(L) -> M) -> Node<M> {
         let body = match self.body {
             Body::Leaf(leaf) => Body::Leaf(convert(leaf)),
@@ -82,6 +90,7 @@ impl<L> Node<L> {
             duties: self.duties,
             leaving: self.leaving,
             changed_at: self.changed_at,
+            undated: self.undated,
             body,
         }
     }

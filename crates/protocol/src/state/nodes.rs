@@ -10,6 +10,9 @@ use crate::persist::{Cache, Pages, Unread};
 use crate::roster::Settings;
 use crate::{Index, Moment, Moments};
 
+/// An interior node is sparse when it is down to this part of the fan-out, or to one child.
+const SPARSE_DIVISOR: usize = 16;
+
 /// A node's level and low key. A low key never changes.
 pub type NodeKey = (Level, Key);
 
@@ -35,6 +38,7 @@ struct Indexes {
     fanout: usize,
     total: Size,
     overfull: BTreeSet<NodeKey>,
+    sparse: BTreeSet<NodeKey>,
     with_duties: BTreeSet<NodeKey>,
     /// Changed or removed since the last checkpoint.
     unsaved: BTreeSet<NodeKey>,
@@ -45,6 +49,7 @@ struct Indexes {
 struct Entry {
     size: Size,
     overfull: bool,
+    sparse: bool,
     has_duties: bool,
 }
 
@@ -55,6 +60,7 @@ impl Nodes {
             fanout: settings.fanout as usize,
             total: Size::default(),
             overfull: BTreeSet::new(),
+            sparse: BTreeSet::new(),
             with_duties: BTreeSet::new(),
             unsaved: BTreeSet::new(),
         };
@@ -129,6 +135,11 @@ impl Nodes {
 
     pub fn overfull(&self) -> &BTreeSet<NodeKey> {
         &self.index.overfull
+    }
+
+    /// The nodes that seem to hold next to nothing, and that have a left neighbour somewhere.
+    pub fn sparse(&self) -> &BTreeSet<NodeKey> {
+        &self.index.sparse
     }
 
     pub fn with_duties(&self) -> &BTreeSet<NodeKey> {
@@ -282,7 +293,11 @@ impl Indexes {
             Body::Leaf(_) => self.leaf_limits.exceeded_by(size.records, size.bytes),
             Body::Interior(children) => children.len() > self.fanout,
         };
-        Entry { size, overfull, has_duties: node.duties.any() }
+        let sparse = match &node.body {
+            Body::Leaf(_) => size.records == 0,
+            Body::Interior(children) => children.len() <= (self.fanout / SPARSE_DIVISOR).max(1),
+        } && !node.fences().low.is_empty();
+        Entry { size, overfull, sparse, has_duties: node.duties.any() }
     }
 
     fn track<R>(&mut self, node: &mut Node, change: impl FnOnce(&mut Node) -> R) -> R {
@@ -297,6 +312,7 @@ impl Indexes {
         self.total.bytes = self.total.bytes + after.size.bytes - before.size.bytes;
         let sets = [
             (&mut self.overfull, before.overfull, after.overfull),
+            (&mut self.sparse, before.sparse, after.sparse),
             (&mut self.with_duties, before.has_duties, after.has_duties),
         ];
         for (set, was, is) in sets {

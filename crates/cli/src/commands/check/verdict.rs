@@ -30,6 +30,7 @@ impl Verdict {
             "records": report.records,
             "unposted_splits": report.unposted_splits,
             "stale_copies": report.stale_copies,
+            "empty_leaves": report.empty_leaves,
             "nodes_by_level": report.nodes,
             "most_children": report.most_children,
             "replicas_unread": self.replicas_unread,
@@ -44,7 +45,7 @@ impl Verdict {
         let rows = [
             ("depth", format!("{} (nodes from the root down: {})", report.depth(), levels.join(" > "))),
             ("fan-out", format!("{} (the widest node has {})", self.fanout, report.most_children)),
-            ("leaves", HumanCount(report.leaves()).to_string()),
+            ("leaves", format!("{} ({} empty)", HumanCount(report.leaves()), report.empty_leaves)),
             ("records", HumanCount(report.records).to_string()),
             ("unposted splits", report.unposted_splits.to_string()),
             ("stale copies", report.stale_copies.to_string()),

@@ -1,0 +1,153 @@
+//! Retention: each leader removes its own group's records once the times in their keys are too old.
+//!
+//! A depot's expired keys are one range, so a pass takes a few steps for each depot, however many leaves
+//! there are. Leaves that lie wholly in that range are dropped unread. Only those that straddle one of its
+//! ends are read, and lose their expired records one by one.
+//!
+//! Both go through the log, which names keys and no times. So replicas need no clock, and one that was away
+//! learns of an expiry as it does of any other delete.
+
+use std::time::Duration;
+
+use rightlink_tree::{Fences, Key, Level, Point, Record, Records};
+use serde::{Deserialize, Serialize};
+
+use super::{Applied, Command, Proposals, clear, write};
+use crate::dated::{Divided, TimeOfDay};
+use crate::env::Env;
+use crate::persist::Unread;
+use crate::state::{Leaf, Node, Nodes};
+use crate::{Index, Time};
+
+const PASSES_A_RETENTION: u32 = 32;
+const SHORTEST_PERIOD: Duration = Duration::from_millis(200);
+const LONGEST_PERIOD: Duration = Duration::from_secs(30);
+/// A leaf that is only partly expired is left alone for this many periods. At a busy depot it is wholly
+/// expired by then, and is never written again.
+const PERIODS_OF_GRACE: u32 = 2;
+/// At twenty ticks a second, a group drops up to 80 MB a second, in steps that no client notices.
+const LEAVES_A_TICK: usize = 128;
+const TRIMS_AT_ONCE: usize = 16;
+
+/// Time only makes a key older, so either is right whenever it is applied.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Expiry {
+    /// Every dated key in this range has expired.
+    Range(Fences),
+    Keys(Vec<Key>),
+}
+
+impl Expiry {
+    pub fn apply(self, at: Index, nodes: &mut Nodes) -> Applied {
+        match self {
+            Expiry::Range(fences) => {
+                let extent = nodes.extent(Level::LEAF, Point::At(&fences.low));
+                // A key without a date may have been written here since the leader looked.
+                if !extent.is_some_and(|extent| extent.encloses(&fences))
+                    || !nodes.overlapping(Level::LEAF, &fences).all(can_go_unread)
+                {
+                    return Applied::Nothing;
+                }
+                clear::empty(&fences, at, nodes);
+            }
+            Expiry::Keys(keys) => {
+                keys.iter().for_each(|key| write::change_leaf(Record { key, value: None }, at, nodes));
+            }
+        }
+        Applied::Reshaped(|counters| &mut counters.expiries)
+    }
+}
+
+fn can_go_unread(leaf: &Node) -> bool {
+    !leaf.leaving && leaf.undated.is_none()
+}
+
+/// The leader's half.
+#[derive(Default)]
+pub struct Expirer {
+    next_pass_at: Time,
+    /// Where the pass that is under way goes on.
+    cursor: Option<Key>,
+    /// The low keys of the leaves that must be read.
+    to_trim: Vec<Key>,
+}
+
+impl Expirer {
+    /// `vouched` must be a time that has certainly passed.
+    pub fn tick(&mut self, vouched: TimeOfDay, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) {
+        let Some(retention) = env.roster.settings.retention else { return *self = Expirer::default() };
+        let period = (retention / PASSES_A_RETENTION).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
+        // The retention may have been shortened since the next pass was planned.
+        self.next_pass_at = self.next_pass_at.min(env.now + period);
+        if self.cursor.is_none() && env.now >= self.next_pass_at {
+            (self.cursor, self.next_pass_at) = (Some(Key::first()), env.now + period);
+        }
+        let horizon = vouched.earlier_by(retention);
+        let mut budget = LEAVES_A_TICK;
+        while let Some(cursor) = self.cursor.take_if(|_| budget > 0 && self.to_trim.len() < TRIMS_AT_ONCE) {
+            self.cursor = self.step(&cursor, horizon, &mut budget, nodes, proposals);
+        }
+        let overdue = horizon.earlier_by(period * PERIODS_OF_GRACE);
+        self.to_trim.retain(|low| match nodes.fetch(Point::At(low), &mut env.pages, &mut env.cache) {
+            Some((_, Ok(records))) => {
+                if older_than(overdue, records).next().is_some() {
+                    let keys = older_than(horizon, records).map(Key::from).collect();
+                    proposals.push(&Command::Expire(Expiry::Keys(keys)));
+                }
+                false
+            }
+            Some((_, Err(Unread::Reading(_)))) => true,
+            // The next pass will come by again.
+            Some((_, Err(Unread::Damaged(_)))) | None => false,
+        });
+    }
+
+    /// Deals with the first leaf at or after `cursor`, and returns where to go on.
+    fn step(
+        &mut self,
+        cursor: &Key,
+        horizon: TimeOfDay,
+        budget: &mut usize,
+        nodes: &Nodes,
+        proposals: &mut Proposals,
+    ) -> Option<Key> {
+        *budget -= 1;
+        let mut leaves = nodes.overlapping(Level::LEAF, &Fences::new(cursor, None));
+        let first = leaves.next()?;
+        let depot = Divided::depot_at(&first.fences().low, horizon);
+        if depot.newer.encloses(first.fences()) {
+            return depot.newer.high.key().cloned();
+        }
+        let is_expired = |leaf: &Node| depot.older.encloses(leaf.fences()) && can_go_unread(leaf);
+        let mut run = first.fences().clone();
+        if !is_expired(first) {
+            self.to_trim.push(run.low);
+            return run.high.key().cloned();
+        }
+        let mut holds_any = may_hold_records(first);
+        while let Some(next) =
+            leaves.next().filter(|leaf| is_expired(leaf) && run.high.is(&leaf.fences().low))
+            && *budget > 0
+        {
+            *budget -= 1;
+            holds_any |= may_hold_records(next);
+            run.high = next.fences().high.clone();
+        }
+        let resume_at = run.high.key().cloned();
+        if holds_any {
+            proposals.push(&Command::Expire(Expiry::Range(run)));
+        }
+        resume_at
+    }
+}
+
+fn may_hold_records(leaf: &Node) -> bool {
+    leaf.leaf().and_then(Leaf::image).is_none_or(|records| !records.is_empty())
+}
+
+fn older_than(time: TimeOfDay, records: &Records) -> impl Iterator<Item = &[u8]> {
+    records
+        .iter()
+        .map(|record| record.key)
+        .filter(move |key| TimeOfDay::of_key(key).is_some_and(|of| of < time))
+}

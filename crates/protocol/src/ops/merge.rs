@@ -1,0 +1,174 @@
+//! Shrinking the tree. An empty leaf, or an interior node with hardly any children, is absorbed by its left
+//! neighbour: one entry in one group's log, on any level. So a low key never changes, and the height never
+//! falls.
+//!
+//! If the neighbour has another home, the node is handed there first. It asks to be *adopted* by a search for
+//! the keys just below its own, and whichever group has them answers as it would an offer.
+//!
+//! The wider node gets a newer version than either part, so its fact replaces both of theirs wherever it
+//! arrives. Until then, a fact about the absorbed node leads to a group that has its keys or knows where
+//! they went.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+use std::time::Duration;
+
+use rightlink_tree::{Fact, FactMap, Fences, Header, Level, Point};
+use serde::{Deserialize, Serialize};
+
+use super::handoff::Run;
+use super::{Applied, Command, Proposals};
+use crate::env::Env;
+use crate::query::{Ask, Errand, ErrandId};
+use crate::state::{Body, Duties, Node, NodeKey, Nodes};
+use crate::{Index, Time};
+
+/// How long a node must stay sparse. A depot's edge may be empty for a moment, and belongs where it is.
+const PATIENCE: Duration = Duration::from_secs(2);
+const TRY_AGAIN: Duration = Duration::from_millis(500);
+const NODES_A_TICK: usize = 256;
+/// Each leads to a handoff, which carries the group's write ids however small the node is.
+const PLEAS_A_TICK: usize = 2;
+
+/// A replica cannot tell whether a leaf on its disk is empty. So the leader looks, and names the entry that
+/// last changed what it saw.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Merge {
+    node: NodeKey,
+    changed_at: Index,
+}
+
+impl Merge {
+    pub fn apply(self, at: Index, nodes: &mut Nodes) -> Applied {
+        let unchanged =
+            nodes.get(&self.node).filter(|node| !node.leaving && node.changed_at == self.changed_at);
+        let Some(left) = unchanged.and_then(|node| left_neighbour(node, nodes)).map(Node::key) else {
+            return Applied::Nothing;
+        };
+        let (left, right) = (nodes.remove(&left), nodes.remove(&self.node));
+        nodes.insert(absorb(left, right, at));
+        Applied::Reshaped(|counters| &mut counters.merges)
+    }
+}
+
+fn absorb(mut left: Node, right: Node, at: Index) -> Node {
+    // A leaf keeps its pages as they are. One that it shares stays clipped to the keys that it had, or else
+    // records that were cleared from its neighbour would show through again.
+    if let (Body::Interior(children), Body::Interior(more)) = (&mut left.body, &right.body) {
+        append(children, more);
+    }
+    let header = Header {
+        fences: Fences { low: left.header.fences.low.clone(), high: right.header.fences.high },
+        version: left.header.version.max(right.header.version).next(),
+        right: right.header.right,
+        ..left.header
+    };
+    Node { header, duties: Duties { unposted: true, ..left.duties }, changed_at: at, ..left }
+}
+
+/// A child that has grown across the fence between its two parents is in both, and becomes one fact again.
+/// Otherwise the parents of one wide, empty leaf would fill up with pieces of it, and stop merging.
+fn append(children: &mut FactMap, more: &FactMap) {
+    for fact in more.iter() {
+        let begun = children.iter().next_back().filter(|last| last.link() == fact.link());
+        let low = begun.unwrap_or(fact).fences.low.clone();
+        let whole = fact.about(Fences { low, high: fact.fences.high.clone() });
+        children.forget(&whole.fences);
+        children.merge(&whole);
+    }
+}
+
+fn left_neighbour<'a>(node: &Node, nodes: &'a Nodes) -> Option<&'a Node> {
+    nodes.serving(node.header.level, Point::Below(&node.fences().low))
+}
+
+/// Whether `left` could take so many more children without having to split again.
+fn has_room(left: &Node, children: usize, env: &Env) -> bool {
+    left.children().is_none_or(|own| own.len() + children <= env.roster.settings.fanout as usize)
+}
+
+/// The leader's half.
+#[derive(Default)]
+pub struct Merger {
+    /// When to act on each sparse node that this sweep has met, and the sweep before.
+    met: BTreeMap<NodeKey, Time>,
+    met_before: BTreeMap<NodeKey, Time>,
+    resume_after: Option<NodeKey>,
+    /// The nodes for which this group has asked, and those that it has agreed to adopt, with until when.
+    pleas: Vec<(Run, Time)>,
+    adopted: BTreeMap<NodeKey, Time>,
+}
+
+impl Merger {
+    pub fn tick(&mut self, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) {
+        self.pleas.retain(|(_, until)| env.now < *until);
+        self.adopted.retain(|_, until| env.now < *until);
+        let most_pleas = self.pleas.len() + PLEAS_A_TICK;
+        for key in self.next_stretch(nodes) {
+            // Neighbours that all moved left at the same moment would never meet.
+            let patience = || env.now + PATIENCE + PATIENCE.mul_f64(env.rng.f64() / 2.0);
+            let mut due = self.met_before.remove(&key).unwrap_or_else(patience);
+            if (env.now >= due || self.adopted.contains_key(&key)) && is_sparse(&key, nodes, env) {
+                let node = nodes.get(&key).expect("the index is exact");
+                if let Some(left) = left_neighbour(node, nodes) {
+                    if has_room(left, node.children().map_or(0, FactMap::len), env) {
+                        proposals
+                            .push(&Command::Merge(Merge { node: key.clone(), changed_at: node.changed_at }));
+                    }
+                    self.adopted.remove(&key);
+                    due = env.now + TRY_AGAIN;
+                } else if is_remnant(node, nodes) && self.pleas.len() < most_pleas {
+                    self.plead(node.header.fact(nodes.group()), env);
+                    due = env.now + PATIENCE;
+                }
+            }
+            self.met.insert(key, due);
+        }
+        if self.resume_after.is_none() {
+            self.met_before = std::mem::take(&mut self.met);
+        }
+    }
+
+    fn next_stretch(&mut self, nodes: &Nodes) -> Vec<NodeKey> {
+        let from = self.resume_after.take().map_or(Bound::Unbounded, Bound::Excluded);
+        let stretch: Vec<NodeKey> =
+            nodes.sparse().range((from, Bound::Unbounded)).take(NODES_A_TICK).cloned().collect();
+        self.resume_after = stretch.get(NODES_A_TICK - 1).cloned();
+        stretch
+    }
+
+    fn plead(&mut self, node: Fact, env: &mut Env) {
+        self.pleas.push((Run { level: node.level, fences: node.fences.clone() }, env.now + PATIENCE));
+        env.errands.push(Errand { group: node.group, id: ErrandId(env.rng.u64(..)), ask: Ask::Adopt(node) });
+    }
+
+    /// At the home of the keys just below `node`. Returns the run that this group is now ready for.
+    pub fn adopt(&mut self, node: &Fact, nodes: &Nodes, env: &Env) -> Option<Run> {
+        let left = nodes.serving(node.level, Point::Below(&node.fences.low))?;
+        let fits = left.fences().high.is(&node.fences.low) && has_room(left, 1, env);
+        (fits && node.group != nodes.group()).then(|| {
+            self.adopted.insert((node.level, node.fences.low.clone()), env.now + PATIENCE);
+            Run { level: node.level, fences: node.fences.clone() }
+        })
+    }
+
+    /// Whether `run`, for which another group is ready, was asked for here and is still of no use.
+    pub fn gives_up(&mut self, run: &Run, nodes: &Nodes) -> bool {
+        let pleaded = self.pleas.extract_if(.., |(plea, _)| plea == run).count() > 0;
+        pleaded && nodes.sparse().contains(&(run.level, run.fences.low.clone()))
+    }
+}
+
+/// The size of a leaf on disk is only an estimate, so this is false until the leaf has been read.
+fn is_sparse((level, low): &NodeKey, nodes: &mut Nodes, env: &mut Env) -> bool {
+    *level > Level::LEAF
+        || matches!(nodes.fetch(Point::At(low), &mut env.pages, &mut env.cache), Some((_, Ok(all))) if all.is_empty())
+}
+
+/// Whether the node is all that is left of its extent. An empty leaf at the head of a longer one stays: under
+/// retention there would be another in its place a moment later, and a handoff for each.
+fn is_remnant(node: &Node, nodes: &Nodes) -> bool {
+    let is_alone =
+        nodes.extent(node.header.level, Point::At(&node.fences().low)).as_ref() == Some(node.fences());
+    is_alone && node.children().is_none_or(|children| children.len() == 1)
+}
