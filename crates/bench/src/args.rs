@@ -30,6 +30,10 @@ pub struct Args {
     /// Make the same records as every other run with this seed
     #[arg(long)]
     pub seed: Option<u64>,
+    /// The cluster's retention. Keys then bear the real time, reads ask for live ones, and a few make sure
+    /// that old ones are gone
+    #[arg(long, value_name = "TIME", value_parser = period, conflicts_with_all = ["preloaded", "later_by"])]
+    pub retention: Option<Duration>,
     /// Print the report as JSON
     #[arg(long)]
     pub json: bool,
@@ -64,7 +68,7 @@ pub struct Traffic {
     /// Of the inserts, those that are uploaded late
     #[arg(long, value_name = "SHARE", default_value_t = 0.01, value_parser = share)]
     pub late: f64,
-    /// How late they may be [default: the age of the data]
+    /// How late they may be [default: the age of the data, or the retention]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     pub late_by: Option<Duration>,
     /// Of the reads, those that ask for a key of any age, not one of the last second

@@ -43,6 +43,8 @@ pub(super) enum Fate {
     Preloaded,
     Inserted,
     Overwritten,
+    /// So long ago that it must be gone.
+    Expired,
 }
 
 /// The marks of 64 slots at one moment.
@@ -127,7 +129,13 @@ impl Expected {
     fn judge(&self, workload: &Workload, value: Option<&[u8]>) -> Result<(), String> {
         let is_ours = |edition: Edition| edition.0 >> 32 == u64::from(workload.signature);
         let problem = match (value.map(|value| self.key.edition_of(value)), self.known) {
-            (None, Fate::Unsure) => return Ok(()),
+            (None, Fate::Unsure | Fate::Expired) => return Ok(()),
+            (None, _)
+                if workload.retention.is_some_and(|retention| retention.may_have_removed(&self.key)) =>
+            {
+                return Ok(());
+            }
+            (Some(_), Fate::Expired) => "is still there, though it expired long ago",
             (None, _) => "is missing, though its insert was acknowledged",
             (Some(None), _) => "has a value that was never written to it",
             (Some(Some(Edition::ORIGINAL)), Fate::Overwritten) => {
@@ -175,6 +183,16 @@ impl RowsCheck {
         depot: &Depot,
         bound: Option<&[u8]>,
     ) -> Result<(), String> {
+        loop {
+            self.await_next(workload, depot);
+            match self.awaited.take_if(|passed| bound.is_none_or(|bound| passed.key.0[..] < *bound)) {
+                Some(passed) => passed.judge(workload, None)?,
+                None => return Ok(()),
+            }
+        }
+    }
+
+    fn await_next(&mut self, workload: &Workload, depot: &Depot) {
         while self.awaited.is_none() && !self.slots.is_empty() {
             let slot = self.slots.start;
             self.slots.start.0 += 1;
@@ -183,12 +201,6 @@ impl RowsCheck {
                 let (key, on_time) = depot.key(slot, &workload.traffic);
                 self.awaited = (on_time || slot == self.first).then_some(Expected { key, known });
             }
-        }
-        match self.awaited {
-            Some(passed) if bound.is_none_or(|bound| passed.key.0[..] < *bound) => {
-                passed.judge(workload, None)
-            }
-            _ => Ok(()),
         }
     }
 }

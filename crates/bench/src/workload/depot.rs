@@ -6,9 +6,11 @@
 //! and yet the keys that follow a given one are simply those of the next slots.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use super::marks::Marks;
 use super::record::{Key, mix};
+use super::retention::Retention;
 use crate::args::Traffic;
 
 const YEAR_NANOS: u64 = 365 * 86_400 * 1_000_000_000;
@@ -40,20 +42,48 @@ pub struct Era {
     pub gap_nanos: f64,
 }
 
+impl Era {
+    pub fn slots_in(&self, span: Duration) -> u64 {
+        (span.as_nanos() as f64 / self.gap_nanos) as u64
+    }
+}
+
 pub struct Depot {
     pub number: u32,
     pub scanners: u64,
     pub past: Era,
     pub present: Era,
+    /// No data gets older than this.
+    longest_life: Duration,
     pub inserted: Marks,
     pub overwritten: Marks,
 }
 
 impl Depot {
-    pub fn new(number: u32, scanners: u64, past: Era, present: Era) -> Depot {
-        let end = Slot(Slot::NOW.0 + present.slots);
-        let overwritten = Marks::new(Slot(Slot::NOW.0 - past.slots.min(MARKED_PAST))..end);
-        Depot { number, scanners, past, present, inserted: Marks::new(Slot::NOW..end), overwritten }
+    pub fn new(number: u32, scanners: u64, past: Era, present: Era, retention: Option<Retention>) -> Depot {
+        let span =
+            retention.map_or(u64::MAX, |retention| present.slots_in(retention.memory())).min(present.slots);
+        let longest_life = retention.map_or(Duration::from_nanos(u64::MAX), |retention| retention.0);
+        let marked_past = past.slots.min(MARKED_PAST);
+        let overwritten = Marks::new(Slot(Slot::NOW.0 - marked_past), marked_past + span);
+        Depot {
+            number,
+            scanners,
+            past,
+            present,
+            longest_life,
+            inserted: Marks::new(Slot::NOW, span),
+            overwritten,
+        }
+    }
+
+    /// The slot whose time is about `age` before that of `now`, or else the first.
+    pub fn slot_before(&self, now: Slot, age: Duration) -> Slot {
+        let elapsed = Duration::from_nanos(((now.0 - Slot::NOW.0) as f64 * self.present.gap_nanos) as u64);
+        match age.checked_sub(elapsed) {
+            None => Slot(now.0 - self.present.slots_in(age)),
+            Some(rest) => Slot(Slot::NOW.0 - self.past.slots_in(rest).min(self.past.slots)),
+        }
     }
 
     pub fn slots(&self) -> Range<Slot> {
@@ -89,7 +119,8 @@ impl Depot {
         }
         if fraction(dice) < traffic.late {
             let oldest = self.past.origin_nanos - (self.past.slots as f64 * self.past.gap_nanos) as u64;
-            let limit = traffic.late_by.map_or(origin + elapsed - oldest, |limit| limit.as_nanos() as u64);
+            let age = (origin + elapsed - oldest).min(self.longest_life.as_nanos() as u64);
+            let limit = traffic.late_by.map_or(age, |limit| limit.as_nanos() as u64);
             return Some((origin + elapsed).saturating_sub((fraction(mix(dice, 0)) * limit as f64) as u64));
         }
         let odd_clocks = traffic.stuck_clocks + traffic.ahead_clocks + traffic.backward_clocks;

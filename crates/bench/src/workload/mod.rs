@@ -8,6 +8,7 @@ mod depot;
 mod layout;
 mod marks;
 mod record;
+mod retention;
 
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
@@ -18,10 +19,11 @@ use rightlink_wire::{Op, Scan, Write};
 
 use crate::args::{Args, Traffic};
 pub use check::{Check, Progress};
-use check::{Expected, Known};
+use check::{Expected, Fate, Known};
 use depot::{Depot, Era, Slot, fraction};
 pub(crate) use record::MIN_VALUE_BYTES;
 use record::{Edition, mix};
+use retention::Retention;
 
 /// How far apart scanners' clocks are.
 pub const CLOCK_SKEW: Duration = Duration::from_millis(50);
@@ -30,6 +32,8 @@ const RECENT: Duration = Duration::from_secs(1);
 const MIN_RECENT_SLOTS: u64 = 64;
 const SHORT_SCAN_ROWS: u32 = 20;
 const LONG_SCAN_ROWS: u32 = 2000;
+/// Under retention, the share of lookups that ask for a record which must be gone.
+const OVERDUE_LOOKUPS: f64 = 0.01;
 const HOT_KEYS: u64 = 4;
 /// The preloaded records are dated as if they had come in at Tollgate's own rate.
 const PAST_INSERTS_PER_SECOND: f64 = 150_000.0;
@@ -50,6 +54,7 @@ impl Kind {
 pub struct Workload {
     depots: Vec<Depot>,
     traffic: Traffic,
+    retention: Option<Retention>,
     /// Marks this run's overwrites. Unlike all else it is random even with a seed.
     signature: u32,
 }
@@ -77,7 +82,8 @@ impl Workload {
     pub fn new(args: &Args) -> Workload {
         let shard = args.large.shard;
         let seed = args.seed.unwrap_or_else(|| fastrand::u64(..));
-        let origin = match args.seed {
+        let retention = args.retention.map(Retention);
+        let origin = match args.seed.filter(|_| retention.is_none()) {
             Some(seed) => SEEDED_EPOCH + Duration::from_secs(mix(seed, 0) % (365 * 86_400)),
             None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or(SEEDED_EPOCH),
         };
@@ -102,11 +108,12 @@ impl Workload {
                 origin_nanos: (origin + args.large.later_by).as_nanos() as u64,
                 gap_nanos: args.duration.as_nanos() as f64 / operations[index].max(1) as f64,
             };
-            Depot::new(number, scanners[index], past, present)
+            Depot::new(number, scanners[index], past, present, retention)
         };
         Workload {
             depots: (1..=args.depots).map(depot).collect(),
             traffic: args.traffic.clone(),
+            retention,
             signature: fastrand::u32(1..),
         }
     }
@@ -138,11 +145,13 @@ impl Workload {
         let (index, slot) = (scanner.depot, scanner.next);
         let (kind, mut rng) = self.advance(scanner);
         let depot = &self.depots[index];
+        let oldest =
+            self.retention.map_or(depot.slots().start, |retention| retention.oldest_live(depot, slot));
         let hot = (rng.f64() < self.traffic.hot_keys && depot.past.slots > 0)
             .then(|| Slot(Slot::NOW.0 - rng.u64(1..=HOT_KEYS.min(depot.past.slots))));
         if kind == Kind::Insert {
             let overwrites = rng.f64() < self.traffic.overwrites;
-            return match hot.or_else(|| overwrites.then(|| recent(depot, slot, &mut rng)).flatten()) {
+            return match hot.or_else(|| overwrites.then(|| recent(depot, oldest..slot, &mut rng)).flatten()) {
                 Some(target) => {
                     self.put(index, target, Edition(u64::from(self.signature) << 32 | slot.0 & 0xFFFF_FFFF))
                 }
@@ -150,13 +159,13 @@ impl Workload {
             };
         }
         let old = rng.f64() < self.traffic.old_reads;
-        let target = hot.or_else(|| old.then(|| self.any_age(depot, slot, &mut rng)).flatten());
+        let target = hot.or_else(|| old.then(|| self.any_age(depot, oldest..slot, &mut rng)).flatten());
         // A depot that has no record yet is asked for one that does not exist.
-        let target = target.or_else(|| recent(depot, slot, &mut rng)).unwrap_or(slot);
+        let target = target.or_else(|| recent(depot, oldest..slot, &mut rng)).unwrap_or(slot);
         match kind {
             Kind::Scan if rng.f64() < self.traffic.long_scans => self.scan(index, target, LONG_SCAN_ROWS),
             Kind::Scan => self.scan(index, target, SHORT_SCAN_ROWS),
-            _ => self.get(index, target),
+            _ => self.get_overdue(index, slot, &mut rng).unwrap_or_else(|| self.get(index, target)),
         }
     }
 
@@ -195,10 +204,12 @@ impl Workload {
     }
 
     /// Every record is about as likely as any other, whether it was preloaded or not.
-    fn any_age(&self, depot: &Depot, now: Slot, rng: &mut Rng) -> Option<Slot> {
-        let inserted = (now.0 - Slot::NOW.0) as f64 * self.inserts_per_slot();
-        let in_past = rng.f64() * (depot.past.slots as f64 + inserted) < depot.past.slots as f64;
-        pick(depot, if in_past { depot.slots().start..Slot::NOW } else { Slot::NOW..now }, rng)
+    fn any_age(&self, depot: &Depot, live: Range<Slot>, rng: &mut Rng) -> Option<Slot> {
+        let divide = live.start.max(Slot::NOW);
+        let preloaded = (divide.0 - live.start.0) as f64;
+        let inserted = (live.end.0 - divide.0) as f64 * self.inserts_per_slot();
+        let in_past = rng.f64() * (preloaded + inserted) < preloaded;
+        pick(depot, if in_past { live.start..divide } else { divide..live.end }, rng)
     }
 
     fn inserts_per_slot(&self) -> f64 {
@@ -218,6 +229,16 @@ impl Workload {
         Task { op: Op::Get { key: key.to_bytes() }, check: Check::value(depot, expected) }
     }
 
+    /// Now and then, a lookup of a record that must have expired.
+    fn get_overdue(&self, index: usize, now: Slot, rng: &mut Rng) -> Option<Task> {
+        let depot = &self.depots[index];
+        let overdue = self.retention.filter(|_| rng.f64() < OVERDUE_LOOKUPS)?.overdue(depot, now);
+        let slot = pick(depot, overdue.clone(), rng).filter(|slot| overdue.contains(slot))?;
+        let (key, on_time) = depot.key(slot, &self.traffic);
+        let check = Check::value(index, Expected { key, known: Fate::Expired });
+        on_time.then(|| Task { op: Op::Get { key: key.to_bytes() }, check })
+    }
+
     fn scan(&self, index: usize, slot: Slot, rows: u32) -> Task {
         let depot = &self.depots[index];
         let (key, on_time) = depot.key(slot, &self.traffic);
@@ -234,12 +255,13 @@ impl Workload {
 }
 
 /// A record of the last second. If the run has inserted none, the end of the preload stands in.
-fn recent(depot: &Depot, now: Slot, rng: &mut Rng) -> Option<Slot> {
+fn recent(depot: &Depot, live: Range<Slot>, rng: &mut Rng) -> Option<Slot> {
     let before = |end: Slot, era: &Era| {
-        let slots = ((RECENT.as_nanos() as f64 / era.gap_nanos) as u64).max(MIN_RECENT_SLOTS);
-        Slot(end.0.saturating_sub(slots)).max(depot.slots().start)..end
+        let slots = era.slots_in(RECENT).max(MIN_RECENT_SLOTS);
+        Slot(end.0.saturating_sub(slots)).max(live.start)..end
     };
-    pick(depot, before(now, &depot.present), rng).or_else(|| pick(depot, before(Slot::NOW, &depot.past), rng))
+    pick(depot, before(live.end, &depot.present), rng)
+        .or_else(|| pick(depot, before(Slot::NOW, &depot.past), rng))
 }
 
 /// An acknowledged record at or just after a random slot in the range.

@@ -6,6 +6,8 @@
 //! value   edition, masked (8)  noise that follows from the key, the edition and the length
 //! ```
 
+use std::time::Duration;
+
 use bytes::Bytes;
 
 pub const KEY_BYTES: usize = 30;
@@ -41,6 +43,11 @@ impl Key {
     /// `None` for a key that no run of the generator made.
     pub fn recognise(bytes: &[u8]) -> Option<Key> {
         Some(Key(bytes.try_into().ok()?)).filter(|key| key.0[CHECKSUM_AT..] == letters(key.hash() as u32))
+    }
+
+    /// Since 1970.
+    pub fn time(&self) -> Duration {
+        Duration::from_micros(u64::from_be_bytes(self.0[4..12].try_into().expect("eight bytes")))
     }
 
     pub fn to_bytes(self) -> Bytes {

@@ -5,6 +5,7 @@
 
 mod bad_input;
 mod commands;
+mod expiry;
 mod failures;
 mod growth;
 mod split_storm;

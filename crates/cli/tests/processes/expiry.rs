@@ -1,0 +1,111 @@
+//! Records leave, by command and by retention, and the tree shrinks behind them.
+
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use rightlink_client::ScanKey;
+
+use crate::support::*;
+
+const HOUR: u64 = 3_600_000_000;
+
+fn micros_now() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64
+}
+
+fn records(keys: impl IntoIterator<Item = Bytes>) -> Records {
+    keys.into_iter().map(|key| (key.clone(), value_of(&key))).collect()
+}
+
+/// So many records for each of eight depots, from this time on.
+fn scans(from: u64, each: u64) -> Records {
+    records((1..=8).flat_map(|depot| (0..each).map(move |n| ScanKey::new(depot, from + n, "P").encode())))
+}
+
+async fn until_it_holds(cluster: &Cluster, expected: &Records) {
+    // Not by `check`, which holds retention back while it reads.
+    let count = || cluster.run("scan").succeeds().lines().count();
+    until("the old records expired", || count() <= expected.len()).await;
+    assert_holds_exactly(cluster, expected).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_range_delete_spares_its_neighbours_and_an_emptied_tree_shrinks_to_one_node_a_level() {
+    let cluster = Cluster::up(5, "--leaf-records 8 --fanout 8");
+    let load = Load::start(&cluster, 32, 8).await;
+    until("edges have moved", || cluster.counter("handoffs") >= 8).await;
+    load.advance(5_000).await;
+    let mut expected = load.finish().await;
+    // Scanners expect to read what they wrote, so they go on only beside the range, up to its very fence.
+    let load = Load::start(&cluster, 32, 2).await;
+    cluster.run("delete --from 3 --to 7").succeeds();
+    until("the emptied nodes are being absorbed", || cluster.counter("merges") > 0).await;
+    expected.extend(load.finish().await);
+    expected.retain(|key, _| !(3..7).contains(&ScanKey::decode(key).unwrap().depot));
+    assert_holds_exactly(&cluster, &expected).await;
+    let depth = cluster.converged().await["depth"].as_u64().unwrap();
+    assert!(depth >= 4);
+
+    cluster.run("delete --from 9 --to 2").fails(2, "Nothing was removed");
+    cluster.run("delete --from 0").succeeds();
+    let nodes = || -> u64 {
+        let status = cluster.status();
+        let groups = status["group_details"].as_array().unwrap().iter();
+        groups.flat_map(|group| group["nodes_by_level"].as_array()).flatten().flat_map(|n| n.as_u64()).sum()
+    };
+    until("one node was left on each level", || nodes() == depth).await;
+    let report = cluster.converged().await;
+    assert!(report["records"] == 0 && report["depth"] == depth, "{report}");
+
+    let load = Load::start(&cluster, 32, 8).await;
+    load.advance(2_000).await;
+    assert_holds_exactly(&cluster, &load.finish().await).await;
+    cluster.converged().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn retention_removes_exactly_the_old_dated_records_and_a_stale_replica_brings_none_back() {
+    let cluster = Cluster::up(3, "--leaf-records 8 --fanout 16");
+    let (client, now) = (cluster.client().await, micros_now());
+    let old = scans(now - 9 * HOUR, 500);
+    let mut kept = scans(now - 7 * HOUR, 100);
+    // Too short to be dated, though they sort among the old records.
+    kept.extend(records([ScanKey::bound(2, Some(now - 9 * HOUR + 250)), ScanKey::bound(5, None)]));
+    kept.extend(records([Bytes::from("not a scan at all"), ScanKey::new(4, now + HOUR, "P").encode()]));
+    put_all(&client, &old).await;
+    put_all(&client, &kept).await;
+    assert_eq!(cluster.converged().await["records"], old.len() + kept.len());
+
+    cluster.local.kill(&[0]).unwrap();
+    cluster.run("set retention 8h").succeeds();
+    until_it_holds(&cluster, &kept).await;
+    // A late upload is taken like any other write, and expires in its turn.
+    put_all(&client, &scans(now - 10 * HOUR, 3)).await;
+    until_it_holds(&cluster, &kept).await;
+
+    // With retention off, nothing would remove a record a second time.
+    cluster.run("set retention off").succeeds();
+    cluster.local_command("up").succeeds();
+    until("every group has three replicas", || cluster.status()["groups_under_replicated"] == 0).await;
+    assert_eq!(cluster.converged().await["records"], kept.len());
+    cluster.local.kill(&[1]).unwrap();
+    assert_holds_exactly(&cluster, &kept).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn under_retention_the_benchmark_finds_live_records_there_and_old_ones_gone() {
+    let cluster = Cluster::up(3, "--leaf-records 16 --fanout 16 --cache-mb 1");
+    let bench = || {
+        let words = "bench --rate 3000 --clients 32 --depots 8 --duration 16s --retention 2s --json";
+        cluster.run(words).json()
+    };
+    // Nothing expires yet, and the benchmark must notice.
+    let report = bench();
+    assert!(report["wrong_examples"][0].as_str().unwrap().contains("expired long ago"), "{report}");
+
+    cluster.run("set retention 2s").succeeds();
+    let report = bench();
+    assert!(report["wrong_answers"] == 0 && report["errors"] == 0, "{report}");
+    until_it_holds(&cluster, &Records::new()).await;
+    cluster.converged().await;
+}
