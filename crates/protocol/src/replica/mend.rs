@@ -1,7 +1,7 @@
 //! The upkeep of a replica's pages: finding damaged ones, replacing them from a peer, and rewriting leaves
 //! that are spread over too many.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rightlink_tree::{Fences, Key, Level, Point, Records};
@@ -40,8 +40,8 @@ pub enum MendMessage {
 
 #[derive(Default)]
 pub struct Mender {
-    /// The damaged pages that this replica's leaves need.
-    wounds: BTreeMap<PageId, Wound>,
+    /// By damaged page, and the low key of a leaf that needs it. The parts of a split leaf share pages.
+    wounds: BTreeMap<(PageId, Key), Wound>,
     /// The machine's damaged pages that have been looked for among this replica's leaves.
     looked_for: Vec<PageId>,
     untidy: VecDeque<Key>,
@@ -49,7 +49,7 @@ pub struct Mender {
 }
 
 struct Wound {
-    /// Of the first leaf that uses the page.
+    /// Of the leaf when the damage was found. It may have split since.
     fences: Fences,
     /// What had been applied when the damage was found.
     since: Index,
@@ -66,7 +66,7 @@ struct Scrub {
 
 impl Mender {
     pub fn damaged(&self) -> usize {
-        self.wounds.len()
+        self.wounds.keys().map(|(page, _)| page).collect::<BTreeSet<_>>().len()
     }
 
     pub fn tidy(&mut self, leaves: Vec<NodeKey>) {
@@ -84,7 +84,8 @@ impl Mender {
             .members()
             .filter(|&member| core.mates.live(member, env).is_some())
             .collect();
-        for (&page, wound) in self.wounds.iter().filter(|(_, wound)| wound.cure.is_none()).take(MENDS_AT_ONCE)
+        for (&(page, _), wound) in
+            self.wounds.iter().filter(|(_, wound)| wound.cure.is_none()).take(MENDS_AT_ONCE)
         {
             if let Some(&peer) = env.rng.choice(&peers) {
                 let want = MendMessage::Want { page, fences: wound.fences.clone(), since: wound.since };
@@ -112,19 +113,17 @@ impl Mender {
 
     fn find_wounds(&mut self, core: &mut Core, env: &mut Env) {
         let damaged = env.pages.damaged();
-        self.wounds.retain(|page, _| damaged.contains(page));
+        self.wounds.retain(|(page, _), _| damaged.contains(page));
         if damaged.iter().eq(&self.looked_for) {
             return;
         }
         self.looked_for = damaged.iter().copied().collect();
-        let (since, mut found) = (core.consensus.applied().index, BTreeMap::new());
+        let since = core.consensus.applied().index;
         for node in core.state.nodes.iter() {
             for page in node.leaf().into_iter().flat_map(Leaf::pages).filter(|page| damaged.contains(page)) {
-                found.entry(page).or_insert_with(|| node.fences().clone());
+                let wound = Wound { fences: node.fences().clone(), since, cure: None };
+                self.wounds.entry((page, wound.fences.low.clone())).or_insert(wound);
             }
-        }
-        for (page, fences) in found {
-            self.wounds.entry(page).or_insert(Wound { fences, since, cure: None });
         }
     }
 
@@ -139,8 +138,10 @@ impl Mender {
                 }
             }
             MendMessage::Records { page, fences, as_of, records } => {
-                if let Some(wound) =
-                    self.wounds.get_mut(&page).filter(|wound| wound.fences == fences && as_of >= wound.since)
+                if let Some(wound) = self
+                    .wounds
+                    .get_mut(&(page, fences.low.clone()))
+                    .filter(|wound| wound.fences == fences && as_of >= wound.since)
                 {
                     wound.cure.get_or_insert((as_of, records));
                 }
@@ -150,7 +151,8 @@ impl Mender {
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
         let applied = core.consensus.applied().index;
-        self.wounds.retain(|&page, wound| {
+        let mut treated = BTreeSet::new();
+        self.wounds.retain(|&(page, _), wound| {
             let nodes = &mut core.state.nodes;
             let uses_page = |node: &&Node| node.leaf().is_some_and(|leaf| leaf.pages().any(|id| id == page));
             let hurt: Vec<&Node> = nodes.overlapping(Level::LEAF, &wound.fences).filter(uses_page).collect();
@@ -173,13 +175,16 @@ impl Mender {
                     None => leaf.flatten(),
                 });
             }
-            // Another leaf that shares the page will find it damaged again.
+            treated.insert(page);
+            false
+        });
+        treated.retain(|page| !self.wounds.keys().any(|(open, _)| open == page));
+        for page in treated {
             env.pages.write_off(page);
             env.counters.pages_repaired += 1;
             env.moments |= Moment::PageMended;
             self.looked_for.clear();
-            false
-        });
+        }
     }
 }
 

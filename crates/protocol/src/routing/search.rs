@@ -42,6 +42,8 @@ pub struct Search {
     asking: Option<Asking>,
     /// Groups that a survey named, and that did not have the key.
     surveyed: Vec<GroupId>,
+    /// Every lead was spent, and a survey found nobody who has the key.
+    unclaimed: bool,
     /// The steps that carried the write and have not been answered with a clear no.
     maybe_applied: Vec<u32>,
     pub forwards: u32,
@@ -75,6 +77,7 @@ impl Search {
             step: 0,
             asking: None,
             surveyed: Vec::new(),
+            unclaimed: false,
             maybe_applied: Vec::new(),
             forwards: 0,
             root_restarts: 0,
@@ -104,7 +107,7 @@ impl Search {
     pub fn advance(&mut self, id: SearchId, guide: &mut Guide<'_>) -> Next {
         self.asking = None;
         if guide.env.now - self.began >= GIVE_UP {
-            return self.fail(FailureKind::Busy, "the key's group could not be reached in time".into(), None);
+            return self.give_up(guide);
         }
         let lead = match self.choose_lead(guide) {
             Ok(lead) => lead,
@@ -117,6 +120,14 @@ impl Search {
             }
             Target::Seeking => Next::Stall,
             Target::Down => self.refuse(group, lead.as_ref(), guide.env),
+        }
+    }
+
+    fn give_up(&self, guide: &mut Guide<'_>) -> Next {
+        // With no fact that names the dead group, only the survey's silence can show that the range is down.
+        match self.unclaimed.then(|| guide.survey.absentee(guide.env)).flatten() {
+            Some(group) => self.refuse(group, None, guide.env),
+            None => self.fail(FailureKind::Busy, "the key's group could not be reached in time".into(), None),
         }
     }
 
@@ -143,7 +154,10 @@ impl Search {
                 Ok(Some(fact))
             }
             _ if lead.is_some() => Ok(lead),
-            _ => Err(self.restart(guide.env)),
+            _ => {
+                self.unclaimed = true;
+                Err(self.restart(guide.env))
+            }
         }
     }
 

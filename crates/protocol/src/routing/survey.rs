@@ -74,6 +74,11 @@ impl Survey {
         self.unanswered.iter().any(|&group| env.leader_of(group) != Target::Down)
     }
 
+    /// A group that the survey could not ask. A key that nobody else holds is probably there.
+    pub fn absentee(&self, env: &mut Env) -> Option<GroupId> {
+        self.unanswered.iter().copied().find(|&group| env.leader_of(group) == Target::Down)
+    }
+
     pub fn handle_extents(&mut self, group: GroupId, extents: Vec<(Level, Fences)>) {
         if self.unanswered.remove(&group) {
             // If it dies again, that is a new cause.
