@@ -59,3 +59,14 @@ of the newest term. It could not catch up without one anyway.
 The cluster's clock is saved only by checkpoints, and a machine with no writes took none. After a restart of all machines
 the clock resumed from the last write. A client keeps the highest stamp that it has heard, and a leader refuses one that
 is more than a minute ahead. Found by reading. Fix: a checkpoint at least every 20 seconds.
+
+## A damaged page under a moving edge was never mended
+
+- **Symptom.** After its `pages` file was truncated under load, a node still had unreadable leaves a minute later.
+  With no load, 3,272 damaged pages were mended in a few seconds. No answer was wrong.
+- **Found by** `rightlink-torture --duration 90s`, seeds 2 and 3, and seed 5 with `--nodes 3`.
+- **Cause.** There were two. A cold right edge hands its pages to every leaf that splits off it (one page had 140 such
+  leaves), and they were mended one at a time. With that fixed, a few pages still stayed damaged: the replica kept asking
+  for the leaf's old fences, and a peer answers only if it holds them all, which it does not once the edge has moved.
+- **Fix.** Every leaf that shares a page is mended at once, and a wound that gets no answer is measured again. The
+  second cause was found by reading. The three runs failed without its fix and passed with it.

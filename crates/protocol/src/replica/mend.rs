@@ -21,6 +21,9 @@ const REST_FACTOR: u32 = 10;
 const TIDIES_A_TICK: usize = 32;
 const MAX_UNTIDY: usize = 1 << 16;
 const MENDS_AT_ONCE: usize = 32;
+/// No peer can answer for fences of which a part has since moved to another group. So a wound that has been
+/// asked about this often is measured again.
+const MAX_ASKS: u8 = 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MendMessage {
@@ -53,6 +56,7 @@ struct Wound {
     fences: Fences,
     /// What had been applied when the damage was found.
     since: Index,
+    asks: u8,
     /// A peer's records, waiting until this replica has applied as much as that peer had.
     cure: Option<(Index, Arc<Records>)>,
 }
@@ -85,9 +89,10 @@ impl Mender {
             .filter(|&member| core.mates.live(member, env).is_some())
             .collect();
         for (&(page, _), wound) in
-            self.wounds.iter().filter(|(_, wound)| wound.cure.is_none()).take(MENDS_AT_ONCE)
+            self.wounds.iter_mut().filter(|(_, wound)| wound.cure.is_none()).take(MENDS_AT_ONCE)
         {
             if let Some(&peer) = env.rng.choice(&peers) {
+                wound.asks += 1;
                 let want = MendMessage::Want { page, fences: wound.fences.clone(), since: wound.since };
                 core.send(peer, ReplicaMessage::Mend(want), env);
             }
@@ -114,14 +119,16 @@ impl Mender {
     fn find_wounds(&mut self, core: &mut Core, env: &mut Env) {
         let damaged = env.pages.damaged();
         self.wounds.retain(|(page, _), _| damaged.contains(page));
-        if damaged.iter().eq(&self.looked_for) {
+        let before = self.wounds.len();
+        self.wounds.retain(|_, wound| wound.cure.is_some() || wound.asks < MAX_ASKS);
+        if self.wounds.len() == before && damaged.iter().eq(&self.looked_for) {
             return;
         }
         self.looked_for = damaged.iter().copied().collect();
         let since = core.consensus.applied().index;
         for node in core.state.nodes.iter() {
             for page in node.leaf().into_iter().flat_map(Leaf::pages).filter(|page| damaged.contains(page)) {
-                let wound = Wound { fences: node.fences().clone(), since, cure: None };
+                let wound = Wound { fences: node.fences().clone(), since, asks: 0, cure: None };
                 self.wounds.entry((page, wound.fences.low.clone())).or_insert(wound);
             }
         }
