@@ -62,6 +62,9 @@ pub struct Traffic {
     /// How unevenly busy the depots are. With 0 they are all alike
     #[arg(long, value_name = "EXPONENT", default_value_t = 0.99)]
     pub zipf: f64,
+    /// The busiest depot. The following ones are the next busiest, and depot 1 follows the last
+    #[arg(long, value_name = "DEPOT", default_value_t = 1)]
+    pub busiest: u32,
     /// Of the inserts, those that overwrite a recent key instead
     #[arg(long, value_name = "SHARE", default_value_t = 0.01, value_parser = share)]
     pub overwrites: f64,
@@ -150,6 +153,9 @@ impl Args {
         let traffic = &self.traffic;
         if !(0.0..=2.0).contains(&traffic.zipf) {
             return Err("--zipf must be between 0 and 2");
+        }
+        if !(1..=self.depots).contains(&traffic.busiest) {
+            return Err("--busiest must be between 1 and --depots");
         }
         if traffic.stuck_clocks + traffic.ahead_clocks + traffic.backward_clocks > 1.0 {
             return Err("the shares of stuck, ahead and backward clocks add up to more than 1");

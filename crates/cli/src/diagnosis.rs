@@ -171,6 +171,8 @@ mod tests {
             load: 0,
         };
         Presence::Up(Box::new(MachineStatus {
+            busy: 0.0,
+            handicap: 1.0,
             machine,
             roster_edition: 1,
             replicas: vec![replica],

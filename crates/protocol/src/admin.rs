@@ -105,6 +105,9 @@ pub struct MachineStatus {
     pub cache_bytes: u64,
     pub disk_full: bool,
     pub time_of_day: TimeOfDay,
+    /// The share of the time in which its thread has work, and by how much its requests weigh more for that.
+    pub busy: f32,
+    pub handicap: f32,
     pub counters: Counters,
 }
 
@@ -173,6 +176,12 @@ pub struct Counters {
     pub expiries: u64,
     pub posts: u64,
     pub handoffs: u64,
+    /// The size of the nodes that were handed off.
+    pub handoff_bytes: u64,
+    /// The sessions whose write ids went with them.
+    pub handoff_sessions: u64,
+    /// Requests that waited here for a leaf which was on its way to another group.
+    pub waits_for_handoff: u64,
     pub relays_sent: u64,
     pub envelopes_sent: u64,
     pub elections_won: u64,

@@ -10,7 +10,7 @@ use crate::admin::{Chore, Counters};
 use crate::clock::Clock;
 use crate::dated::TimeOfDay;
 use crate::health::Health;
-use crate::load::Loads;
+use crate::load::{Gauge, Loads};
 use crate::message::Message;
 use crate::peers::Peers;
 use crate::persist::{Cache, Log, Pages};
@@ -40,6 +40,7 @@ pub struct Env {
     pub peers: Peers,
     pub whereabouts: Whereabouts,
     pub loads: Loads,
+    pub gauge: Gauge,
 
     pub log: Log,
     pub pages: Pages,

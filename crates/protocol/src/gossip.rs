@@ -42,7 +42,7 @@ impl Gossiper {
     pub fn tick(&mut self, neighbours: &[MachineId], digest: impl FnOnce() -> Option<u64>, env: &mut Env) {
         self.ticks += 1;
         if !neighbours.is_empty() && self.ticks.is_multiple_of(TICKS_A_RUMOUR) {
-            env.loads.expire(env.clock.read(env.now));
+            env.loads.expire(env.me, env.clock.read(env.now));
             let neighbour = neighbours[(self.ticks / TICKS_A_RUMOUR) as usize % neighbours.len()];
             let loads = env.loads.sample(env.me, &mut env.rng);
             env.send(

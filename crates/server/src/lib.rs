@@ -14,6 +14,7 @@
 //! Read `server` for how a machine starts, then `driver` for one turn of its loop.
 
 mod address;
+mod busy;
 mod call;
 mod clients;
 mod directory;

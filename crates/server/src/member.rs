@@ -14,6 +14,7 @@ use rightlink_protocol::{
 use rightlink_wire::Request;
 
 use crate::ServerError;
+use crate::busy::BusyMeter;
 use crate::clients::Clients;
 use crate::identity::Identity;
 use crate::mailbox::Mailbox;
@@ -35,6 +36,7 @@ pub struct Member {
     disk: Disk,
     /// The instant that the machine knows as [`Time::ZERO`].
     epoch: Instant,
+    busy: BusyMeter,
     effects: Vec<Effect>,
 }
 
@@ -60,7 +62,7 @@ impl Member {
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();
         let peers = Peers::new(epoch, Me { cluster, machine: id, address }, registry, driver);
-        Ok(Member { machine, peers, disk, epoch, effects: Vec::new() })
+        Ok(Member { machine, peers, disk, epoch, busy: BusyMeter::new(epoch), effects: Vec::new() })
     }
 
     pub fn time(&self, now: Instant) -> Time {
@@ -110,6 +112,9 @@ impl Member {
     pub fn act(&mut self, now: Instant, clients: &mut Clients) -> Option<Instant> {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.machine.handle_time_of_day(TimeOfDay(since_1970.as_micros() as u64));
+        if let Some(share) = self.busy.read(now) {
+            self.machine.handle_busy(share);
+        }
         let due = self.machine.poll(self.time(now), &mut self.effects);
         for effect in self.effects.extract_if(.., |effect| !matches!(effect, Effect::Reply(..))) {
             match effect {

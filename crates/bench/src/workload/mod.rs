@@ -63,6 +63,7 @@ pub struct Workload {
 #[derive(Clone, Copy, Debug)]
 pub struct Scanner {
     depot: usize,
+    is_at_busiest_depot: bool,
     next: Slot,
     clock_behind_nanos: u64,
 }
@@ -74,7 +75,7 @@ pub struct Task {
 
 impl Scanner {
     pub fn is_at_busiest_depot(&self) -> bool {
-        self.depot == 0
+        self.is_at_busiest_depot
     }
 }
 
@@ -88,9 +89,11 @@ impl Workload {
             None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or(SEEDED_EPOCH),
         };
         let rate = args.rate as f64 / f64::from(shard.count);
-        let shares = layout::zipf_shares(args.depots, args.traffic.zipf);
-        let scanners = layout::scanners(shard.part_of(args.clients), &shares);
+        let mut shares = layout::zipf_shares(args.depots, args.traffic.zipf);
+        // The past is the same whichever depot is busy now, so that later runs can read one preload.
         let records = layout::apportion(args.past_records(), &shares);
+        shares.rotate_right(args.traffic.busiest as usize - 1);
+        let scanners = layout::scanners(shard.part_of(args.clients), &shares);
         let operations = layout::apportion((rate * args.duration.as_secs_f64()) as u64, &shares);
         let depot = |number: u32| {
             let index = number as usize - 1;
@@ -120,9 +123,11 @@ impl Workload {
 
     /// In the order of their depots.
     pub fn scanners(&self) -> impl Iterator<Item = Scanner> {
-        self.depots.iter().enumerate().flat_map(|(index, depot)| {
+        let busiest = self.traffic.busiest;
+        self.depots.iter().enumerate().flat_map(move |(index, depot)| {
             (0..depot.scanners).map(move |turn| Scanner {
                 depot: index,
+                is_at_busiest_depot: depot.number == busiest,
                 next: Slot(Slot::NOW.0 + turn),
                 clock_behind_nanos: mix(depot.present.seed ^ 2, turn) % CLOCK_SKEW.as_nanos() as u64,
             })

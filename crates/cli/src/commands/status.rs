@@ -54,6 +54,10 @@ fn to_json(census: &Census) -> Value {
             "replicas": sum(|_| 1),
             "load": sum(|replica| replica.load),
             "leads": sum(|replica| replica.serving.into()),
+            "load": sum(|replica| replica.load),
+            "busy": presence.status().map(|status| status.busy),
+            "handicap": presence.status().map(|status| status.handicap),
+            "interior_nodes": sum(|replica| replica.nodes.iter().skip(1).sum()),
             "cache_bytes": presence.status().map(|status| status.cache_bytes),
             "counters": presence.status().map(|status| &status.counters),
         })

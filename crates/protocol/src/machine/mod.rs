@@ -92,6 +92,7 @@ impl Machine {
             peers: Default::default(),
             whereabouts: Default::default(),
             loads: Default::default(),
+            gauge: Default::default(),
             log,
             pages,
             cache: Cache::new(cache_bytes),
@@ -280,6 +281,12 @@ impl Machine {
     /// What the machine's wall clock shows, however wrong. Until it is first called, nothing expires.
     pub fn handle_time_of_day(&mut self, reading: TimeOfDay) {
         self.env.time_of_day = reading;
+    }
+
+    /// The driver's measure, about once a second, of the share of the time in which this machine's thread
+    /// had work to do. A machine that is never told is taken to be as strong as any.
+    pub fn handle_busy(&mut self, share: f32) {
+        self.env.gauge.handle_busy(share, &self.env.loads);
     }
 
     /// Does the work that is due, appends the effects, and returns when it next wants to be polled.

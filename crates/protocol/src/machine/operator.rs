@@ -107,6 +107,8 @@ impl Machine {
             cache_bytes: self.env.cache.bytes() as u64,
             disk_full: self.env.health.disk_full,
             time_of_day: self.env.time_of_day,
+            busy: self.env.gauge.burden.busy,
+            handicap: self.env.gauge.burden.handicap,
             counters: self.env.counters.clone(),
         }
     }

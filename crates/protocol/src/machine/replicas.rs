@@ -181,6 +181,8 @@ impl Replicas {
             self.checkpoints.remove_group(replica.into_state().nodes);
             self.dropped.insert(group);
         }
+        env.gauge.weigh(env.now, self.iter().map(|replica| replica.core().state.nodes.total().bytes).sum());
+        env.gauge.burden.rate = env.loads.rate_of(env.me);
         self.iter_mut().for_each(|replica| replica.tick(env));
     }
 

@@ -277,6 +277,9 @@ impl Shipment {
             };
             let (Outgoing { number, forwarding }, sessions) =
                 (outgoing.clone(), state.ledger.sessions.clone());
+            env.counters.handoff_bytes += Run { level: forwarding.level, fences: forwarding.fences.clone() }
+                .bytes_in(&state.nodes) as u64;
+            env.counters.handoff_sessions += sessions.stamps().len() as u64;
             *self = Shipment::Packed {
                 parcel: Box::new(Parcel { giver, number, forwarding, nodes, sessions }),
                 sent_at: None,

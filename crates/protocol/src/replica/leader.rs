@@ -103,7 +103,7 @@ impl Leader {
             return env.answer(query, refusal);
         }
         if let (Ask::Op(op), Some((_, point))) = (&query.ask, place) {
-            self.balancer.count(point, matches!(op, Op::Write { .. }), &core.state.nodes);
+            self.balancer.count(point, matches!(op, Op::Write { .. }), &core.state.nodes, env);
         }
         match (&query.ask, place) {
             (Ask::Op(Op::Get { .. } | Op::Scan(_) | Op::Locate { .. }), _) => self.rounds.push(query),
@@ -156,6 +156,7 @@ impl Leader {
         let Some((level, point)) = query.ask.place() else { return env.answer(query, Answer::NotHere) };
         // Sent on at once, the query would reach the receiver before the leaf does.
         if core.state.nodes.covering(level, point).is_some() && env.now - query.arrived < HANDOFF_WAIT {
+            env.counters.waits_for_handoff += u64::from(env.now == query.arrived);
             return self.park(query, env);
         }
         let answer =
@@ -229,14 +230,10 @@ impl Leader {
         if !core.is_current() {
             return;
         }
-        let may_begin = !env.is_held(Chore::Moves) && membership::is_whole(core, env);
         match message {
             HandoffMessage::Offer(run, bid) => {
                 let group = core.state.group();
-                if may_begin
-                    && self.majority_has_room
-                    && bid.is_none_or(|bid| self.balancer.accepts(&bid, group, env))
-                {
+                if self.is_open(core, env) && bid.is_none_or(|bid| self.balancer.accepts(&bid, group, env)) {
                     self.courier.accept(run, from, group, env);
                 }
             }
@@ -252,6 +249,11 @@ impl Leader {
             }
             HandoffMessage::Taken(number) => self.courier.handle_taken(from.1, number, &mut self.proposals),
         }
+    }
+
+    /// Whether the group can take nodes from another.
+    fn is_open(&self, core: &Core, env: &Env) -> bool {
+        !env.is_held(Chore::Moves) && membership::is_whole(core, env) && self.majority_has_room
     }
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
@@ -285,7 +287,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
-        self.succession.tick(core, env);
+        self.succession.tick(self.balancer.is_stuck(env.now), core, env);
         if !core.consensus.leads() {
             return;
         }
@@ -305,7 +307,7 @@ impl Leader {
         if !env.is_held(Chore::Posts) {
             self.poster.tick(&core.state.nodes, env);
         }
-        for (run, receiver, bid) in self.balancer.tick(&core.state, env) {
+        for (run, receiver, bid) in self.balancer.tick(self.is_open(core, env), core, env) {
             self.courier.offer(run, receiver, Some(bid), &core.state.nodes, env);
         }
         if !env.is_held(Chore::Moves) && !self.proposals.is_backlog() {

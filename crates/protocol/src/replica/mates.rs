@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Core;
 use crate::dated::TimeOfDay;
 use crate::env::Env;
+use crate::load::Burden;
 use crate::peers::SILENCE;
 use crate::{Index, MachineId, Term, Time};
 
@@ -34,6 +35,7 @@ pub struct Standing {
     pub(super) fit_to_lead: bool,
     pub(super) disk_full: bool,
     time_of_day: TimeOfDay,
+    pub(super) burden: Burden,
     /// The generation of the sender's membership, and whether the receiver is in it.
     generation: u64,
     counts_you: bool,
@@ -51,6 +53,7 @@ impl Standing {
             fit_to_lead: env.health.is_fit(env.now),
             disk_full: env.health.disk_full,
             time_of_day: env.time_of_day,
+            burden: env.gauge.burden,
             generation: consensus.membership().generation,
             counts_you: consensus.membership().includes(mate),
         }

@@ -31,6 +31,7 @@ use self::snapshot::{Intake, SnapshotMessage};
 use crate::admin::ReplicaStatus;
 use crate::consensus::{Ballot, Consensus, Kind, Payload, Position, RaftMessage};
 use crate::env::Env;
+use crate::load::Burden;
 use crate::message::Message;
 use crate::ops::handoff::HandoffMessage;
 use crate::persist::checkpoint::{Checkpoint, Checkpoints, Row};
@@ -68,6 +69,11 @@ impl Core {
 
     fn send(&self, to: MachineId, message: ReplicaMessage, env: &mut Env) {
         env.send(to, Message::Replica(self.state.group(), message));
+    }
+
+    /// The figures of a member that is in touch.
+    fn burden_of(&self, member: MachineId, env: &Env) -> Option<Burden> {
+        if member == env.me { Some(env.gauge.burden) } else { Some(self.mates.live(member, env)?.burden) }
     }
 
     /// Whether a majority, counting this replica, is in touch and at least as able as `ability`.
@@ -297,6 +303,7 @@ impl Replica {
         let leads_in = consensus.leads().then(|| consensus.term());
         if let Some(leader) = self.leader.take_if(|leader| Some(leader.term) != leads_in) {
             self.election.defer(env);
+            env.loads.forget(self.core.state.group());
             leader.resign(self.outlook(env), env);
         }
         if leads_in.is_some() && self.leader.is_none() {
@@ -368,7 +375,7 @@ impl Replica {
             unposted: state.nodes.with_duties().len() as u64,
             handoffs: state.ledger.handoffs.outgoing().len() as u64,
             damaged_pages: self.mender.damaged() as u64,
-            load: env.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate),
+            load: env.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::{Ability, Core};
 use crate::env::Env;
+use crate::load::is_clear_gain;
 use crate::peers::SILENCE;
 use crate::{MachineId, Moment, Time};
 
@@ -13,6 +14,8 @@ const HAND_OVER_LIMIT: Duration = Duration::from_millis(150);
 const STEADY: Duration = Duration::from_secs(2);
 /// A successor may be this many entries behind.
 const NEAR: u64 = 64;
+/// Makes the test for keeping the lead a little easier than the one by which it came, so that it stays.
+const HOME_ADVANTAGE: f32 = 0.9;
 
 pub struct Succession {
     elected_at: Time,
@@ -31,7 +34,8 @@ impl Succession {
         now - self.elected_at >= SILENCE
     }
 
-    pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
+    /// `wants_relief` says that the group is too busy for this machine, and has no edge to give.
+    pub fn tick(&mut self, wants_relief: bool, core: &mut Core, env: &mut Env) {
         if self.has_settled(env.now) && !core.hears_majority(Ability::CatchingUp, env) {
             return core.consensus.follow(core.consensus.term(), None);
         }
@@ -43,18 +47,27 @@ impl Succession {
                 core.consensus.hand_over(None);
                 self.heir = self.heir.map(|(heir, _)| (heir, env.now + STEADY));
             }
-        } else if let Some(heir) = self.heir_due(core, env) {
+        } else if let Some(heir) =
+            self.heir_due(core, env).or_else(|| self.relief_due(wants_relief, core, env))
+        {
             self.handing_over_since = env.now;
             env.moments |= Moment::HandingOver;
             core.consensus.hand_over(Some(heir));
         }
     }
 
+    /// Writes wait during an attempt, so one that failed is not repeated at once.
+    fn relief_due(&self, wants_relief: bool, core: &Core, env: &Env) -> Option<MachineId> {
+        (wants_relief && env.now - self.handing_over_since >= STEADY).then(|| relief(core, env))?
+    }
+
     fn heir_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {
         let listed = env.roster.members_of(core.state.group());
         let fit = env.health.is_fit(env.now);
         let mut ahead = listed.iter().copied().take_while(|&member| !fit || member != env.me);
-        let heir = ahead.find(|&member| can_succeed(member, core, env));
+        let may_stay = fit && listed.contains(&env.me);
+        let heir = ahead
+            .find(|&member| can_succeed(member, core, env) && !(may_stay && is_too_busy(member, core, env)));
         let due = env.now + if fit { STEADY } else { Duration::ZERO };
         self.heir = heir.map(|heir| match self.heir {
             Some((same, since)) if same == heir && (fit || !env.health.retiring) => (heir, since),
@@ -62,6 +75,26 @@ impl Succession {
         });
         self.heir.filter(|&(_, due)| env.now >= due).map(|(heir, _)| heir)
     }
+}
+
+/// What this machine bears now, and what `member` would bear if it led the group.
+fn strains(member: MachineId, core: &Core, env: &Env) -> Option<(f32, f32)> {
+    let rate = env.loads.get(core.state.group())?.rate;
+    Some((env.gauge.burden.strain_with(0.0), core.burden_of(member, env)?.strain_with(rate)))
+}
+
+/// Whether `member` would only want to hand the lead back.
+fn is_too_busy(member: MachineId, core: &Core, env: &Env) -> bool {
+    strains(member, core, env).is_some_and(|(here, there)| is_clear_gain(there, here * HOME_ADVANTAGE))
+}
+
+/// A member that has clearly more time for the group.
+fn relief(core: &Core, env: &Env) -> Option<MachineId> {
+    let listed = env.roster.members_of(core.state.group()).iter().copied();
+    let able = listed.filter(|&member| member != env.me && can_succeed(member, core, env));
+    let strained = able.filter_map(|member| Some((member, strains(member, core, env)?)));
+    let gaining = strained.filter(|&(_, (here, there))| is_clear_gain(here, there));
+    gaining.min_by(|(_, (_, a)), (_, (_, b))| a.total_cmp(b)).map(|(member, _)| member)
 }
 
 fn can_succeed(member: MachineId, core: &Core, env: &Env) -> bool {

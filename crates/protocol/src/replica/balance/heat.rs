@@ -1,0 +1,182 @@
+//! Where a group's requests land, from a small sample of them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use rightlink_tree::{Fences, High, Key, Level, Point};
+
+use crate::Time;
+use crate::state::Nodes;
+
+const MEMORY: Duration = Duration::from_secs(2);
+const SAMPLES_A_SECOND: f32 = 512.0;
+/// In a burst, sampling thins out each time that a window has taken this many.
+const SAMPLES_A_BURST: u32 = 256;
+/// A spot is busy *now* if it was hit this lately, and *has been* if it was hit longer ago than this.
+const LATELY: Duration = Duration::from_millis(750);
+const LONG_AGO: Duration = Duration::from_millis(1250);
+const FEWEST_HITS: usize = 6;
+/// Writes go on arriving behind an edge for this long, since clients' clocks differ.
+const SKEW: Duration = Duration::from_millis(200);
+/// A spot that is no edge needs this share of all requests. Lesser ones are better moved in runs.
+const HOT_LEAF_SHARE: f32 = 0.03;
+
+pub struct Heat {
+    requests: u64,
+    /// One request in this many is sampled, on average.
+    stride: u32,
+    until_next: u32,
+    taken: u32,
+    /// Oldest first.
+    samples: VecDeque<Sample>,
+}
+
+struct Sample {
+    key: Key,
+    /// Its fences as they were at the time.
+    leaf: Fences,
+    at: Time,
+    is_write: bool,
+    /// The requests a second for which it stands.
+    rate: f32,
+}
+
+/// A place that has been busy for a while and still is. An edge keeps its high key however often it splits,
+/// so all the leaves that it has passed through make one spot, with the reads that trail behind it.
+pub struct Spot {
+    pub fences: Fences,
+    pub rate: f32,
+    /// Writes are arriving in its last leaf.
+    pub is_edge: bool,
+}
+
+/// A group's requests, sorted into those that are concentrated and the rest.
+#[derive(Default)]
+pub struct HeatMap {
+    /// The busiest first.
+    pub spots: Vec<Spot>,
+    /// The other leaves that were hit, from left to right, with their requests a second.
+    pub diffuse: Vec<(Fences, f32)>,
+}
+
+impl Heat {
+    pub fn new() -> Heat {
+        Heat { requests: 0, stride: 1, until_next: 0, taken: 0, samples: VecDeque::new() }
+    }
+
+    /// Counts a request, and says whether to [`Heat::sample`] it. This is all that most requests pay.
+    #[inline]
+    pub fn count(&mut self) -> bool {
+        self.requests += 1;
+        self.until_next = self.until_next.saturating_sub(1);
+        self.until_next == 0
+    }
+
+    pub fn sample(
+        &mut self,
+        point: Point<'_>,
+        leaf: &Fences,
+        is_write: bool,
+        now: Time,
+        rng: &mut fastrand::Rng,
+    ) {
+        let rate = self.stride as f32 / MEMORY.as_secs_f32();
+        let key = if let Point::At(key) = point { key.into() } else { leaf.low.clone() };
+        self.samples.push_back(Sample { key, leaf: leaf.clone(), at: now, is_write, rate });
+        self.taken += 1;
+        if self.taken.is_multiple_of(SAMPLES_A_BURST) {
+            self.stride *= 4;
+        }
+        // A fixed stride could fall into step with clients that take turns.
+        self.until_next = rng.u32(1..2 * self.stride);
+    }
+
+    /// Returns the requests a second of the window that has ended.
+    pub fn end_window(&mut self, now: Time, elapsed: Duration) -> f32 {
+        let rate = std::mem::take(&mut self.requests) as f32 / elapsed.as_secs_f32();
+        (self.stride, self.taken) = ((rate / SAMPLES_A_SECOND) as u32 + 1, 0);
+        self.until_next = self.until_next.min(self.stride);
+        self.samples.drain(..self.samples.partition_point(|sample| now - sample.at >= MEMORY));
+        rate
+    }
+
+    /// Shares out `rate`, the group's requests a second, over the places that it still serves.
+    pub fn map(&self, rate: f32, nodes: &Nodes, now: Time) -> HeatMap {
+        let edges = self.edges(now);
+        let mut places = self.places(&edges);
+        places.retain(|(fences, _)| nodes.serves(Level::LEAF, top_of(fences)));
+        let sampled: f32 = places.iter().flat_map(|(_, hits)| hits).map(|hit| hit.rate).sum();
+        // Just after an edge has arrived, `rate` allows for it and the samples do not.
+        let correction = (rate / sampled).min(1.25);
+        let mut map = HeatMap::default();
+        for (fences, hits) in places {
+            let rate: f32 = hits.iter().map(|hit| hit.rate).sum();
+            let lasts = hits.iter().any(|hit| now - hit.at < LATELY)
+                && hits.iter().any(|hit| now - hit.at > LONG_AGO);
+            let is_edge = edges.binary_search(&&fences.high).is_ok();
+            if lasts && hits.len() >= FEWEST_HITS && (is_edge || rate >= HOT_LEAF_SHARE * sampled) {
+                map.spots.push(Spot { fences, rate: rate * correction, is_edge });
+            } else {
+                map.diffuse.push((fences, rate * correction));
+            }
+        }
+        map.spots.sort_by(|a, b| b.rate.total_cmp(&a.rate));
+        map
+    }
+
+    /// The high keys, ascending, of the leaves in which writes go on arriving.
+    fn edges(&self, now: Time) -> Vec<&High> {
+        let mut written: BTreeMap<&High, (Time, Time)> = BTreeMap::new();
+        for write in self.samples.iter().filter(|sample| sample.is_write) {
+            written.entry(&write.leaf.high).or_insert((write.at, write.at)).1 = write.at;
+        }
+        written.retain(|_, (first, last)| *last - *first > SKEW && now - *last < LATELY);
+        written.into_keys().collect()
+    }
+
+    /// The samples, gathered where their leaves overlap, from left to right. Two edges that were in one leaf
+    /// a moment ago are kept apart.
+    fn places(&self, edges: &[&High]) -> Vec<(Fences, Vec<&Sample>)> {
+        let mut samples: Vec<_> = self.samples.iter().map(|sample| (sample.between(edges), sample)).collect();
+        samples.sort_by(|(a, _), (b, _)| a.low.cmp(&b.low));
+        let mut places: Vec<(Fences, Vec<&Sample>)> = Vec::new();
+        for (leaf, sample) in samples {
+            match places.last_mut() {
+                Some((fences, hits)) if fences.overlaps(&leaf) => {
+                    fences.high = (&fences.high).max(&leaf.high).clone();
+                    hits.push(sample);
+                }
+                _ => places.push((leaf, vec![sample])),
+            }
+        }
+        places
+    }
+}
+
+impl Sample {
+    /// The part of its leaf that lies between the same two edges as its key.
+    fn between(&self, edges: &[&High]) -> Fences {
+        let (left, right) = edges.split_at(edges.partition_point(|edge| !edge.is_above(&self.key)));
+        let low = left.last().and_then(|edge| edge.key()).into_iter().fold(&self.leaf.low, Ord::max);
+        let high = right.first().copied().into_iter().fold(&self.leaf.high, Ord::min);
+        Fences { low: low.clone(), high: high.clone() }
+    }
+}
+
+impl HeatMap {
+    pub fn diffuse_rate(&self) -> f32 {
+        self.diffuse.iter().map(|(_, rate)| rate).sum()
+    }
+
+    /// The requests a second, outside the spots, to the leaves inside `fences`.
+    pub fn diffuse_rate_in(&self, fences: &Fences) -> f32 {
+        let first = self.diffuse.partition_point(|(place, _)| place.low < fences.low);
+        let inside = self.diffuse[first..].iter().take_while(|(place, _)| fences.contains(&place.low));
+        inside.map(|(_, rate)| rate).sum()
+    }
+}
+
+/// The last point inside `fences`.
+pub fn top_of(fences: &Fences) -> Point<'_> {
+    Point::below(fences.high.key().map(|key| &key[..]))
+}

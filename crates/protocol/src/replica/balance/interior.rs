@@ -1,0 +1,84 @@
+//! Interior nodes follow their children, so that most posts and descents stay inside one group, and the
+//! first group does not keep the whole index. The root stays, since every machine has a copy and uses that.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use rightlink_tree::{Fact, FactMap, Fences, GroupId, High, Key, Level};
+
+use crate::ops::handoff::Run;
+use crate::state::Nodes;
+
+const NODES_A_LOOK: usize = 8;
+/// Versions rise with each split, so the newest children are those that an edge has just left behind.
+const NEWEST_CHILDREN: usize = 32;
+/// A node moves to a group with more than this many times as many of them. So it does not move back soon.
+const MAJORITY: usize = 2;
+
+/// Goes round the group's interior nodes, a few at a time.
+pub struct Follower {
+    level: Level,
+    from: Key,
+}
+
+impl Follower {
+    pub fn new() -> Follower {
+        Follower { level: Level::LEAF.above(), from: Key::first() }
+    }
+
+    /// The next node that would be better off in another group.
+    pub fn look(&mut self, nodes: &Nodes) -> Option<(Run, GroupId)> {
+        let (level, onward) = (self.level, Fences::new(&self.from, None));
+        let mut unseen = nodes.overlapping(level, &onward);
+        for _ in 0..NODES_A_LOOK {
+            let node = unseen.next();
+            match node.map(|node| &node.fences().high) {
+                Some(High::Key(high)) => self.from = high.clone(),
+                _ if level.above().index() < nodes.count_by_level().len() => {
+                    *self = Follower { level: level.above(), from: Key::first() };
+                }
+                _ => *self = Follower::new(),
+            }
+            let node = node.filter(|node| !node.header.is_root)?;
+            if let Some(home) = better_home(node.children()?, nodes.group()).filter(|_| !node.leaving) {
+                return Some((Run { level, fences: node.fences().clone() }, home));
+            }
+            node.fences().high.key()?;
+        }
+        None
+    }
+}
+
+fn better_home(children: &FactMap, home: GroupId) -> Option<GroupId> {
+    let mut newest: Vec<&Fact> = children.iter().collect();
+    newest.sort_by_key(|child| Reverse(child.version));
+    let mut counts: BTreeMap<GroupId, usize> = BTreeMap::new();
+    newest.iter().take(NEWEST_CHILDREN).for_each(|child| *counts.entry(child.group).or_default() += 1);
+    let at_home = counts.get(&home).copied().unwrap_or(0);
+    let (best, most) = counts.into_iter().max_by_key(|&(_, count)| count)?;
+    (most > MAJORITY * at_home).then_some(best)
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_tree::Version;
+
+    use super::*;
+
+    /// Children that an edge has left behind, oldest first: so many in each group.
+    fn children(stays: &[(u32, usize)]) -> FactMap {
+        let groups = stays.iter().flat_map(|&(group, count)| vec![GroupId(group); count]);
+        let child = |(at, group): (u64, GroupId)| {
+            let fences = Fences::new(&at.to_be_bytes(), Some(&(at + 1).to_be_bytes()));
+            Fact { level: Level::LEAF, fences, version: Version(at), group }
+        };
+        (1..).zip(groups).map(child).collect()
+    }
+
+    #[test]
+    fn a_node_follows_its_edge_once_the_edge_has_settled() {
+        assert_eq!(better_home(&children(&[(1, 400), (2, 10)]), GroupId(1)), None);
+        assert_eq!(better_home(&children(&[(1, 400), (2, 24)]), GroupId(1)), Some(GroupId(2)));
+        assert_eq!(better_home(&children(&[(1, 400), (2, 24)]), GroupId(2)), None);
+    }
+}

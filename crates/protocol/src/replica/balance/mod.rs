@@ -1,0 +1,185 @@
+//! Balance. Each leader decides for itself what to give away, from the loads that gossip brings.
+//!
+//! Old leaves stay where they were written, if they can. What moves first is an *edge*: the few leaves at
+//! which a depot's keys are arriving, and with them go the depot's future writes and most of its reads. Only
+//! a group that stays too busy or too full for all that hands over its lead, or copies runs of older leaves.
+
+mod heat;
+mod interior;
+mod plan;
+mod runs;
+
+use std::time::Duration;
+
+use rightlink_tree::{GroupId, Level, Point};
+
+use self::heat::{Heat, top_of};
+use self::interior::Follower;
+use self::plan::Planner;
+use super::Core;
+use crate::Time;
+use crate::admin::Chore;
+use crate::env::Env;
+use crate::load::{Bid, Load, Reason, Scale};
+use crate::ops::handoff::Run;
+use crate::roster::ROSTER_GROUP;
+use crate::state::{GroupState, Nodes};
+
+const WINDOW: Duration = Duration::from_millis(250);
+/// How far one window moves the rate that is reported.
+const SMOOTHING: f32 = 0.25;
+/// A group that is busier for less time than this may only be catching up after a stall.
+const BURST: Duration = Duration::from_millis(750);
+/// How long a group is too busy, with no spot to give, before it looks for other relief. Until then the
+/// cause may be the reads that trail behind an edge which has left.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Copying leaves is not worth it for fewer requests a second than this, or a lesser share of the machine's.
+const WARM_RATE: f32 = 100.0;
+const WARM_SHARE: f32 = 0.2;
+/// What a group takes in one window, however many offer.
+const INTAKE_BYTES: f32 = (2 << 20) as f32;
+
+pub type Offer = (Run, GroupId, Bid);
+
+pub struct Balancer {
+    window_began: Time,
+    heat: Heat,
+    follower: Follower,
+    /// Chosen, and waiting for their pages.
+    loading: Vec<Offer>,
+    /// Made in this window.
+    offered: Vec<Offer>,
+    intake_bytes: f32,
+    /// Since when it has been busier than some other, and since when with no spot to give.
+    busier_since: Option<Time>,
+    stuck_since: Option<Time>,
+}
+
+impl Balancer {
+    pub fn new(now: Time) -> Balancer {
+        Balancer {
+            window_began: now,
+            heat: Heat::new(),
+            follower: Follower::new(),
+            loading: Vec::new(),
+            offered: Vec::new(),
+            intake_bytes: 0.0,
+            busier_since: None,
+            stuck_since: None,
+        }
+    }
+
+    #[inline]
+    pub fn count(&mut self, point: Point<'_>, is_write: bool, nodes: &Nodes, env: &mut Env) {
+        if self.heat.count()
+            && let Some(leaf) = nodes.serving(Level::LEAF, point)
+        {
+            self.heat.sample(point, leaf.fences(), is_write, env.now, &mut env.rng);
+        }
+    }
+
+    /// Whether only another leader, or copying, can relieve this one. A new leader costs less.
+    pub fn is_stuck(&self, now: Time) -> bool {
+        self.stuck_since.is_some_and(|since| now - since >= PATIENCE - 2 * WINDOW)
+    }
+
+    pub fn accepts(&mut self, bid: &Bid, group: GroupId, env: &mut Env) -> bool {
+        let scale = Scale::new(&env.loads, &env.roster.settings);
+        let has_room = bid.bytes == 0.0 || self.intake_bytes + bid.bytes <= INTAKE_BYTES;
+        let accepts = has_room && env.loads.get(group).is_some_and(|own| scale.favours(bid, &own));
+        if accepts {
+            self.intake_bytes += bid.bytes;
+            env.loads.shift(group, bid.rate, bid.bytes);
+        }
+        accepts
+    }
+
+    /// Returns the offers to make now. `is_open` says that the group could take nodes itself.
+    pub fn tick(&mut self, is_open: bool, core: &mut Core, env: &mut Env) -> Vec<Offer> {
+        let elapsed = env.now - self.window_began;
+        if elapsed >= WINDOW && core.state.group() != ROSTER_GROUP {
+            (self.window_began, self.intake_bytes) = (env.now, 0.0);
+            self.take_back_refused(&core.state.nodes, env);
+            report(self.heat.end_window(env.now, elapsed), is_open, core, env);
+            if env.is_held(Chore::Moves) {
+                self.stuck_since = None;
+            } else if core.state.ledger.handoffs.outgoing().is_empty() {
+                self.loading = self.plan(&core.state, env);
+            }
+        }
+        // A run is out of service from when it is let go, so it must not have to wait for the disk then.
+        // A cache that cannot hold all of it at once gets no more than half of a window to try.
+        let is_due = env.now - self.window_began >= WINDOW / 2;
+        let ready: Vec<Offer> = self
+            .loading
+            .extract_if(.., |(run, ..)| load(run, &mut core.state.nodes, env) || is_due)
+            .collect();
+        self.offered.extend(ready.iter().cloned());
+        ready
+    }
+
+    /// What was offered was counted as gone.
+    fn take_back_refused(&mut self, nodes: &Nodes, env: &mut Env) {
+        for (run, _, bid) in self.offered.drain(..).chain(self.loading.drain(..)) {
+            if nodes.serves(run.level, top_of(&run.fences)) {
+                env.loads.shift(nodes.group(), bid.rate, 0.0);
+            }
+        }
+    }
+
+    fn plan(&mut self, state: &GroupState, env: &mut Env) -> Vec<Offer> {
+        let (now, scale) = (env.now, Scale::new(&env.loads, &env.roster.settings));
+        let own = env.loads.get(state.group()).expect("just reported");
+        let mut planner = Planner { state, env, scale, offers: Vec::new() };
+        let [busier, filled, fuller] =
+            [Reason::Busier, Reason::Filled, Reason::Fuller].map(|reason| planner.has_cause(reason));
+        let heat = if busier || filled || fuller {
+            self.heat.map(own.rate, &state.nodes, now)
+        } else {
+            Default::default()
+        };
+        self.busier_since = busier.then(|| self.busier_since.unwrap_or(now));
+        if !planner.give_heavy_edge(&heat) && self.busier_since.is_some_and(|since| now - since >= BURST) {
+            planner.give_spots(&heat);
+        }
+        let is_warm = heat.diffuse_rate() >= WARM_RATE.max(WARM_SHARE * own.burden.rate);
+        let is_stuck = busier && is_warm && planner.offers.is_empty();
+        self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
+        if self.stuck_since.is_some_and(|since| now - since >= PATIENCE) {
+            planner.give_warm_run(&heat);
+        }
+        if fuller && planner.offers.is_empty() {
+            planner.give_cold_run(&heat);
+        }
+        if let Some((run, receiver)) = self.follower.look(&state.nodes) {
+            planner.give_interior(run, receiver);
+        }
+        planner.offers
+    }
+}
+
+/// Enters the group's load among the known ones, from where gossip takes it.
+fn report(measured: f32, is_open: bool, core: &Core, env: &mut Env) {
+    let group = core.state.group();
+    let rate = env.loads.get(group).map_or(measured, |last| last.rate + SMOOTHING * (measured - last.rate));
+    let members = env.roster.members_of(group).iter().filter_map(|&member| core.burden_of(member, env));
+    let (count, bytes) = members.fold((0, 0.0), |(count, bytes), burden| (count + 1, bytes + burden.bytes));
+    let fullness = if count == 0 { env.gauge.burden.bytes } else { bytes / count as f32 };
+    let (burden, stamp) = (env.gauge.burden, env.clock.read(env.now));
+    let load = Load { group, leader: env.me, rate, burden, fullness, is_open, stamp };
+    env.loads.put(load);
+    env.gauge.burden.rate = env.loads.rate_of(env.me);
+    env.loads.put(Load { burden: env.gauge.burden, ..load });
+}
+
+/// Brings the run's leaves into memory, and says whether they all are.
+fn load(run: &Run, nodes: &mut Nodes, env: &mut Env) -> bool {
+    let unread = nodes
+        .overlapping(run.level, &run.fences)
+        .filter(|node| node.leaf().is_some_and(|leaf| leaf.image().is_none()));
+    let lows: Vec<_> = unread.map(|node| node.fences().low.clone()).collect();
+    let mut fetch = |low| {
+        nodes.fetch(Point::At(low), &mut env.pages, &mut env.cache).is_some_and(|(_, read)| read.is_ok())
+    };
+    lows.iter().filter(|low| !fetch(low)).count() == 0
+}

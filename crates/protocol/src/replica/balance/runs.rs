@@ -1,0 +1,109 @@
+//! Which leaves to give.
+//!
+//! Each extent costs every client that touches it one forwarded request, and a scan that crosses its end a
+//! second request. So a run is taken from the end of an extent, and goes to the group that has the next one.
+
+use rightlink_tree::{Fences, GroupId, Level, Point};
+
+use super::heat::{HeatMap, Spot, top_of};
+use crate::state::{GroupState, Node, Nodes};
+
+/// Scanners' clocks differ, so writes land a little behind an edge too.
+const EDGE_LEAVES: usize = 3;
+/// Bounds the facts that one move has to post, when leaves are tiny.
+const RUN_LEAVES: usize = 512;
+/// How many places are considered for one move.
+const TRIES: usize = 16;
+
+/// Leaves that could be given.
+pub struct Candidate {
+    pub fences: Fences,
+    pub bytes: usize,
+    /// Requests a second.
+    pub rate: f32,
+    pub splits_extent: bool,
+    /// Who has the leaves next to it, as far as this group knows.
+    pub neighbour: Option<GroupId>,
+}
+
+/// The leaves that would take a spot's requests with them.
+pub fn of_spot(spot: &Spot, max_bytes: usize, nodes: &Nodes) -> Option<Fences> {
+    let here = nodes.extent(Level::LEAF, top_of(&spot.fences))?.intersect(&spot.fences)?;
+    let most = if spot.is_edge { EDGE_LEAVES } else { RUN_LEAVES };
+    let leaves = nodes.overlapping(Level::LEAF, &here).rev().take(most);
+    let (fences, _) = gather(leaves, max_bytes, |_| true)?;
+    (spot.is_edge || fences.encloses(&here)).then_some(fences)
+}
+
+/// Finds runs that keep clear of the spots.
+pub struct Cutter<'a> {
+    pub state: &'a GroupState,
+    pub heat: &'a HeatMap,
+    pub max_bytes: usize,
+    pub max_rate: f32,
+}
+
+impl Cutter<'_> {
+    /// Runs from the ends of some extents.
+    pub fn anywhere(&self, rng: &mut fastrand::Rng) -> Vec<Candidate> {
+        let extents = self.state.nodes.extents().filter(|(level, _)| *level == Level::LEAF);
+        rng.choose_multiple(extents, TRIES).iter().flat_map(|(_, extent)| self.ends_of(extent)).collect()
+    }
+
+    /// Runs that begin at some of the leaves that were hit, and from the ends of their extents.
+    pub fn where_warm(&self, rng: &mut fastrand::Rng) -> Vec<Candidate> {
+        let mut candidates = Vec::new();
+        for (place, _) in rng.choose_multiple(self.heat.diffuse.iter(), TRIES) {
+            let Some(extent) = self.state.nodes.extent(Level::LEAF, Point::At(&place.low)) else { continue };
+            let onward = Fences { low: place.low.clone(), high: extent.high.clone() };
+            candidates.extend(self.cut(self.state.nodes.overlapping(Level::LEAF, &onward), &extent));
+            candidates.extend(self.ends_of(&extent));
+        }
+        candidates.retain(|candidate| candidate.rate > 0.0);
+        candidates
+    }
+
+    fn ends_of(&self, extent: &Fences) -> impl Iterator<Item = Candidate> + use<> {
+        let leaves = || self.state.nodes.overlapping(Level::LEAF, extent);
+        self.cut(leaves(), extent).into_iter().chain(self.cut(leaves().rev(), extent))
+    }
+
+    fn cut<'a>(&self, leaves: impl Iterator<Item = &'a Node>, extent: &Fences) -> Option<Candidate> {
+        let mut rate = 0.0;
+        let (fences, bytes) = gather(leaves.take(RUN_LEAVES), self.max_bytes, |leaf| {
+            rate += self.heat.diffuse_rate_in(leaf);
+            rate <= self.max_rate && !self.heat.spots.iter().any(|spot| spot.fences.overlaps(leaf))
+        })?;
+        let (is_first, is_last) = (fences.low == extent.low, fences.high == extent.high);
+        let left = self.state.ledger.handoffs.forwarding(Level::LEAF, Point::Below(&fences.low));
+        let right = self.state.nodes.serving(Level::LEAF, top_of(&fences))?.header.right;
+        let neighbour = right
+            .filter(|_| is_last)
+            .map(|link| link.group)
+            .or(left.filter(|_| is_first).map(|fact| fact.group));
+        let rate = self.heat.diffuse_rate_in(&fences);
+        Some(Candidate { fences, bytes, rate, splits_extent: !is_first && !is_last, neighbour })
+    }
+}
+
+/// Joins neighbouring leaves for as long as they are wanted. The first is never too large.
+fn gather<'a>(
+    leaves: impl Iterator<Item = &'a Node>,
+    max_bytes: usize,
+    mut is_wanted: impl FnMut(&Fences) -> bool,
+) -> Option<(Fences, usize)> {
+    let (mut run, mut records): (Option<(Fences, usize)>, usize) = (None, 0);
+    for leaf in leaves.take_while(|leaf| !leaf.header.is_root && is_wanted(leaf.fences())) {
+        run = Some(match run {
+            None => (leaf.fences().clone(), leaf.bytes()),
+            Some((_, bytes)) if bytes + leaf.bytes() > max_bytes => break,
+            Some((Fences { low, high }, bytes)) => {
+                let (low, high) = (low.min(leaf.fences().low.clone()), high.max(leaf.fences().high.clone()));
+                (Fences { low, high }, bytes + leaf.bytes())
+            }
+        });
+        records += leaf.leaf().map_or(0, |leaf| leaf.size().records);
+    }
+    // Empty leaves would only be fetched back, to be absorbed by their left neighbour.
+    run.filter(|_| records > 0)
+}
