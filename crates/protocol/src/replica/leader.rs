@@ -316,6 +316,8 @@ impl Leader {
                 self.expirer.tick(vouched, &mut core.state.nodes, &mut self.proposals, env);
             }
         }
+        // A power cut sets the clock back to its last checkpoint, and a stamp below the floor is of no use.
+        env.clock.hear(env.now, core.state.ledger.sessions.floor());
         if env.now >= self.sweep_at {
             let life = env.limits.session_life;
             self.sweep_at = env.now + life / SWEEPS_A_SESSION_LIFE;

@@ -80,6 +80,10 @@ impl Sessions {
         });
     }
 
+    pub fn floor(&self) -> Stamp {
+        self.floor
+    }
+
     /// When each session last wrote.
     pub fn stamps(&self) -> impl ExactSizeIterator<Item = Stamp> {
         self.by_id.values().map(|session| session.newest)
