@@ -104,6 +104,13 @@ impl Consensus {
         })
     }
 
+    /// A learner may stand once its promotion is in its log, because that log may be the only one new enough
+    /// to win. It needs a majority of the old voters, and its own vote does not count.
+    pub fn may_lead(&self, me: MachineId) -> bool {
+        let is_promoted = || self.coming_memberships().next().is_some_and(|next| next.voters.contains(&me));
+        self.membership.voters.contains(&me) || (self.membership.learners.contains(&me) && is_promoted())
+    }
+
     pub fn last(&self) -> Position {
         self.position(self.raft.raft_log.last_index())
     }

@@ -87,18 +87,19 @@ impl Election {
     }
 
     /// Notes what a message says about the election, and returns whether Raft should see it.
-    pub fn admits(&mut self, from: MachineId, message: &RaftMessage, core: &Core, env: &Env) -> bool {
+    pub fn admits(&mut self, from: MachineId, message: &RaftMessage, core: &Core, env: &mut Env) -> bool {
         match message.kind {
             Kind::Append | Kind::Heartbeat if message.term >= core.consensus.term() => self.hear_leader(env),
             Kind::TimeoutNow if env.health.retiring => return false,
             Kind::PreVote | Kind::Vote if self.is_loyal(from, core, env) => return false,
             // A candidate with an older log cannot win this vote, so this replica should stand instead.
             Kind::PreVote if message.position < core.consensus.last() && self.pre_votes == 0 => {
-                self.campaign_at = self.campaign_at.min(env.now);
+                self.campaign_at = self.campaign_at.min(env.now + self.turn(Some(from), env));
             }
             Kind::Vote | Kind::SuccessorVote if message.position >= core.consensus.last() => {
                 self.leader_heard_at = None;
-                self.campaign_at = env.now + backoff(FIRST_VOTE, self.votes + 1, LONGEST_VOTE);
+                // Everyone hears this at once. Without jitter they would all stand together, every time.
+                self.campaign_at = env.now + jittered(backoff(FIRST_VOTE, self.votes + 1, LONGEST_VOTE), env);
             }
             _ => {}
         }
@@ -114,10 +115,7 @@ impl Election {
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
         let is_candidate = core.consensus.is_candidate();
         let became_candidate = !std::mem::replace(&mut self.was_candidate, is_candidate) && is_candidate;
-        if core.consensus.leads()
-            || !core.consensus.membership().voters.contains(&env.me)
-            || env.health.retiring
-        {
+        if core.consensus.leads() || !core.consensus.may_lead(env.me) || env.health.retiring {
             return;
         }
         if became_candidate {

@@ -297,7 +297,7 @@ impl Replica {
     /// A [`Leader`] lives for exactly one term of leadership.
     fn change_role(&mut self, env: &mut Env) {
         let consensus = &mut self.core.consensus;
-        if consensus.leads() && !consensus.membership().voters.contains(&env.me) {
+        if consensus.leads() && !consensus.may_lead(env.me) {
             consensus.follow(consensus.term(), None);
         }
         let leads_in = consensus.leads().then(|| consensus.term());
