@@ -1,8 +1,10 @@
 //! One seed's run: a cluster, a workload and faults are drawn, and then the cluster is healed and judged.
 
+mod ailment;
 mod nemesis;
 mod outage;
 mod plan;
+mod probe;
 mod workload;
 
 use std::time::Duration;
@@ -57,7 +59,13 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         }
     }
     // A wrong answer explains more than the lack of progress that may follow from it.
-    let progress = demand_progress(world, &mut workload, rng);
+    let progress = demand_progress(world, &mut workload, rng).and_then(|()| {
+        if plan.theme == Theme::Faults && world.machines().len() >= 3 && rng.u8(..4) == 0 {
+            ailment::stage(world, &mut workload, rng)?;
+            demand_progress(world, &mut workload, rng)?;
+        }
+        Ok(())
+    });
     world.check_history().and(progress)
 }
 

@@ -1,6 +1,7 @@
 //! Draws faults, and ends each after a while. It keeps within the promise unless the plan says otherwise.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use enumset::{EnumSet, EnumSetType};
 use fastrand::Rng;
@@ -213,12 +214,13 @@ impl Nemesis {
             return Ok(());
         }
         use Injury::*;
-        // Without the mark, nothing shows that a disk is old. Only the others' word makes up for it.
-        let injuries =
-            if beyond { &[Wipe, DamageStore][..] } else { &[Wipe, DamageStore, DamageLog, Restore, Restore] };
+        let injury = pick(&[Wipe, DamageStore, DamageLog, Restore, Restore], &mut self.rng);
+        if beyond && matches!(injury, DamageLog | Restore) {
+            return lose_in_sight_of_mark(victim, injury, world);
+        }
         self.injured.insert(victim);
         world.inject(Fault::Crash(victim, crash))?;
-        world.inject(Fault::Injure(victim, pick(injuries, &mut self.rng)))?;
+        world.inject(Fault::Injure(victim, injury))?;
         if self.rng.u8(..3) == 0 {
             // The only other holder of a write may be away when this machine comes back.
             let other = self.victim(world);
@@ -242,6 +244,20 @@ impl Nemesis {
         self.plan.theme == Theme::BeyondPromise
             || (has_company(victim, world) && !self.injured.iter().any(shares_group))
     }
+}
+
+/// Only the mark shows that a disk is old, so the machine must note that before the mark can be lost.
+fn lose_in_sight_of_mark(victim: MachineId, injury: Injury, world: &mut World) -> Result<(), Violation> {
+    let mut faults =
+        [Fault::Crash(victim, Crash::Kill), Fault::Injure(victim, injury), Fault::Restart(victim)];
+    if world.has_mark(victim) {
+        faults.iter().try_for_each(|fault| world.inject(fault.clone()))?;
+    }
+    if !world.run_until(Duration::from_millis(50), |world| world.has_mark(victim))? {
+        faults[1] = Fault::Injure(victim, Injury::Wipe);
+        faults.into_iter().try_for_each(|fault| world.inject(fault))?;
+    }
+    Ok(())
 }
 
 /// Whether the machine is up and is the only voter of no group, in its own eyes or in another's.

@@ -122,13 +122,19 @@ impl World {
         }
     }
 
+    /// Whether the machine is up, and has synced its log since it started.
+    pub fn has_mark(&self, id: MachineId) -> bool {
+        let host = &self.hosts[&id];
+        host.disk.mark.as_ref().is_some_and(|mark| host.start() == Some(mark.start))
+    }
+
     /// Whether the machine has every replica that it should, each proven on its disk, and no damaged page.
     pub fn has_recovered(&self, id: MachineId) -> bool {
         let host = &self.hosts[&id];
         let Some((machine, mark)) = host.machine().zip(host.disk.mark.as_ref()) else { return false };
         let listed = self.roster().groups.iter().filter(|(_, entry)| entry.members.contains(&id));
         let held = machine.status().replicas.into_iter().map(|replica| replica.group);
-        host.start() == Some(mark.start)
+        self.has_mark(id)
             && !host.disk.image.has_damaged_pages()
             && listed.map(|(&group, _)| group).chain(held).all(|group| mark.proven.contains(&group))
     }
@@ -157,13 +163,17 @@ impl World {
     }
 
     fn pause(&mut self, id: MachineId) {
+        let now = self.now;
         if let Some(process) = &mut self.host(id).process {
-            process.backlog.get_or_insert_default();
+            process.pause(now);
         }
     }
 
     fn resume(&mut self, id: MachineId) {
-        if let Some(backlog) = self.host(id).process.as_mut().and_then(|process| process.backlog.take()) {
+        let (now, clock_stood_still) = (self.now, self.now.as_micros().is_multiple_of(2));
+        if let Some(backlog) =
+            self.host(id).process.as_mut().and_then(|process| process.resume(now, clock_stood_still))
+        {
             backlog.into_iter().for_each(|input| self.deliver(id, input));
             self.poll_soon(id);
         }

@@ -13,7 +13,7 @@ use super::clients::ConnectionNo;
 use super::disk::{Disk, Image, Job};
 use super::operator::OPERATOR;
 use super::{Party, World, trace};
-use crate::Violation;
+use crate::{Broken, Violation};
 
 /// In microseconds: how long a process may take to get round to what has arrived, so that polls have batches.
 const LONGEST_REACTION: u64 = 150;
@@ -30,16 +30,18 @@ pub struct Host {
 pub struct Process {
     machine: Machine,
     pub start: Start,
-    pub clock: Clock,
-    /// What has arrived since it was paused.
-    pub backlog: Option<Vec<Input>>,
+    clock: Clock,
+    /// When it was paused, and what has arrived since.
+    backlog: Option<(Time, Vec<Input>)>,
+    /// The requests that it has taken and not answered. One that came twice is owed two answers.
+    owed: Vec<(ClientId, u64, Time)>,
     poll_at: Time,
     /// The timer that the machine last asked for. A poll for that time is on the agenda.
     alarm_at: Time,
 }
 
-pub struct Clock {
-    pub began: Time,
+struct Clock {
+    began: Time,
     rate: f64,
 }
 
@@ -61,6 +63,43 @@ pub enum Input {
     Request(ConnectionNo, Request),
     FromOperator(Request),
     Disk(DiskEvent),
+}
+
+impl Process {
+    pub fn pause(&mut self, now: Time) {
+        self.backlog.get_or_insert((now, Vec::new()));
+    }
+
+    /// The clock of a suspended virtual machine stands still, so that it cannot even tell that it was paused.
+    pub fn resume(&mut self, now: Time, clock_stood_still: bool) -> Option<Vec<Input>> {
+        let (since, backlog) = self.backlog.take()?;
+        if clock_stood_still {
+            self.clock.began = self.clock.began + (now - since);
+        }
+        Some(backlog)
+    }
+
+    /// When the oldest request arrived that it has not answered.
+    pub fn owes_since(&self) -> Option<Time> {
+        self.owed.first().map(|&(.., since)| since)
+    }
+
+    fn take_request(&mut self, now: Time, client: ClientId, request: Request) {
+        self.owed.push((client, request.id, now));
+        self.machine.handle_request(self.clock.read(now), client, request);
+    }
+
+    fn settle_debts(&mut self, effects: &[Effect]) -> Result<(), Violation> {
+        for effect in effects {
+            if let Effect::Reply(to, response) = effect {
+                let owed = self.owed.iter().position(|&(client, id, _)| (client, id) == (*to, response.id));
+                self.owed.remove(
+                    owed.ok_or_else(|| Broken::History.by(format!("a second answer: {response:?}")))?,
+                );
+            }
+        }
+        Ok(())
+    }
 }
 
 impl Host {
@@ -96,7 +135,8 @@ impl World {
         let config = Config { me, start, roster: host.disk.image.roster.clone(), cache_bytes, limits };
         let machine = Machine::new(Time::ZERO, config, host.disk.recover());
         let (poll_at, alarm_at) = (Time::NEVER, Time::NEVER);
-        host.process = Some(Process { machine, start, clock, backlog: None, poll_at, alarm_at });
+        host.process =
+            Some(Process { machine, start, clock, backlog: None, owed: Vec::new(), poll_at, alarm_at });
         let full = host.disk.health.is_full();
         self.deliver(me, Input::Disk(DiskEvent::Full(full)));
     }
@@ -104,7 +144,7 @@ impl World {
     pub(super) fn deliver(&mut self, id: MachineId, input: Input) {
         let host = self.hosts.get_mut(&id).expect("the machine was admitted");
         let Some(process) = &mut host.process else { return self.bounce(id, input) };
-        if let Some(backlog) = &mut process.backlog {
+        if let Some((_, backlog)) = &mut process.backlog {
             return backlog.push(input);
         }
         let (machine, now) = (&mut process.machine, process.clock.read(self.now));
@@ -121,10 +161,10 @@ impl World {
             Input::Dial(connection) => return self.accept(connection),
             Input::Request(connection, request) if self.clients.is_open_to(connection, process.start) => {
                 trace!(self, Everything, "{id} from {connection:?}: {request:?}");
-                machine.handle_request(now, connection.into(), request);
+                process.take_request(self.now, connection.into(), request);
             }
             Input::Request(connection, _) => return self.hang_up(connection),
-            Input::FromOperator(request) => machine.handle_request(now, OPERATOR, request),
+            Input::FromOperator(request) => process.take_request(self.now, OPERATOR, request),
             Input::Disk(event) => {
                 trace!(self, Everything, "{id} from its disk: {event:?}");
                 machine.handle_disk(now, event);
@@ -183,6 +223,7 @@ impl World {
         if std::mem::replace(&mut process.alarm_at, alarm_at) != alarm_at {
             self.agenda.add(alarm_at, Event::Poll(id));
         }
+        process.settle_debts(&effects)?;
         self.watch.see_leaderships(id, &process.machine)?;
         let moments = process.machine.take_moments();
         for moment in moments {

@@ -88,6 +88,9 @@ impl World {
     }
 
     fn check_quiet(&self) -> Result<(), Unsettled> {
+        if let Some(since) = self.hosts.values().find_map(|host| host.process.as_ref()?.owes_since()) {
+            return Err(format!("a request is unanswered, which came at {since:?}"));
+        }
         let statuses = self.statuses();
         for (id, status) in &statuses {
             let lags = statuses
