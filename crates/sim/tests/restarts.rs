@@ -1,0 +1,80 @@
+//! Restarts that seeds are unlikely to draw: each needs a long wait, or one moment in a machine's joining.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_protocol::MachineId;
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Injury, Setup, World};
+use rightlink_wire::{Op, Write};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn three_machines(seed: u64) -> Result<World, Violation> {
+    let mut world = World::new(Setup { seed, ..Setup::default() });
+    world.await_groups().map(|()| world)
+}
+
+fn join(world: &mut World) -> Result<MachineId, Violation> {
+    world.inject(Fault::Join)?;
+    assert!(world.run_until(10 * SECOND, |world| !world.is_joining())?);
+    Ok(*world.machines().last().expect("one has just joined"))
+}
+
+fn cut_power(world: &mut World) -> Result<(), Violation> {
+    for machine in world.machines() {
+        world.inject(Fault::Crash(machine, Crash::PowerCut))?;
+    }
+    world.heal();
+    world.await_groups()
+}
+
+#[test]
+fn a_client_that_only_read_for_minutes_can_write_after_a_power_cut() -> Result<(), Violation> {
+    let mut world = three_machines(0)?;
+    let (client, key) = (world.add_client(ClientKind::Smart(world.machines())), Bytes::from("parcel"));
+    world.run_for(200 * SECOND)?;
+    world.call(client, Op::Get { key: key.clone() }, 5 * SECOND)?.result.expect("the read is served");
+    cut_power(&mut world)?;
+    let put = Op::Write { id: None, write: Write::Put { key, value: "scanned".into() } };
+    world.call(client, put, 5 * SECOND)?.result.expect("the client's stamp is not in the future");
+    Ok(())
+}
+
+#[test]
+fn a_backup_from_when_it_was_the_only_voter_does_not_make_a_machine_a_leader() -> Result<(), Violation> {
+    let mut world = three_machines(0)?;
+    let newcomer = join(&mut world)?;
+    let leads = |world: &World| world.machine(newcomer).is_some_and(|up| up.leaderships().next().is_some());
+    assert!(world.run_until(SECOND, leads)?);
+    world.run_for(Duration::from_millis(10))?;
+    world.inject(Fault::Backup(newcomer))?;
+    world.await_groups()?;
+
+    world.inject(Fault::Crash(newcomer, Crash::PowerCut))?;
+    world.inject(Fault::Injure(newcomer, Injury::Restore))?;
+    world.inject(Fault::Isolate(newcomer))?;
+    world.inject(Fault::Restart(newcomer))?;
+    assert!(!world.run_until(5 * SECOND, leads)?, "it elected itself, beside the group's real leader");
+    world.heal();
+    world.await_groups()
+}
+
+/// The roster group grows from three to five. The founders' disks hang at one moment after another, so that
+/// whatever its leader writes next reaches no disk but a learner's.
+#[test]
+fn a_group_recovers_from_a_power_cut_that_leaves_its_newest_entry_with_a_learner() -> Result<(), Violation> {
+    for moment in 0..300 {
+        let mut world = three_machines(moment)?;
+        let founders = world.machines();
+        join(&mut world)?;
+        join(&mut world)?;
+        world.run_for(Duration::from_millis(moment))?;
+        for founder in founders {
+            world.inject(Fault::Disk(founder, DiskHealth::Hung))?;
+        }
+        world.run_for(Duration::from_millis(100))?;
+        cut_power(&mut world)?;
+    }
+    Ok(())
+}
