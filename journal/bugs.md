@@ -28,14 +28,14 @@ final. Fix: X asks everyone a second time, with a new number, and only those rep
 
 A leader sends entries while its own disk syncs them, so after a power cut a learner may have the newest log. Each voter
 took the newest report of all as its goal, and would vote only for a log that new. The learner cannot campaign, so the
-group had no leader for good. Found by reading. Fix: only voters' logs set the goal. A learner whose promotion is in the
+group had no leader for good. Found by reading, and staged in `sim/tests/restarts.rs`. Fix: only voters' logs set the goal. A learner whose promotion is in the
 log counts as a voter there, so a leader now also sends learners only what it has synced.
 
 ## An old disk could make a group of one again
 
 The groups of a machine that joins begin with that machine as their only voter. Restored from a copy of that time, and
 with no mark after a reboot, it had no witnesses, was proven at its first tick and elected itself beside the real
-leader. Found by reading. Fix: a sole voter also needs a report from every member that the roster lists. A copy so old
+leader. Found by reading, and staged in `sim/tests/restarts.rs`. Fix: a sole voter also needs a report from every member that the roster lists. A copy so old
 that its roster lists nobody else still cannot be told from a cluster of one.
 
 ## A learner's forgotten acknowledgments could count after its promotion
@@ -45,10 +45,8 @@ disk and be proven on B's word, while leader A went on to promote X and to commi
 B and X could then elect a log without that entry. Found by reading. Fix: a learner also needs the report of the leader
 of the newest term. It could not catch up without one anyway.
 
-## Three narrow gaps, found by reading
+## Two narrow gaps, found by reading
 
-- A wound kept the fences that its leaf had when the damage was found. If the leaf split and a part moved away, no peer
-  could supply those fences and the page was never mended. The wound now follows the leaf.
 - A repeated first fetch could begin a snapshot again on the leader. If the next fetch came while the first chunk was
   still being read, the first nodes were sent as the second chunk, and the follower would panic on the overlap. A
   transfer now advances only past a chunk that it has sent.
@@ -58,7 +56,7 @@ of the newest term. It could not catch up without one anyway.
 
 The cluster's clock is saved only by checkpoints, and a machine with no writes took none. After a restart of all machines
 the clock resumed from the last write. A client keeps the highest stamp that it has heard, and a leader refuses one that
-is more than a minute ahead. Found by reading. Fix: a checkpoint at least every 20 seconds.
+is more than a minute ahead. Found by reading, and staged in `sim/tests/restarts.rs`. Fix: a checkpoint at least every 20 seconds.
 
 ## A damaged page under a moving edge was never mended
 
@@ -70,3 +68,10 @@ is more than a minute ahead. Found by reading. Fix: a checkpoint at least every 
   for the leaf's old fences, and a peer answers only if it holds them all, which it does not once the edge has moved.
 - **Fix.** Every leaf that shares a page is mended at once, and a wound that gets no answer is measured again. The
   second cause was found by reading. The three runs failed without its fix and passed with it.
+
+## A merge could make a mend drop records
+
+The parts of a cold split share a page, and each gets a wound when it is damaged. If the right part was emptied and
+absorbed while its cure was on the way, the left leaf now overlapped that wound, and had its page replaced by records for
+the right part alone. That replica lost the left part's records. Found by reading; not reproduced. Fix: a cure applies
+only to leaves that begin inside its fences.

@@ -162,7 +162,10 @@ impl Mender {
         self.wounds.retain(|&(page, _), wound| {
             let nodes = &mut core.state.nodes;
             let uses_page = |node: &&Node| node.leaf().is_some_and(|leaf| leaf.pages().any(|id| id == page));
-            let hurt: Vec<&Node> = nodes.overlapping(Level::LEAF, &wound.fences).filter(uses_page).collect();
+            // A left neighbour that shares the page may have grown into these fences. The cure lacks its keys.
+            let is_part = |node: &&Node| wound.fences.low <= node.fences().low;
+            let hurt: Vec<&Node> =
+                nodes.overlapping(Level::LEAF, &wound.fences).filter(is_part).filter(uses_page).collect();
             let in_memory = hurt.iter().all(|node| node.leaf().and_then(Leaf::image).is_some());
             // Records from this replica's future would show writes that it has not applied.
             let cure = wound
@@ -170,10 +173,6 @@ impl Mender {
                 .take_if(|(as_of, _)| *as_of <= applied)
                 .map(|(_, records)| env.pages.save(records));
             if !in_memory && cure.is_none() {
-                if wound.cure.is_none() {
-                    // The leaf may have split, and no peer has the part that has since moved away.
-                    wound.fences = hurt[0].fences().clone();
-                }
                 return true;
             }
             for fences in hurt.into_iter().map(|node| node.fences().clone()).collect::<Vec<_>>() {
