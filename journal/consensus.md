@@ -17,7 +17,7 @@ What is left to the library is what is hard: log matching, flow control, countin
 
 **Proof of a disk needs every other voter.** The starting design lets a replica in a group of five rejoin on the word of three of the
 other four. Working it through, the silent fourth may be a leader that still counts the forgotten acknowledgment, or a candidate that
-still counts the forgotten vote. So we ask them all. For groups of three nothing changes. For the roster, the price is that a rebooted
+still counts the forgotten vote. So we ask them all, and twice (`model-checks.md`). For the roster, the price is that a rebooted
 member waits for a dead one to be replaced.
 
 **Two known losses.** The others' word is worthless if they have forgotten too. A replica that *knows* that it lost data says so in its
