@@ -97,6 +97,11 @@ impl Disk {
         Ok((disk, recovered))
     }
 
+    /// What the file system had left when the disk last looked. Never blocks.
+    pub fn free_bytes(&self) -> Option<u64> {
+        self.context.room.free_bytes()
+    }
+
     /// Never blocks. So the queues are bounded by the caller, who knows how much is still unreported.
     pub fn submit(&self, request: DiskRequest) {
         // A queue closes only after its thread has reported a failure.

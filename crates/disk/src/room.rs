@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use crate::file::os;
@@ -22,6 +22,8 @@ pub(crate) struct Room {
     /// Changes are announced under this lock, so that they arrive in order.
     full: Mutex<bool>,
     waiting_writes: AtomicUsize,
+    /// As of the last check, or `u64::MAX` before the first.
+    free_bytes: AtomicU64,
 }
 
 /// A write that found no room. The disk counts as full until this is dropped, whatever the file system
@@ -35,6 +37,7 @@ impl Room {
             ballast: dir.join("ballast"),
             full: Mutex::new(false),
             waiting_writes: AtomicUsize::new(0),
+            free_bytes: AtomicU64::new(u64::MAX),
         }
     }
 
@@ -42,10 +45,17 @@ impl Room {
         *self.full.lock().unwrap()
     }
 
+    pub fn free_bytes(&self) -> Option<u64> {
+        Some(self.free_bytes.load(Ordering::Relaxed)).filter(|&bytes| bytes != u64::MAX)
+    }
+
     pub fn check(&self, announce: impl FnOnce(bool)) {
         let mut full = self.full.lock().unwrap();
-        let low = rustix::fs::statvfs(&self.dir)
-            .is_ok_and(|disk| is_low(disk.f_bavail * disk.f_frsize, disk.f_blocks * disk.f_frsize, *full));
+        let low = rustix::fs::statvfs(&self.dir).is_ok_and(|disk| {
+            let free_bytes = disk.f_bavail * disk.f_frsize;
+            self.free_bytes.store(free_bytes, Ordering::Relaxed);
+            is_low(free_bytes, disk.f_blocks * disk.f_frsize, *full)
+        });
         if *full != (low || self.waiting_writes.load(Ordering::Relaxed) > 0) {
             *full = !*full;
             announce(*full);

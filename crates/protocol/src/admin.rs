@@ -38,6 +38,9 @@ pub enum AdminRequest {
     Hold(Chore, Duration),
     /// The operator's word that this machine's disk has forgotten nothing, for its unproven groups.
     Vouch,
+    /// Begins to move everything off a machine. The roster removes it when that is done.
+    Drain(MachineId),
+    CancelDrain(MachineId),
     /// Done once the move has been offered. The receiver may still decline it.
     Move(Move),
 }
@@ -108,6 +111,7 @@ pub struct MachineStatus {
     /// The share of the time in which its thread has work, and by how much its requests weigh more for that.
     pub busy: f32,
     pub handicap: f32,
+    pub free_bytes: Option<u64>,
     pub counters: Counters,
 }
 
@@ -134,6 +138,19 @@ pub struct ReplicaStatus {
     pub damaged_pages: u64,
     /// Requests a second, if it leads.
     pub load: u64,
+    pub repair: RepairStatus,
+}
+
+/// What a replica knows of its group's troubles.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RepairStatus {
+    /// The members that it has not heard while the group had a majority, and for how long.
+    pub silences: Vec<(MachineId, Duration)>,
+    /// How much it has fetched of a copy that is under way.
+    pub fetched_bytes: u64,
+    /// If it sees no majority: how many runs of keys the group holds, and the first few.
+    pub stranded_runs: u64,
+    pub stranded: Vec<Fences>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,11 +12,12 @@ use crate::dated::TimeOfDay;
 use crate::health::Health;
 use crate::load::{Gauge, Loads};
 use crate::message::Message;
-use crate::peers::Peers;
+use crate::peers::{Peers, SILENCE};
 use crate::persist::{Cache, Log, Pages};
-use crate::query::{Answer, Errand, Query};
-use crate::roster::Roster;
+use crate::query::{Answer, Ask, Errand, ErrandId, Query};
+use crate::roster::{Change, ROSTER_GROUP, Roster};
 use crate::routing::{Target, Whereabouts};
+use crate::throttle::Throttle;
 use crate::{Limits, MachineId, Moments, Start, Time};
 
 /// The services that replicas and searches draw on. They never call each other: what one has for another
@@ -41,6 +42,7 @@ pub struct Env {
     pub whereabouts: Whereabouts,
     pub loads: Loads,
     pub gauge: Gauge,
+    pub throttle: Throttle,
 
     pub log: Log,
     pub pages: Pages,
@@ -82,6 +84,17 @@ impl Env {
         {
             self.doubt(group);
         }
+    }
+
+    /// Whether a machine that pulses to this one is alive.
+    pub fn hears(&self, machine: MachineId) -> bool {
+        self.peers.heard_within(SILENCE, self.now, machine)
+    }
+
+    /// Asks the roster's group for a change. The only answer is a new roster, so ask again until one shows it.
+    pub fn petition(&mut self, change: Change) {
+        let id = ErrandId(self.rng.u64(..));
+        self.errands.push(Errand { group: ROSTER_GROUP, id, ask: Ask::Roster(change) });
     }
 
     pub fn answer(&mut self, query: Query, answer: Answer) {

@@ -1,6 +1,6 @@
 //! The overlay along which news reaches every machine, and the rumours that travel on it.
 
-use rightlink_wire::Stamp;
+use rightlink_wire::{Address, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::MachineId;
@@ -26,6 +26,8 @@ pub fn neighbours(roster: &Roster, me: MachineId) -> Vec<MachineId> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gossip {
     roster_edition: u64,
+    /// A machine that was removed while it was down can be told so only at this address.
+    address: Option<Address>,
     /// Of the copies that every machine holds, unless relays are suspended.
     pub digest: Option<u64>,
     loads: Vec<Load>,
@@ -45,19 +47,26 @@ impl Gossiper {
             env.loads.expire(env.me, env.clock.read(env.now));
             let neighbour = neighbours[(self.ticks / TICKS_A_RUMOUR) as usize % neighbours.len()];
             let loads = env.loads.sample(env.me, &mut env.rng);
-            env.send(
-                neighbour,
-                Message::Gossip(Gossip { roster_edition: env.roster.edition, digest: digest(), loads }),
-            );
+            let (roster_edition, address) = (env.roster.edition, env.roster.address_of(env.me).cloned());
+            env.send(neighbour, Message::Gossip(Gossip { roster_edition, address, digest: digest(), loads }));
         }
     }
 
     pub fn announce_roster(&mut self, neighbours: &[MachineId], env: &mut Env) {
         self.asked_for_roster = None;
         for &neighbour in neighbours {
-            let gossip = Gossip { roster_edition: env.roster.edition, digest: None, loads: Vec::new() };
+            let gossip =
+                Gossip { roster_edition: env.roster.edition, address: None, digest: None, loads: Vec::new() };
             env.send(neighbour, Message::Gossip(gossip));
         }
+    }
+
+    pub fn send_roster(to: MachineId, since: u64, env: &mut Env) {
+        let message = match env.roster.amendment_since(since) {
+            Some(amendment) => Message::Amendment(Box::new(amendment)),
+            None => Message::Roster(Box::new((*env.roster).clone())),
+        };
+        env.send(to, message);
     }
 
     pub fn handle(&mut self, from: MachineId, gossip: Gossip, env: &mut Env) {
@@ -66,9 +75,12 @@ impl Gossiper {
         if gossip.roster_edition > env.roster.edition {
             if self.asked_for_roster.is_none_or(|asked| now.0 > asked.0 + ROSTER_PATIENCE) {
                 self.asked_for_roster = Some(now);
-                env.send(from, Message::WantRoster);
+                env.send(from, Message::WantRoster { since: env.roster.edition });
             }
         } else if gossip.roster_edition < env.roster.edition {
+            if let Some(address) = gossip.address.filter(|_| env.roster.has_removed_machine(from)) {
+                env.peers.bid_farewell(from, address, env.now);
+            }
             // The sender may be so far behind that nobody counts it as a neighbour.
             self.announce_roster(&[from], env);
         }

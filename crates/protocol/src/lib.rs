@@ -37,6 +37,7 @@ pub mod roster;
 mod routing;
 mod state;
 pub mod storage;
+mod throttle;
 mod time;
 
 pub use dated::TimeOfDay;

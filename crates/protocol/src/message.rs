@@ -9,7 +9,7 @@ use crate::gossip::Gossip;
 use crate::ops::handoff::HandoffMessage;
 use crate::query::{Answer, Ask, Outlook, Ticket};
 use crate::replica::{ReplicaMessage, Standing};
-use crate::roster::Roster;
+use crate::roster::{Amendment, Roster};
 use crate::routing::RelayMessage;
 use crate::{MachineId, Start};
 
@@ -55,7 +55,10 @@ pub(crate) enum Message {
     Extents(GroupId, Vec<(Level, Fences)>),
     Relay(RelayMessage),
     Gossip(Gossip),
-    WantRoster,
+    WantRoster {
+        since: u64,
+    },
+    Amendment(Box<Amendment>),
     Roster(Box<Roster>),
 }
 
@@ -91,6 +94,7 @@ impl Message {
             Message::Replica(_, ReplicaMessage::Snapshot(_) | ReplicaMessage::Mend(_))
             | Message::Handoff { message: HandoffMessage::Parcel(_), .. }
             | Message::Extents(..)
+            | Message::Amendment(_)
             | Message::Roster(_) => BULKY,
             _ => 0,
         }

@@ -3,17 +3,24 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rightlink_wire::Address;
+
 use crate::message::Message;
+use crate::roster::Roster;
 use crate::{MachineId, Start, Time};
 
 /// A machine that pulses and has not been heard for this long is taken for dead.
 pub const SILENCE: Duration = Duration::from_millis(300);
+/// A machine that was removed is answered for this long, so that it can finish its searches and hear the news.
+const FAREWELL: Duration = Duration::from_secs(5);
 const ENVELOPE_WEIGHT: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Peers {
     by_id: BTreeMap<MachineId, Peer>,
     outbox: BTreeMap<MachineId, Vec<Message>>,
+    /// The addresses of machines that the roster no longer lists, and until when they are kept.
+    departing: BTreeMap<MachineId, (Address, Time)>,
 }
 
 #[derive(Default)]
@@ -29,6 +36,23 @@ impl Peers {
     pub fn hear(&mut self, now: Time, from: MachineId) {
         let peer = self.by_id.entry(from).or_default();
         (peer.heard_at, peer.closed) = (Some(now), false);
+    }
+
+    pub fn known(&self) -> impl Iterator<Item = MachineId> {
+        self.by_id.keys().copied()
+    }
+
+    pub fn bid_farewell(&mut self, machine: MachineId, address: Address, now: Time) {
+        self.departing.insert(machine, (address, now + FAREWELL));
+    }
+
+    pub fn forget_departed(&mut self, now: Time) {
+        self.departing.retain(|machine, (_, until)| {
+            if now >= *until {
+                self.by_id.remove(machine);
+            }
+            now < *until
+        });
     }
 
     pub fn close(&mut self, machine: MachineId) {
@@ -77,8 +101,14 @@ impl Peers {
     }
 
     /// Empties the outbox, an envelope's worth at a time.
-    pub fn flush(&mut self, mut post: impl FnMut(MachineId, Option<Start>, Vec<Message>)) {
+    pub fn flush(
+        &mut self,
+        roster: &Roster,
+        mut post: impl FnMut(MachineId, &Address, Option<Start>, Vec<Message>),
+    ) {
         while let Some((to, mut messages)) = self.outbox.pop_first() {
+            let departing = || self.departing.get(&to).map(|(address, _)| address);
+            let Some(address) = roster.address_of(to).or_else(departing) else { continue };
             while !messages.is_empty() {
                 let mut weight = 0;
                 let full_at = messages.iter().position(|message| {
@@ -86,7 +116,7 @@ impl Peers {
                     weight >= ENVELOPE_WEIGHT
                 });
                 let rest = full_at.map(|last| messages.split_off(last + 1)).unwrap_or_default();
-                post(to, self.start_of(to), std::mem::replace(&mut messages, rest));
+                post(to, address, self.start_of(to), std::mem::replace(&mut messages, rest));
             }
         }
     }

@@ -78,6 +78,14 @@ impl Directory {
         self.locked.sync_all()
     }
 
+    /// The identity goes last. A machine that is interrupted here starts as itself, and is told again to leave.
+    pub fn erase(&self, owner: Owner) -> io::Result<()> {
+        fs::remove_dir_all(self.path.join(owner.folder_name()))?;
+        self.locked.sync_all()?;
+        fs::remove_file(self.path.join(IDENTITY))?;
+        self.locked.sync_all()
+    }
+
     /// Creates the folder if there is none.
     pub fn data_folder(&self, owner: Owner) -> io::Result<PathBuf> {
         let path = self.path.join(owner.folder_name());

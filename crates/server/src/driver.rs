@@ -78,7 +78,7 @@ impl Driver {
     }
 
     pub fn run(&mut self) -> Result<(), ServerError> {
-        while !self.is_told_to_stop {
+        while !self.is_told_to_stop && !self.is_removed() {
             self.turn(None)?;
         }
         let Phase::Member(member) = &mut self.phase else { return Ok(()) };
@@ -87,6 +87,23 @@ impl Driver {
         self.due = Some(Instant::now());
         self.run_for(HANDOVER_PATIENCE, |phase| matches!(phase, Phase::Member(m) if m.leads_any_group()))?;
         self.run_for(DRAIN, |_| true)
+    }
+
+    pub fn is_removed(&self) -> bool {
+        matches!(&self.phase, Phase::Member(member) if member.is_removed())
+    }
+
+    /// Leaves the directory empty, so that a node started in it joins as a new machine.
+    pub fn erase(self) -> Result<(), ServerError> {
+        let Phase::Member(member) = self.phase else { return Ok(()) };
+        self.host
+            .directory
+            .erase(member.close())
+            .map_err(ServerError::while_trying_to("erase the data of a drained machine"))?;
+        tracing::info!(
+            "this machine was drained and has left the cluster. Its data is erased. Start it with --join to add it again"
+        );
+        Ok(())
     }
 
     fn run_for(&mut self, span: Duration, goes_on: impl Fn(&Phase) -> bool) -> Result<(), ServerError> {

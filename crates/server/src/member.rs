@@ -16,7 +16,7 @@ use rightlink_wire::Request;
 use crate::ServerError;
 use crate::busy::BusyMeter;
 use crate::clients::Clients;
-use crate::identity::Identity;
+use crate::identity::{Identity, Owner};
 use crate::mailbox::Mailbox;
 use crate::notice::{Caller, Notice};
 use crate::peers::{Me, PeerEvent, Peers};
@@ -31,6 +31,7 @@ pub struct Equipment {
 }
 
 pub struct Member {
+    owner: Owner,
     machine: Machine,
     peers: Peers,
     disk: Disk,
@@ -62,7 +63,7 @@ impl Member {
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();
         let peers = Peers::new(epoch, Me { cluster, machine: id, address }, registry, driver);
-        Ok(Member { machine, peers, disk, epoch, busy: BusyMeter::new(epoch), effects: Vec::new() })
+        Ok(Member { owner: Owner { cluster, machine: id }, machine, peers, disk, epoch, busy: BusyMeter::new(epoch), effects: Vec::new() })
     }
 
     pub fn time(&self, now: Instant) -> Time {
@@ -83,6 +84,7 @@ impl Member {
 
     pub fn handle_disk(&mut self, now: Instant, event: DiskEvent) {
         self.machine.handle_disk(self.time(now), event);
+        self.machine.note_free_bytes(self.disk.free_bytes());
     }
 
     pub fn handle_requests(&mut self, now: Instant, requests: impl Iterator<Item = (ClientId, Request)>) {
@@ -137,6 +139,19 @@ impl Member {
 
     pub fn retire(&mut self, now: Instant) {
         self.machine.retire(self.time(now));
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.machine.is_removed()
+    }
+
+    /// Closes the disk and removes its mark. Returns whose data is now to be erased.
+    pub fn close(self) -> Owner {
+        let Member { disk, owner, .. } = self;
+        drop(disk);
+        // A mark that stays is never read again, since no machine will have this number.
+        let _ = rightlink_disk::mark_path(owner.cluster, owner.machine).map(std::fs::remove_file);
+        owner
     }
 
     pub fn leads_any_group(&self) -> bool {

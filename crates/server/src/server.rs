@@ -81,7 +81,7 @@ impl Server {
         Stopper(self.host.notices.clone())
     }
 
-    /// Runs the machine on this thread until it is stopped or its disk fails.
+    /// Runs the machine on this thread until it is stopped or drained, or its disk fails.
     pub fn serve(self) -> Result<(), ServerError> {
         self.serve_then(drop)
     }
@@ -101,6 +101,9 @@ impl Server {
         let result = driver.run();
         // First, so that peers who see their links close are refused when they dial again.
         drop(door);
+        if result.is_ok() && driver.is_removed() {
+            return driver.erase();
+        }
         clean_up(driver);
         result
     }

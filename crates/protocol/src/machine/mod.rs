@@ -5,6 +5,7 @@
 mod front;
 mod operator;
 mod replicas;
+mod upkeep;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
 
 use self::operator::Inspections;
 use self::replicas::Replicas;
+use self::upkeep::Upkeep;
 use crate::admin::{Chore, NodeReport};
 use crate::clock::Clock;
 use crate::dated::TimeOfDay;
@@ -64,6 +66,7 @@ pub struct Machine {
     relays: Relays,
     survey: Survey,
     gossiper: Gossiper,
+    upkeep: Upkeep,
     neighbours: Vec<MachineId>,
     inspections: Inspections,
     replies: Vec<(ClientId, Response)>,
@@ -93,6 +96,7 @@ impl Machine {
             whereabouts: Default::default(),
             loads: Default::default(),
             gauge: Default::default(),
+            throttle: Default::default(),
             log,
             pages,
             cache: Cache::new(cache_bytes),
@@ -111,6 +115,7 @@ impl Machine {
             relays: Relays::default(),
             survey: Survey::default(),
             gossiper: Gossiper::default(),
+            upkeep: Upkeep::default(),
             neighbours: gossip::neighbours(&env.roster, me),
             inspections: Inspections::default(),
             replies: Vec::new(),
@@ -214,7 +219,8 @@ impl Machine {
                 }
                 self.gossiper.handle(from, gossip, env);
             }
-            Message::WantRoster => env.send(from, Message::Roster(Box::new((*env.roster).clone()))),
+            Message::WantRoster { since } => Gossiper::send_roster(from, since, env),
+            Message::Amendment(amendment) => self.amend_roster(*amendment),
             Message::Roster(roster) => self.adopt_roster(*roster),
         }
     }
@@ -232,15 +238,6 @@ impl Machine {
                     Err(outlook) => env.send(from, Message::Outlook(group, outlook)),
                 }
             }
-        }
-    }
-
-    fn adopt_roster(&mut self, roster: Roster) {
-        if roster.edition > self.env.roster.edition {
-            self.env.roster = Arc::new(roster);
-            self.neighbours = gossip::neighbours(&self.env.roster, self.env.me);
-            self.gossiper.announce_roster(&self.neighbours, &mut self.env);
-            self.replicas.follow_roster(&mut self.env);
         }
     }
 
@@ -289,6 +286,11 @@ impl Machine {
         self.env.gauge.handle_busy(share, &self.env.loads);
     }
 
+    /// How much room the disk has left. It is only reported to operators.
+    pub fn note_free_bytes(&mut self, bytes: Option<u64>) {
+        self.env.health.free_bytes = bytes;
+    }
+
     /// Does the work that is due, appends the effects, and returns when it next wants to be polled.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.env.now = now;
@@ -324,7 +326,9 @@ impl Machine {
             env.log.lag(env.now),
             Checkpoints::is_backlog(env) || env.pages.is_stuck(env.now),
         );
+        env.peers.forget_departed(env.now);
         self.replicas.tick(env);
+        self.upkeep.tick(&self.replicas, env);
         self.relays.tick(&self.neighbours, &mut self.copies, env);
         self.survey.tick(env);
         let relays_held = env.is_held(Chore::Relays);
@@ -351,13 +355,11 @@ impl Machine {
 
     fn post_envelopes(&mut self, effects: &mut Vec<Effect>) {
         let Env { me, start, peers, roster, counters, clock, now, .. } = &mut self.env;
-        peers.flush(|to, to_start, messages| {
-            if let Some(address) = roster.address_of(to).cloned() {
-                counters.envelopes_sent += 1;
-                let envelope =
-                    Envelope { from: *me, from_start: *start, to_start, clock: clock.read(*now), messages };
-                effects.push(Effect::Send { to, address, envelope });
-            }
+        peers.flush(roster, |to, address, to_start, messages| {
+            counters.envelopes_sent += 1;
+            let envelope =
+                Envelope { from: *me, from_start: *start, to_start, clock: clock.read(*now), messages };
+            effects.push(Effect::Send { to, address: address.clone(), envelope });
         });
     }
 

@@ -55,6 +55,12 @@ impl Machine {
                 return self.change_roster(client, id, Change::Join(applicant));
             }
             Ok(AdminRequest::Set(setting)) => return self.change_roster(client, id, Change::Set(setting)),
+            Ok(AdminRequest::Drain(machine)) => {
+                return self.change_roster(client, id, Change::Drain(machine));
+            }
+            Ok(AdminRequest::CancelDrain(machine)) => {
+                return self.change_roster(client, id, Change::CancelDrain(machine));
+            }
             Ok(AdminRequest::Status) => AdminReply::Status(Box::new(self.status())).into(),
             Ok(AdminRequest::Nodes { group, level, from }) => match self.replicas.get(group) {
                 None => invalid(format!("this machine has no replica of group {group}")),
@@ -109,6 +115,7 @@ impl Machine {
             time_of_day: self.env.time_of_day,
             busy: self.env.gauge.burden.busy,
             handicap: self.env.gauge.burden.handicap,
+            free_bytes: self.env.health.free_bytes,
             counters: self.env.counters.clone(),
         }
     }

@@ -133,7 +133,7 @@ impl Replicas {
 
     pub fn handle_pulse(&mut self, from: MachineId, standings: Vec<Standing>, env: &mut Env) {
         for standing in standings {
-            if standing.is_summons() {
+            if standing.is_summons() && !env.roster.has_removed_group(standing.group) {
                 self.ensure(standing.group, env);
             }
             if let Some(replica) = self.get_mut(standing.group) {
@@ -180,6 +180,7 @@ impl Replicas {
             env.log.append(&LogRecord::Dropped { group });
             self.checkpoints.remove_group(replica.into_state().nodes);
             self.dropped.insert(group);
+            self.dropped.retain(|&group| !env.roster.has_removed_group(group));
         }
         env.gauge.weigh(env.now, self.iter().map(|replica| replica.core().state.nodes.total().bytes).sum());
         env.gauge.burden.rate = env.loads.rate_of(env.me);

@@ -54,25 +54,30 @@ pub struct Parcel {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HandoffMessage {
-    /// An operator's wish needs no bid.
+    /// An operator's wish needs no bid, and nor does a group that is retiring.
     Offer(Run, Option<Bid>),
     Ready(Run),
     Parcel(Box<Parcel>),
     /// All handoffs up to this one.
     Taken(HandoffNumber),
+    /// See [`super::retire`].
+    Closing,
+    Cleared(HandoffNumber),
 }
 
 impl Run {
     /// Whether the run is whole nodes that the group serves. They may have split since it was chosen.
-    fn is_whole_in(&self, nodes: &Nodes) -> bool {
+    pub fn is_whole_in(&self, nodes: &Nodes) -> bool {
         let served = nodes
             .extent(self.level, Point::At(&self.fences.low))
             .is_some_and(|run| run.encloses(&self.fences));
         served && nodes.overlapping(self.level, &self.fences).all(|node| self.fences.encloses(node.fences()))
     }
 
-    fn bytes_in(&self, nodes: &Nodes) -> usize {
-        nodes.overlapping(self.level, &self.fences).map(Node::bytes).sum()
+    /// One node may always move, however large.
+    fn fits(&self, bytes: usize, nodes: &Nodes) -> bool {
+        let each = || nodes.overlapping(self.level, &self.fences);
+        each().nth(1).is_none() || each().map(Node::bytes).sum::<usize>() <= bytes
     }
 }
 
@@ -103,22 +108,25 @@ pub fn take_over(parcel: Parcel, at: Index, state: &mut GroupState) -> Applied {
         left.forwarding.level == forwarding.level && left.forwarding.fences.overlaps(&forwarding.fences)
     });
     state.ledger.sessions.merge(sessions);
-    let link = Link { version: forwarding.version.next(), group: forwarding.group };
-    for image in nodes {
-        let mut header = image.header;
+    settle_in(nodes.into_iter().map(|image| image.map_leaf(Leaf::new)), &forwarding, at, &mut state.nodes);
+    Applied::Nothing
+}
+
+/// Makes this group the home of a run that was let go of with `forwarding`.
+pub fn settle_in(run: impl IntoIterator<Item = Node>, forwarding: &Fact, at: Index, nodes: &mut Nodes) {
+    let link = Link { version: forwarding.version.next(), group: nodes.group() };
+    for Node { mut header, body, undated, .. } in run {
         header.version = link.version;
         if header.fences.high < forwarding.fences.high {
             header.right = Some(link);
         }
         if header.level > Level::LEAF {
-            state.nodes.note(if header.is_root { Moment::RootMoved } else { Moment::InteriorMoved });
+            nodes.note(if header.is_root { Moment::RootMoved } else { Moment::InteriorMoved });
         }
         let unlinked = header.fences.low == forwarding.fences.low && !header.fences.low.is_empty();
         let duties = Duties { unposted: !header.is_root, unlinked };
-        let node = Node { duties, undated: image.undated, ..Node::new(header, image.body, at) };
-        state.nodes.insert(node.map_leaf(Leaf::new));
+        nodes.insert(Node { duties, undated, ..Node::new(header, body, at) });
     }
-    Applied::Nothing
 }
 
 pub fn drop_arrived(receiver: GroupId, number: HandoffNumber, state: &mut GroupState) -> Applied {
@@ -162,7 +170,7 @@ impl Courier {
         nodes: &Nodes,
         env: &mut Env,
     ) -> bool {
-        let sent = run.bytes_in(nodes) <= env.limits.run_bytes
+        let sent = run.fits(env.limits.run_bytes, nodes)
             && send(nodes.group(), receiver, HandoffMessage::Offer(run.clone(), bid), env);
         self.offered.extend(sent.then_some((run, receiver, env.now + OFFER_LIFE)));
         sent
@@ -176,7 +184,7 @@ impl Courier {
         let joined =
             each.map(|node| node.fences().clone()).reduce(|run, next| Fences { high: next.high, ..run });
         let run = Run { level: wish.level, fences: joined.expect("the key is served") };
-        if run.bytes_in(nodes) > env.limits.run_bytes {
+        if !run.fits(env.limits.run_bytes, nodes) {
             Outcome::failed(FailureKind::Invalid, "those nodes are too large to move at once; name fewer")
         } else if wish.to == nodes.group() || self.offer(run, wish.to, None, nodes, env) {
             AdminReply::Done.into()
@@ -206,7 +214,7 @@ impl Courier {
     ) {
         let was_offered =
             self.offered.extract_if(.., |(offered, to, _)| *offered == run && *to == receiver).count() > 0;
-        if was_offered && run.bytes_in(nodes) <= 2 * env.limits.run_bytes {
+        if was_offered && run.fits(2 * env.limits.run_bytes, nodes) {
             env.moments |= Moment::LetGoProposed;
             proposals.push(&Command::LetGo(run, receiver));
         }
@@ -299,6 +307,6 @@ impl Shipment {
     }
 }
 
-fn send(from: GroupId, to: GroupId, message: HandoffMessage, env: &mut Env) -> bool {
+pub fn send(from: GroupId, to: GroupId, message: HandoffMessage, env: &mut Env) -> bool {
     env.send_to_leader(to, Message::Handoff { from, to, message })
 }

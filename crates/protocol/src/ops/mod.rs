@@ -11,8 +11,11 @@ pub mod merge;
 pub mod post;
 mod proposals;
 pub mod read;
+pub mod retire;
 pub mod split;
 pub mod write;
+
+use std::collections::BTreeMap;
 
 use rightlink_tree::{Fact, Fences, GroupId, Record};
 use rightlink_wire::{Outcome, Stamp, WriteId};
@@ -54,6 +57,11 @@ pub enum Command<'a> {
         number: HandoffNumber,
     },
     Roster(Change),
+    Seal(BTreeMap<GroupId, HandoffNumber>),
+    ForgetGroup {
+        gone: GroupId,
+        edition: u64,
+    },
 }
 
 /// What applying a command came to.
@@ -87,6 +95,8 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::LetGo(run, receiver) => handoff::let_go(&run, receiver, at, state, limits),
         Command::TakeOver(parcel) => handoff::take_over(*parcel, at, state),
         Command::Arrived { at: receiver, number } => handoff::drop_arrived(receiver, number, state),
+        Command::Seal(cleared) => retire::seal(&cleared, state),
+        Command::ForgetGroup { gone, edition } => retire::forget(gone, edition, at, state),
         Command::Roster(change) => match &mut state.ledger.roster {
             Some(roster) => Applied::Done(roster.apply(change)),
             None => Applied::Elsewhere,

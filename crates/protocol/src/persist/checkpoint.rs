@@ -19,6 +19,8 @@ const CHANGED_NODES: usize = 4096;
 /// Even an idle machine saves the cluster's clock. If a power cut set it back by more than a minute, the
 /// stamps that clients hold would be refused as lying in the future.
 const IDLE_INTERVAL: Duration = Duration::from_secs(20);
+/// In a large cluster the roster is long, and a repair changes it many times in a second.
+const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a row lives only until it is encoded")]
@@ -122,7 +124,8 @@ impl Checkpoints {
         let logged = env.log.bytes_since_checkpoint();
         let pressing = awaited || logged >= env.limits.checkpoint_bytes || changed_nodes >= CHANGED_NODES;
         let anything = logged > 0 || changed_nodes > 0 || env.pages.has_released();
-        let new_roster = self.saved_edition != env.roster.edition;
+        let new_roster = self.saved_edition != env.roster.edition
+            && (self.saved_edition == 0 || env.now - self.last_at >= ROSTER_INTERVAL);
         let interval = if anything { env.limits.checkpoint_interval } else { IDLE_INTERVAL };
         !self.writing && (pressing || new_roster || env.now - self.last_at >= interval)
     }

@@ -12,11 +12,13 @@ use super::succession::Succession;
 use super::{Ability, Core, membership, serve};
 use crate::admin::Chore;
 use crate::env::Env;
+use crate::message::Message;
 use crate::ops::expire::Expirer;
 use crate::ops::handoff::{Courier, HandoffMessage};
 use crate::ops::merge::Merger;
 use crate::ops::post::Poster;
 use crate::ops::read::Miss;
+use crate::ops::retire::Executor;
 use crate::ops::split::Splitter;
 use crate::ops::{Applied, Command, Proposals, write};
 use crate::persist::Unread;
@@ -55,6 +57,7 @@ pub struct Leader {
     expirer: Expirer,
     poster: Poster,
     courier: Courier,
+    executor: Executor,
     balancer: Balancer,
     succession: Succession,
     sweep_at: Time,
@@ -80,6 +83,7 @@ impl Leader {
             expirer: Expirer::default(),
             poster: Poster::default(),
             courier: Courier::default(),
+            executor: Executor::default(),
             balancer: Balancer::new(env.now),
             succession: Succession::new(env.now),
             sweep_at: env.now + env.limits.session_life / SWEEPS_A_SESSION_LIFE,
@@ -230,13 +234,19 @@ impl Leader {
         if !core.is_current() {
             return;
         }
+        let (group, handoffs) = (core.state.group(), &core.state.ledger.handoffs);
         match message {
             HandoffMessage::Offer(run, bid) => {
-                let group = core.state.group();
                 if self.is_open(core, env) && bid.is_none_or(|bid| self.balancer.accepts(&bid, group, env)) {
                     self.courier.accept(run, from, group, env);
                 }
             }
+            HandoffMessage::Closing => {
+                let message = HandoffMessage::Cleared(handoffs.cleared(from.1));
+                env.send(from.0, Message::Handoff { from: group, to: from.1, message });
+            }
+            HandoffMessage::Cleared(number) => self.executor.handle_cleared(from.1, number),
+            HandoffMessage::Parcel(_) if !handoffs.can_judge(from.1, &env.roster) => {}
             HandoffMessage::Ready(_) if env.is_held(Chore::Moves) => {}
             HandoffMessage::Ready(run) if self.merger.gives_up(&run, &core.state.nodes) => {
                 self.proposals.push(&Command::LetGo(run, from.1));
@@ -265,6 +275,7 @@ impl Leader {
             self.serve_reads(core, env);
             self.splitter.poll(&mut core.state.nodes, &mut self.proposals, env);
             self.courier.poll(&core.state, env);
+            self.executor.poll(&core.state, &mut self.courier, env);
             self.proposals.flush(&mut core.consensus);
         }
         self.snapshots.poll(core, env);
@@ -304,6 +315,7 @@ impl Leader {
 
     fn do_chores(&mut self, core: &mut Core, env: &mut Env) {
         membership::follow_roster(core, env);
+        self.executor.tick(&core.state, &mut self.proposals, env);
         if !env.is_held(Chore::Posts) {
             self.poster.tick(&core.state.nodes, env);
         }

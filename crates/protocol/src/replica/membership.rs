@@ -17,6 +17,13 @@ pub fn is_whole(core: &Core, env: &Env) -> bool {
     env.roster.members_of(core.state.group()).iter().all(|member| voters.contains(member))
 }
 
+/// The edition that the group has caught up with, if the roster is waiting to hear that.
+pub fn newly_settled(core: &Core, env: &Env) -> Option<u64> {
+    let (entry, present) = (env.roster.groups.get(&core.state.group())?, core.consensus.membership());
+    let is_exact = is_whole(core, env) && present.members().count() == entry.members.len();
+    (is_exact && present.roster_edition >= entry.reseating.as_ref()?.edition).then_some(env.roster.edition)
+}
+
 pub fn follow_roster(core: &mut Core, env: &mut Env) {
     let (listed, present) = (env.roster.members_of(core.state.group()), core.consensus.membership());
     if listed.is_empty()
@@ -46,6 +53,11 @@ fn next_step(listed: &[MachineId], core: &Core, env: &Env) -> Option<Membership>
         next.learners.push(newcomer);
     } else if let Some(ready) = next.learners.iter().position(|&learner| is_ready(learner)) {
         next.voters.push(next.learners.remove(ready));
+    } else if next.learners.is_empty() && next.voters.len() == listed.len() {
+        // A move that was called off changes no voter. Log its edition all the same, or a later leader with an
+        // older roster could take the move up again after the roster has been told that all is settled.
+        let reseating = env.roster.groups.get(&core.state.group())?.reseating.as_ref();
+        reseating.filter(|reseating| reseating.edition > next.roster_edition)?;
     } else if next.learners.is_empty() {
         // A leader that is to leave hands over first, and its successor removes it.
         let leaver = next.voters.iter().position(|&voter| !listed.contains(&voter) && voter != env.me)?;

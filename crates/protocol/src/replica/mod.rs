@@ -1,7 +1,7 @@
 //! One machine's replica of one group.
 //!
 //! [`Replica`] only directs traffic. Each concern has a module that owns its state: [`election`], [`rejoin`],
-//! [`snapshot`], [`mend`], and for as long as the replica leads, [`leader`].
+//! [`snapshot`], [`mend`], [`watch`], and for as long as the replica leads, [`leader`].
 
 mod balance;
 mod election;
@@ -14,10 +14,11 @@ mod rounds;
 mod serve;
 mod snapshot;
 mod succession;
+mod watch;
 
 use std::borrow::Cow;
 
-use rightlink_tree::GroupId;
+use rightlink_tree::{GroupId, Level};
 use serde::{Deserialize, Serialize};
 
 use self::election::Election;
@@ -28,7 +29,8 @@ use self::mend::{MendMessage, Mender};
 use self::rejoin::{Proof, RejoinMessage};
 use self::rounds::Round;
 use self::snapshot::{Intake, SnapshotMessage};
-use crate::admin::ReplicaStatus;
+use self::watch::Watch;
+use crate::admin::{RepairStatus, ReplicaStatus};
 use crate::consensus::{Ballot, Consensus, Kind, Payload, Position, RaftMessage};
 use crate::env::Env;
 use crate::load::Burden;
@@ -91,6 +93,7 @@ pub struct Replica {
     election: Election,
     intake: Intake,
     mender: Mender,
+    watch: Watch,
     leader: Option<Leader>,
     /// What was applied, logged, voted and forgotten at the last checkpoint. If that stands, so does its row.
     checkpointed: Option<(Position, Position, Ballot, bool)>,
@@ -110,6 +113,7 @@ impl Replica {
             election: Election::new(group, env),
             intake: Intake::default(),
             mender: Mender::default(),
+            watch: Watch::default(),
             leader: None,
             checkpointed: None,
         }
@@ -248,10 +252,11 @@ impl Replica {
 
     /// Whether the group has gone on without this replica, so that it can be dropped.
     pub fn is_dismissed(&self, env: &Env) -> bool {
+        let group = self.core.state.group();
+        let is_listed = env.roster.members_of(group).contains(&env.me);
+        let is_removed = env.roster.has_removed_group(group) || env.roster.has_removed_machine(env.me);
         // A deposed leader must first answer the queries that it has taken on.
-        !self.leads()
-            && !env.roster.members_of(self.core.state.group()).contains(&env.me)
-            && self.core.mates.dismiss(&self.core, env)
+        !self.leads() && (is_removed || (!is_listed && self.core.mates.dismiss(&self.core, env)))
     }
 
     pub fn tick(&mut self, env: &mut Env) {
@@ -264,6 +269,11 @@ impl Replica {
         self.change_role(env);
         if let Some(leader) = &mut self.leader {
             leader.tick(&mut self.core, env);
+        }
+        let outlook = self.outlook(env);
+        self.watch.tick(outlook != Outlook::NoMajority, &self.core, env);
+        if outlook == Outlook::Leading && self.core.is_current() {
+            self.watch.report(&self.core, env);
         }
         let in_snapshot = self.leader.as_ref().is_some_and(|leader| leader.snapshots.is_sending());
         let everyone_has = self.core.mates.committed_by_all(&self.core, env);
@@ -376,6 +386,23 @@ impl Replica {
             handoffs: state.ledger.handoffs.outgoing().len() as u64,
             damaged_pages: self.mender.damaged() as u64,
             load: env.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
+            repair: self.repair_status(env),
+        }
+    }
+
+    fn repair_status(&self, env: &Env) -> RepairStatus {
+        const RUNS_SHOWN: usize = 8;
+        let is_stranded = self.outlook(env) == Outlook::NoMajority;
+        let extents =
+            self.core.state.nodes.extents().take_while(|&(level, _)| is_stranded && level == Level::LEAF);
+        let mut stranded: Vec<_> = extents.map(|(_, run)| run).collect();
+        let stranded_runs = stranded.len() as u64;
+        stranded.truncate(RUNS_SHOWN);
+        RepairStatus {
+            silences: self.watch.silences(),
+            fetched_bytes: self.intake.fetched_bytes(),
+            stranded_runs,
+            stranded,
         }
     }
 }

@@ -20,8 +20,6 @@ use crate::persist::{LogRecord, Unread};
 use crate::state::{Export, Leaf, Ledger, Node, NodeImage};
 use crate::{Index, MachineId, Moment, Term, Time};
 
-/// The pause between chunks. It keeps a transfer to about 100 MB a second, and clients' delays short.
-const PACE: Duration = Duration::from_millis(4);
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 const GIVE_UP: Duration = Duration::from_secs(3);
 const UNSTORED_BYTES: usize = 16 << 20;
@@ -73,6 +71,7 @@ struct Outflow {
     remainder: Remainder,
     /// The answer to `asked`, kept in case it is lost.
     sent: Option<Box<Chunk>>,
+    send_at: Time,
 }
 
 impl Snapshots {
@@ -117,8 +116,13 @@ impl Snapshots {
             if outflow.sent.is_some() {
                 return true;
             }
+            if env.now < outflow.send_at {
+                env.wake_at(outflow.send_at);
+                return true;
+            }
             match outflow.export.next_batch(env.limits.snapshot_chunk_bytes, &mut env.pages) {
                 Ok(nodes) => {
+                    outflow.send_at = env.throttle.spend(env.now, weigh(&nodes));
                     let last = outflow.export.is_finished().then(|| outflow.remainder.clone());
                     let chunk = Box::new(Chunk { answers: outflow.asked, as_of: outflow.as_of, nodes, last });
                     outflow.sent = Some(chunk.clone());
@@ -146,7 +150,15 @@ impl Outflow {
         let export = Export::new(core.state.nodes.iter().filter(|node| node.changed_at > asked.since));
         let (membership, ledger) = (core.consensus.membership().clone(), core.state.ledger.clone());
         let remainder = Remainder { unchanged, membership, ledger };
-        Outflow { asked, asked_at: now, as_of: core.consensus.applied(), export, remainder, sent: None }
+        Outflow {
+            asked,
+            asked_at: now,
+            as_of: core.consensus.applied(),
+            export,
+            remainder,
+            sent: None,
+            send_at: now,
+        }
     }
 }
 
@@ -169,11 +181,16 @@ pub struct Inflow {
     advanced_at: Time,
     as_of: Option<Position>,
     nodes: Vec<Node>,
+    bytes: u64,
 }
 
 impl Intake {
     pub fn is_installing(&self) -> bool {
         matches!(self, Intake::Installing { .. })
+    }
+
+    pub fn fetched_bytes(&self) -> u64 {
+        if let Intake::Fetching(inflow) = self { inflow.bytes } else { 0 }
     }
 
     pub fn awaits_checkpoint(&self) -> bool {
@@ -196,6 +213,7 @@ impl Intake {
                     advanced_at,
                     as_of: None,
                     nodes: Vec::new(),
+                    bytes: 0,
                 }));
             }
             (SnapshotMessage::Chunk(chunk), Intake::Fetching(inflow)) if chunk.answers == inflow.next => {
@@ -203,11 +221,13 @@ impl Intake {
                 if *inflow.as_of.get_or_insert(as_of) != as_of || as_of.index <= core.consensus.committed() {
                     return *self = Intake::Idle;
                 }
+                let bytes = weigh(&nodes);
+                inflow.bytes += bytes as u64;
                 let spill =
                     |image: NodeImage| image.map_leaf(|records| Leaf::spilled(records, &mut env.pages));
                 inflow.nodes.extend(nodes.into_iter().map(spill));
                 (inflow.next.chunk, inflow.ask_at, inflow.advanced_at) =
-                    (inflow.next.chunk + 1, env.now + PACE, env.now);
+                    (inflow.next.chunk + 1, env.throttle.spend(env.now, bytes), env.now);
                 env.moments |= if last.is_some() { Moment::SnapshotInMemory } else { Moment::ChunkReceived };
                 if let Some(remainder) = last {
                     install(as_of, std::mem::take(&mut inflow.nodes), remainder, core, env);
@@ -254,6 +274,10 @@ impl Intake {
             *self = Intake::Idle;
         }
     }
+}
+
+fn weigh(nodes: &[NodeImage]) -> usize {
+    nodes.iter().filter_map(Node::leaf).map(|records| records.bytes()).sum()
 }
 
 fn install(as_of: Position, changed: Vec<Node>, remainder: Remainder, core: &mut Core, env: &mut Env) {

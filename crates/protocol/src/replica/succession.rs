@@ -36,7 +36,8 @@ impl Succession {
 
     /// `wants_relief` says that the group is too busy for this machine, and has no edge to give.
     pub fn tick(&mut self, wants_relief: bool, core: &mut Core, env: &mut Env) {
-        if self.has_settled(env.now) && !core.hears_majority(Ability::CatchingUp, env) {
+        let is_deserted = self.has_settled(env.now) && !core.hears_majority(Ability::CatchingUp, env);
+        if is_deserted || env.roster.has_removed_group(core.state.group()) {
             return core.consensus.follow(core.consensus.term(), None);
         }
         if any_follower_lags(core, env) {
@@ -63,11 +64,10 @@ impl Succession {
 
     fn heir_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {
         let listed = env.roster.members_of(core.state.group());
-        let fit = env.health.is_fit(env.now);
+        let fit = env.health.is_fit(env.now) && listed.contains(&env.me);
         let mut ahead = listed.iter().copied().take_while(|&member| !fit || member != env.me);
-        let may_stay = fit && listed.contains(&env.me);
         let heir = ahead
-            .find(|&member| can_succeed(member, core, env) && !(may_stay && is_too_busy(member, core, env)));
+            .find(|&member| can_succeed(member, core, env) && !(fit && is_too_busy(member, core, env)));
         let due = env.now + if fit { STEADY } else { Duration::ZERO };
         self.heir = heir.map(|heir| match self.heir {
             Some((same, since)) if same == heir && (fit || !env.health.retiring) => (heir, since),

@@ -1,39 +1,125 @@
 //! The entries of the roster's log.
 
-use rightlink_wire::Outcome;
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+use rightlink_wire::{FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 
-use super::{Applicant, MachineEntry, Roster, placement};
-use crate::MachineId;
+use super::{Applicant, Roster, Stage, drain, growth, repair};
 use crate::admin::{AdminReply, Setting};
+use crate::{MachineId, Start};
 
-/// Each may be applied twice, when its answer was lost.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Each may be applied twice or late, so each is checked against the roster that it finds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     Join(Applicant),
     Set(Setting),
+    Drain(MachineId),
+    CancelDrain(MachineId),
+    /// From the leader of one of its groups.
+    Missing(MachineId),
+    /// From a machine that is taken for missing, or has too few groups to lead.
+    Present(MachineId, Start),
+    /// From the group's leader, which shows that the group has a majority to copy from.
+    Replace {
+        group: GroupId,
+        member: MachineId,
+        silent_for: Duration,
+    },
+    /// From the group's leader: its voters are the members that this edition listed.
+    Settled {
+        group: GroupId,
+        edition: u64,
+    },
+    /// From the roster's leader: the group has been unborn for too long.
+    Abandon(GroupId),
+    /// From the group's leader: it holds nothing, and will take nothing again.
+    Retired(GroupId),
 }
 
 impl Roster {
     pub(crate) fn apply(&mut self, change: Change) -> Outcome {
+        let (before, is_join) = (self.clone(), matches!(change, Change::Join(_)));
+        if let Err(problem) = self.make(change) {
+            return Outcome::failed(FailureKind::Invalid, problem);
+        }
+        if *self != before {
+            self.plan();
+            self.publish(&before);
+        }
+        if is_join { AdminReply::Roster(Box::new(self.clone())).into() } else { AdminReply::Done.into() }
+    }
+
+    fn make(&mut self, change: Change) -> Result<(), String> {
         match change {
-            Change::Join(applicant) => {
-                if self.machine_at(&applicant.address).is_none() {
-                    let machine = MachineId(self.machines.keys().next_back().map_or(1, |last| last.0 + 1));
-                    self.machines.insert(machine, MachineEntry::of(&applicant));
-                    placement::welcome(self, machine, applicant.start);
-                    self.edition += 1;
-                }
-                AdminReply::Roster(Box::new(self.clone())).into()
+            Change::Join(applicant) => growth::admit(self, &applicant),
+            Change::Set(Setting::RepairAfter(span)) => self.settings.repair_after = span,
+            Change::Set(Setting::Retention(span)) => self.settings.retention = span,
+            Change::Drain(machine) => drain::begin(self, machine)?,
+            Change::CancelDrain(machine) => drain::cancel(self, machine),
+            Change::Missing(machine) => repair::note_missing(self, machine),
+            Change::Present(machine, start) => {
+                repair::note_present(self, machine);
+                growth::found_groups(self, machine, start);
             }
-            Change::Set(setting) => {
-                match setting {
-                    Setting::RepairAfter(span) => self.settings.repair_after = span,
-                    Setting::Retention(span) => self.settings.retention = span,
-                }
-                self.edition += 1;
-                AdminReply::Done.into()
+            Change::Replace { group, member, silent_for } => repair::replace(self, group, member, silent_for),
+            Change::Settled { group, edition } => self.settle(group, edition),
+            Change::Abandon(group) => self.remove_group(group, Stage::Unborn),
+            Change::Retired(group) => self.remove_group(group, Stage::Retiring),
+        }
+        Ok(())
+    }
+
+    /// Begins whatever moves have become possible, the most pressing first. Each move ends in a report, and so
+    /// in another call: the roster needs no clock.
+    fn plan(&mut self) {
+        repair::replace_missing_arrivals(self);
+        growth::resize_groups(self);
+        drain::retire_surplus(self);
+        drain::vacate(self);
+        drain::remove_vacant(self);
+        growth::even_seats(self);
+        growth::even_leads(self);
+    }
+
+    fn settle(&mut self, group: GroupId, edition: u64) {
+        if let Some(entry) = self.groups.get_mut(&group)
+            && entry.reseating.take_if(|reseating| reseating.edition <= edition).is_some()
+        {
+            // Otherwise a founder that left, and was later given its seat back, would found the group again.
+            entry.founders.clear();
+            if entry.stage == Stage::Unborn {
+                entry.stage = Stage::Open;
             }
         }
+    }
+
+    fn remove_group(&mut self, group: GroupId, only_if: Stage) {
+        if self.stage_of(group) == Some(only_if) {
+            self.groups.remove(&group);
+        }
+    }
+
+    /// Gives the seat of `old` to `new`. With only one of them, the group grows or shrinks.
+    pub(super) fn reseat(&mut self, group: GroupId, old: Option<MachineId>, new: Option<MachineId>) {
+        let entry = self.groups.get_mut(&group).expect("only a listed group is reseated");
+        let reseating = entry.reseating.get_or_insert_default();
+        reseating.edition = self.edition + 1;
+        let seat =
+            entry.members.iter().position(|&member| Some(member) == old).unwrap_or(entry.members.len());
+        entry.members.retain(|&member| Some(member) != old);
+        reseating.arriving.retain(|&member| Some(member) != old);
+        reseating.leaving.extend(old);
+        if let Some(new) = new {
+            entry.members.insert(seat, new);
+            if reseating.leaving.extract_if(.., |member| *member == new).count() == 0 {
+                reseating.arriving.push(new);
+            }
+        }
+    }
+
+    pub(super) fn moves_in_flight(&self) -> usize {
+        self.groups.values().filter(|entry| entry.reseating.is_some()).count()
     }
 }

@@ -2,9 +2,27 @@
 //!
 //! It is changed through a replica group of its own, and every machine keeps a copy. No request, split or
 //! failover waits for it.
+//!
+//! The roster only says who *should* hold each group. A group's own leader makes it so, and reports back. All
+//! that the roster decides is a pure function of its log:
+//!
+//! | Module | Decides |
+//! |---|---|
+//! | `placement` | the groups of a new cluster |
+//! | `seating` | which machine takes a seat |
+//! | `repair` | when a missing machine is replaced |
+//! | `growth` | the groups of a new machine, and the moves that even out the seats |
+//! | `drain` | how a machine leaves, and which groups retire with it |
 
+mod amendment;
 mod change;
+mod drain;
+mod growth;
 mod placement;
+mod repair;
+mod seating;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +31,10 @@ use rightlink_tree::{GroupId, LeafLimits};
 use rightlink_wire::Address;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::amendment::Amendment;
+use self::amendment::History;
 pub(crate) use self::change::Change;
+pub use self::repair::{Delay, Outage};
 use crate::{ClusterId, MachineId, Start};
 
 /// The group whose log holds the roster. It holds no part of the tree.
@@ -21,6 +42,10 @@ pub const ROSTER_GROUP: GroupId = GroupId(0);
 /// The home of the tree's first leaf.
 pub const FIRST_GROUP: GroupId = GroupId(1);
 pub(crate) const FIRST_EDITION: u64 = 1;
+pub const REPLICAS: usize = 3;
+const ROSTER_REPLICAS: usize = 5;
+/// With two, the work of a failed leader falls on two machines rather than on one.
+const GROUPS_LED_BY_EACH: usize = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roster {
@@ -30,6 +55,10 @@ pub struct Roster {
     pub settings: Settings,
     pub machines: BTreeMap<MachineId, MachineEntry>,
     pub groups: BTreeMap<GroupId, GroupEntry>,
+    /// No number is used twice, so a lower one that is not listed has been removed for good.
+    next_machine: MachineId,
+    next_group: GroupId,
+    history: History,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +105,10 @@ pub struct Applicant {
 pub struct MachineEntry {
     pub address: Address,
     pub zone: String,
+    /// The leader of one of its groups has not heard it for a while, and it has not spoken up since.
+    pub missing: bool,
+    /// It is to be removed once it is in no group.
+    pub draining: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -84,11 +117,54 @@ pub struct GroupEntry {
     pub members: Vec<MachineId>,
     /// The first members. Only in the start named here may one of them take an empty replica for a new one.
     pub founders: Vec<(MachineId, Start)>,
+    pub stage: Stage,
+    /// Set from when `members` changes until the group's leader reports that they are its voters.
+    pub reseating: Option<Reseating>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Stage {
+    /// It takes no nodes until it has all its members, so until then it can be given up without loss.
+    Unborn,
+    Open,
+    /// It is handing its nodes to other groups, and will then be removed.
+    Retiring,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reseating {
+    /// The edition that last changed the members.
+    pub edition: u64,
+    /// Members that may have no copy yet.
+    pub arriving: Vec<MachineId>,
+    /// Former members that may still vote.
+    pub leaving: Vec<MachineId>,
+}
+
+impl GroupEntry {
+    pub fn arriving(&self) -> &[MachineId] {
+        self.reseating.as_ref().map_or(&[], |reseating| &reseating.arriving)
+    }
+
+    pub fn leaving(&self) -> &[MachineId] {
+        self.reseating.as_ref().map_or(&[], |reseating| &reseating.leaving)
+    }
+
+    /// Every machine on which the group may depend.
+    pub fn holders(&self) -> impl Iterator<Item = MachineId> {
+        self.members.iter().chain(self.leaving()).copied()
+    }
 }
 
 impl MachineEntry {
     fn of(applicant: &Applicant) -> MachineEntry {
-        MachineEntry { address: applicant.address.clone(), zone: applicant.zone.clone() }
+        let Applicant { address, zone, .. } = applicant.clone();
+        MachineEntry { address, zone, missing: false, draining: false }
+    }
+
+    /// Whether it may be given a seat.
+    pub fn is_usable(&self) -> bool {
+        !self.missing && !self.draining
     }
 }
 
@@ -100,11 +176,20 @@ impl Roster {
         let entry = |members: Vec<MachineId>| {
             let founders =
                 members.iter().map(|&member| (member, applicants[member.0 as usize - 1].start)).collect();
-            GroupEntry { members, founders }
+            GroupEntry { members, founders, stage: Stage::Open, reseating: None }
         };
-        let groups =
+        let groups: BTreeMap<_, _> =
             (0..).map(GroupId).zip(placement::first_groups(&machines).into_iter().map(entry)).collect();
-        Roster { cluster, edition: FIRST_EDITION, settings, machines, groups }
+        Roster {
+            cluster,
+            edition: FIRST_EDITION,
+            settings,
+            next_machine: MachineId(machines.len() as u32 + 1),
+            next_group: GroupId(groups.len() as u32),
+            machines,
+            groups,
+            history: History::default(),
+        }
     }
 
     pub fn machine_at(&self, address: &str) -> Option<MachineId> {
@@ -117,5 +202,41 @@ impl Roster {
 
     pub fn members_of(&self, group: GroupId) -> &[MachineId] {
         self.groups.get(&group).map_or(&[], |entry| &entry.members)
+    }
+
+    pub fn stage_of(&self, group: GroupId) -> Option<Stage> {
+        self.groups.get(&group).map(|entry| entry.stage)
+    }
+
+    /// Whether the group may be given nodes.
+    pub fn is_open(&self, group: GroupId) -> bool {
+        group != ROSTER_GROUP && self.stage_of(group) == Some(Stage::Open)
+    }
+
+    /// False for a group that is only newer than this edition.
+    pub fn has_removed_group(&self, group: GroupId) -> bool {
+        group < self.next_group && !self.groups.contains_key(&group)
+    }
+
+    pub fn has_removed_machine(&self, machine: MachineId) -> bool {
+        machine < self.next_machine && !self.machines.contains_key(&machine)
+    }
+
+    pub fn is_missing(&self, machine: MachineId) -> bool {
+        self.machines.get(&machine).is_some_and(|entry| entry.missing)
+    }
+
+    pub fn is_draining(&self, machine: MachineId) -> bool {
+        self.machines.get(&machine).is_some_and(|entry| entry.draining)
+    }
+
+    /// The groups that are home to the tree.
+    fn tree_groups(&self) -> impl Iterator<Item = (GroupId, &GroupEntry)> {
+        self.groups.range(FIRST_GROUP..).map(|(&group, entry)| (group, entry))
+    }
+
+    /// The size of the cluster once every drain has finished.
+    fn staying(&self) -> usize {
+        self.machines.values().filter(|entry| !entry.draining).count()
     }
 }

@@ -1,19 +1,12 @@
-//! Which machines form each group.
+//! Which machines form each group of a new cluster.
 //!
 //! Two failures lose a range only if both machines are in one group, so groups are drawn from as few
 //! distinct triples as will cover the machines, and a triple spans as many zones as it can.
 
 use std::collections::BTreeMap;
 
-use rightlink_tree::GroupId;
-
-use super::{GroupEntry, MachineEntry, ROSTER_GROUP, Roster};
-use crate::{MachineId, Start};
-
-const REPLICAS: usize = 3;
-const ROSTER_REPLICAS: usize = 5;
-/// With two, the work of a failed leader falls on two machines rather than on one.
-const GROUPS_LED_BY_EACH: usize = 2;
+use super::{GROUPS_LED_BY_EACH, MachineEntry, REPLICAS, ROSTER_REPLICAS};
+use crate::MachineId;
 
 /// The members of the roster group, and then of each other group, for a new cluster.
 pub fn first_groups(machines: &BTreeMap<MachineId, MachineEntry>) -> Vec<Vec<MachineId>> {
@@ -24,9 +17,7 @@ pub fn first_groups(machines: &BTreeMap<MachineId, MachineEntry>) -> Vec<Vec<Mac
     {
         circles.last_mut().expect("there was more than one").extend(left_over);
     }
-    let roster_size = roster_replicas(order.len());
-    // Spread over the triples, so that losing one of those does not take the roster with it.
-    let mut groups = vec![(0..roster_size).map(|seat| order[seat * order.len() / roster_size]).collect()];
+    let mut groups = vec![roster_members(&order, machines)];
     for circle in circles {
         for (first, turn) in
             (0..circle.len()).flat_map(|first| (0..GROUPS_LED_BY_EACH).map(move |turn| (first, turn)))
@@ -39,6 +30,20 @@ pub fn first_groups(machines: &BTreeMap<MachineId, MachineEntry>) -> Vec<Vec<Mac
         }
     }
     groups
+}
+
+/// Spread over the triples and the zones, so that losing one of either does not take the roster with it.
+fn roster_members(order: &[MachineId], machines: &BTreeMap<MachineId, MachineEntry>) -> Vec<MachineId> {
+    let (size, mut members) = (roster_replicas(order.len()), Vec::<MachineId>::new());
+    for seat in 0..size {
+        let onwards = order.iter().cycle().skip(seat * order.len() / size).take(order.len());
+        let in_zone_of =
+            |machine| members.iter().filter(|member| machines[member].zone == machines[machine].zone).count();
+        let chosen =
+            onwards.filter(|machine| !members.contains(*machine)).min_by_key(|machine| in_zone_of(machine));
+        members.extend(chosen);
+    }
+    members
 }
 
 /// The machines, dealt out one from each zone in turn.
@@ -56,37 +61,6 @@ fn interleave_zones(machines: &BTreeMap<MachineId, MachineEntry>) -> Vec<Machine
     dealt.into_iter().map(|(.., machine)| machine).collect()
 }
 
-fn roster_replicas(machines: usize) -> usize {
+pub fn roster_replicas(machines: usize) -> usize {
     if machines >= ROSTER_REPLICAS { ROSTER_REPLICAS } else { machines.min(REPLICAS) }
-}
-
-/// Gives a new machine groups of its own to lead, and fills any group that is short of members.
-pub fn welcome(roster: &mut Roster, machine: MachineId, start: Start) {
-    for _ in 0..GROUPS_LED_BY_EACH {
-        let group = GroupId(roster.groups.keys().next_back().map_or(1, |last| last.0 + 1));
-        roster.groups.insert(group, GroupEntry { members: vec![machine], founders: vec![(machine, start)] });
-    }
-    for group in roster.groups.keys().copied().collect::<Vec<_>>() {
-        let wanted = if group == ROSTER_GROUP { roster_replicas(roster.machines.len()) } else { REPLICAS };
-        while roster.members_of(group).len() < wanted
-            && let Some(member) = best_addition(roster, group)
-        {
-            roster.groups.get_mut(&group).expect("just listed").members.push(member);
-        }
-    }
-}
-
-/// The machine to add to a group: from a zone that it lacks, and in the fewest groups so far.
-fn best_addition(roster: &Roster, group: GroupId) -> Option<MachineId> {
-    let members = roster.members_of(group);
-    let mut seats: BTreeMap<MachineId, usize> = BTreeMap::new();
-    for member in roster.groups.values().flat_map(|entry| &entry.members) {
-        *seats.entry(*member).or_default() += 1;
-    }
-    let shares_zone =
-        |zone: &str| !zone.is_empty() && members.iter().any(|member| roster.machines[member].zone == zone);
-    let others = roster.machines.iter().filter(|(machine, _)| !members.contains(machine));
-    others
-        .min_by_key(|(machine, entry)| (shares_zone(&entry.zone), seats.get(machine)))
-        .map(|(&machine, _)| machine)
 }

@@ -140,7 +140,13 @@ impl Search {
                 .chain(guide.copies.covering(level, point).cloned())
                 .max_by_key(Fact::link)
         };
-        let lead = self.trail.lead(level, guide.copies.root_level(), known);
+        let mut lead = self.trail.lead(level, guide.copies.root_level(), known);
+        // A group is removed only once all its nodes have left, so it would have answered "not here".
+        while let Some(stale) = lead.take_if(|lead| guide.env.roster.has_removed_group(lead.group)) {
+            guide.env.counters.moves_up += 1;
+            self.trail.spend(&stale);
+            lead = self.trail.lead(level, guide.copies.root_level(), known);
+        }
         let dead_end = match &lead {
             Some(fact) if guide.env.leader_of(fact.group) != Target::Down => return Ok(lead),
             Some(fact) => Some(fact.group),

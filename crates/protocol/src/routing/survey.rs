@@ -100,6 +100,7 @@ impl Survey {
             *self = Survey::default();
         }
         if self.asked_at.is_none_or(|at| env.now - at >= ASK_AGAIN) {
+            self.unanswered.retain(|&group| !env.roster.has_removed_group(group));
             for &group in &self.unanswered {
                 if self.asked_at.is_some() {
                     env.doubt_if_silent(group, ASK_AGAIN);

@@ -114,6 +114,12 @@ impl Whereabouts {
         }
     }
 
+    pub fn forget_removed(&mut self, roster: &Roster) {
+        self.leaders.retain(|&group, &mut (leader, _)| {
+            !roster.has_removed_group(group) && !roster.has_removed_machine(leader)
+        });
+    }
+
     /// Whether a leader that was being sought has been found since the last call.
     pub fn take_found(&mut self) -> bool {
         std::mem::take(&mut self.found_any)

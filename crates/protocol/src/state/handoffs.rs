@@ -5,6 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use rightlink_tree::{Fact, GroupId, Level, Point};
 use serde::{Deserialize, Serialize};
 
+use crate::roster::Roster;
+
 /// Counts the handoffs from one group to another, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HandoffNumber(u64);
@@ -18,11 +20,15 @@ impl HandoffNumber {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Handoffs {
     given: BTreeMap<GroupId, HandoffNumber>,
-    /// Kept for good, so that a late duplicate cannot revive a node that has since been passed on.
+    /// Kept while the giver exists, so that a late duplicate cannot revive a node that has since been passed on.
     taken: BTreeMap<GroupId, HandoffNumber>,
     outgoing: Vec<Outgoing>,
     /// Oldest first.
     forwarding: VecDeque<Fact>,
+    /// The newest roster by which a group was forgotten.
+    forgotten_in: u64,
+    /// The group has retired, and takes nothing more.
+    sealed: bool,
 }
 
 /// A run of nodes that the group has let go of, and that the receiver has not confirmed.
@@ -46,7 +52,7 @@ impl Handoffs {
 
     /// Records the handoff if it is the next from `giver`, and says whether it was.
     pub fn take(&mut self, giver: GroupId, number: HandoffNumber) -> bool {
-        let is_next = number == self.taken_from(giver).next();
+        let is_next = !self.sealed && number == self.taken_from(giver).next();
         if is_next {
             self.taken.insert(giver, number);
         }
@@ -64,6 +70,45 @@ impl Handoffs {
     /// Removes and returns the handoffs that are known to have arrived.
     pub fn confirm(&mut self, arrived: impl Fn(&Outgoing) -> bool) -> Vec<Outgoing> {
         self.outgoing.extract_if(.., |outgoing| arrived(outgoing)).collect()
+    }
+
+    /// The number up to which every handoff to `receiver` is known to have arrived.
+    pub fn cleared(&self, receiver: GroupId) -> HandoffNumber {
+        let first_open = self.outgoing.iter().find(|outgoing| outgoing.forwarding.group == receiver);
+        let given = self.given.get(&receiver).copied().unwrap_or_default();
+        first_open.map_or(given, |outgoing| HandoffNumber(outgoing.number.0 - 1))
+    }
+
+    /// The givers that may not know yet of all that this group took from them.
+    pub fn uncleared(&self, cleared: &BTreeMap<GroupId, HandoffNumber>) -> impl Iterator<Item = GroupId> {
+        self.taken.iter().filter(|(giver, taken)| cleared.get(giver) < Some(taken)).map(|(&giver, _)| giver)
+    }
+
+    pub fn seal(&mut self, cleared: &BTreeMap<GroupId, HandoffNumber>) {
+        self.sealed = self.sealed || self.uncleared(cleared).count() == 0;
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.sealed
+    }
+
+    pub fn partners(&self) -> impl Iterator<Item = GroupId> {
+        self.given.keys().chain(self.taken.keys().filter(|group| !self.given.contains_key(group))).copied()
+    }
+
+    /// Drops the counters of a group that was removed, and returns the handoffs that it never took.
+    pub fn forget(&mut self, gone: GroupId, edition: u64) -> Vec<Outgoing> {
+        self.given.remove(&gone);
+        self.taken.remove(&gone);
+        self.forgotten_in = self.forgotten_in.max(edition);
+        self.confirm(|outgoing| outgoing.forwarding.group == gone)
+    }
+
+    /// Whether a parcel from `giver` can be judged by its number. A forgotten group's first would pass for new, and
+    /// only a roster at least as new as the one that removed that group can tell it from one never heard from.
+    pub fn can_judge(&self, giver: GroupId, roster: &Roster) -> bool {
+        !roster.has_removed_group(giver)
+            && (roster.edition >= self.forgotten_in || self.taken.contains_key(&giver))
     }
 
     /// Where the node at `point` went when it last left this group.

@@ -1,0 +1,106 @@
+//! A machine's dealings with the roster: keeping its copy current, and telling it what no group can.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rightlink_tree::GroupId;
+
+use super::Machine;
+use super::replicas::Replicas;
+use crate::env::Env;
+use crate::query::Outlook;
+use crate::roster::{Amendment, Change, ROSTER_GROUP, Roster, Stage};
+use crate::{Time, gossip};
+
+const REPEAT: Duration = Duration::from_millis(250);
+/// A group that is not whole by now has probably lost its founder, and nobody else can begin it.
+const STILLBORN_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct Upkeep {
+    due_at: Time,
+    /// The last edition that asked nothing of this machine.
+    content_with: u64,
+    unborn_since: BTreeMap<GroupId, Time>,
+}
+
+impl Upkeep {
+    pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
+        if env.now >= self.due_at {
+            self.due_at = env.now + REPEAT;
+            self.speak_up(replicas, env);
+            self.abandon_stillborn(replicas, env);
+        }
+    }
+
+    fn speak_up(&mut self, replicas: &Replicas, env: &mut Env) {
+        if self.content_with == env.roster.edition || env.health.retiring {
+            return;
+        }
+        if !env.roster.is_missing(env.me) && !env.roster.owes_a_group(env.me) {
+            return self.content_with = env.roster.edition;
+        }
+        // A machine that reaches the roster but not one of its leaders would otherwise call off its own
+        // replacement every time.
+        let is_cut_off = replicas.iter().any(|replica| {
+            let entry = env.roster.groups.get(&replica.core().state.group());
+            entry.is_some_and(|entry| entry.holders().any(|holder| holder == env.me))
+                && replica.outlook(env) == Outlook::Electing
+        });
+        if !is_cut_off {
+            env.petition(Change::Present(env.me, env.start));
+        }
+    }
+
+    fn abandon_stillborn(&mut self, replicas: &Replicas, env: &mut Env) {
+        if replicas.outlook(ROSTER_GROUP, env) != Outlook::Leading {
+            return self.unborn_since.clear();
+        }
+        let unborn = env.roster.groups.iter().filter(|(_, entry)| entry.stage == Stage::Unborn);
+        let since = |group| self.unborn_since.get(&group).copied().unwrap_or(env.now);
+        self.unborn_since = unborn.map(|(&group, _)| (group, since(group))).collect();
+        for (&group, &since) in &self.unborn_since {
+            if env.now - since >= STILLBORN_AFTER {
+                env.petition(Change::Abandon(group));
+            }
+        }
+    }
+}
+
+impl Machine {
+    pub(super) fn adopt_roster(&mut self, roster: Roster) {
+        if roster.edition > self.env.roster.edition {
+            self.edit_roster(|own| {
+                *own = roster;
+                true
+            });
+        }
+    }
+
+    pub(super) fn amend_roster(&mut self, amendment: Amendment) {
+        self.edit_roster(|own| own.amend(amendment));
+    }
+
+    /// `edit` returns whether it changed anything.
+    fn edit_roster(&mut self, edit: impl FnOnce(&mut Roster) -> bool) {
+        let env = &mut self.env;
+        let known = env.peers.known().filter_map(|peer| Some((peer, env.roster.address_of(peer)?.clone())));
+        let known: Vec<_> = known.collect();
+        if !edit(Arc::make_mut(&mut env.roster)) {
+            return;
+        }
+        for (peer, address) in known.into_iter().filter(|&(peer, _)| env.roster.has_removed_machine(peer)) {
+            env.peers.bid_farewell(peer, address, env.now);
+        }
+        env.whereabouts.forget_removed(&env.roster);
+        self.neighbours = gossip::neighbours(&env.roster, env.me);
+        self.gossiper.announce_roster(&self.neighbours, env);
+        self.replicas.follow_roster(env);
+    }
+
+    /// Whether the machine has been drained and removed. Nothing on its disk is of use to the cluster any more.
+    pub fn is_removed(&self) -> bool {
+        self.env.roster.has_removed_machine(self.env.me)
+    }
+}

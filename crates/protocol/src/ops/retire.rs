@@ -1,0 +1,161 @@
+//! Winding up a group that the cluster no longer needs, and forgetting one that is gone.
+//!
+//! A retiring group hands its nodes to others, a run at a time. The hard part is the end. Some giver may have
+//! logged `LetGo` towards it and then stalled, and will one day find it gone. Did the run arrive, and move on?
+//! So the group *seals* itself only when every giver has confirmed that it knows of all that the group took:
+//!
+//! ```text
+//! retiring group                 each group that it ever took from
+//!   ── Closing ─────────────────►
+//!   ◄────────────────── Cleared n ──  it has logged Arrived for all up to n
+//!   logs Seal, if it is still empty and has taken no more
+//!   tells the roster, which removes it
+//! ```
+//!
+//! A handoff that is still open towards a removed group was therefore never taken, and its giver takes it back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_tree::{Fences, GroupId};
+
+use super::handoff::{self, Courier, HandoffMessage, Run};
+use super::{Applied, Command, Proposals};
+use crate::admin::Chore;
+use crate::env::Env;
+use crate::roster::Stage;
+use crate::state::{GroupState, HandoffNumber, Nodes, Outgoing};
+use crate::{Index, Time};
+
+/// A run is this part of the largest allowed, since requests for it wait and there is no hurry.
+const RUN_FRACTION: usize = 8;
+const RUN_NODES: usize = 128;
+/// An heir that has not taken a run by now is passed over.
+const OFFER_PATIENCE: Duration = Duration::from_millis(150);
+/// One heir gets all the runs for this long, so that neighbours mostly stay together.
+const HEIR_TURN: Duration = Duration::from_millis(500);
+const HEIRS_COMPARED: usize = 8;
+/// An empty group stays this long, for its forwarding facts and for handoffs that it had agreed to take.
+const LINGER: Duration = Duration::from_secs(2);
+const REPEAT: Duration = Duration::from_millis(250);
+
+pub fn seal(cleared: &BTreeMap<GroupId, HandoffNumber>, state: &mut GroupState) -> Applied {
+    if state.nodes.iter().next().is_none() {
+        state.ledger.handoffs.seal(cleared);
+    }
+    Applied::Nothing
+}
+
+/// The roster of this edition no longer lists `gone`.
+pub fn forget(gone: GroupId, edition: u64, at: Index, state: &mut GroupState) -> Applied {
+    for Outgoing { forwarding, .. } in state.ledger.handoffs.forget(gone, edition) {
+        let nodes = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
+        handoff::settle_in(nodes, &forwarding, at, &mut state.nodes);
+    }
+    Applied::Nothing
+}
+
+/// The leader's half.
+#[derive(Default)]
+pub struct Executor {
+    is_retiring: bool,
+    heir: Option<(GroupId, Time)>,
+    offered: Option<(Run, Time)>,
+    offer_at: Time,
+    empty_since: Option<Time>,
+    cleared: BTreeMap<GroupId, HandoffNumber>,
+    /// The roster in which it last found nothing to forget.
+    tidy_in: u64,
+    repeat_at: Time,
+}
+
+impl Executor {
+    pub fn tick(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
+        self.is_retiring = env.roster.stage_of(state.group()) == Some(Stage::Retiring);
+        let is_empty = self.is_retiring && state.nodes.iter().next().is_none();
+        self.empty_since = self.empty_since.or(Some(env.now)).filter(|_| is_empty);
+        if env.now >= self.repeat_at {
+            self.repeat_at = env.now + REPEAT;
+            self.forget_removed(state, proposals, env);
+            if let Some(since) = self.empty_since {
+                self.close(since, state, proposals, env);
+            }
+        }
+    }
+
+    fn forget_removed(&mut self, state: &GroupState, proposals: &mut Proposals, env: &Env) {
+        let (handoffs, edition) = (&state.ledger.handoffs, env.roster.edition);
+        if self.tidy_in != edition || !handoffs.outgoing().is_empty() {
+            self.tidy_in = edition;
+            for gone in handoffs.partners().filter(|&group| env.roster.has_removed_group(group)) {
+                proposals.push(&Command::ForgetGroup { gone, edition });
+                self.tidy_in = 0;
+            }
+        }
+    }
+
+    fn close(&mut self, empty_since: Time, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
+        let owing: Vec<_> = state.ledger.handoffs.uncleared(&self.cleared).collect();
+        for &giver in &owing {
+            env.doubt_if_silent(giver, 2 * REPEAT);
+            handoff::send(state.group(), giver, HandoffMessage::Closing, env);
+        }
+        if owing.is_empty() && env.now - empty_since >= LINGER && !state.ledger.handoffs.is_sealed() {
+            proposals.push(&Command::Seal(self.cleared.clone()));
+        }
+    }
+
+    pub fn handle_cleared(&mut self, giver: GroupId, number: HandoffNumber) {
+        let cleared = self.cleared.entry(giver).or_default();
+        *cleared = number.max(*cleared);
+    }
+
+    /// Offers the next run as soon as the last has arrived and the machine's throttle allows.
+    pub fn poll(&mut self, state: &GroupState, courier: &mut Courier, env: &mut Env) {
+        if !self.is_retiring || !state.ledger.handoffs.outgoing().is_empty() || env.is_held(Chore::Moves) {
+            return;
+        }
+        if let Some((run, since)) = self.offered.take().filter(|(run, _)| run.is_whole_in(&state.nodes)) {
+            if env.now - since < OFFER_PATIENCE {
+                return self.offered = Some((run, since));
+            }
+            self.heir.take().into_iter().for_each(|(heir, _)| env.doubt_if_silent(heir, OFFER_PATIENCE));
+        }
+        if env.now < self.offer_at {
+            return env.wake_at(self.offer_at);
+        }
+        if let Some((run, bytes)) = first_run(&state.nodes, env.limits.run_bytes / RUN_FRACTION)
+            && let Some(heir) = self.heir(env)
+        {
+            courier.offer(run.clone(), heir, None, &state.nodes, env);
+            (self.offered, self.offer_at) = (Some((run, env.now)), env.throttle.spend(env.now, bytes));
+        }
+    }
+
+    /// The emptiest of a few groups that are drawn at random, so that groups which retire together choose apart.
+    fn heir(&mut self, env: &mut Env) -> Option<GroupId> {
+        if self.heir.is_none_or(|(_, until)| env.now >= until) {
+            let open = env.roster.groups.keys().copied().filter(|&group| env.roster.is_open(group));
+            let mut drawn = env.rng.choose_multiple(open, HEIRS_COMPARED);
+            env.rng.shuffle(&mut drawn);
+            // After a refusal any group will do, since the emptiest may be the one that refuses.
+            drawn.truncate(if self.heir.is_some() { HEIRS_COMPARED } else { 1 });
+            let bytes = |group: &GroupId| env.loads.get(*group).map_or(u64::MAX, |load| load.bytes);
+            self.heir = drawn.into_iter().min_by_key(bytes).map(|heir| (heir, env.now + HEIR_TURN));
+        }
+        self.heir.map(|(heir, _)| heir)
+    }
+}
+
+/// The leftmost nodes of the lowest level, and their size.
+fn first_run(nodes: &Nodes, most_bytes: usize) -> Option<(Run, usize)> {
+    let (level, extent) = nodes.extents().next()?;
+    let (mut high, mut bytes) = (extent.high.clone(), 0);
+    for node in nodes.overlapping(level, &extent).take(RUN_NODES) {
+        if bytes > 0 && bytes + node.bytes() > most_bytes {
+            break;
+        }
+        (high, bytes) = (node.fences().high.clone(), bytes + node.bytes());
+    }
+    Some((Run { level, fences: Fences { low: extent.low, high } }, bytes))
+}

@@ -1,0 +1,71 @@
+//! What a group tells the roster: that a member is gone, that its members are settled, or that it has retired.
+//!
+//! Only a serving leader speaks, so the smaller side of a partition can have nobody replaced.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::{Core, membership};
+use crate::env::Env;
+use crate::roster::Change;
+use crate::{MachineId, Time};
+
+/// A report is made again until the roster shows it.
+const REPEAT: Duration = Duration::from_millis(250);
+/// A longer gap between ticks means that this machine was paused, which says nothing about the others.
+const LONGEST_TICK: Duration = Duration::from_millis(200);
+
+/// Followers keep watch too, so that a change of leader does not start the wait again.
+#[derive(Default)]
+pub struct Watch {
+    silences: BTreeMap<MachineId, Duration>,
+    ticked_at: Time,
+    report_at: Time,
+}
+
+impl Watch {
+    /// Silence counts only while the group has a majority. Otherwise it may be this machine that is cut off.
+    pub fn tick(&mut self, has_majority: bool, core: &Core, env: &Env) {
+        let elapsed = (env.now - std::mem::replace(&mut self.ticked_at, env.now)).min(LONGEST_TICK);
+        let members = env.roster.members_of(core.state.group()).iter().copied();
+        let silent = members.filter(|&member| member != env.me && !env.hears(member));
+        let so_far = |member| self.silences.get(&member).copied().unwrap_or_default();
+        self.silences =
+            silent.filter(|_| has_majority).map(|member| (member, so_far(member) + elapsed)).collect();
+    }
+
+    pub fn silences(&self) -> Vec<(MachineId, Duration)> {
+        self.silences.iter().map(|(&member, &span)| (member, span)).collect()
+    }
+
+    /// For a leader that is serving.
+    pub fn report(&mut self, core: &Core, env: &mut Env) {
+        if env.now >= self.report_at {
+            for change in self.news(core, env) {
+                self.report_at = env.now + REPEAT;
+                env.petition(change);
+            }
+        }
+    }
+
+    fn news(&mut self, core: &Core, env: &Env) -> Vec<Change> {
+        let (group, roster) = (core.state.group(), &env.roster);
+        let mut news = Vec::new();
+        for (&member, &silent_for) in &self.silences {
+            if !roster.is_missing(member) {
+                news.extend(
+                    (silent_for >= roster.settings.report_after()).then_some(Change::Missing(member)),
+                );
+                continue;
+            }
+            // Choosing a successor takes a look at the whole roster, which is not worth doing on every tick.
+            self.report_at = env.now + REPEAT;
+            if roster.replacement(group, member, silent_for).is_ok() {
+                news.push(Change::Replace { group, member, silent_for });
+            }
+        }
+        news.extend(membership::newly_settled(core, env).map(|edition| Change::Settled { group, edition }));
+        news.extend(core.state.ledger.handoffs.is_sealed().then_some(Change::Retired(group)));
+        news
+    }
+}

@@ -1,0 +1,107 @@
+//! Sending only what changed. The roster of 1,000 machines is some 80 kB, and most editions change one line.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rightlink_tree::GroupId;
+use serde::{Deserialize, Serialize};
+
+use super::{GroupEntry, MachineEntry, Roster, Settings};
+use crate::MachineId;
+
+/// A machine that is further behind than this many changed entries gets the whole roster.
+const CHANGES_KEPT: usize = 1024;
+
+/// Which entries the latest editions changed. It is part of the roster, so any machine can bring any other up
+/// to date.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct History {
+    /// Every change after this edition is listed.
+    complete_after: u64,
+    changes: VecDeque<(u64, Subject)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Subject {
+    Machine(MachineId),
+    Group(GroupId),
+}
+
+/// Turns any edition from `since` onwards into `edition`. An entry that is `None` was removed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Amendment {
+    since: u64,
+    edition: u64,
+    settings: Settings,
+    next: (MachineId, GroupId),
+    changes: Vec<(u64, Subject)>,
+    machines: Vec<(MachineId, Option<MachineEntry>)>,
+    groups: Vec<(GroupId, Option<GroupEntry>)>,
+}
+
+impl History {
+    fn extend(&mut self, changes: impl IntoIterator<Item = (u64, Subject)>) {
+        self.changes.extend(changes);
+        let excess = self.changes.len().saturating_sub(CHANGES_KEPT);
+        if let Some((edition, _)) = self.changes.drain(..excess).next_back() {
+            self.complete_after = edition;
+        }
+    }
+}
+
+impl Roster {
+    /// Makes a new edition of the changes since `before`.
+    pub(super) fn publish(&mut self, before: &Roster) {
+        self.edition += 1;
+        let machines = differences(&before.machines, &self.machines).map(Subject::Machine);
+        let groups = differences(&before.groups, &self.groups).map(Subject::Group);
+        self.history.extend(machines.chain(groups).map(|subject| (self.edition, subject)));
+    }
+
+    /// `None` if that edition is too old.
+    pub(crate) fn amendment_since(&self, since: u64) -> Option<Amendment> {
+        if since < self.history.complete_after {
+            return None;
+        }
+        let first = self.history.changes.partition_point(|&(edition, _)| edition <= since);
+        let changes: Vec<_> = self.history.changes.range(first..).copied().collect();
+        let (mut machines, mut groups) = (Vec::new(), Vec::new());
+        for subject in changes.iter().map(|&(_, subject)| subject).collect::<BTreeSet<_>>() {
+            match subject {
+                Subject::Machine(id) => machines.push((id, self.machines.get(&id).cloned())),
+                Subject::Group(id) => groups.push((id, self.groups.get(&id).cloned())),
+            }
+        }
+        let (settings, next) = (self.settings.clone(), (self.next_machine, self.next_group));
+        Some(Amendment { since, edition: self.edition, settings, next, changes, machines, groups })
+    }
+
+    /// Returns whether the amendment was news, and fitted this edition.
+    pub(crate) fn amend(&mut self, amendment: Amendment) -> bool {
+        let Amendment { since, edition, settings, next, changes, machines, groups } = amendment;
+        if !(since..edition).contains(&self.edition) {
+            return false;
+        }
+        self.history.extend(changes.into_iter().filter(|&(edition, _)| edition > self.edition));
+        overwrite(&mut self.machines, machines);
+        overwrite(&mut self.groups, groups);
+        (self.edition, self.settings, (self.next_machine, self.next_group)) = (edition, settings, next);
+        true
+    }
+}
+
+fn differences<'a, K: Ord + Copy, V: PartialEq>(
+    old: &'a BTreeMap<K, V>,
+    new: &'a BTreeMap<K, V>,
+) -> impl Iterator<Item = K> {
+    let changed = new.iter().filter(|(key, value)| old.get(key) != Some(value)).map(|(key, _)| key);
+    changed.chain(old.keys().filter(|key| !new.contains_key(key))).copied()
+}
+
+fn overwrite<K: Ord, V>(map: &mut BTreeMap<K, V>, entries: Vec<(K, Option<V>)>) {
+    for (key, value) in entries {
+        match value {
+            Some(value) => map.insert(key, value),
+            None => map.remove(&key),
+        };
+    }
+}

@@ -1,0 +1,79 @@
+//! Taking a machine out of the cluster, alive or dead.
+//!
+//! A smaller cluster needs fewer groups, so some of the machine's groups retire (see [`crate::ops::retire`]). The
+//! others get a new member in its place. It is removed once no group can be counting on it.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use super::seating::Seating;
+use super::{FIRST_GROUP, GROUPS_LED_BY_EACH, REPLICAS, Roster, Stage};
+use crate::MachineId;
+
+const MOST_MOVES: usize = 32;
+
+pub fn begin(roster: &mut Roster, machine: MachineId) -> Result<(), String> {
+    let left =
+        roster.machines.iter().filter(|(other, entry)| **other != machine && entry.is_usable()).count();
+    let Some(entry) = roster.machines.get_mut(&machine).filter(|entry| !entry.draining) else {
+        return Ok(());
+    };
+    if left < REPLICAS {
+        return Err(format!(
+            "without {}, only {left} machines could hold the {REPLICAS} copies",
+            entry.address
+        ));
+    }
+    entry.draining = true;
+    Ok(())
+}
+
+/// Moves that have begun run their course. The machine then gets seats back as a new one would.
+pub fn cancel(roster: &mut Roster, machine: MachineId) {
+    roster.machines.entry(machine).and_modify(|entry| entry.draining = false);
+}
+
+/// Retires the groups that would otherwise need the most copying. The first group stays, since a machine that
+/// has yet to hear of any fact begins its searches there.
+pub fn retire_surplus(roster: &mut Roster) {
+    let surplus = roster.lasting_groups().saturating_sub(GROUPS_LED_BY_EACH * roster.staying());
+    let open =
+        roster.tree_groups().filter(|&(group, entry)| group != FIRST_GROUP && entry.stage == Stage::Open);
+    let mut ranked: Vec<_> = open
+        .take_while(|_| surplus > 0)
+        .map(|(group, entry)| {
+            let draining = entry.members.iter().filter(|&&member| roster.is_draining(member)).count();
+            Reverse((draining, roster.is_draining(entry.members[0]), group))
+        })
+        .collect();
+    ranked.sort_unstable();
+    for Reverse((.., group)) in ranked.into_iter().take(surplus) {
+        roster.groups.entry(group).and_modify(|entry| entry.stage = Stage::Retiring);
+    }
+}
+
+/// A group changes one member at a time, so that a machine whose roster is a little behind still finds it.
+pub fn vacate(roster: &mut Roster) {
+    let settled = roster.groups.iter().filter(|(_, entry)| entry.reseating.is_none());
+    let seats = settled.filter_map(|(&group, entry)| {
+        // A retiring group is not worth copying, unless it would otherwise be short of a copy meanwhile.
+        let must_go = |&member: &MachineId| {
+            roster.is_draining(member) && (entry.stage != Stage::Retiring || roster.is_missing(member))
+        };
+        let old =
+            entry.members.iter().copied().filter(must_go).max_by_key(|&member| roster.is_missing(member))?;
+        Some((group, old))
+    });
+    let room = MOST_MOVES.saturating_sub(roster.moves_in_flight());
+    for (group, old) in seats.take(room).collect::<Vec<_>>() {
+        if let Some(new) = Seating::of(roster).successor(group, Some(old)) {
+            roster.reseat(group, Some(old), Some(new));
+        }
+    }
+}
+
+pub fn remove_vacant(roster: &mut Roster) {
+    let holders = roster.groups.values().flat_map(|entry| entry.holders());
+    let needed: BTreeSet<_> = holders.filter(|&machine| roster.is_draining(machine)).collect();
+    roster.machines.retain(|machine, entry| !entry.draining || needed.contains(machine));
+}
