@@ -1,11 +1,12 @@
 //! The state of a cluster, put together from what each machine says of itself.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rightlink_client::{Error, FailureKind};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, ReplicaStatus};
-use rightlink_protocol::roster::{ROSTER_GROUP, Roster};
+use rightlink_protocol::roster::{GroupEntry, ROSTER_GROUP, Roster, Stage};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
@@ -27,6 +28,7 @@ pub enum Presence {
 /// One group, and those of its replicas whose machines answered.
 pub struct Group<'a> {
     pub id: GroupId,
+    pub entry: &'a GroupEntry,
     pub members: &'a [MachineId],
     pub replicas: Vec<(MachineId, &'a ReplicaStatus)>,
 }
@@ -72,8 +74,10 @@ impl Census {
 
     /// Every group, the roster's included.
     pub fn groups(&self) -> Vec<Group<'_>> {
-        let group = |id| (id, Group { id, members: self.roster.members_of(id), replicas: Vec::new() });
-        let mut groups: BTreeMap<_, _> = self.roster.groups.keys().copied().map(group).collect();
+        let groups = self.roster.groups.iter();
+        let mut groups: BTreeMap<_, _> = groups
+            .map(|(&id, entry)| (id, Group { id, entry, members: &entry.members, replicas: Vec::new() }))
+            .collect();
         for status in self.up() {
             for replica in &status.replicas {
                 if let Some(group) = groups.get_mut(&replica.group) {
@@ -91,6 +95,26 @@ impl Census {
 
     pub fn is_serving(&self) -> bool {
         self.groups().iter().all(|group| group.leader().is_some())
+    }
+
+    pub fn roster_is_serving(&self) -> bool {
+        self.up()
+            .flat_map(|status| &status.replicas)
+            .any(|replica| replica.group == ROSTER_GROUP && replica.serving)
+    }
+
+    /// Replicas that their groups have no more use for, and that their machines have yet to drop.
+    pub fn stray_replicas(&self) -> usize {
+        let is_stray = |machine, group| {
+            let entry = self.roster.groups.get(&group);
+            self.roster.has_removed_group(group)
+                || entry.is_some_and(|entry| entry.holders().all(|holder| holder != machine))
+        };
+        self.up()
+            .map(|status| {
+                status.replicas.iter().filter(|replica| is_stray(status.machine, replica.group)).count()
+            })
+            .sum()
     }
 
     /// Each record once, however many replicas hold it.
@@ -131,10 +155,25 @@ impl<'a> Group<'a> {
         self.replicas.iter().map(|&(_, replica)| replica).max_by_key(|replica| replica.applied)
     }
 
-    /// The members that count toward a majority now.
+    pub fn bytes(&self) -> u64 {
+        self.freshest().map_or(0, |replica| replica.bytes)
+    }
+
+    /// An unborn group holds no keys, so nothing is refused for its sake.
+    pub fn is_unavailable(&self) -> bool {
+        self.leader().is_none() && self.entry.stage != Stage::Unborn
+    }
+
+    /// By the group's own log, which follows the roster at its own pace.
+    pub fn voters(&self) -> &'a [MachineId] {
+        let logged = self.freshest().map(|replica| &replica.voters[..]);
+        logged.filter(|voters| !voters.is_empty()).unwrap_or(self.members)
+    }
+
+    /// The voters that count toward a majority now.
     pub fn sound_members(&self) -> usize {
         let is_sound = |(machine, replica): &&(MachineId, &ReplicaStatus)| {
-            self.members.contains(machine)
+            self.voters().contains(machine)
                 && replica.voters.contains(machine)
                 && replica.proof == ProofStatus::Proven
         };
@@ -145,11 +184,26 @@ impl<'a> Group<'a> {
         self.leader().is_none() && self.sound_members() >= self.majority()
     }
 
+    /// Until a dead voter has been removed, the group cannot spare one of the others, however many they are.
     pub fn is_under_replicated(&self) -> bool {
-        self.sound_members() < self.members.len()
+        self.sound_members() < self.members.len().max(self.voters().len())
     }
 
     pub fn majority(&self) -> usize {
-        self.members.len() / 2 + 1
+        self.voters().len() / 2 + 1
+    }
+
+    /// For how long its leader has not heard a member.
+    pub fn silence_of(&self, member: MachineId) -> Option<Duration> {
+        let (_, leader) = self.replicas.iter().find(|(_, replica)| replica.serving)?;
+        leader.repair.silences.iter().find(|(silent, _)| *silent == member).map(|&(_, span)| span)
+    }
+
+    /// How many bytes its new members have, of how many that they need.
+    pub fn copied(&self) -> (u64, u64) {
+        let arrivals = self.replicas.iter().filter(|(machine, _)| self.entry.arriving().contains(machine));
+        let held =
+            arrivals.map(|(_, replica)| (replica.bytes + replica.repair.fetched_bytes).min(self.bytes()));
+        (held.sum(), self.bytes() * self.entry.arriving().len() as u64)
     }
 }

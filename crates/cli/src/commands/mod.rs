@@ -4,6 +4,7 @@ mod bench;
 mod check;
 mod delete;
 mod demo;
+mod drain;
 mod expire;
 mod get;
 mod hold;
@@ -71,6 +72,11 @@ pub enum Command {
     Check(check::Args),
     /// Change a setting of the cluster
     Set(set::Args),
+    /// Move everything off machines, running or dead, and remove them from the cluster
+    ///
+    /// It first checks that enough machines, zones and room would be left. The cluster then does the work while
+    /// it serves, and goes on if this command is interrupted. A removed node erases its data and exits.
+    Drain(drain::Args),
     /// Give your word that machines' disks have forgotten nothing
     ///
     /// After a reboot, a replica serves only once the rest of its group has confirmed that its disk is current.
@@ -101,6 +107,7 @@ impl Command {
             Command::Status(args) => block_on(status::run(target, args)),
             Command::Check(args) => block_on(check::run(target, args)),
             Command::Set(args) => block_on(set::run(target, args)),
+            Command::Drain(args) => block_on(drain::run(target, args)),
             Command::Vouch(args) => block_on(vouch::run(target, args)),
             Command::Bench(args) => bench::run(target, *args),
             Command::Hold(args) => block_on(hold::run(target, args)),

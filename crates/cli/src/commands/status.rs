@@ -5,7 +5,7 @@ use std::time::Duration;
 use indicatif::{HumanBytes, HumanCount};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{MachineStatus, ReplicaStatus};
-use rightlink_protocol::roster::ROSTER_GROUP;
+use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
 use serde_json::{Value, json};
 
 use crate::census::{Census, Group, Presence};
@@ -51,6 +51,7 @@ fn to_json(census: &Census) -> Value {
             "records": sum(|replica| replica.records),
             "bytes": sum(|replica| replica.bytes),
             "zone": census.roster.machines[&machine].zone,
+            "draining": census.roster.is_draining(machine),
             "replicas": sum(|_| 1),
             "load": sum(|replica| replica.load),
             "leads": sum(|replica| replica.serving.into()),
@@ -76,7 +77,7 @@ fn to_json(census: &Census) -> Value {
     json!({
         "nodes_up": census.up().count(),
         "groups": groups.len(),
-        "groups_unavailable": groups.iter().filter(|group| group.leader().is_none()).count(),
+        "groups_unavailable": groups.iter().filter(|group| group.is_unavailable()).count(),
         "groups_under_replicated": groups.iter().filter(|group| group.is_under_replicated()).count(),
         "nodes": census.machines.iter().map(node).collect::<Vec<_>>(),
         "cluster": census.roster.cluster.to_string(),
@@ -84,6 +85,8 @@ fn to_json(census: &Census) -> Value {
         "repair_after_ms": census.roster.settings.repair_after.as_millis() as u64,
         "retention_ms": census.roster.settings.retention.map(|span| span.as_millis() as u64),
         "problems": diagnosis::problems(census),
+        "activities": diagnosis::activities(census),
+        "groups_moving": census.groups().iter().filter(|group| group.entry.reseating.is_some() || group.entry.stage != Stage::Open).count(),
         "group_details": details.collect::<Vec<_>>(),
         "counters": census.counters(),
     })
@@ -102,7 +105,8 @@ fn to_text(census: &Census) -> String {
     );
     let problems: Vec<_> = diagnosis::problems(census).iter().map(|problem| format!("! {problem}")).collect();
     let verdict = if problems.is_empty() { "All is well.".into() } else { problems.join("\n") };
-    format!("{summary}\n\n{}\n\n{verdict}", machine_table(census))
+    let activities: String = diagnosis::activities(census).iter().map(|line| format!("\n> {line}")).collect();
+    format!("{summary}\n\n{}\n\n{verdict}{activities}", machine_table(census))
 }
 
 pub fn machine_table(census: &Census) -> String {
@@ -110,6 +114,7 @@ pub fn machine_table(census: &Census) -> String {
     let mut rows = vec![header.map(String::from)];
     for (entry, presence) in census.roster.machines.values().zip(census.machines.values()) {
         let state = match presence {
+            Presence::Up(_) if entry.draining => "draining",
             Presence::Up(_) => "up",
             Presence::Waiting => "EMPTY",
             Presence::Down => "DOWN",

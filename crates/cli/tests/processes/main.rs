@@ -6,7 +6,9 @@
 mod bad_input;
 mod commands;
 mod expiry;
+mod drain;
 mod failures;
 mod growth;
+mod repair;
 mod split_storm;
 mod support;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rightlink_check::{Copies, Evidence, Page, Replica};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::roster::Stage;
 use rightlink_tree::{GroupId, Key, Level};
 
 use crate::census::Census;
@@ -26,7 +27,8 @@ struct Reader<'a> {
 /// ahead. The parents are then read again, and now none may be behind.
 pub async fn gather(fleet: &Fleet, census: &Census) -> Gathered {
     let reader = Reader { fleet, census };
-    let groups = census.tree_groups();
+    let mut groups = census.tree_groups();
+    groups.retain(|group| group.entry.stage != Stage::Unborn);
     let mut blank = Vec::new();
     for group in &groups {
         let replica = |machine| Replica {

@@ -89,6 +89,7 @@ async fn read_and_verify(fleet: &Fleet) -> Result<Verdict> {
         report: rightlink_check::verify(&evidence),
         fanout: census.roster.settings.fanout,
         replicas_unread: replicas.saturating_sub(evidence.replicas.len()),
+        stray_replicas: census.stray_replicas(),
         unreachable,
     })
 }

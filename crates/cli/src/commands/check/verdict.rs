@@ -12,6 +12,7 @@ pub struct Verdict {
     pub report: Report,
     pub fanout: u32,
     pub replicas_unread: usize,
+    pub stray_replicas: usize,
     pub unreachable: Vec<GroupId>,
 }
 
@@ -34,6 +35,7 @@ impl Verdict {
             "nodes_by_level": report.nodes,
             "most_children": report.most_children,
             "replicas_unread": self.replicas_unread,
+            "stray_replicas": self.stray_replicas,
             "unreachable_groups": self.unreachable,
             "problems": self.problems(),
         })
@@ -50,6 +52,7 @@ impl Verdict {
             ("unposted splits", report.unposted_splits.to_string()),
             ("stale copies", report.stale_copies.to_string()),
             ("replicas not read", self.replicas_unread.to_string()),
+            ("replicas left over", self.stray_replicas.to_string()),
         ];
         let problems: Vec<_> = self.problems().iter().map(|problem| format!("! {problem}")).collect();
         let verdict = if self.is_ok() { "The tree is sound.".into() } else { problems.join("\n") };

@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use super::{BINARY, PATIENCE, Ran, eventually, rightlink, run};
 
 /// Room for the nodes that a test adds.
-const SPARE_PORTS: u16 = 4;
+const SPARE_PORTS: u16 = 9;
 const CORES_PER_CLUSTER: usize = 8;
 
 pub struct Cluster {
@@ -91,6 +91,19 @@ impl Cluster {
         let report = self.run("check --json --settle 60s").json();
         assert_eq!(report["ok"], true, "{report:#}");
         report
+    }
+
+    /// Waits until so many machines are up, every group is whole, and no replica is moving or left over.
+    pub async fn at_rest(&self, nodes_up: usize) -> Value {
+        let counts = ["groups_unavailable", "groups_under_replicated", "groups_moving"];
+        let is_at_rest = |status: &Value| {
+            let seats =
+                status["nodes"].as_array().unwrap().iter().map(|node| node["replicas"].as_u64().unwrap());
+            status["nodes_up"] == nodes_up
+                && counts.iter().all(|&field| status[field] == 0)
+                && status["groups"] == seats.sum::<u64>() as usize / nodes_up.min(3)
+        };
+        eventually("the cluster is at rest", async || Some(self.status()).filter(is_at_rest)).await
     }
 
     /// Waits until every post and relay has arrived, and every replica is there to be compared.

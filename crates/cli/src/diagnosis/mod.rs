@@ -1,11 +1,15 @@
 //! Says in plain words what is wrong with a cluster, and what to do about it.
 
+mod repairs;
+
 use std::collections::BTreeSet;
 
+use rightlink_client::ScanKey;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{MachineStatus, ProofStatus};
-use rightlink_protocol::roster::ROSTER_GROUP;
+use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
 
+pub use self::repairs::{activities, obstacle};
 use crate::census::{Census, Group, Presence};
 use crate::output::{count, list};
 
@@ -15,11 +19,15 @@ const CLOCK_TOLERANCE: u64 = 60_000_000;
 /// The gravest first. A healthy cluster has none.
 pub fn problems(census: &Census) -> Vec<String> {
     let groups = census.groups();
-    let (stopped, serving): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.leader().is_none());
+    let (stopped, serving): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.is_unavailable());
     let mut problems: Vec<_> = stopped.iter().map(|group| outage(census, group)).collect();
     problems.extend(vouching(census, &stopped));
     problems.extend(absences(census));
-    let weak: Vec<_> = serving.iter().filter(|group| group.is_under_replicated()).map(|g| g.id).collect();
+    let weak: Vec<_> = serving
+        .iter()
+        .filter(|group| group.entry.stage != Stage::Unborn && group.is_under_replicated())
+        .map(|g| g.id)
+        .collect();
     if !weak.is_empty() {
         problems.push(format!(
             "Serving with a replica missing or still catching up: {} ({}). Nothing is lost, but another \
@@ -39,11 +47,11 @@ fn addresses(census: &Census, machines: impl IntoIterator<Item = MachineId>) -> 
 
 fn outage(census: &Census, group: &Group) -> String {
     let effect = if group.id == ROSTER_GROUP {
-        "The roster's group is not serving, so machines cannot join and settings cannot change".into()
+        "The roster's group is not serving, so machines cannot join or be replaced, and settings cannot change".into()
     } else {
         format!("Group {} is not serving, so requests for its keys are refused", group.id)
     };
-    let down: Vec<_> = group.members.iter().copied().filter(|&member| !census.is_up(member)).collect();
+    let down: Vec<_> = group.voters().iter().copied().filter(|&member| !census.is_up(member)).collect();
     let advice = if group.is_electing() {
         "It is electing a leader. If this lasts, check that they can reach each other.".into()
     } else if down.is_empty() {
@@ -51,7 +59,19 @@ fn outage(census: &Census, group: &Group) -> String {
     } else {
         format!("Bring back {}.", addresses(census, down))
     };
-    format!("{effect}. It has {} of {} replicas. {advice}", group.sound_members(), group.members.len())
+    let (sound, all) = (group.sound_members(), group.voters().len());
+    format!("{effect}. It has {sound} of {all} replicas. {advice}{}", stranded_keys(group))
+}
+
+fn stranded_keys(group: &Group) -> String {
+    let Some(known) = group.freshest().map(|replica| &replica.repair) else {
+        return if group.id == ROSTER_GROUP { "" } else { " No replica is up to say which keys are its." }
+            .into();
+    };
+    let mut runs: Vec<_> = known.stranded.iter().map(ScanKey::show_range).collect();
+    let more = known.stranded_runs - runs.len() as u64;
+    runs.extend((more > 0).then(|| count(more, "more range")));
+    if runs.is_empty() { String::new() } else { format!(" Its keys: {}.", list(runs)) }
 }
 
 /// An operator is asked only where waiting cannot help, and is told if the price is data.
@@ -60,7 +80,8 @@ fn vouching(census: &Census, stopped: &[&Group]) -> Vec<String> {
     for group in stopped.iter().filter(|group| group.sound_members() < group.majority()) {
         let stuck = |forgetful| -> Vec<MachineId> {
             let is_stuck = |proof: &ProofStatus| needs_operator(census, proof) == Some(forgetful);
-            group.replicas.iter().filter(|(_, r)| is_stuck(&r.proof)).map(|&(machine, _)| machine).collect()
+            let voters = group.replicas.iter().filter(|(machine, _)| group.voters().contains(machine));
+            voters.filter(|(_, r)| is_stuck(&r.proof)).map(|&(machine, _)| machine).collect()
         };
         let (trusty, forgetful) = (stuck(false), stuck(true));
         let lacking = group.majority() - group.sound_members();
@@ -144,8 +165,8 @@ fn wrong_clocks(census: &Census) -> Option<String> {
 #[cfg(test)]
 mod tests {
     use rightlink_protocol::admin::ReplicaStatus;
-    use rightlink_protocol::roster::{GroupEntry, MachineEntry, Roster};
-    use rightlink_protocol::{ClusterId, Index, Term};
+    use rightlink_protocol::roster::{Applicant, Roster};
+    use rightlink_protocol::{ClusterId, Index, Start, Term};
     use rightlink_tree::{GroupId, Level};
 
     use super::*;
@@ -169,6 +190,7 @@ mod tests {
             handoffs: 0,
             damaged_pages: 0,
             load: 0,
+            repair: Default::default(),
         };
         Presence::Up(Box::new(MachineStatus {
             busy: 0.0,
@@ -180,21 +202,20 @@ mod tests {
             cache_bytes: 0,
             disk_full: false,
             time_of_day: Default::default(),
+            free_bytes: None,
             counters: Default::default(),
         }))
     }
 
     /// One group of three. A machine without a proof is down, and the first leads if `serving`.
     fn diagnose(proofs: [Option<ProofStatus>; 3], serving: bool) -> String {
-        let entry =
-            |id: MachineId| (id, MachineEntry { address: format!("{id}:1").into(), zone: String::new() });
-        let roster = Roster {
-            cluster: ClusterId(1),
-            edition: 1,
-            settings: Default::default(),
-            machines: MEMBERS.map(entry).into(),
-            groups: [(GroupId(1), GroupEntry { members: MEMBERS.into(), founders: vec![] })].into(),
+        let applicant = |id: MachineId| Applicant {
+            address: format!("{id}:1").into(),
+            zone: String::new(),
+            start: Start(0),
         };
+        let mut roster = Roster::found(ClusterId(1), Default::default(), &MEMBERS.map(applicant));
+        roster.groups.retain(|&group, _| group == GroupId(1));
         let presence = |(id, proof): (MachineId, Option<_>)| {
             (id, proof.map_or(Presence::Down, |proof| up(id, proof, serving && id == MEMBERS[0])))
         };

@@ -1,0 +1,80 @@
+//! Machines leave the cluster, and the groups that it no longer needs retire.
+
+use crate::support::*;
+
+const SMALL: &str = "--leaf-records 16 --fanout 8 --cache-mb 16";
+
+fn drain(cluster: &Cluster, nodes: impl IntoIterator<Item = usize>) -> Ran {
+    let addresses: Vec<_> = nodes.into_iter().map(|node| cluster.local.address(node)).collect();
+    cluster.run(&format!("drain {}", addresses.join(" ")))
+}
+
+async fn until_gone_without_trace(cluster: &Cluster, node: usize) {
+    until("the drained node has exited", || cluster.local.pid(node).is_none()).await;
+    assert_eq!(std::fs::read_dir(cluster.local.data_dir(node)).unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_machines_grow_to_twelve_and_shrink_to_four_others_under_load() {
+    let cluster = Cluster::up(3, SMALL);
+    let load = Load::start(&cluster, 48, 48).await;
+    load.advance(3_000).await;
+    (3..12).for_each(|node| drop(cluster.local_command(&format!("start --node {node}")).succeeds()));
+    let grown = cluster.at_rest(12).await;
+    assert!(grown["nodes"].as_array().unwrap().iter().all(|node| node["replicas"] == 6), "{grown:#}");
+    load.advance(10_000).await;
+
+    drain(&cluster, [0]).succeeds();
+    drain(&cluster, 1..8).succeeds();
+    assert_eq!(cluster.at_rest(4).await["groups"], 8);
+    for node in 0..8 {
+        until_gone_without_trace(&cluster, node).await;
+    }
+    load.advance(1_000).await;
+    let records = load.finish().await;
+    assert_holds_exactly(&cluster, &records).await;
+    assert_eq!(cluster.converged().await["records"], records.len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_machine_is_drained_and_its_address_joins_again() {
+    let cluster = Cluster::up(4, SMALL);
+    let load = Load::start(&cluster, 16, 16).await;
+    load.advance(3_000).await;
+    cluster.local.kill(&[3]).unwrap();
+    drain(&cluster, [0]).fails(3, "2 working machines would be left");
+    drain(&cluster, [3]).succeeds();
+    assert_eq!(cluster.at_rest(3).await["nodes"].as_array().unwrap().len(), 3);
+    drain(&cluster, [3]).fails(2, "is not in the cluster");
+
+    cluster.local.start(&[3]).unwrap();
+    until_gone_without_trace(&cluster, 3).await;
+    cluster.local_command("start --node 3").succeeds();
+    assert_eq!(cluster.at_rest(4).await["groups"], 8);
+    assert_holds_exactly(&cluster, &load.finish().await).await;
+    cluster.converged().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stuck_drain_gives_its_reason_and_survives_a_restart_of_everything() {
+    let cluster = Cluster::up(4, SMALL);
+    let load = Load::start(&cluster, 64, 64).await;
+    until("every group holds records", || {
+        cluster.status()["group_details"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|group| group["records"].as_u64() > Some(0))
+    })
+    .await;
+    cluster.run("hold moves 1h").succeeds();
+    let records = load.finish().await;
+    let address = cluster.local.address(1);
+    cluster.run(&format!("drain {address} --patience 3s")).fails(4, "has yet to hand over its keys");
+
+    cluster.local.kill(&cluster.local.nodes()).unwrap();
+    cluster.local.start(&cluster.local.nodes()).unwrap();
+    until_gone_without_trace(&cluster, 1).await;
+    assert_eq!(cluster.at_rest(3).await["groups"], 6);
+    assert_holds_exactly(&cluster, &records).await;
+}
