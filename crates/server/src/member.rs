@@ -63,7 +63,15 @@ impl Member {
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();
         let peers = Peers::new(epoch, Me { cluster, machine: id, address }, registry, driver);
-        Ok(Member { owner: Owner { cluster, machine: id }, machine, peers, disk, epoch, busy: BusyMeter::new(epoch), effects: Vec::new() })
+        Ok(Member {
+            owner: Owner { cluster, machine: id },
+            machine,
+            peers,
+            disk,
+            epoch,
+            busy: BusyMeter::new(epoch),
+            effects: Vec::new(),
+        })
     }
 
     pub fn time(&self, now: Instant) -> Time {

@@ -5,8 +5,8 @@
 
 mod bad_input;
 mod commands;
-mod expiry;
 mod drain;
+mod expiry;
 mod failures;
 mod growth;
 mod repair;

@@ -140,7 +140,12 @@ impl Executor {
             env.rng.shuffle(&mut drawn);
             // After a refusal any group will do, since the emptiest may be the one that refuses.
             drawn.truncate(if self.heir.is_some() { HEIRS_COMPARED } else { 1 });
-            let bytes = |group: &GroupId| env.loads.get(*group).map_or(u64::MAX, |load| load.bytes);
+            let bytes = |group: &GroupId| {
+                env.loads
+                    .get(*group)
+                    .filter(|load| load.is_open)
+                    .map_or(u64::MAX, |load| load.fullness as u64)
+            };
             self.heir = drawn.into_iter().min_by_key(bytes).map(|heir| (heir, env.now + HEIR_TURN));
         }
         self.heir.map(|(heir, _)| heir)

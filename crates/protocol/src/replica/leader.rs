@@ -127,8 +127,7 @@ impl Leader {
     /// The answer only ends the search. If the node is welcome, its leader hears so as it would of an offer.
     fn handle_plea(&mut self, query: Query, core: &Core, env: &mut Env) {
         if let (Ask::Adopt(node), Asker::Search { machine, .. }) = (&query.ask, &query.asker)
-            && !env.is_held(Chore::Moves)
-            && membership::is_whole(core, env)
+            && self.is_open(core, env)
             && let Some(run) = self.merger.adopt(node, &core.state.nodes, env)
         {
             self.courier.accept(run, (*machine, node.group), core.state.group(), env);
@@ -263,7 +262,10 @@ impl Leader {
 
     /// Whether the group can take nodes from another.
     fn is_open(&self, core: &Core, env: &Env) -> bool {
-        !env.is_held(Chore::Moves) && membership::is_whole(core, env) && self.majority_has_room
+        !env.is_held(Chore::Moves)
+            && env.roster.is_open(core.state.group())
+            && membership::is_whole(core, env)
+            && self.majority_has_room
     }
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
