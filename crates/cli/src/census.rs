@@ -13,6 +13,8 @@ use rightlink_wire::Address;
 use crate::failure::Result;
 use crate::fleet::Fleet;
 
+const ELECTION: Duration = Duration::from_millis(200);
+
 pub struct Census {
     pub roster: Roster,
     pub machines: BTreeMap<MachineId, Presence>,
@@ -45,6 +47,16 @@ impl Census {
             return Ok(Census::by(fleet, *roster).await);
         }
         Ok(census)
+    }
+
+    /// An ordinary election is over before anyone could read of it.
+    pub async fn take_past_elections(fleet: &Fleet) -> Result<Census> {
+        let census = Census::take(fleet).await?;
+        if !census.groups().iter().any(Group::is_electing) {
+            return Ok(census);
+        }
+        tokio::time::sleep(ELECTION).await;
+        Census::take(fleet).await
     }
 
     async fn by(fleet: &Fleet, roster: Roster) -> Census {

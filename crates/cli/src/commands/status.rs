@@ -1,20 +1,16 @@
 //! `rightlink status`
 
-use std::time::Duration;
-
 use indicatif::{HumanBytes, HumanCount};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{MachineStatus, ReplicaStatus};
 use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
 use serde_json::{Value, json};
 
-use crate::census::{Census, Group, Presence};
+use crate::census::{Census, Presence};
 use crate::diagnosis;
 use crate::failure::Result;
 use crate::output::{self, count};
 use crate::target::Target;
-
-const ELECTION: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,13 +20,7 @@ pub struct Args {
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
-    let fleet = target.fleet()?;
-    let mut census = Census::take(&fleet).await?;
-    // An ordinary election is over before anyone could read of it.
-    if census.groups().iter().any(Group::is_electing) {
-        tokio::time::sleep(ELECTION).await;
-        census = Census::take(&fleet).await?;
-    }
+    let census = Census::take_past_elections(&target.fleet()?).await?;
     if args.json { output::line(to_json(&census)) } else { output::line(to_text(&census)) }
 }
 

@@ -167,6 +167,10 @@ impl Machine {
                         self.env.peers.challenge(from, &mut self.env.rng);
                     }
                 }
+                // Only a pulse makes the sender ask which start this is, and it may share no group that would send one.
+                Message::Pulse(standings) if to_start != Some(self.env.start) && !standings.is_empty() => {
+                    self.env.send(from, Message::Pulse(Vec::new()));
+                }
                 // Rule 9: a vote or an acknowledgment for an earlier start means nothing to this one.
                 Message::Pulse(_) | Message::Replica(..) if to_start != Some(self.env.start) => {}
                 message => self.handle_message(from, message),
@@ -180,11 +184,10 @@ impl Machine {
             Message::Challenge(challenge) => env.send(from, Message::Echo(challenge)),
             Message::Echo(_) => {}
             Message::Pulse(standings) => self.replicas.handle_pulse(from, standings, env),
-            Message::Replica(group, message) => {
-                if let Some(replica) = self.replicas.get_mut(group) {
-                    replica.handle_message(from, message, env);
-                }
-            }
+            Message::Replica(group, message) => match self.replicas.get_mut(group) {
+                Some(replica) => replica.handle_message(from, message, env),
+                None => message.answer_without_replica(from, group, env),
+            },
             Message::Handoff { from: other, to, message } => match self.replicas.get_mut(to) {
                 Some(replica) => replica.handle_handoff((from, other), message, env),
                 None => env.send(from, Message::Outlook(to, Outlook::NoMajority)),

@@ -26,7 +26,7 @@ use self::leader::Leader;
 pub use self::mates::Standing;
 use self::mates::{Ability, Mates};
 use self::mend::{MendMessage, Mender};
-use self::rejoin::{Proof, RejoinMessage};
+use self::rejoin::{Proof, RejoinMessage, Report};
 use self::rounds::Round;
 use self::snapshot::{Intake, SnapshotMessage};
 use self::watch::Watch;
@@ -54,6 +54,17 @@ pub enum ReplicaMessage {
     Rejoin(RejoinMessage),
     Snapshot(SnapshotMessage),
     Mend(MendMessage),
+}
+
+impl ReplicaMessage {
+    /// A crash can take a group's voters back to before they applied a member's removal. They then need the word
+    /// of a machine that has dropped its replica, and that word is what a wiped disk would give.
+    pub fn answer_without_replica(self, from: MachineId, group: GroupId, env: &mut Env) {
+        if let ReplicaMessage::Rejoin(RejoinMessage::Ask(number)) = self {
+            let report = RejoinMessage::Report(number, Box::new(Report::blank()));
+            env.send(from, Message::Replica(group, ReplicaMessage::Rejoin(report)));
+        }
+    }
 }
 
 /// What every role of a replica works on.

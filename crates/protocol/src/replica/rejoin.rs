@@ -28,7 +28,7 @@ pub enum RejoinMessage {
     Report(u64, Box<Report>),
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
     term: Term,
     leads: bool,
@@ -55,6 +55,10 @@ struct Inquiry {
 }
 
 impl Report {
+    pub fn blank() -> Report {
+        Report { forgetful: true, ..Report::default() }
+    }
+
     fn of(core: &Core, forgetful: bool) -> Report {
         let consensus = &core.consensus;
         let (membership, coming) = (consensus.membership().clone(), consensus.coming_memberships().collect());

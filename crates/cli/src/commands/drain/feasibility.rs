@@ -33,9 +33,9 @@ fn outage(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
         return Some("the roster's group is not serving. See `rightlink status`".into());
     }
     let groups = census.groups();
-    let stopped = groups
-        .iter()
-        .filter(|group| group.is_unavailable() && group.entry.holders().any(|m| leaving.contains(&m)));
+    let stopped = groups.iter().filter(|group| {
+        group.is_unavailable() && !group.is_electing() && group.entry.holders().any(|m| leaving.contains(&m))
+    });
     let stopped: Vec<_> = stopped.map(|group| group.id).collect();
     (!stopped.is_empty()).then(|| {
         format!("there is no majority to copy from in group {}. See `rightlink status`", list(stopped))
