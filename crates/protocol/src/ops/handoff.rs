@@ -74,10 +74,25 @@ impl Run {
         served && nodes.overlapping(self.level, &self.fences).all(|node| self.fences.encloses(node.fences()))
     }
 
+    fn bytes_in(&self, nodes: &Nodes) -> usize {
+        nodes.overlapping(self.level, &self.fences).map(Node::bytes).sum()
+    }
+
     /// One node may always move, however large.
     fn fits(&self, bytes: usize, nodes: &Nodes) -> bool {
-        let each = || nodes.overlapping(self.level, &self.fences);
-        each().nth(1).is_none() || each().map(Node::bytes).sum::<usize>() <= bytes
+        self.bytes_in(nodes) <= bytes || nodes.overlapping(self.level, &self.fences).count() == 1
+    }
+
+    /// Brings the run's leaves into memory, and says whether they all are.
+    pub fn load(&self, nodes: &mut Nodes, env: &mut Env) -> bool {
+        let unread = nodes
+            .overlapping(self.level, &self.fences)
+            .filter(|node| node.leaf().is_some_and(|leaf| leaf.image().is_none()));
+        let lows: Vec<_> = unread.map(|node| node.fences().low.clone()).collect();
+        let mut fetch = |low| {
+            nodes.fetch(Point::At(low), &mut env.pages, &mut env.cache).is_some_and(|(_, read)| read.is_ok())
+        };
+        lows.iter().filter(|low| !fetch(low)).count() == 0
     }
 }
 

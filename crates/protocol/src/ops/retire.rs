@@ -30,6 +30,8 @@ use crate::{Index, Time};
 /// A run is this part of the largest allowed, since requests for it wait and there is no hurry.
 const RUN_FRACTION: usize = 8;
 const RUN_NODES: usize = 128;
+/// The cache may be too small to hold a whole run at once.
+const LOAD_PATIENCE: Duration = Duration::from_millis(20);
 /// An heir that has not taken a run by now is passed over.
 const OFFER_PATIENCE: Duration = Duration::from_millis(150);
 /// One heir gets all the runs for this long, so that neighbours mostly stay together.
@@ -62,6 +64,7 @@ pub struct Executor {
     heir: Option<(GroupId, Time)>,
     offered: Option<(Run, Time)>,
     offer_at: Time,
+    loading_since: Option<Time>,
     empty_since: Option<Time>,
     cleared: BTreeMap<GroupId, HandoffNumber>,
     /// The roster in which it last found nothing to forget.
@@ -111,7 +114,7 @@ impl Executor {
     }
 
     /// Offers the next run as soon as the last has arrived and the machine's throttle allows.
-    pub fn poll(&mut self, state: &GroupState, courier: &mut Courier, env: &mut Env) {
+    pub fn poll(&mut self, state: &mut GroupState, courier: &mut Courier, env: &mut Env) {
         if !self.is_retiring || !state.ledger.handoffs.outgoing().is_empty() || env.is_held(Chore::Moves) {
             return;
         }
@@ -124,11 +127,15 @@ impl Executor {
         if env.now < self.offer_at {
             return env.wake_at(self.offer_at);
         }
-        if let Some((run, bytes)) = first_run(&state.nodes, env.limits.run_bytes / RUN_FRACTION)
+        let Some((run, bytes)) = first_run(&state.nodes, env.limits.run_bytes / RUN_FRACTION) else { return };
+        // A run is out of service from when it is let go, so it should not have to wait for the disk then.
+        let waited = env.now - *self.loading_since.get_or_insert(env.now);
+        if (run.load(&mut state.nodes, env) || waited >= LOAD_PATIENCE)
             && let Some(heir) = self.heir(env)
         {
             courier.offer(run.clone(), heir, None, &state.nodes, env);
-            (self.offered, self.offer_at) = (Some((run, env.now)), env.throttle.spend(env.now, bytes));
+            (self.offered, self.loading_since) = (Some((run, env.now)), None);
+            self.offer_at = env.throttle.spend(env.now, bytes);
         }
     }
 

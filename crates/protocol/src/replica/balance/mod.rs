@@ -110,10 +110,8 @@ impl Balancer {
         // A run is out of service from when it is let go, so it must not have to wait for the disk then.
         // A cache that cannot hold all of it at once gets no more than half of a window to try.
         let is_due = env.now - self.window_began >= WINDOW / 2;
-        let ready: Vec<Offer> = self
-            .loading
-            .extract_if(.., |(run, ..)| load(run, &mut core.state.nodes, env) || is_due)
-            .collect();
+        let ready: Vec<Offer> =
+            self.loading.extract_if(.., |(run, ..)| run.load(&mut core.state.nodes, env) || is_due).collect();
         self.offered.extend(ready.iter().cloned());
         ready
     }
@@ -170,16 +168,4 @@ fn report(measured: f32, is_open: bool, core: &Core, env: &mut Env) {
     env.loads.put(load);
     env.gauge.burden.rate = env.loads.rate_of(env.me);
     env.loads.put(Load { burden: env.gauge.burden, ..load });
-}
-
-/// Brings the run's leaves into memory, and says whether they all are.
-fn load(run: &Run, nodes: &mut Nodes, env: &mut Env) -> bool {
-    let unread = nodes
-        .overlapping(run.level, &run.fences)
-        .filter(|node| node.leaf().is_some_and(|leaf| leaf.image().is_none()));
-    let lows: Vec<_> = unread.map(|node| node.fences().low.clone()).collect();
-    let mut fetch = |low| {
-        nodes.fetch(Point::At(low), &mut env.pages, &mut env.cache).is_some_and(|(_, read)| read.is_ok())
-    };
-    lows.iter().filter(|low| !fetch(low)).count() == 0
 }
