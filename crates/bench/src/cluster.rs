@@ -18,6 +18,8 @@ use crate::run::Share;
 
 /// When files run short, one connection in this many is closed.
 const PARK_ONE_IN: usize = 32;
+/// If too few were idle, how long not to look again. Looking at every dial would take all of the thread's time.
+const PARK_PAUSE: Duration = Duration::from_millis(20);
 
 pub struct ClusterDriver {
     epoch: Instant,
@@ -62,6 +64,7 @@ struct Owner {
 struct Dialer {
     sockets: Sockets<Owner>,
     max_sockets: usize,
+    no_parking_until: Time,
     resolved: HashMap<Address, SocketAddr>,
     /// From the first machine that named one. The others must be in the same.
     cluster: Option<u64>,
@@ -82,6 +85,7 @@ impl ClusterDriver {
             sockets: Sockets::new()?,
             // Each thread also has a poll and a timer.
             max_sockets: (connection_limit() / share.threads).saturating_sub(2),
+            no_parking_until: Time::ZERO,
             resolved: HashMap::new(),
             cluster: None,
             last_trouble: None,
@@ -177,13 +181,11 @@ impl ClusterDriver {
             last_used: now,
         };
         links[id.index()] = Some(link);
-        self.dial(owner)
+        self.dial(now, owner)
     }
 
-    fn dial(&mut self, owner: Owner) -> io::Result<()> {
-        if self.dialer.sockets.count() >= self.dialer.max_sockets {
-            self.park_idle_links();
-        }
+    fn dial(&mut self, now: Time, owner: Owner) -> io::Result<()> {
+        self.park_beyond(self.dialer.max_sockets.saturating_sub(1), now);
         let Some(link) = self.clients[owner.client].link(owner.connection) else { return Ok(()) };
         let socket = self.dialer.sockets.connect(link.address, owner)?;
         (link.socket, link.awaits_hello) = (Some(socket), true);
@@ -191,20 +193,28 @@ impl ClusterDriver {
         Ok(())
     }
 
-    fn park_idle_links(&mut self) {
+    fn park_beyond(&mut self, limit: usize, now: Time) {
+        let excess = self.dialer.sockets.count().saturating_sub(limit);
+        if excess == 0 || now < self.dialer.no_parking_until {
+            return;
+        }
         let links = self.clients.iter_mut().flat_map(|client| client.links.iter_mut().flatten());
         let mut idle: Vec<_> = links
             .filter(|link| link.socket.is_some() && !link.awaits_hello && link.unanswered == 0)
             .collect();
         idle.sort_unstable_by_key(|link| link.last_used);
-        let oldest = idle.into_iter().take(self.dialer.max_sockets / PARK_ONE_IN + 1);
+        let wanted = excess + limit / PARK_ONE_IN;
+        if idle.len() < wanted {
+            self.dialer.no_parking_until = now + PARK_PAUSE;
+        }
+        let oldest = idle.into_iter().take(wanted);
         oldest.filter_map(|link| link.socket.take()).for_each(|socket| self.dialer.sockets.close(socket));
     }
 
     fn send(&mut self, now: Time, owner: Owner, request: &Request) -> io::Result<()> {
         let Some(link) = self.clients[owner.client].link(owner.connection) else { return Ok(()) };
         let Some(socket) = link.socket else {
-            return self.dial(owner).and_then(|()| self.send(now, owner, request));
+            return self.dial(now, owner).and_then(|()| self.send(now, owner, request));
         };
         link.unanswered += 1;
         link.last_used = now;
@@ -284,6 +294,8 @@ impl Driver for ClusterDriver {
         self.dialer.sockets.wait(deadline, &mut self.events);
         let now = self.time(Instant::now());
         self.handle_events(now);
+        // A dial that found nothing idle went ahead regardless, and used up a spare file.
+        self.park_beyond(self.dialer.max_sockets, now);
         self.ring_alarms(now);
         self.poll_routers(now, completions);
     }

@@ -53,6 +53,8 @@ pub struct OpenLoop<'a, D> {
 struct Client {
     under_way: usize,
     waiting: VecDeque<usize>,
+    /// When it last had no room. Lateness until then is the store's doing, and not our lag.
+    full_until: Duration,
 }
 
 struct Request {
@@ -118,7 +120,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             self.agenda.pop();
             let client = &mut self.clients[self.seats[seat].client];
             if client.under_way < self.pace.depth {
-                self.tally.lag_micros.record((now - due).as_micros() as u64);
+                self.tally.lag_micros.record((now - due.max(client.full_until)).as_micros() as u64);
                 self.send(seat, now);
             } else {
                 client.waiting.push_back(seat);
@@ -148,7 +150,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
         }
         let Seat { scanner, client } = &self.seats[seat];
         let client = &mut self.clients[*client];
-        // A backlog is the store's doing, and must not reach the agenda, where it would count as our lag.
+        // A backlog goes out as soon as there is room, without waiting for the next batch.
         if client.under_way == self.pace.depth && self.workload.due(scanner).is_some_and(|due| due <= now) {
             client.waiting.push_back(seat);
         } else {
@@ -193,6 +195,9 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
     }
 
     fn make_room(&mut self, client: usize, now: Duration) {
+        if self.clients[client].under_way == self.pace.depth {
+            self.clients[client].full_until = now;
+        }
         self.clients[client].under_way -= 1;
         while self.clients[client].under_way < self.pace.depth
             && let Some(seat) = self.clients[client].waiting.pop_front()

@@ -21,6 +21,8 @@ const RATE_PER_THREAD: u64 = 35_000;
 const PIPELINED_RATE_PER_THREAD: u64 = 150_000;
 const GRAIN: Duration = Duration::from_micros(100);
 const PIPELINED_GRAIN: Duration = Duration::from_micros(250);
+/// So that a storm of reconnections waits for the store, and not for us.
+const CLIENTS_PER_THREAD: usize = 1500;
 const MAX_THREADS: usize = 24;
 const MAX_PRELOAD_THREADS: usize = 8;
 
@@ -123,7 +125,8 @@ fn seat_scanners(workload: &Workload, args: &Args) -> Vec<Vec<Seat>> {
     let clients = shard.part_of(args.connections.unwrap_or(args.clients)).min(scanners);
     let per_thread = if args.connections.is_some() { PIPELINED_RATE_PER_THREAD } else { RATE_PER_THREAD };
     let wanted = args.rate.div_ceil(per_thread * u64::from(shard.count)) as usize;
-    let threads = thread_count(args, wanted.min(MAX_THREADS)).min(clients);
+    let threads =
+        thread_count(args, wanted.max(clients.div_ceil(CLIENTS_PER_THREAD)).min(MAX_THREADS)).min(clients);
     let mut seating = vec![Vec::new(); threads];
     for (index, scanner) in workload.scanners().enumerate() {
         // An application server works for every depot. A client of its own stays with one.
