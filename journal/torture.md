@@ -1,0 +1,27 @@
+# Torture on real processes
+
+**Partitions.** Each node has a network namespace, and the run's own namespace routes between them. A cut is a
+`blackhole` routing rule, which needs only `ip`, drops packets silently, and works one way. The clients still reach a
+leader that is cut off, which is what exposes a stale read. The namespaces have no names, so nothing is left behind.
+Where they cannot be made, the run says that it skips partitions. No proxy was built.
+
+**Disks.** Harm goes only to blocks that are not all zero, since files are allocated far ahead. Half the disk faults set
+a trap: a follower sleeps through some writes, the leader forgets them, and those two come back alone. Before the next
+disk fault every replica must be proven, and the harmed node must have read all its leaves. `status` alone would not do:
+a page counts as damaged only once it has been read.
+
+**Can it fail?** Two bugs were planted by hand, for one run of `--duration 60s --seed 1` each.
+
+| Planted | Seen as |
+|---|---|
+| Reads skip their quorum round (with `--faults isolate,one-way`) | A lookup missed an acknowledged insert: a counter-example of two lines |
+| Every replica starts proven | The same, and a node's own assertion failed |
+
+**First results**, on a 32-core machine with a load average of up to 80. Three of the first four 90-second runs failed, on
+damaged pages that were never mended (see `bugs.md`). After that fix those three passed, and so did seeds 11 and 12 for
+four minutes each: 2.5 million answers, none wrong. On a history of 13,000 operations recorded this way, and 60 falsified
+copies of it, our checker and Porcupine gave the same verdicts (31 illegal).
+
+**Limits.** A seed repeats the operations and the deck of faults, but not the timing. `kill -9` loses no unsynced write,
+so this is no test of a power cut. There is no slow, hung or full disk here. A run that is itself killed with SIGKILL
+leaves its nodes running.
