@@ -28,6 +28,10 @@ pub struct Limits {
     /// How long a group remembers a client that has stopped writing to it.
     pub session_life: Duration,
     pub shortest_scrub_rest: Duration,
+    /// How often a leader looks at its load. All the patience of balancing is counted in these.
+    pub balance_window: Duration,
+    /// Copying leaves is not worth it for fewer requests a second than this.
+    pub warm_rate: f32,
 }
 
 impl Default for Limits {
@@ -46,6 +50,8 @@ impl Default for Limits {
             leaves_a_clear: 512,
             session_life: Duration::from_secs(600),
             shortest_scrub_rest: Duration::from_secs(60),
+            balance_window: Duration::from_millis(250),
+            warm_rate: 100.0,
         }
     }
 }

@@ -21,6 +21,15 @@ pub enum Moment {
     PostPassedRight,
     Relinked,
 
+    /// The balancer's own offers: of an edge or a hot leaf, of an edge that has filled its machines, of a
+    /// run for its requests or for its bytes, and of an interior node whose children have left.
+    SpotOffered,
+    HeavyEdgeOffered,
+    WarmRunOffered,
+    ColdRunOffered,
+    InteriorOffered,
+    /// A leader hands over because a follower has more time.
+    LeadShed,
     OfferAccepted,
     LetGoProposed,
     LetGo,

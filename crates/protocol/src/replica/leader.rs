@@ -300,7 +300,7 @@ impl Leader {
     }
 
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
-        self.succession.tick(self.balancer.is_stuck(env.now), core, env);
+        self.succession.tick(self.balancer.is_stuck(), core, env);
         if !core.consensus.leads() {
             return;
         }

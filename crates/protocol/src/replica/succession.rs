@@ -58,8 +58,11 @@ impl Succession {
     }
 
     /// Writes wait during an attempt, so one that failed is not repeated at once.
-    fn relief_due(&self, wants_relief: bool, core: &Core, env: &Env) -> Option<MachineId> {
-        (wants_relief && env.now - self.handing_over_since >= STEADY).then(|| relief(core, env))?
+    fn relief_due(&self, wants_relief: bool, core: &Core, env: &mut Env) -> Option<MachineId> {
+        let heir =
+            (wants_relief && env.now - self.handing_over_since >= STEADY).then(|| relief(core, env))??;
+        env.moments |= Moment::LeadShed;
+        Some(heir)
     }
 
     fn heir_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {

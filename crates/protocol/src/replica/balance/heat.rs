@@ -1,23 +1,24 @@
 //! Where a group's requests land, from a small sample of them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, High, Key, Level, Point};
 
-use crate::Time;
 use crate::state::Nodes;
 
-const MEMORY: Duration = Duration::from_secs(2);
-const SAMPLES_A_SECOND: f32 = 512.0;
+const SAMPLES_A_WINDOW: u64 = 128;
 /// In a burst, sampling thins out each time that a window has taken this many.
 const SAMPLES_A_BURST: u32 = 256;
-/// A spot is busy *now* if it was hit this lately, and *has been* if it was hit longer ago than this.
-const LATELY: Duration = Duration::from_millis(750);
-const LONG_AGO: Duration = Duration::from_millis(1250);
+/// Ages, in windows. A spot has been hit both lately and long ago.
+const MEMORY: u32 = 8;
+const LATELY: u32 = 3;
+const LONG_AGO: u32 = 6;
+/// Writes go on arriving behind an edge for less than this, since clients' clocks differ.
+const SKEW: u32 = 2;
 const FEWEST_HITS: usize = 6;
-/// Writes go on arriving behind an edge for this long, since clients' clocks differ.
-const SKEW: Duration = Duration::from_millis(200);
+/// The most by which a place's rate is taken to exceed what its samples say.
+const OVERESTIMATE: f32 = 1.25;
 /// A spot that is no edge needs this share of all requests. Lesser ones are better moved in runs.
 const HOT_LEAF_SHARE: f32 = 0.03;
 
@@ -28,17 +29,18 @@ pub struct Heat {
     until_next: u32,
     taken: u32,
     /// Oldest first.
-    samples: VecDeque<Sample>,
+    samples: Vec<Sample>,
 }
 
 struct Sample {
     key: Key,
     /// Its fences as they were at the time.
     leaf: Fences,
-    at: Time,
+    /// How many windows have ended since.
+    age: u32,
     is_write: bool,
-    /// The requests a second for which it stands.
-    rate: f32,
+    /// How many requests it stands for.
+    weight: f32,
 }
 
 /// A place that has been busy for a while and still is. An edge keeps its high key however often it splits,
@@ -61,7 +63,7 @@ pub struct HeatMap {
 
 impl Heat {
     pub fn new() -> Heat {
-        Heat { requests: 0, stride: 1, until_next: 0, taken: 0, samples: VecDeque::new() }
+        Heat { requests: 0, stride: 1, until_next: 0, taken: 0, samples: Vec::new() }
     }
 
     /// Counts a request, and says whether to [`Heat::sample`] it. This is all that most requests pay.
@@ -72,17 +74,9 @@ impl Heat {
         self.until_next == 0
     }
 
-    pub fn sample(
-        &mut self,
-        point: Point<'_>,
-        leaf: &Fences,
-        is_write: bool,
-        now: Time,
-        rng: &mut fastrand::Rng,
-    ) {
-        let rate = self.stride as f32 / MEMORY.as_secs_f32();
+    pub fn sample(&mut self, point: Point<'_>, leaf: &Fences, is_write: bool, rng: &mut fastrand::Rng) {
         let key = if let Point::At(key) = point { key.into() } else { leaf.low.clone() };
-        self.samples.push_back(Sample { key, leaf: leaf.clone(), at: now, is_write, rate });
+        self.samples.push(Sample { key, leaf: leaf.clone(), age: 0, is_write, weight: self.stride as f32 });
         self.taken += 1;
         if self.taken.is_multiple_of(SAMPLES_A_BURST) {
             self.stride *= 4;
@@ -92,32 +86,33 @@ impl Heat {
     }
 
     /// Returns the requests a second of the window that has ended.
-    pub fn end_window(&mut self, now: Time, elapsed: Duration) -> f32 {
-        let rate = std::mem::take(&mut self.requests) as f32 / elapsed.as_secs_f32();
-        (self.stride, self.taken) = ((rate / SAMPLES_A_SECOND) as u32 + 1, 0);
+    pub fn end_window(&mut self, elapsed: Duration) -> f32 {
+        let requests = std::mem::take(&mut self.requests);
+        (self.stride, self.taken) = ((requests / SAMPLES_A_WINDOW) as u32 + 1, 0);
         self.until_next = self.until_next.min(self.stride);
-        self.samples.drain(..self.samples.partition_point(|sample| now - sample.at >= MEMORY));
-        rate
+        self.samples.retain(|sample| sample.age < MEMORY);
+        self.samples.iter_mut().for_each(|sample| sample.age += 1);
+        requests as f32 / elapsed.as_secs_f32()
     }
 
     /// Shares out `rate`, the group's requests a second, over the places that it still serves.
-    pub fn map(&self, rate: f32, nodes: &Nodes, now: Time) -> HeatMap {
-        let edges = self.edges(now);
+    pub fn map(&self, rate: f32, window: Duration, nodes: &Nodes) -> HeatMap {
+        let edges = self.edges();
         let mut places = self.places(&edges);
         places.retain(|(fences, _)| nodes.serves(Level::LEAF, top_of(fences)));
-        let sampled: f32 = places.iter().flat_map(|(_, hits)| hits).map(|hit| hit.rate).sum();
+        let sampled: f32 = places.iter().flat_map(|(_, hits)| hits).map(|hit| hit.weight).sum();
         // Just after an edge has arrived, `rate` allows for it and the samples do not.
-        let correction = (rate / sampled).min(1.25);
+        let rate_a_request = (rate / sampled).min(OVERESTIMATE / (window * MEMORY).as_secs_f32());
         let mut map = HeatMap::default();
         for (fences, hits) in places {
-            let rate: f32 = hits.iter().map(|hit| hit.rate).sum();
-            let lasts = hits.iter().any(|hit| now - hit.at < LATELY)
-                && hits.iter().any(|hit| now - hit.at > LONG_AGO);
+            let requests: f32 = hits.iter().map(|hit| hit.weight).sum();
+            let lasts =
+                hits.iter().any(|hit| hit.age <= LATELY) && hits.iter().any(|hit| hit.age >= LONG_AGO);
             let is_edge = edges.binary_search(&&fences.high).is_ok();
-            if lasts && hits.len() >= FEWEST_HITS && (is_edge || rate >= HOT_LEAF_SHARE * sampled) {
-                map.spots.push(Spot { fences, rate: rate * correction, is_edge });
+            if lasts && hits.len() >= FEWEST_HITS && (is_edge || requests >= HOT_LEAF_SHARE * sampled) {
+                map.spots.push(Spot { fences, rate: requests * rate_a_request, is_edge });
             } else {
-                map.diffuse.push((fences, rate * correction));
+                map.diffuse.push((fences, requests * rate_a_request));
             }
         }
         map.spots.sort_by(|a, b| b.rate.total_cmp(&a.rate));
@@ -125,12 +120,12 @@ impl Heat {
     }
 
     /// The high keys, ascending, of the leaves in which writes go on arriving.
-    fn edges(&self, now: Time) -> Vec<&High> {
-        let mut written: BTreeMap<&High, (Time, Time)> = BTreeMap::new();
+    fn edges(&self) -> Vec<&High> {
+        let mut written: BTreeMap<&High, (u32, u32)> = BTreeMap::new();
         for write in self.samples.iter().filter(|sample| sample.is_write) {
-            written.entry(&write.leaf.high).or_insert((write.at, write.at)).1 = write.at;
+            written.entry(&write.leaf.high).or_insert((write.age, write.age)).1 = write.age;
         }
-        written.retain(|_, (first, last)| *last - *first > SKEW && now - *last < LATELY);
+        written.retain(|_, (first, last)| *first - *last >= SKEW && *last <= LATELY);
         written.into_keys().collect()
     }
 

@@ -9,8 +9,6 @@ mod interior;
 mod plan;
 mod runs;
 
-use std::time::Duration;
-
 use rightlink_tree::{GroupId, Level, Point};
 
 use self::heat::{Heat, top_of};
@@ -25,16 +23,16 @@ use crate::ops::handoff::Run;
 use crate::roster::ROSTER_GROUP;
 use crate::state::{GroupState, Nodes};
 
-const WINDOW: Duration = Duration::from_millis(250);
 /// How far one window moves the rate that is reported.
 const SMOOTHING: f32 = 0.25;
-/// A group that is busier for less time than this may only be catching up after a stall.
-const BURST: Duration = Duration::from_millis(750);
-/// How long a group is too busy, with no spot to give, before it looks for other relief. Until then the
+/// A group that is busier for no more windows than this may only be catching up after a stall.
+const BURST: u32 = 3;
+/// For how many windows a group is too busy, with no spot to give, before it looks for other relief. Until then the
 /// cause may be the reads that trail behind an edge which has left.
-const PATIENCE: Duration = Duration::from_secs(3);
-/// Copying leaves is not worth it for fewer requests a second than this, or a lesser share of the machine's.
-const WARM_RATE: f32 = 100.0;
+const PATIENCE: u32 = 10;
+/// For how many more it tries to hand over its lead, before it copies leaves.
+const LEAD_FIRST: u32 = 2;
+/// Copying leaves is not worth it for less than this share of the machine's requests.
 const WARM_SHARE: f32 = 0.2;
 /// What a group takes in one window, however many offer.
 const INTAKE_BYTES: f32 = (2 << 20) as f32;
@@ -50,9 +48,9 @@ pub struct Balancer {
     /// Made in this window.
     offered: Vec<Offer>,
     intake_bytes: f32,
-    /// Since when it has been busier than some other, and since when with no spot to give.
-    busier_since: Option<Time>,
-    stuck_since: Option<Time>,
+    /// For how many windows it has been busier than some other group, and for how many with no spot to give.
+    busier_for: u32,
+    stuck_for: u32,
 }
 
 impl Balancer {
@@ -64,8 +62,8 @@ impl Balancer {
             loading: Vec::new(),
             offered: Vec::new(),
             intake_bytes: 0.0,
-            busier_since: None,
-            stuck_since: None,
+            busier_for: 0,
+            stuck_for: 0,
         }
     }
 
@@ -74,13 +72,13 @@ impl Balancer {
         if self.heat.count()
             && let Some(leaf) = nodes.serving(Level::LEAF, point)
         {
-            self.heat.sample(point, leaf.fences(), is_write, env.now, &mut env.rng);
+            self.heat.sample(point, leaf.fences(), is_write, &mut env.rng);
         }
     }
 
     /// Whether only another leader, or copying, can relieve this one. A new leader costs less.
-    pub fn is_stuck(&self, now: Time) -> bool {
-        self.stuck_since.is_some_and(|since| now - since >= PATIENCE - 2 * WINDOW)
+    pub fn is_stuck(&self) -> bool {
+        self.stuck_for > PATIENCE
     }
 
     pub fn accepts(&mut self, bid: &Bid, group: GroupId, env: &mut Env) -> bool {
@@ -96,20 +94,20 @@ impl Balancer {
 
     /// Returns the offers to make now. `is_open` says that the group could take nodes itself.
     pub fn tick(&mut self, is_open: bool, core: &mut Core, env: &mut Env) -> Vec<Offer> {
-        let elapsed = env.now - self.window_began;
-        if elapsed >= WINDOW && core.state.group() != ROSTER_GROUP {
+        let (elapsed, window) = (env.now - self.window_began, env.limits.balance_window);
+        if elapsed >= window && core.state.group() != ROSTER_GROUP {
             (self.window_began, self.intake_bytes) = (env.now, 0.0);
             self.take_back_refused(&core.state.nodes, env);
-            report(self.heat.end_window(env.now, elapsed), is_open, core, env);
+            report(self.heat.end_window(elapsed), is_open, core, env);
             if env.is_held(Chore::Moves) {
-                self.stuck_since = None;
+                self.stuck_for = 0;
             } else if core.state.ledger.handoffs.outgoing().is_empty() {
                 self.loading = self.plan(&core.state, env);
             }
         }
         // A run is out of service from when it is let go, so it must not have to wait for the disk then.
         // A cache that cannot hold all of it at once gets no more than half of a window to try.
-        let is_due = env.now - self.window_began >= WINDOW / 2;
+        let is_due = env.now - self.window_began >= window / 2;
         let ready: Vec<Offer> =
             self.loading.extract_if(.., |(run, ..)| run.load(&mut core.state.nodes, env) || is_due).collect();
         self.offered.extend(ready.iter().cloned());
@@ -126,24 +124,21 @@ impl Balancer {
     }
 
     fn plan(&mut self, state: &GroupState, env: &mut Env) -> Vec<Offer> {
-        let (now, scale) = (env.now, Scale::new(&env.loads, &env.roster.settings));
+        let (scale, window) = (Scale::new(&env.loads, &env.roster.settings), env.limits.balance_window);
         let own = env.loads.get(state.group()).expect("just reported");
         let mut planner = Planner { state, env, scale, offers: Vec::new() };
-        let [busier, filled, fuller] =
-            [Reason::Busier, Reason::Filled, Reason::Fuller].map(|reason| planner.has_cause(reason));
-        let heat = if busier || filled || fuller {
-            self.heat.map(own.rate, &state.nodes, now)
-        } else {
-            Default::default()
-        };
-        self.busier_since = busier.then(|| self.busier_since.unwrap_or(now));
-        if !planner.give_heavy_edge(&heat) && self.busier_since.is_some_and(|since| now - since >= BURST) {
+        let causes = [Reason::Busier, Reason::Filled, Reason::Fuller].map(|reason| planner.has_cause(reason));
+        let heat = causes.contains(&true).then(|| self.heat.map(own.rate, window, &state.nodes));
+        let (heat, [busier, _, fuller]) = (heat.unwrap_or_default(), causes);
+
+        self.busier_for = if busier { self.busier_for.saturating_add(1) } else { 0 };
+        if !planner.give_heavy_edge(&heat) && self.busier_for > BURST {
             planner.give_spots(&heat);
         }
-        let is_warm = heat.diffuse_rate() >= WARM_RATE.max(WARM_SHARE * own.burden.rate);
+        let is_warm = heat.diffuse_rate() >= planner.env.limits.warm_rate.max(WARM_SHARE * own.burden.rate);
         let is_stuck = busier && is_warm && planner.offers.is_empty();
-        self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
-        if self.stuck_since.is_some_and(|since| now - since >= PATIENCE) {
+        self.stuck_for = if is_stuck { self.stuck_for.saturating_add(1) } else { 0 };
+        if self.stuck_for > PATIENCE + LEAD_FIRST {
             planner.give_warm_run(&heat);
         }
         if fuller && planner.offers.is_empty() {

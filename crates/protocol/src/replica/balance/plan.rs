@@ -5,6 +5,7 @@ use rightlink_tree::{Fences, GroupId, Level};
 use super::Offer;
 use super::heat::{HeatMap, Spot};
 use super::runs::{self, Candidate, Cutter};
+use crate::Moment;
 use crate::env::Env;
 use crate::load::{Bid, Load, Reason, Scale};
 use crate::ops::handoff::Run;
@@ -85,10 +86,17 @@ impl Planner<'_> {
     }
 
     pub fn give_interior(&mut self, run: Run, receiver: GroupId) {
+        self.env.moments |= Moment::InteriorOffered;
         self.offers.push((run, receiver, self.bid(Reason::Following, 0.0, 0)));
     }
 
     fn offer(&mut self, fences: Fences, receiver: GroupId, bid: Bid) {
+        self.env.moments |= match bid.reason {
+            Reason::Busier if bid.bytes == 0.0 => Moment::SpotOffered,
+            Reason::Busier => Moment::WarmRunOffered,
+            Reason::Filled => Moment::HeavyEdgeOffered,
+            Reason::Fuller | Reason::Following => Moment::ColdRunOffered,
+        };
         self.env.loads.shift(self.state.group(), -bid.rate, -bid.bytes);
         self.env.loads.shift(receiver, bid.rate, bid.bytes);
         self.offers.push((Run { level: Level::LEAF, fences }, receiver, bid));
