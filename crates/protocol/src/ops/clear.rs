@@ -21,7 +21,7 @@ pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState, l
     let cleared =
         |upto: Option<&Key>| Outcome::Cleared { cursor: upto.map(|key| Bytes::copy_from_slice(key)) };
     // How far the first attempt got is not remembered, so a repeat reports no progress.
-    Applied::Done(write::once(id, cleared(Some(&fences.low)), state, |state| {
+    Applied::Done(write::once(id, &fences.low, cleared(Some(&fences.low)), state, |state| {
         empty(&here, at, &mut state.nodes);
         cleared(here.high.key().filter(|_| here.high < fences.high))
     }))

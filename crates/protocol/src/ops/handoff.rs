@@ -298,8 +298,11 @@ impl Shipment {
                 Err(Unread::Reading(_)) => return Ok(()),
                 batch => batch?,
             };
-            let (Outgoing { number, forwarding }, sessions) =
-                (outgoing.clone(), state.ledger.sessions.clone());
+            let Outgoing { number, forwarding } = outgoing.clone();
+            let sessions = match forwarding.level {
+                Level::LEAF => state.ledger.sessions.concerning(&forwarding.fences),
+                _ => Sessions::default(),
+            };
             env.counters.handoff_bytes += Run { level: forwarding.level, fences: forwarding.fences.clone() }
                 .bytes_in(&state.nodes) as u64;
             env.counters.handoff_sessions += sessions.stamps().len() as u64;

@@ -20,7 +20,7 @@ pub fn apply(id: &WriteId, change: Record<'_>, at: Index, state: &mut GroupState
         state.nodes.note(Moment::WriteMissedLeaf);
         return Applied::Elsewhere;
     }
-    Applied::Done(once(id, Outcome::Written, state, |state| {
+    Applied::Done(once(id, change.key, Outcome::Written, state, |state| {
         change_leaf(change, at, &mut state.nodes);
         Outcome::Written
     }))
@@ -37,14 +37,16 @@ pub fn change_leaf(change: Record<'_>, at: Index, nodes: &mut Nodes) {
     });
 }
 
-/// Rule 8: carries out `write` unless an attempt with the same id has been, or may have been.
+/// Rule 8: carries out `write` unless an attempt with the same id has been, or may have been. `key` is
+/// the one by which every attempt finds its leaf.
 pub fn once(
     id: &WriteId,
+    key: &[u8],
     if_repeated: Outcome,
     state: &mut GroupState,
     write: impl FnOnce(&mut GroupState) -> Outcome,
 ) -> Outcome {
-    match state.ledger.sessions.admit(id) {
+    match state.ledger.sessions.admit(id, key) {
         Verdict::New => write(state),
         Verdict::AlreadyApplied => {
             let moved = state.ledger.sessions.is_inherited(id);

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use rightlink_tree::Fences;
 use rightlink_wire::{SessionId, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
@@ -25,9 +26,18 @@ struct Session {
     /// The numbers from `settled_below` on that have been applied, ascending. Pipelined writes arrive in
     /// any order, so the highest alone would not do.
     applied: VecDeque<u64>,
+    reach: Reach,
     /// The last number that came from another group. No verdict depends on it.
     #[serde(skip)]
     inherited: Option<u64>,
+}
+
+/// Bounds on the keys that a session has written, by their first eight bytes. A scanner keeps to its depot,
+/// so this is enough to leave most sessions out of a handoff.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Reach {
+    first: u64,
+    last: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,15 +49,26 @@ pub enum Verdict {
 }
 
 impl Sessions {
-    /// Judges a write, and records it as applied if it is new.
-    pub fn admit(&mut self, id: &WriteId) -> Verdict {
+    /// Judges a write to `key`, and records it as applied if it is new.
+    pub fn admit(&mut self, id: &WriteId, key: &[u8]) -> Verdict {
         if id.stamp < self.floor {
             return Verdict::TooOld;
         }
         let session = self.by_id.entry(id.session).or_default();
         session.newest = session.newest.max(id.stamp);
+        session.reach.widen(Reach { first: prefix(key), last: prefix(key) });
         session.settle_below(id.settled_below);
         session.record(id.number)
+    }
+
+    /// All that is needed to judge a retry of any write to the keys in `fences`.
+    pub fn concerning(&self, fences: &Fences) -> Sessions {
+        let (first, last) = (prefix(&fences.low), fences.high.key().map_or(u64::MAX, |high| prefix(high)));
+        let clipped = self.by_id.iter().filter_map(|(&id, session)| {
+            let reach = Reach { first: session.reach.first.max(first), last: session.reach.last.min(last) };
+            (reach.first <= reach.last).then(|| (id, Session { reach, ..session.clone() }))
+        });
+        Sessions { by_id: clipped.collect(), floor: self.floor }
     }
 
     /// Takes in what another group remembers, along with some of its leaves.
@@ -56,6 +77,7 @@ impl Sessions {
         for (id, theirs) in other.by_id {
             let ours = self.by_id.entry(id).or_default();
             ours.newest = ours.newest.max(theirs.newest);
+            ours.reach.widen(theirs.reach);
             ours.settle_below(theirs.settled_below);
             for number in theirs.applied {
                 if ours.record(number) == Verdict::New {
@@ -88,6 +110,24 @@ impl Sessions {
     pub fn stamps(&self) -> impl ExactSizeIterator<Item = Stamp> {
         self.by_id.values().map(|session| session.newest)
     }
+}
+
+impl Default for Reach {
+    /// No key at all.
+    fn default() -> Reach {
+        Reach { first: u64::MAX, last: 0 }
+    }
+}
+
+impl Reach {
+    fn widen(&mut self, other: Reach) {
+        *self = Reach { first: self.first.min(other.first), last: self.last.max(other.last) };
+    }
+}
+
+/// A greater key never has a lesser prefix.
+fn prefix(key: &[u8]) -> u64 {
+    u64::from_be_bytes(std::array::from_fn(|at| key.get(at).copied().unwrap_or(0)))
 }
 
 impl Session {
@@ -127,7 +167,7 @@ mod tests {
     #[test]
     fn pipelined_writes_apply_once_in_any_order() {
         let mut sessions = Sessions::default();
-        let verdicts = [3, 1, 3, 2, 1].map(|number| sessions.admit(&id(number, 1, 10)));
+        let verdicts = [3, 1, 3, 2, 1].map(|number| sessions.admit(&id(number, 1, 10), b"k"));
         use Verdict::*;
         assert_eq!(verdicts, [New, New, AlreadyApplied, New, AlreadyApplied]);
     }
@@ -135,22 +175,39 @@ mod tests {
     #[test]
     fn a_settled_write_is_not_applied_when_a_copy_arrives_late() {
         let mut sessions = Sessions::default();
-        sessions.admit(&id(1, 1, 10));
-        sessions.admit(&id(2, 2, 10));
-        assert_eq!(sessions.admit(&id(1, 1, 10)), Verdict::TooOld);
+        sessions.admit(&id(1, 1, 10), b"k");
+        sessions.admit(&id(2, 2, 10), b"k");
+        assert_eq!(sessions.admit(&id(1, 1, 10), b"k"), Verdict::TooOld);
     }
 
     #[test]
     fn ids_and_the_floor_survive_a_move() {
         let (mut giver, mut taker) = (Sessions::default(), Sessions::default());
-        giver.admit(&id(1, 1, 10));
+        giver.admit(&id(1, 1, 10), b"k");
         taker.merge(giver.clone());
-        assert_eq!(taker.admit(&id(1, 1, 10)), Verdict::AlreadyApplied);
+        assert_eq!(taker.admit(&id(1, 1, 10), b"k"), Verdict::AlreadyApplied);
 
         giver.forget_before(Stamp(11));
         let mut taker = Sessions::default();
         taker.merge(giver);
-        assert_eq!(taker.admit(&id(2, 1, 20)), Verdict::New);
-        assert_eq!(taker.admit(&id(1, 1, 10)), Verdict::TooOld);
+        assert_eq!(taker.admit(&id(2, 1, 20), b"k"), Verdict::New);
+        assert_eq!(taker.admit(&id(1, 1, 10), b"k"), Verdict::TooOld);
+    }
+
+    #[test]
+    fn a_run_takes_along_only_the_sessions_that_may_have_written_to_it() {
+        let keys: [&[u8]; 5] = [b"a", b"depot-07/", b"depot-07/12", b"depot-08", b"z"];
+        let of = |session: usize| WriteId { session: SessionId(session as _), ..id(1, 1, 10) };
+        let (mut giver, mut taker) = (Sessions::default(), Sessions::default());
+        keys.iter().enumerate().for_each(|(session, key)| _ = giver.admit(&of(session), key));
+        let run = Fences::new(b"depot-07/", Some(b"depot-07/2"));
+        taker.merge(giver.concerning(&run));
+        // The next move must carry them on.
+        let mut third = taker.concerning(&run);
+        assert_eq!(third.stamps().len(), 2);
+        assert_eq!(
+            [1, 2].map(|session| third.admit(&of(session), keys[session])),
+            [Verdict::AlreadyApplied; 2]
+        );
     }
 }
