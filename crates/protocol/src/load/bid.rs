@@ -79,7 +79,8 @@ impl Scale {
                 if receiver.leader == giver.leader {
                     after.burden = giver.burden;
                 }
-                is_clear_gain(giver.pressure(), after.pressure())
+                giver.pressure() > self.machine_rate
+                    && is_clear_gain(giver.pressure(), after.pressure())
                     && !(self.is_heavy(bid.rate) && self.is_filled(receiver))
             }
             Reason::Filled => {

@@ -1,10 +1,11 @@
 //! Where a group's requests land, from a small sample of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::{Fences, High, Key, Level, Point};
 
+use crate::load::Load;
 use crate::state::Nodes;
 
 const SAMPLES_A_WINDOW: u64 = 128;
@@ -12,14 +13,12 @@ const SAMPLES_A_WINDOW: u64 = 128;
 const SAMPLES_A_BURST: u32 = 256;
 /// Ages, in windows. A spot has been hit both lately and long ago.
 const MEMORY: u32 = 8;
-const LATELY: u32 = 3;
+const LATELY: u32 = 4;
 const LONG_AGO: u32 = 6;
-/// Writes go on arriving behind an edge for less than this, since clients' clocks differ.
-const SKEW: u32 = 2;
 const FEWEST_HITS: usize = 6;
 /// The most by which a place's rate is taken to exceed what its samples say.
 const OVERESTIMATE: f32 = 1.25;
-/// A spot that is no edge needs this share of all requests. Lesser ones are better moved in runs.
+/// A spot that is no edge needs this share of the machine's requests. Lesser ones are better moved in runs.
 const HOT_LEAF_SHARE: f32 = 0.03;
 
 pub struct Heat {
@@ -95,37 +94,38 @@ impl Heat {
         requests as f32 / elapsed.as_secs_f32()
     }
 
-    /// Shares out `rate`, the group's requests a second, over the places that it still serves.
-    pub fn map(&self, rate: f32, window: Duration, nodes: &Nodes) -> HeatMap {
+    /// Shares out the group's requests over the places that it still serves.
+    pub fn map(&self, load: &Load, window: Duration, nodes: &Nodes) -> HeatMap {
         let edges = self.edges();
         let mut places = self.places(&edges);
         places.retain(|(fences, _)| nodes.serves(Level::LEAF, top_of(fences)));
         let sampled: f32 = places.iter().flat_map(|(_, hits)| hits).map(|hit| hit.weight).sum();
-        // Just after an edge has arrived, `rate` allows for it and the samples do not.
-        let rate_a_request = (rate / sampled).min(OVERESTIMATE / (window * MEMORY).as_secs_f32());
+        // Just after an edge has arrived, the group's rate allows for it and the samples do not.
+        let rate_a_request = (load.rate / sampled).min(OVERESTIMATE / (window * MEMORY).as_secs_f32());
         let mut map = HeatMap::default();
         for (fences, hits) in places {
-            let requests: f32 = hits.iter().map(|hit| hit.weight).sum();
+            let rate = rate_a_request * hits.iter().map(|hit| hit.weight).sum::<f32>();
             let lasts =
                 hits.iter().any(|hit| hit.age <= LATELY) && hits.iter().any(|hit| hit.age >= LONG_AGO);
             let is_edge = edges.binary_search(&&fences.high).is_ok();
-            if lasts && hits.len() >= FEWEST_HITS && (is_edge || requests >= HOT_LEAF_SHARE * sampled) {
-                map.spots.push(Spot { fences, rate: requests * rate_a_request, is_edge });
+            if lasts && hits.len() >= FEWEST_HITS && (is_edge || rate >= HOT_LEAF_SHARE * load.burden.rate) {
+                map.spots.push(Spot { fences, rate, is_edge });
             } else {
-                map.diffuse.push((fences, requests * rate_a_request));
+                map.diffuse.push((fences, rate));
             }
         }
         map.spots.sort_by(|a, b| b.rate.total_cmp(&a.rate));
         map
     }
 
-    /// The high keys, ascending, of the leaves in which writes go on arriving.
+    /// The high keys, ascending, of the leaves in which writes go on arriving. A leaf that an edge has left
+    /// behind gets a few more from slow clocks, and perhaps a late upload, which must not pass for an edge.
     fn edges(&self) -> Vec<&High> {
-        let mut written: BTreeMap<&High, (u32, u32)> = BTreeMap::new();
+        let mut written: BTreeMap<&High, BTreeSet<u32>> = BTreeMap::new();
         for write in self.samples.iter().filter(|sample| sample.is_write) {
-            written.entry(&write.leaf.high).or_insert((write.age, write.age)).1 = write.age;
+            written.entry(&write.leaf.high).or_default().insert(write.age);
         }
-        written.retain(|_, (first, last)| *first - *last >= SKEW && *last <= LATELY);
+        written.retain(|_, ages| ages.len() >= 3 && ages.range(..=LATELY).count() >= 2);
         written.into_keys().collect()
     }
 
@@ -159,6 +159,10 @@ impl Sample {
 }
 
 impl HeatMap {
+    pub fn has_edge_at(&self, high: &High) -> bool {
+        self.spots.iter().any(|spot| spot.is_edge && spot.fences.high == *high)
+    }
+
     pub fn diffuse_rate(&self) -> f32 {
         self.diffuse.iter().map(|(_, rate)| rate).sum()
     }

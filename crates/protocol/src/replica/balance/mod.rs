@@ -51,6 +51,8 @@ pub struct Balancer {
     /// For how many windows it has been busier than some other group, and for how many with no spot to give.
     busier_for: u32,
     stuck_for: u32,
+    /// For how many it has given no edge.
+    settled_for: u32,
 }
 
 impl Balancer {
@@ -64,6 +66,7 @@ impl Balancer {
             intake_bytes: 0.0,
             busier_for: 0,
             stuck_for: 0,
+            settled_for: 0,
         }
     }
 
@@ -128,13 +131,15 @@ impl Balancer {
         let own = env.loads.get(state.group()).expect("just reported");
         let mut planner = Planner { state, env, scale, offers: Vec::new() };
         let causes = [Reason::Busier, Reason::Filled, Reason::Fuller].map(|reason| planner.has_cause(reason));
-        let heat = causes.contains(&true).then(|| self.heat.map(own.rate, window, &state.nodes));
+        let heat = causes.contains(&true).then(|| self.heat.map(&own, window, &state.nodes));
         let (heat, [busier, _, fuller]) = (heat.unwrap_or_default(), causes);
 
         self.busier_for = if busier { self.busier_for.saturating_add(1) } else { 0 };
         if !planner.give_heavy_edge(&heat) && self.busier_for > BURST {
-            planner.give_spots(&heat);
+            planner.give_spots(&heat, self.settled_for <= PATIENCE);
         }
+        let gave_edge = planner.offers.iter().any(|(run, ..)| heat.has_edge_at(&run.fences.high));
+        self.settled_for = if gave_edge { 0 } else { self.settled_for.saturating_add(1) };
         let is_warm = heat.diffuse_rate() >= planner.env.limits.warm_rate.max(WARM_SHARE * own.burden.rate);
         let is_stuck = busier && is_warm && planner.offers.is_empty();
         self.stuck_for = if is_stuck { self.stuck_for.saturating_add(1) } else { 0 };

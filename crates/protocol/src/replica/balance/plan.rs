@@ -36,8 +36,8 @@ impl Planner<'_> {
         edge.is_some_and(|edge| self.give_spot(edge, Reason::Filled))
     }
 
-    pub fn give_spots(&mut self, heat: &HeatMap) {
-        let mut spots: Vec<&Spot> = heat.spots.iter().collect();
+    pub fn give_spots(&mut self, heat: &HeatMap, only_edges: bool) {
+        let mut spots: Vec<&Spot> = heat.spots.iter().filter(|spot| spot.is_edge || !only_edges).collect();
         // A spot that is more than half of the difference only makes the receiver the busier one.
         spots.retain(|spot| !(spot.rate <= self.surplus() && self.give_spot(spot, Reason::Busier)));
         spots.iter().rev().for_each(|spot| _ = self.give_spot(spot, Reason::Busier));
