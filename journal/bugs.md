@@ -75,3 +75,9 @@ The parts of a cold split share a page, and each gets a wound when it is damaged
 absorbed while its cure was on the way, the left leaf now overlapped that wound, and had its page replaced by records for
 the right part alone. That replica lost the left part's records. Found by reading; not reproduced. Fix: a cure applies
 only to leaves that begin inside its fences.
+
+## A newcomer could come back as a voter that had lost data
+
+A new replica starts out forgetful. It said that it was proven while the record of that was still unsynced, was promoted,
+and crashed. One real loss in its group then made a majority that had forgotten, and the group waited for an operator.
+Found by simulator seed 2669, as the code then stood. Fix: it is proven only once that record is synced.

@@ -19,6 +19,7 @@ use crate::admin::ProofStatus;
 use crate::consensus::{Kind, Membership, Position, RaftMessage};
 use crate::env::Env;
 use crate::persist::LogRecord;
+use crate::storage::LogSeq;
 use crate::{MachineId, Moment, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +53,8 @@ struct Inquiry {
     /// Set once the reports suffice: the log that this replica must match.
     newest: Option<Position>,
     vouched: bool,
+    /// The batch which records that a forgetful replica has caught up.
+    recovered_in: Option<LogSeq>,
 }
 
 impl Report {
@@ -83,6 +86,7 @@ impl Proof {
             fenced: BTreeSet::new(),
             newest: None,
             vouched: false,
+            recovered_in: None,
         }))
     }
 
@@ -148,14 +152,21 @@ impl Proof {
     }
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
-        let caught_up = |inquiry: &mut Inquiry| {
-            inquiry.newest.is_some_and(|newest| core.consensus.last_synced() >= newest)
-        };
-        if let Some(Inquiry { forgetful, .. }) = self.0.take_if(caught_up) {
-            env.moments |= if forgetful { Moment::ProvenAfterLoss } else { Moment::ProvenByWord };
+        let Some(inquiry) = &mut self.0 else { return };
+        if inquiry.newest.is_none_or(|newest| core.consensus.last_synced() < newest) {
+            return;
+        }
+        let record = LogRecord::Forgetful { group: core.state.group(), forgetful: false };
+        // A newcomer is promoted once it says that it is proven. If a crash could still undo that, it would
+        // come back as a voter that has lost data.
+        if std::mem::take(&mut inquiry.forgetful) {
+            inquiry.recovered_in = Some(env.log.append(&record));
+        }
+        if inquiry.recovered_in.is_none_or(|batch| batch <= env.log.synced()) {
+            env.moments |= inquiry.recovered_in.map_or(Moment::ProvenByWord, |_| Moment::ProvenAfterLoss);
+            self.0 = None;
             // The batch that holds this record also enters the group in the mark.
-            core.consensus
-                .record(&LogRecord::Forgetful { group: core.state.group(), forgetful: false }, &mut env.log);
+            core.consensus.record(&record, &mut env.log);
             env.pulse_now = true;
         }
     }
