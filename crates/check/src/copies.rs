@@ -14,7 +14,8 @@ pub(crate) fn check(machines: &[Copies], levels: &[Vec<&NodeReport>], report: &m
         for copy in copies {
             let mut stale = !tiles(copy.children.iter().map(|child| &child.fences), &copy.fences);
             for entry in &copy.children {
-                let nodes = truth.get(entry.level.index()).map_or(&[][..], |t| overlapping(t, &entry.fences));
+                let nodes =
+                    truth.get(entry.level.index()).map_or(Vec::new(), |t| overlapping(t, &entry.fences));
                 stale |= nodes.is_empty();
                 for node in nodes.iter().filter(|node| node.link() != entry.link()) {
                     stale = true;

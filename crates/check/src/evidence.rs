@@ -91,10 +91,12 @@ pub(crate) fn numbered<T>(levels: &[T]) -> impl Iterator<Item = (Level, &T)> {
     (0..=u8::MAX).map(Level).zip(levels)
 }
 
-/// Of facts in key order that do not overlap each other, those that overlap `fences`.
-pub(crate) fn overlapping<'a, 'f>(facts: &'a [&'f Fact], fences: &Fences) -> &'a [&'f Fact] {
+/// Of facts in key order, those that overlap `fences`. Where a node was read at both ends of its move the
+/// order is not strict. Some may then be missed, but a stranger must never be taken for one of them.
+pub(crate) fn overlapping<'f>(facts: &[&'f Fact], fences: &Fences) -> Vec<&'f Fact> {
     let rest = &facts[facts.partition_point(|fact| !fact.fences.high.is_above(&fences.low))..];
-    &rest[..rest.iter().take_while(|fact| fences.high.is_above(&fact.fences.low)).count()]
+    let near = rest.iter().take_while(|fact| fences.high.is_above(&fact.fences.low));
+    near.filter(|fact| fact.fences.overlaps(fences)).copied().collect()
 }
 
 /// Whether `parts` follow each other without gap or overlap, from one end of `whole` to the other.

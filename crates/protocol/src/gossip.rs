@@ -26,7 +26,7 @@ pub fn neighbours(roster: &Roster, me: MachineId) -> Vec<MachineId> {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gossip {
     roster_edition: u64,
-    /// A machine that was removed while it was down can be told so only at this address.
+    /// The receiver's roster may not list the sender: one of them is long out of date.
     address: Option<Address>,
     /// Of the copies that every machine holds, unless relays are suspended.
     pub digest: Option<u64>,
@@ -72,15 +72,15 @@ impl Gossiper {
     pub fn handle(&mut self, from: MachineId, gossip: Gossip, env: &mut Env) {
         gossip.loads.into_iter().filter(|load| load.leader != env.me).for_each(|load| env.loads.hear(load));
         let now = env.clock.read(env.now);
+        if let Some(address) = gossip.address.filter(|_| env.roster.address_of(from).is_none()) {
+            env.peers.keep_address(from, address, env.now);
+        }
         if gossip.roster_edition > env.roster.edition {
             if self.asked_for_roster.is_none_or(|asked| now.0 > asked.0 + ROSTER_PATIENCE) {
                 self.asked_for_roster = Some(now);
                 env.send(from, Message::WantRoster { since: env.roster.edition });
             }
         } else if gossip.roster_edition < env.roster.edition {
-            if let Some(address) = gossip.address.filter(|_| env.roster.has_removed_machine(from)) {
-                env.peers.bid_farewell(from, address, env.now);
-            }
             // The sender may be so far behind that nobody counts it as a neighbour.
             self.announce_roster(&[from], env);
         }

@@ -19,8 +19,8 @@ const ENVELOPE_WEIGHT: usize = 1 << 20;
 pub struct Peers {
     by_id: BTreeMap<MachineId, Peer>,
     outbox: BTreeMap<MachineId, Vec<Message>>,
-    /// The addresses of machines that the roster no longer lists, and until when they are kept.
-    departing: BTreeMap<MachineId, (Address, Time)>,
+    /// The addresses of machines that the roster no longer lists, or not yet, and until when they are kept.
+    unlisted: BTreeMap<MachineId, (Address, Time)>,
 }
 
 #[derive(Default)]
@@ -42,13 +42,13 @@ impl Peers {
         self.by_id.keys().copied()
     }
 
-    pub fn bid_farewell(&mut self, machine: MachineId, address: Address, now: Time) {
-        self.departing.insert(machine, (address, now + FAREWELL));
+    pub fn keep_address(&mut self, machine: MachineId, address: Address, now: Time) {
+        self.unlisted.insert(machine, (address, now + FAREWELL));
     }
 
-    pub fn forget_departed(&mut self, now: Time) {
-        self.departing.retain(|machine, (_, until)| {
-            if now >= *until {
+    pub fn forget_unlisted(&mut self, now: Time, roster: &Roster) {
+        self.unlisted.retain(|machine, (_, until)| {
+            if now >= *until && roster.address_of(*machine).is_none() {
                 self.by_id.remove(machine);
             }
             now < *until
@@ -107,8 +107,8 @@ impl Peers {
         mut post: impl FnMut(MachineId, &Address, Option<Start>, Vec<Message>),
     ) {
         while let Some((to, mut messages)) = self.outbox.pop_first() {
-            let departing = || self.departing.get(&to).map(|(address, _)| address);
-            let Some(address) = roster.address_of(to).or_else(departing) else { continue };
+            let unlisted = || self.unlisted.get(&to).map(|(address, _)| address);
+            let Some(address) = roster.address_of(to).or_else(unlisted) else { continue };
             while !messages.is_empty() {
                 let mut weight = 0;
                 let full_at = messages.iter().position(|message| {

@@ -329,7 +329,7 @@ impl Machine {
             env.log.lag(env.now),
             Checkpoints::is_backlog(env) || env.pages.is_stuck(env.now),
         );
-        env.peers.forget_departed(env.now);
+        env.peers.forget_unlisted(env.now, &env.roster);
         self.replicas.tick(env);
         self.upkeep.tick(&self.replicas, env);
         self.relays.tick(&self.neighbours, &mut self.copies, env);

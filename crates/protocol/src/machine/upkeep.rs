@@ -91,7 +91,7 @@ impl Machine {
             return;
         }
         for (peer, address) in known.into_iter().filter(|&(peer, _)| env.roster.has_removed_machine(peer)) {
-            env.peers.bid_farewell(peer, address, env.now);
+            env.peers.keep_address(peer, address, env.now);
         }
         env.whereabouts.forget_removed(&env.roster);
         self.neighbours = gossip::neighbours(&env.roster, env.me);

@@ -4,6 +4,7 @@ mod ailment;
 mod nemesis;
 mod outage;
 mod plan;
+mod plot;
 mod probe;
 mod workload;
 
@@ -14,12 +15,17 @@ use rightlink_protocol::admin::Chore;
 
 use self::nemesis::Nemesis;
 pub use self::plan::{Plan, Theme};
+use self::plot::Plot;
 pub use self::workload::{Mix, Workload};
-use crate::world::{Coverage, Crash, Detail, Fault, World};
+use crate::world::{Coverage, Crash, Detail, Fault, Injury, World};
 use crate::{Violation, catch_panic};
 
 /// How long a cluster that has lost more than it promises to survive is given to say something wrong.
 const AFTERMATH: Duration = Duration::from_secs(3);
+
+const CRASHES: [Crash; 3] = [Crash::Kill, Crash::Vanish, Crash::PowerCut];
+const INJURIES: [Injury; 5] =
+    [Injury::Wipe, Injury::DamageStore, Injury::DamageLog, Injury::Restore, Injury::Restore];
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Run {
@@ -59,14 +65,24 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         }
     }
     // A wrong answer explains more than the lack of progress that may follow from it.
-    let progress = demand_progress(world, &mut workload, rng).and_then(|()| {
-        if plan.theme == Theme::Faults && world.machines().len() >= 3 && rng.u8(..4) == 0 {
-            ailment::stage(world, &mut workload, rng)?;
-            demand_progress(world, &mut workload, rng)?;
-        }
-        Ok(())
+    let progress = demand_progress(world, &mut workload, rng).and_then(|()| match plan.theme {
+        Theme::Faults if world.machines().len() >= 3 => epilogue(world, &mut workload, rng),
+        _ => Ok(()),
     });
     world.check_history().and(progress)
+}
+
+/// The tree that the faults have left is a good stage for a few that are aimed.
+fn epilogue(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {
+    match rng.u8(..4) {
+        0 => ailment::stage(world, workload, rng)?,
+        1 => Plot::cast(world, workload, rng)?.map_or(Ok(()), Plot::hatch_any)?,
+        2 if rng.u8(..4) == 0 => {
+            return Plot::cast(world, workload, rng)?.map_or(Ok(()), Plot::make_both_holders_forget);
+        }
+        _ => return Ok(()),
+    }
+    demand_progress(world, workload, rng)
 }
 
 fn demand_progress(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {

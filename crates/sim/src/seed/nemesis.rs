@@ -8,12 +8,11 @@ use fastrand::Rng;
 use rightlink_protocol::admin::{AdminRequest, Chore};
 use rightlink_protocol::{MachineId, Moment, Time};
 
-use super::{Plan, Theme, Workload, millis, pick, roughly};
+use super::{CRASHES, INJURIES, Plan, Theme, Workload, millis, pick, roughly};
 use crate::Violation;
 use crate::world::{ClientNo, Crash, DiskHealth, Fault, Injury, Party, Strike, Weather, World};
 
 const MAX_MACHINES: usize = 12;
-const CRASHES: [Crash; 3] = [Crash::Kill, Crash::Vanish, Crash::PowerCut];
 
 #[derive(Debug, EnumSetType)]
 pub enum Mischief {
@@ -118,6 +117,7 @@ impl Nemesis {
                     .into_iter()
                     .try_for_each(|machine| world.inject(Fault::Crash(machine, crash)))?;
             }
+            Mischief::Pause if crash == Crash::Vanish => world.inject(Fault::Suspend(victim))?,
             Mischief::Pause => world.inject(Fault::Pause(victim))?,
             Mischief::Retire => {
                 self.retired.insert(victim);
@@ -213,9 +213,8 @@ impl Nemesis {
         if !self.may_injure(victim, world) {
             return Ok(());
         }
-        use Injury::*;
-        let injury = pick(&[Wipe, DamageStore, DamageLog, Restore, Restore], &mut self.rng);
-        if beyond && matches!(injury, DamageLog | Restore) {
+        let injury = pick(&INJURIES, &mut self.rng);
+        if beyond && matches!(injury, Injury::DamageLog | Injury::Restore) {
             return lose_in_sight_of_mark(victim, injury, world);
         }
         self.injured.insert(victim);

@@ -1,7 +1,7 @@
 //! Everything that can be done to a cluster, and undone.
 
 use rightlink_protocol::storage::DiskEvent;
-use rightlink_protocol::{MachineId, Moment, Moments, Start};
+use rightlink_protocol::{MachineId, Moment, Moments, Start, Time};
 
 use super::disk::Image;
 use super::host::Input;
@@ -14,6 +14,8 @@ pub enum Fault {
     Crash(MachineId, Crash),
     Restart(MachineId),
     Pause(MachineId),
+    /// A pause in which the clock stands still, as in a virtual machine, so that it cannot tell it happened.
+    Suspend(MachineId),
     Resume(MachineId),
     /// The machine hands over what it leads, as before a planned stop. A crash and a restart end that.
     Retire(MachineId),
@@ -86,7 +88,8 @@ impl World {
         match fault {
             Fault::Crash(machine, crash) => return self.crash(machine, crash),
             Fault::Restart(machine) => self.restart(machine),
-            Fault::Pause(machine) => self.pause(machine),
+            Fault::Pause(machine) => self.pause(machine, None),
+            Fault::Suspend(machine) => self.pause(machine, Some(self.now)),
             Fault::Resume(machine) => self.resume(machine),
             Fault::Retire(machine) => self.retire(machine),
             Fault::CutOneWay(from, to) => self.cut(&from, &to),
@@ -162,18 +165,15 @@ impl World {
         }
     }
 
-    fn pause(&mut self, id: MachineId) {
-        let now = self.now;
+    fn pause(&mut self, id: MachineId, clock_stops_at: Option<Time>) {
         if let Some(process) = &mut self.host(id).process {
-            process.pause(now);
+            process.pause(clock_stops_at);
         }
     }
 
     fn resume(&mut self, id: MachineId) {
-        let (now, clock_stood_still) = (self.now, self.now.as_micros().is_multiple_of(2));
-        if let Some(backlog) =
-            self.host(id).process.as_mut().and_then(|process| process.resume(now, clock_stood_still))
-        {
+        let now = self.now;
+        if let Some(backlog) = self.host(id).process.as_mut().and_then(|process| process.resume(now)) {
             backlog.into_iter().for_each(|input| self.deliver(id, input));
             self.poll_soon(id);
         }

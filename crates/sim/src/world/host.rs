@@ -31,8 +31,8 @@ pub struct Process {
     machine: Machine,
     pub start: Start,
     clock: Clock,
-    /// When it was paused, and what has arrived since.
-    backlog: Option<(Time, Vec<Input>)>,
+    /// While it is paused: when its clock stopped, if it did, and what has arrived since.
+    backlog: Option<(Option<Time>, Vec<Input>)>,
     /// The requests that it has taken and not answered. One that came twice is owed two answers.
     owed: Vec<(ClientId, u64, Time)>,
     poll_at: Time,
@@ -66,14 +66,13 @@ pub enum Input {
 }
 
 impl Process {
-    pub fn pause(&mut self, now: Time) {
-        self.backlog.get_or_insert((now, Vec::new()));
+    pub fn pause(&mut self, clock_stops_at: Option<Time>) {
+        self.backlog.get_or_insert((clock_stops_at, Vec::new()));
     }
 
-    /// The clock of a suspended virtual machine stands still, so that it cannot even tell that it was paused.
-    pub fn resume(&mut self, now: Time, clock_stood_still: bool) -> Option<Vec<Input>> {
-        let (since, backlog) = self.backlog.take()?;
-        if clock_stood_still {
+    pub fn resume(&mut self, now: Time) -> Option<Vec<Input>> {
+        let (clock_stopped_at, backlog) = self.backlog.take()?;
+        if let Some(since) = clock_stopped_at {
             self.clock.began = self.clock.began + (now - since);
         }
         Some(backlog)

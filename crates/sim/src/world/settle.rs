@@ -107,9 +107,11 @@ impl World {
     /// Reads every replica from its disk, as `rightlink check` does.
     fn check_convergence(&mut self) -> Result<Result<Report, Unsettled>, Violation> {
         let mut evidence = Evidence::default();
+        let height = self.statuses().iter().map(|(_, status)| status.nodes.len() as u8).max().unwrap_or(0);
         for (machine, status) in self.statuses() {
             let mut pages = Vec::new();
-            for level in (0..status.nodes.len() as u8).map(Level) {
+            // Nodes may arrive while others are read, and a replica is judged by all that it lacks.
+            for level in (0..=height).map(Level) {
                 pages.extend(self.read_nodes(machine, status.group, level)?);
             }
             evidence.replicas.push(Replica { machine, group: status.group, leads: status.serving, pages });

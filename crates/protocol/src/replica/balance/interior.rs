@@ -26,10 +26,10 @@ impl Follower {
         Follower { level: Level::LEAF.above(), from: Key::first() }
     }
 
-    /// The next node that would be better off in another group.
-    pub fn look(&mut self, nodes: &Nodes) -> Option<(Run, GroupId)> {
+    /// Of the next few nodes, those that would be better off in another group.
+    pub fn look(&mut self, nodes: &Nodes) -> Vec<(Run, GroupId)> {
         let (level, onward) = (self.level, Fences::new(&self.from, None));
-        let mut unseen = nodes.overlapping(level, &onward);
+        let (mut unseen, mut misplaced) = (nodes.overlapping(level, &onward), Vec::new());
         for _ in 0..NODES_A_LOOK {
             let node = unseen.next();
             match node.map(|node| &node.fences().high) {
@@ -39,13 +39,15 @@ impl Follower {
                 }
                 _ => *self = Follower::new(),
             }
-            let node = node.filter(|node| !node.header.is_root)?;
-            if let Some(home) = better_home(node.children()?, nodes.group()).filter(|_| !node.leaving) {
-                return Some((Run { level, fences: node.fences().clone() }, home));
+            let Some(node) = node.filter(|node| !node.header.is_root) else { break };
+            let home =
+                node.children().filter(|_| !node.leaving).and_then(|all| better_home(all, nodes.group()));
+            misplaced.extend(home.map(|home| (Run { level, fences: node.fences().clone() }, home)));
+            if node.fences().high == High::End {
+                break;
             }
-            node.fences().high.key()?;
         }
-        None
+        misplaced
     }
 }
 

@@ -149,7 +149,7 @@ impl Balancer {
         if fuller && planner.offers.is_empty() {
             planner.give_cold_run(&heat);
         }
-        if let Some((run, receiver)) = self.follower.look(&state.nodes) {
+        for (run, receiver) in self.follower.look(&state.nodes) {
             planner.give_interior(run, receiver);
         }
         planner.offers
