@@ -178,7 +178,10 @@ impl<T> Router<T> {
     fn learn(&mut self, route: &Route) {
         let leader = self.connections.introduce(&route.leader);
         let replicas = route.replicas.iter().map(|address| self.connections.introduce(address)).collect();
-        self.routes.learn(route.fences.clone(), route.group, Members { leader, replicas });
+        // A route for no keys only names more machines to ask. Its sender does not know who leads.
+        if !route.fences.is_empty() {
+            self.routes.learn(route.fences.clone(), route.group, Members { leader, replicas });
+        }
     }
 
     /// Acts on the answer to one attempt, however late it is and whatever others are open.

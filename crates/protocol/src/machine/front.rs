@@ -1,6 +1,6 @@
 //! The machine's replies to its clients.
 
-use rightlink_tree::Point;
+use rightlink_tree::{Fences, GroupId, Point};
 use rightlink_wire::{Op, Outcome, Page, Response, Route, Write};
 
 use super::Machine;
@@ -47,7 +47,9 @@ impl Machine {
     }
 
     pub(super) fn deliver_finished(&mut self) {
-        for Finished { owner, mut outcome, found, forwards, root_restarts } in self.searches.take_finished() {
+        for Finished { owner, mut outcome, found, last_group, forwards, root_restarts } in
+            self.searches.take_finished()
+        {
             let (client, id) = match owner {
                 Owner::Client(client, id) => (client, id),
                 Owner::Errand(group, errand) => {
@@ -68,10 +70,12 @@ impl Machine {
             }
             self.env.counters.searches += 1;
             self.env.counters.forwards += u64::from(forwards);
-            self.replies.push((
-                client,
-                Response { forwards, root_restarts, ..response(id, outcome, found, &self.env) },
-            ));
+            let mut response =
+                Response { forwards, root_restarts, ..response(id, outcome, found, &self.env) };
+            if let (Outcome::Failed(_), Some(group)) = (&response.outcome, last_group) {
+                response.route = introduction(group, &self.env).map(Box::new);
+            }
+            self.replies.push((client, response));
         }
     }
 }
@@ -79,6 +83,13 @@ impl Machine {
 fn response(id: u64, outcome: Outcome, found: Option<(Box<Found>, MachineId)>, env: &Env) -> Response {
     let route = found.and_then(|(found, leader)| route(*found, leader, env)).map(Box::new);
     Response { stamp: env.clock.issue(env.now), route, ..Response::plain(id, outcome) }
+}
+
+/// A route for no keys. This machine may be the one that is cut off, and the only one that its client knows.
+fn introduction(group: GroupId, env: &Env) -> Option<Route> {
+    let members = env.roster.members_of(group).iter();
+    let replicas: Vec<_> = members.filter_map(|&member| env.roster.address_of(member).cloned()).collect();
+    Some(Route { fences: Fences::new(&[], Some(&[])), group, leader: replicas.first()?.clone(), replicas })
 }
 
 fn route(found: Found, leader: MachineId, env: &Env) -> Option<Route> {

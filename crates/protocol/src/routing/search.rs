@@ -46,6 +46,8 @@ pub struct Search {
     unclaimed: bool,
     /// The steps that carried the write and have not been answered with a clear no.
     maybe_applied: Vec<u32>,
+    /// The group that it last tried to reach.
+    pub last_group: Option<GroupId>,
     pub forwards: u32,
     pub root_restarts: u32,
 }
@@ -79,6 +81,7 @@ impl Search {
             surveyed: Vec::new(),
             unclaimed: false,
             maybe_applied: Vec::new(),
+            last_group: None,
             forwards: 0,
             root_restarts: 0,
         }
@@ -114,6 +117,7 @@ impl Search {
             Err(next) => return next,
         };
         let group = lead.as_ref().map_or(ROSTER_GROUP, |lead| lead.group);
+        self.last_group = Some(group);
         match guide.env.leader_of(group) {
             Target::Leader(machine) => {
                 self.ask(id, Asking { group, lead, machine, since: guide.env.now }, guide.env)

@@ -31,6 +31,7 @@ pub struct Finished {
     pub outcome: Outcome,
     /// With the leader that answered.
     pub found: Option<(Box<Found>, MachineId)>,
+    pub last_group: Option<GroupId>,
     pub forwards: u32,
     pub root_restarts: u32,
 }
@@ -82,6 +83,7 @@ impl Searches {
                 owner,
                 outcome,
                 found: None,
+                last_group: None,
                 forwards: 0,
                 root_restarts: 0,
             });
@@ -142,9 +144,16 @@ impl Searches {
                 STALL_CHECK
             }
             Next::End(outcome, found) => {
-                let Search { owner, forwards, root_restarts, .. } =
+                let Search { owner, last_group, forwards, root_restarts, .. } =
                     self.active.remove(&id).expect("just seen");
-                return self.finished.push(Finished { owner, outcome, found, forwards, root_restarts });
+                return self.finished.push(Finished {
+                    owner,
+                    outcome,
+                    found,
+                    last_group,
+                    forwards,
+                    root_restarts,
+                });
             }
         };
         search.wake = env.now + pause;
