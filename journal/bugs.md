@@ -81,3 +81,20 @@ only to leaves that begin inside its fences.
 A new replica starts out forgetful. It said that it was proven while the record of that was still unsynced, was promoted,
 and crashed. One real loss in its group then made a majority that had forgotten, and the group waited for an operator.
 Found by simulator seed 2669, as the code then stood. Fix: it is proven only once that record is synced.
+
+## One full disk refused puts that the other two had room for
+
+- **Symptom.** From when a leader's disk filled until it had handed over, puts were refused with "the disks of the key's
+  group are full". Clients take that as final.
+- **Found by** the script `disk-full`.
+- **Cause.** The leader gave one answer for its own disk and for the group's. It also counted itself, and any silent voter,
+  as having room.
+- **Fix.** Its own full disk makes it say "busy". The group is full only if full disks keep it from a majority.
+
+## A client that knew only a cut-off machine was refused by a healthy group
+
+- **Symptom.** With one address, of a machine that could not reach the leader, every request failed for as long as the
+  partition lasted. The client could have reached the leader all along.
+- **Found by** the scripts `shipped-bridged-partition`, `partition-leader-cannot-hear` and `partition-leader-cannot-speak`.
+- **Cause.** Clients learned addresses only from successes.
+- **Fix.** A failed search names the members of the group that it was trying to reach, in a route for no keys.

@@ -70,6 +70,8 @@ pub enum Chore {
     Posts,
     /// Beginning handoffs, merges and expiries.
     Moves,
+    /// Only the handoffs that leaders begin for the sake of balance. An operator's still go ahead.
+    Balance,
 }
 
 /// A request that fails is answered with [`Outcome::Failed`](rightlink_wire::Outcome::Failed) instead.

@@ -31,6 +31,7 @@ mod moment;
 mod ops;
 mod peers;
 mod persist;
+pub mod planted;
 mod query;
 mod replica;
 pub mod roster;

@@ -15,6 +15,7 @@ use super::backoff::backoff;
 use super::connections::Peer;
 use super::{Cause, Error};
 use crate::Time;
+use crate::planted::planted;
 
 /// A machine's search ends within about 1.2 s, so by now the request or its answer was lost.
 const OVERDUE: Duration = Duration::from_millis(1500);
@@ -230,6 +231,7 @@ impl<T> Operation<T> {
             None => Cause::NoAnswer,
         };
         match cause {
+            _ if planted!(CallUnknownRefused) => Error::Refused(cause),
             _ if self.uncertain || self.open.iter().any(|attempt| attempt.writes) => Error::Unknown(cause),
             Cause::Failed(failure) if failure.kind == FailureKind::Invalid => Error::Invalid(failure.message),
             _ => Error::Refused(cause),

@@ -18,6 +18,7 @@ use self::convert::{machine_id, raft_id};
 use self::tail::Tail;
 pub use self::types::{Ballot, Entry, Kind, Membership, Payload, Position, RaftMessage, Saved};
 use crate::persist::{Log, LogRecord};
+use crate::planted::planted;
 use crate::storage::LogSeq;
 use crate::{Index, MachineId, Term};
 
@@ -297,7 +298,9 @@ impl Consensus {
         let after = |to| if early.contains(&to) { self.ballot_batch } else { self.last_batch };
         let messages = self.raft.msgs.drain(..).filter_map(|message| convert::message_out(&message));
         self.held.extend(messages.map(|(to, message)| (after(to), to, message)));
-        for (_, to, message) in self.held.extract_if(.., |(batch, ..)| *batch <= log.synced()) {
+        for (_, to, message) in
+            self.held.extract_if(.., |(batch, ..)| *batch <= log.synced() || planted!(AcknowledgeBeforeSync))
+        {
             send(to, message);
         }
     }
@@ -319,6 +322,9 @@ impl Consensus {
         while let Some(&(_, last)) = self.unsynced.front().filter(|(batch, _)| *batch <= synced) {
             self.unsynced.pop_front();
             self.raft.on_persist_entries(last.index.0, last.term.0);
+            if planted!(AcknowledgeOnOneDisk) && self.leads() {
+                self.raft.raft_log.maybe_commit(last.index.0, last.term.0);
+            }
         }
     }
 

@@ -26,6 +26,7 @@ use crate::env::Env;
 use crate::load::Bid;
 use crate::message::Message;
 use crate::persist::Unread;
+use crate::planted::planted;
 use crate::state::{
     Duties, Export, GroupState, HandoffNumber, Leaf, Node, NodeImage, Nodes, Outgoing, Sessions,
 };
@@ -114,7 +115,7 @@ pub fn let_go(run: &Run, receiver: GroupId, at: Index, state: &mut GroupState, l
 
 pub fn take_over(parcel: Parcel, at: Index, state: &mut GroupState) -> Applied {
     let Parcel { giver, number, forwarding, nodes, sessions } = parcel;
-    if !state.ledger.handoffs.take(giver, number) {
+    if !state.ledger.handoffs.take(giver, number) && !planted!(TakeAnyHandoff) {
         return Applied::Nothing;
     }
     // If these keys left here and have come back, their handoff arrived, even if its receipt did not.
@@ -122,7 +123,7 @@ pub fn take_over(parcel: Parcel, at: Index, state: &mut GroupState) -> Applied {
     drop_nodes(state, Moment::NodesReturned, |left| {
         left.forwarding.level == forwarding.level && left.forwarding.fences.overlaps(&forwarding.fences)
     });
-    state.ledger.sessions.merge(sessions);
+    state.ledger.sessions.merge(if planted!(ForgetWriteIdsOnMove) { Sessions::default() } else { sessions });
     settle_in(nodes.into_iter().map(|image| image.map_leaf(Leaf::new)), &forwarding, at, &mut state.nodes);
     Applied::Nothing
 }
@@ -246,7 +247,7 @@ impl Courier {
         let taken = state.ledger.handoffs.taken_from(parcel.giver);
         let (proposed, reply_to) = self.receiving.entry(parcel.giver).or_insert((taken, from));
         *reply_to = from;
-        if parcel.number == proposed.next() {
+        if parcel.number == proposed.next() || planted!(TakeAnyHandoff) {
             *proposed = parcel.number;
             env.moments |= Moment::TakeOverProposed;
             proposals.push(&Command::TakeOver(parcel));

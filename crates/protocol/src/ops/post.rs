@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Applied, Command, Proposals};
 use crate::env::Env;
+use crate::planted::planted;
 use crate::query::{Ask, Errand, ErrandId};
 use crate::state::{Body, Node, NodeKey, Nodes};
 use crate::{Index, Moment};
@@ -34,6 +35,9 @@ pub fn take(facts: Vec<Fact>, at: Index, nodes: &mut Nodes) -> Applied {
             let taken = nodes.edit(fact.level.above(), Point::At(&fact.fences.low), at, |parent| {
                 let part = fact.clip(parent.fences()).expect("the parent covers its low key");
                 let Body::Interior(children) = &mut parent.body else { unreachable!("a parent is interior") };
+                if planted!(LastFactWins) {
+                    children.forget(&part.fences);
+                }
                 (children.merge(&part), part)
             });
             match taken {
@@ -42,6 +46,7 @@ pub fn take(facts: Vec<Fact>, at: Index, nodes: &mut Nodes) -> Applied {
                     // on to its right sibling; dropping it would be the papers' lost insert.
                     open = fact.fences.without(&part.fences).next().map(|beyond| fact.about(beyond));
                     nodes.note(if open.is_some() { Moment::PostPassedRight } else { Moment::PostTaken });
+                    open.take_if(|_| planted!(DropRestOfFact));
                     if news {
                         nodes.announce(part);
                     }

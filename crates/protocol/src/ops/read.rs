@@ -5,6 +5,7 @@ use rightlink_tree::{Fences, Key, Point, Record, Records, RowsBuilder};
 use rightlink_wire::{Outcome, Page, Scan};
 
 use crate::persist::{Cache, Pages, Unread};
+use crate::planted::planted;
 use crate::state::Nodes;
 
 /// Bounds the work of one page, when leaves are tiny or empty.
@@ -50,9 +51,11 @@ impl Reader<'_> {
             let rows = records.range(from, to);
             cursor = match if scan.reverse { page.fill(rows.rev()) } else { page.fill(rows) } {
                 Some(last) if scan.reverse => Some(last.into()),
+                Some(last) if planted!(ScanRepeatsLastRow) => Some(last.into()),
                 Some(last) => Some(Key::after(last)),
                 // The fence was read together with the rows, so no split can slip a key in between.
                 None if scan.reverse => Some(fences.low.clone()),
+                None if planted!(ScanSkipsFenceKey) => fences.high.key().map(|high| Key::after(high)),
                 None => fences.high.key().cloned(),
             };
             cursor = cursor.filter(|cursor| has_keys_beyond(scan, cursor));

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Applied, Command, Proposals};
 use crate::env::Env;
+use crate::planted::planted;
 use crate::state::{Body, Duties, Node, NodeKey, Nodes};
 use crate::{Index, Moment};
 
@@ -49,8 +50,10 @@ pub fn half_split(key: &NodeKey, cuts: &[Key], at: Index, nodes: &mut Nodes) {
             Body::Leaf(leaf) => Body::Leaf(leaf.part(&header.fences, cuts.len() + 1)),
             Body::Interior(children) => Body::Interior(children.within(&header.fences).collect()),
         };
-        let duties =
-            Duties { unposted: !whole.header.is_root, unlinked: position == 0 && whole.duties.unlinked };
+        let duties = Duties {
+            unposted: !whole.header.is_root && !planted!(ForgetPost),
+            unlinked: position == 0 && whole.duties.unlinked,
+        };
         let undated = whole.undated.as_ref().and_then(|span| span.intersect(&header.fences)).map(Box::new);
         nodes.insert(Node { duties, undated, ..Node::new(header, body, at) });
     }

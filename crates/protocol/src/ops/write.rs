@@ -7,6 +7,7 @@ use rightlink_wire::{FailureKind, Outcome, Stamp, WriteId};
 
 use super::{Applied, Command};
 use crate::dated::TimeOfDay;
+use crate::planted::planted;
 use crate::state::{Body, GroupState, Nodes, Sessions, Verdict};
 use crate::{Index, Moment};
 
@@ -16,7 +17,7 @@ const MAX_SESSIONS: usize = 200_000;
 pub fn apply(id: &WriteId, change: Record<'_>, at: Index, state: &mut GroupState) -> Applied {
     let point = Point::At(change.key);
     // Check the fences now, not on arrival: the leaf may have moved while this write waited in the log.
-    if !state.nodes.serves(Level::LEAF, point) {
+    if !state.nodes.serves(Level::LEAF, point) && !planted!(WriteIgnoresFences) {
         state.nodes.note(Moment::WriteMissedLeaf);
         return Applied::Elsewhere;
     }
@@ -48,6 +49,7 @@ pub fn once(
 ) -> Outcome {
     match state.ledger.sessions.admit(id, key) {
         Verdict::New => write(state),
+        Verdict::AlreadyApplied if planted!(ApplyRetryAgain) => write(state),
         Verdict::AlreadyApplied => {
             let moved = state.ledger.sessions.is_inherited(id);
             state.nodes.note(if moved { Moment::RetryAcrossMove } else { Moment::RetryAbsorbed });

@@ -7,6 +7,7 @@ use std::time::Duration;
 use rightlink_tree::Records;
 
 use crate::Time;
+use crate::planted::planted;
 use crate::storage::{DiskRequest, PageId, StoreWrite};
 
 /// A page that was read for somebody who has not come back for it is dropped after this long.
@@ -140,6 +141,7 @@ impl Pages {
         self.progress_at = now;
         match records {
             Some(records) => drop(self.arrived.insert(id, (Arc::new(records), now))),
+            None if planted!(ServeDamagedPage) => drop(self.arrived.insert(id, (Arc::default(), now))),
             None => self.damaged.extend([id]),
         }
     }
@@ -165,7 +167,7 @@ impl Pages {
         let ids = std::mem::take(&mut self.unsubmitted);
         self.unsubmitted_bytes = 0;
         write.pages = ids.iter().map(|id| (*id, self.unstored[id].clone())).collect();
-        if write.covers.is_some() {
+        if write.covers.is_some() || planted!(FreePageEarly) {
             // Only a checkpoint may free a page: until then, the rows on disk may still name it.
             let mut released = self.released.lock().expect("no holder panics");
             write.free = released

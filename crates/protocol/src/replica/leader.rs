@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{FailureKind, Op, Write};
+use rightlink_wire::{FailureKind, Op, Outcome, Write};
 
 use super::balance::Balancer;
 use super::rounds::Rounds;
@@ -23,6 +23,7 @@ use crate::ops::split::Splitter;
 use crate::ops::{Applied, Command, Proposals, write};
 use crate::persist::Unread;
 use crate::persist::checkpoint::Checkpoints;
+use crate::planted::planted;
 use crate::query::{Answer, Ask, Asker, ErrandId, Outlook, Query};
 use crate::{Index, MachineId, Moment, Term, Time};
 
@@ -149,8 +150,15 @@ impl Leader {
                 "the write's stamp is ahead of the cluster's clock",
             ));
         }
-        if matches!(write, Write::Put { .. }) && (env.health.disk_full || !self.majority_has_room) {
+        if matches!(write, Write::Put { .. }) && !self.majority_has_room {
             return Some(Answer::failed(FailureKind::DiskFull, "the disks of the key's group are full"));
+        }
+        // Clients take `DiskFull` as final, and the others will serve as soon as one of them leads.
+        if matches!(write, Write::Put { .. }) && env.health.disk_full {
+            return Some(Answer::failed(
+                FailureKind::Busy,
+                "the leader's disk is full, and it is handing over",
+            ));
         }
         (self.proposals.is_backlog() || Checkpoints::is_backlog(env)).then(overloaded)
     }
@@ -184,6 +192,9 @@ impl Leader {
             Ok(outcome) => {
                 env.counters.reads += 1;
                 serve::finish(query, outcome, &core.state, env);
+            }
+            Err(Miss::Elsewhere) if planted!(ReadIgnoresFences) => {
+                serve::finish(query, Outcome::Value(None), &core.state, env)
             }
             Err(Miss::Elsewhere) => {
                 env.moments |= Moment::ReadMissedLeaf;
@@ -304,8 +315,7 @@ impl Leader {
         if !core.consensus.leads() {
             return;
         }
-        let has_room = |voter| core.mates.live(voter, env).is_none_or(|mate| !mate.disk_full);
-        self.majority_has_room = core.consensus.membership().has_majority(has_room);
+        self.majority_has_room = core.mates.majority_has_room(core, env);
         self.rounds.ask(core, env);
         self.snapshots.tick(core, env);
         self.unpark(core, env);

@@ -89,6 +89,17 @@ impl Mates {
         env.peers.heard_within(SILENCE, env.now, machine).then_some(standing)
     }
 
+    /// False if full disks are what keeps the group from a majority. A silent voter is no help then.
+    pub fn majority_has_room(&self, core: &Core, env: &Env) -> bool {
+        let is_full = |voter| match voter == env.me {
+            true => Some(env.health.disk_full),
+            false => self.live(voter, env).map(|mate| mate.disk_full),
+        };
+        let membership = core.consensus.membership();
+        membership.voters.iter().all(|&voter| is_full(voter) != Some(true))
+            || membership.has_majority(|voter| is_full(voter) == Some(false))
+    }
+
     /// Everyone who is in the group by its log or by the roster, or who believes that it is.
     pub fn all(&self, core: &Core, env: &Env) -> Vec<MachineId> {
         let listed = env.roster.members_of(core.state.group()).iter().copied();

@@ -19,6 +19,7 @@ use crate::admin::ProofStatus;
 use crate::consensus::{Kind, Membership, Position, RaftMessage};
 use crate::env::Env;
 use crate::persist::LogRecord;
+use crate::planted::planted;
 use crate::storage::LogSeq;
 use crate::{MachineId, Moment, Term};
 
@@ -79,7 +80,7 @@ impl Report {
 impl Proof {
     pub fn new(proven: bool, forgetful: bool, env: &mut Env) -> Proof {
         let number = env.rng.u64(..);
-        Proof((!proven).then(|| Inquiry {
+        Proof((!proven && !planted!(VoteWithoutProof)).then(|| Inquiry {
             number,
             forgetful,
             reports: BTreeMap::new(),
@@ -107,7 +108,9 @@ impl Proof {
         inquiry.newest.is_some_and(|newest| match message.kind {
             Kind::Append | Kind::Heartbeat => true,
             // After a power cut there is no leader to catch up from, so one has to be elected first.
-            Kind::PreVote | Kind::Vote | Kind::SuccessorVote => message.position >= newest,
+            Kind::PreVote | Kind::Vote | Kind::SuccessorVote => {
+                message.position >= newest || planted!(VoteForOlderLog)
+            }
             _ => false,
         })
     }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Core, ReplicaMessage};
 use crate::env::Env;
+use crate::planted::planted;
 use crate::query::Query;
 use crate::{Index, MachineId};
 
@@ -70,8 +71,11 @@ impl Rounds {
     /// The reads of the oldest round, if they may now be served.
     pub fn take_confirmed(&mut self, core: &Core, me: MachineId) -> Option<Vec<Query>> {
         let &(round, committed, _) = self.begun.front()?;
-        let confirms =
-            |voter| voter == me || self.confirmed.get(&voter).is_some_and(|&confirmed| confirmed >= round);
+        let confirms = |voter| {
+            voter == me
+                || planted!(ReadWithoutRound)
+                || self.confirmed.get(&voter).is_some_and(|&confirmed| confirmed >= round)
+        };
         if !core.consensus.membership().has_majority(confirms) || core.consensus.applied().index < committed {
             return None;
         }

@@ -6,6 +6,7 @@ use super::{Ability, Core};
 use crate::env::Env;
 use crate::load::is_clear_gain;
 use crate::peers::SILENCE;
+use crate::planted::planted;
 use crate::{MachineId, Moment, Time};
 
 /// Writes wait while the lead is handed over, so an attempt that stalls is given up.
@@ -67,7 +68,7 @@ impl Succession {
 
     fn heir_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {
         let listed = env.roster.members_of(core.state.group());
-        let fit = env.health.is_fit(env.now) && listed.contains(&env.me);
+        let fit = (env.health.is_fit(env.now) || planted!(SickLeaderStays)) && listed.contains(&env.me);
         let mut ahead = listed.iter().copied().take_while(|&member| !fit || member != env.me);
         let heir =
             ahead.find(|&member| can_succeed(member, core, env) && !(fit && is_too_busy(member, core, env)));
