@@ -1,0 +1,79 @@
+//! The commands that break things and mend them.
+
+use std::time::Duration;
+
+use rightlink_protocol::MachineId;
+use rightlink_sim::world::{Crash, DiskHealth, Fault, Injury, Strike, Weather, World};
+
+use crate::cast::Cast;
+use crate::line::Line;
+use crate::measure::moment;
+use crate::{Result, malformed};
+
+pub fn parse(verb: &str, line: &mut Line<'_>, cast: &Cast, world: &mut World) -> Result<Vec<Fault>> {
+    let fault = match verb {
+        "join" => Fault::Join,
+        "reconnect" => Fault::Reconnect,
+        "cut" => {
+            let (one, direction, other) =
+                (cast.parties(line, world)?, line.word()?, cast.parties(line, world)?);
+            if direction == "to" { Fault::CutOneWay(one, other) } else { Fault::Cut(one, other) }
+        }
+        "weather" => Fault::Weather(Weather {
+            loss: line.option_or("loss", 0.0)?,
+            repeat: line.option_or("repeat", 0.0)?,
+            straggle: line.option_or("straggle", 0.0)?,
+            longest_delay: Duration::from_millis(line.option_or("delay-ms", 0)?),
+        }),
+        "at" => ambush(line)?,
+        "disk" => {
+            let (machines, _is) = (cast.machines(line, world)?, line.word()?);
+            let health = disk_health(line.word()?)?;
+            return Ok(machines.into_iter().map(|id| Fault::Disk(id, health)).collect());
+        }
+        _ => {
+            let fault = of_one_machine(verb)?;
+            return Ok(cast.machines(line, world)?.into_iter().map(fault).collect());
+        }
+    };
+    Ok(vec![fault])
+}
+
+fn of_one_machine(verb: &str) -> Result<fn(MachineId) -> Fault> {
+    Ok(match verb {
+        "crash" => |id| Fault::Crash(id, Crash::Kill),
+        "power-cut" => |id| Fault::Crash(id, Crash::PowerCut),
+        "restart" => Fault::Restart,
+        "pause" => Fault::Pause,
+        "resume" => Fault::Resume,
+        "isolate" => Fault::Isolate,
+        "back-up" => Fault::Backup,
+        "restore" => |id| Fault::Injure(id, Injury::Restore),
+        "wipe" => |id| Fault::Injure(id, Injury::Wipe),
+        "damage-log" => |id| Fault::Injure(id, Injury::DamageLog),
+        "damage-store" => |id| Fault::Injure(id, Injury::DamageStore),
+        "damage-pages" => |id| Fault::Injure(id, Injury::DamagePages(1.0)),
+        _ => return Err(malformed(format!("there is no command `{verb}`"))),
+    })
+}
+
+fn ambush(line: &mut Line<'_>) -> Result<Fault> {
+    let moment = moment(line.word()?)?;
+    let strike = match line.word()? {
+        "crash" => Strike::Crash(Crash::Kill),
+        "pause" => Strike::Pause,
+        "isolate" => Strike::Isolate,
+        other => return Err(malformed(format!("`{other}` cannot be aimed at a moment"))),
+    };
+    Ok(Fault::Ambush { moment, strike, cuts_short: false })
+}
+
+fn disk_health(word: &str) -> Result<DiskHealth> {
+    Ok(match word {
+        "sound" => DiskHealth::Sound,
+        "slow" => DiskHealth::Slow(400),
+        "hung" => DiskHealth::Hung,
+        "full" => DiskHealth::NearlyFull,
+        _ => return Err(malformed(format!("a disk cannot be `{word}`"))),
+    })
+}

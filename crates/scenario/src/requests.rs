@@ -1,0 +1,121 @@
+//! The commands that clients carry out, and the outcomes that they must have.
+
+use std::time::Duration;
+
+use rightlink_protocol::client::{Cause, Error};
+use rightlink_sim::world::{ClientNo, Ended, Ticket};
+use rightlink_wire::{FailureKind, Op, Outcome, Scan, Write};
+
+use crate::cast::Who;
+use crate::keys::{ScriptKey, spell};
+use crate::line::Line;
+use crate::stage::Stage;
+use crate::{Flop, Result, malformed};
+
+/// Far more than any failover takes, so that no script depends on a timer's length.
+const TIMEOUT_S: u64 = 10;
+
+/// A scan that has pages still to come.
+pub struct OpenScan(ClientNo, Scan);
+
+impl Stage {
+    /// `put`, `get` or `delete`: one key after the other, or, after `begin`, all at once and without waiting.
+    pub fn request(&mut self, verb: &str, line: &mut Line<'_>, waits: bool) -> Result<Option<String>> {
+        let (who, value) = (Who::parse(line), line.option("value"));
+        let timeout = Duration::from_secs(line.option_or("timeout-s", TIMEOUT_S)?);
+        let mut ended = Vec::new();
+        for key in ScriptKey::parse_all(line)?.into_iter().map(ScriptKey::bytes) {
+            self.puts += 1;
+            let value = value.map_or(format!("put {}", self.puts), String::from).into();
+            let op = match verb {
+                "put" => Op::Write { id: None, write: Write::Put { key, value } },
+                "delete" => Op::Write { id: None, write: Write::Delete { key } },
+                "get" => Op::Get { key },
+                _ => return Err(malformed(format!("`{verb}` is no request"))),
+            };
+            let client = self.cast.client(who, &mut self.world)?;
+            let ticket = self.world.submit(client, op, timeout);
+            if waits { ended.push(self.wait(ticket)?) } else { self.begun.push(ticket) }
+        }
+        let usual = if verb == "get" { "found" } else { "written" };
+        waits.then(|| judge(&ended, line.expectation().unwrap_or(usual))).transpose()
+    }
+
+    /// Waits for all that was begun.
+    pub fn finish(&mut self, line: &mut Line<'_>) -> Result<String> {
+        let begun = std::mem::take(&mut self.begun);
+        let ended = begun.into_iter().map(|ticket| self.wait(ticket)).collect::<Result<Vec<_>>>()?;
+        let expected = line.expectation().filter(|_| !ended.is_empty());
+        judge(&ended, expected.ok_or_else(|| malformed("`finish` needs a `begin` and an expectation"))?)
+    }
+
+    pub fn scan(&mut self, reverse: bool, line: &mut Line<'_>) -> Result<String> {
+        let client = self.cast.client(Who::parse(line), &mut self.world)?;
+        let (max_rows, keys) = (line.option_or("rows", 0)?, ScriptKey::parse_all(line)?);
+        let (from, to) = (keys[0].bytes(), Some(keys[keys.len() - 1].next().bytes()));
+        self.open_scan = Some(OpenScan(client, Scan { from, to, reverse, max_rows, max_bytes: 0 }));
+        self.go_on(line)
+    }
+
+    /// Reads so many more pages of the last scan, or all that are left.
+    pub fn go_on(&mut self, line: &mut Line<'_>) -> Result<String> {
+        let (mut keys, mut ending) = (Vec::new(), String::new());
+        for _ in 0..line.option_or("pages", 1000)? {
+            let Some(OpenScan(client, mut scan)) = self.open_scan.take() else { break };
+            let ticket = self.world.submit(client, Op::Scan(scan.clone()), Duration::from_secs(TIMEOUT_S));
+            let ended = self.wait(ticket)?;
+            let Ok(Outcome::Page(page)) = ended.result else {
+                (ending, self.open_scan) =
+                    (format!(" then {}", words(&ended)[0]), Some(OpenScan(client, scan)));
+                break;
+            };
+            for (key, _) in page.rows.iter() {
+                keys.push(ScriptKey::parse(&String::from_utf8_lossy(key))?);
+            }
+            self.open_scan = page.cursor.map(|cursor| {
+                scan.resume(cursor);
+                OpenScan(client, scan)
+            });
+        }
+        let seen = spell(&keys) + &ending;
+        match line.expectation() {
+            Some(expected) if expected == seen.trim() => Ok(format!("{} rows{ending}", keys.len())),
+            Some(_) => Err(Flop::Unmet(format!("the scan gave `{seen}`"))),
+            None => Err(malformed("a scan needs an expectation")),
+        }
+    }
+
+    fn wait(&mut self, ticket: Ticket) -> Result<Ended> {
+        loop {
+            if let Some(ended) = self.world.take_ended(ticket) {
+                self.mark.most_hops = self.mark.most_hops.max(ended.hops.into());
+                return Ok(ended);
+            }
+            self.step()?;
+        }
+    }
+}
+
+fn judge(ended: &[Ended], expected: &str) -> Result<String> {
+    match ended.iter().find(|ended| !words(ended).iter().any(|word| word == expected)) {
+        Some(Ended { op, result, .. }) => Err(Flop::Unmet(format!("{op:?} gave {result:?}"))),
+        None if ended.len() == 1 => Ok(expected.into()),
+        None => Ok(format!("{} {expected}", ended.len())),
+    }
+}
+
+/// All that a script may truly say of an outcome.
+fn words(ended: &Ended) -> Vec<String> {
+    let words: &[&str] = match &ended.result {
+        Ok(Outcome::Written) => &["written"],
+        Ok(Outcome::Value(Some(value))) => &["found", &String::from_utf8_lossy(value)],
+        Ok(Outcome::Value(None)) => &["absent"],
+        Err(Error::Refused(Cause::Failed(failure))) if failure.kind == FailureKind::DiskFull => {
+            &["refused", "failed", "refused, disks full"]
+        }
+        Err(Error::Refused(_)) => &["refused", "failed"],
+        Err(Error::Unknown(_)) => &["unknown", "failed"],
+        Ok(_) | Err(Error::Invalid(_)) => &["invalid"],
+    };
+    words.iter().map(|&word| word.into()).collect()
+}

@@ -1,0 +1,191 @@
+//! A cluster that is told what to do, one line at a time.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rightlink_protocol::Limits;
+use rightlink_protocol::admin::{AdminRequest, Chore, Move};
+use rightlink_protocol::roster::Settings;
+use rightlink_sim::world::{Detail, Fault, Setup, Ticket, World};
+
+use crate::cast::{self, Cast};
+use crate::keys::ScriptKey;
+use crate::line::Line;
+use crate::load::Load;
+use crate::measure::{self, Mark};
+use crate::requests::OpenScan;
+use crate::{Flop, Result, faults, malformed};
+
+const STEP: Duration = Duration::from_millis(1);
+/// Far more than a recovery takes, so that missing it means being stuck.
+const PATIENCE: Duration = Duration::from_secs(30);
+const WISH_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const FOR_GOOD: Duration = Duration::from_secs(86_400);
+
+pub struct Stage {
+    pub world: World,
+    pub cast: Cast,
+    pub mark: Mark,
+    pub load: Load,
+    pub begun: Vec<Ticket>,
+    pub open_scan: Option<OpenScan>,
+    /// Makes each value different.
+    pub puts: u64,
+    /// A machine forgets these when it restarts.
+    holds: BTreeSet<Chore>,
+}
+
+/// From a script's first line. Checkpoints and scrubs come often, so that short stories have them.
+pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
+    if line.word()? != "cluster" {
+        return Err(malformed("a script begins with `cluster`"));
+    }
+    let usual = Setup::default();
+    let (leaf_records, fanout) = (line.option_or("leaf-records", 4)?, line.option_or("fanout", 512)?);
+    let limits = Limits {
+        checkpoint_interval: Duration::from_millis(line.option_or("checkpoint-ms", 500)?),
+        shortest_scrub_rest: Duration::from_secs(line.option_or("scrub-s", 60)?),
+        tail_bytes: line.option_or("tail-bytes", usual.limits.tail_bytes)?,
+        stage_bytes: line.option_or("stage-bytes", usual.limits.stage_bytes)?,
+        ..usual.limits
+    };
+    let (machines, cache_bytes) =
+        (line.option_or("machines", 3)?, line.option_or("cache", usual.cache_bytes)?);
+    let settings = Settings { leaf_records, fanout, ..Settings::default() };
+    line.finish().map(|()| Setup { seed, machines, settings, limits, cache_bytes, detail, ..usual })
+}
+
+impl Stage {
+    pub fn new(setup: Setup) -> Stage {
+        let (cast, mark, load, begun, open_scan, puts) = Default::default();
+        // Nodes live where the script puts them, or it could not know whom to kill.
+        let holds = BTreeSet::from([Chore::Balance]);
+        let mut stage = Stage { world: World::new(setup), cast, mark, load, begun, open_scan, puts, holds };
+        stage.renew_holds();
+        stage
+    }
+
+    /// Returns what was seen, if the command is one that sees something.
+    pub fn perform(&mut self, text: &str) -> Result<Option<String>> {
+        let (mut line, mut seen) = (Line::new(text), None);
+        match line.word()? {
+            verb @ ("put" | "get" | "delete") => seen = self.request(verb, &mut line, true)?,
+            "begin" => seen = self.request(line.word()?, &mut line, false)?,
+            "finish" => seen = Some(self.finish(&mut line)?),
+            verb @ ("scan" | "scan-back") => seen = Some(self.scan(verb == "scan-back", &mut line)?),
+            "go-on" => seen = Some(self.go_on(&mut line)?),
+            "load" => {
+                let clients = line.option_or("clients", 4)?;
+                self.load.begin(ScriptKey::parse_all(&mut line)?, clients, &mut self.world);
+            }
+            "stop-load" => self.load.stop(),
+            "expect" => return self.insist(text, Duration::ZERO).map(|()| None),
+            "await" => return self.insist(text, PATIENCE).map(|()| None),
+            "mark" => self.mark = Mark::now(&self.world),
+            "run-ms" => (0..line.number()?).try_for_each(|_: u32| self.step())?,
+            "name" => self.cast.name(&mut line, &mut self.world)?,
+            verb @ ("hold" | "release") => self.hold(verb == "hold", line.word()?)?,
+            verb @ ("move" | "begin-move") => self.move_nodes(&mut line, verb == "move")?,
+            "vouch" => {
+                let machines = self.cast.machines(&mut line, &mut self.world)?;
+                machines.into_iter().for_each(|id| self.world.tell(id, &AdminRequest::Vouch));
+            }
+            "settle" => self.settle()?,
+            "check" => seen = Some(self.check()?),
+            verb => {
+                let faults = faults::parse(verb, &mut line, &self.cast, &mut self.world)?;
+                faults.into_iter().try_for_each(|fault| self.inject(fault))?;
+            }
+        }
+        line.finish().map(|()| seen)
+    }
+
+    pub fn step(&mut self) -> Result<()> {
+        self.load.step(&mut self.world);
+        Ok(self.world.run_for(STEP)?)
+    }
+
+    fn insist(&mut self, text: &str, patience: Duration) -> Result<()> {
+        let deadline = self.world.now() + patience;
+        loop {
+            let mut line = Line::new(text);
+            line.word()?;
+            match measure::shortfall(&mut line, self)? {
+                None => return line.finish(),
+                Some(value) if self.world.now() >= deadline => {
+                    return Err(Flop::Unreached(value));
+                }
+                Some(_) => self.step()?,
+            }
+        }
+    }
+
+    fn inject(&mut self, fault: Fault) -> Result<()> {
+        if let Fault::Restart(machine) = fault {
+            self.mark.note_restart(machine);
+        }
+        self.world.inject(fault)?;
+        self.renew_holds();
+        Ok(())
+    }
+
+    fn hold(&mut self, holds: bool, word: &str) -> Result<()> {
+        let chore = match word {
+            "posts" => Chore::Posts,
+            "relays" => Chore::Relays,
+            "moves" => Chore::Moves,
+            _ => return Err(malformed(format!("`{word}` is no chore"))),
+        };
+        self.holds.retain(|held| *held != chore);
+        self.holds.extend(holds.then_some(chore));
+        self.world.hold(chore, if holds { FOR_GOOD } else { Duration::ZERO });
+        Ok(())
+    }
+
+    fn renew_holds(&mut self) {
+        self.holds.iter().for_each(|&chore| self.world.hold(chore, FOR_GOOD));
+    }
+
+    /// `move leaf 7/1 to g7 onwards=9`. Without `waits`, it returns once the giver has decided to let go.
+    fn move_nodes(&mut self, line: &mut Line<'_>, waits: bool) -> Result<()> {
+        let (level, key) = (measure::level(line, &mut self.world)?, ScriptKey::parse(line.word()?)?.bytes());
+        let (_to, to) = (line.word()?, cast::group(line.word()?, &mut self.world)?);
+        let wish = Move { level, key: key[..].into(), neighbours: line.option_or("onwards", 0)?, to };
+        let proposals =
+            |world: &World| world.coverage().reached.get(&rightlink_protocol::Moment::LetGoProposed).copied();
+        let (before, deadline, mut wish_at) =
+            (proposals(&self.world), self.world.now() + PATIENCE, self.world.now());
+        while self.world.now() < deadline {
+            let home = self.world.node_at(level, &key)?.map(|node| node.fact.group);
+            if home == Some(to) || (!waits && proposals(&self.world) != before) {
+                return Ok(());
+            }
+            if let Some(leader) =
+                home.and_then(|home| self.world.leader_of(home)).filter(|_| self.world.now() >= wish_at)
+            {
+                self.world.tell(leader, &AdminRequest::Move(wish.clone()));
+                wish_at = self.world.now() + WISH_AGAIN_AFTER;
+            }
+            self.step()?;
+        }
+        Err(Flop::Unmet("the nodes did not move".into()))
+    }
+
+    fn settle(&mut self) -> Result<()> {
+        self.load.stop();
+        self.holds.retain(|chore| !matches!(chore, Chore::Posts | Chore::Relays));
+        Ok(self.world.settle().map(drop)?)
+    }
+
+    /// Heals everything, and judges the tree and all that clients were told.
+    pub fn check(&mut self) -> Result<String> {
+        self.world.heal();
+        self.renew_holds();
+        self.world.check_history()?;
+        self.settle()?;
+        self.mark = Mark::now(&self.world);
+        let records = self.world.read_back(false)?;
+        self.world.check_history()?;
+        Ok(format!("the tree is whole, its copies are fresh, and it holds {records} records"))
+    }
+}

@@ -1,0 +1,90 @@
+//! Proof that the tests can fail: with each bug planted, the script that guards against it must.
+//!
+//! `cargo test -p rightlink-scenario --test planted -- --ignored --nocapture` shows all that catches each bug.
+
+use libtest_mimic::{Arguments, Trial};
+
+fn main() {
+    libtest_mimic::run(&Arguments::from_args(), trials()).exit();
+}
+
+/// No bug can be planted in this build.
+#[cfg(not(debug_assertions))]
+fn trials() -> Vec<Trial> {
+    Vec::new()
+}
+
+#[cfg(debug_assertions)]
+fn trials() -> Vec<Trial> {
+    let trials = enumset::EnumSet::all().iter().flat_map(|bug| {
+        let survey = Trial::test(format!("survey::{bug:?}"), move || hunt::survey(bug));
+        [
+            Trial::test(format!("caught::{bug:?}"), move || hunt::is_caught(bug)),
+            survey.with_ignored_flag(true),
+        ]
+    });
+    trials.collect()
+}
+
+#[cfg(debug_assertions)]
+mod hunt {
+    use libtest_mimic::Failed;
+    use rightlink_protocol::planted::Bug;
+    use rightlink_scenario::{Flop, Script};
+    use rightlink_sim::seed;
+    use rightlink_sim::world::Detail;
+
+    const SURVEY_SEEDS: u64 = 40;
+
+    fn guard(bug: Bug) -> &'static str {
+        match bug {
+            Bug::AcknowledgeOnOneDisk | Bug::AcknowledgeBeforeSync => "rule6-one-disk-is-not-enough",
+            Bug::WriteIgnoresFences => "rule1-write-overtaken-by-move",
+            Bug::ReadIgnoresFences => "shipped-read-overtaken-by-move",
+            Bug::ReadWithoutRound => "shipped-stale-read-after-pause",
+            Bug::ScanRepeatsLastRow => "shipped-splits-disturb-clients",
+            Bug::ScanSkipsFenceKey => "brief-split-storm-with-moves",
+            Bug::ForgetPost => "brief-half-done-split",
+            Bug::DropRestOfFact => "rule2-post-meets-split-parent",
+            Bug::LastFactWins => "rule2-post-overtaken",
+            Bug::ApplyRetryAgain => "shipped-retry-across-split",
+            Bug::ForgetWriteIdsOnMove => "rule8-retry-after-split-and-move",
+            Bug::TakeAnyHandoff => "rule10-late-parcel",
+            Bug::CallUnknownRefused => "shipped-committed-write-called-failed",
+            Bug::VoteWithoutProof => "rule9-old-disk",
+            Bug::VoteForOlderLog => "rule9-witness-falls-silent",
+            Bug::FreePageEarly => "disk-crash-after-mending",
+            Bug::ServeDamagedPage => "disk-flipped-bit-met-by-read",
+            Bug::SickLeaderStays => "shipped-hung-disk",
+        }
+    }
+
+    pub fn is_caught(bug: Bug) -> Result<(), Failed> {
+        let script = Script::all()?.into_iter().find(|script| script.name == guard(bug));
+        let script = script.ok_or("there is no such script")?;
+        if let Err((place, flop)) = script.play(0, Detail::Nothing).result {
+            return Err(format!("even without the bug, {place}: {flop}").into());
+        }
+        match bug.plant_during(|| script.play(0, Detail::Nothing)).result {
+            // Only harm counts. A script that merely missed its moment has not shown the bug to be one.
+            Ok(_) | Err((_, Flop::Malformed(_) | Flop::Unreached(_))) => {
+                Err(format!("{} did not notice", script.name).into())
+            }
+            Err((place, flop)) => {
+                println!("{bug:?}: {place}\n    {flop}");
+                Ok(())
+            }
+        }
+    }
+
+    pub fn survey(bug: Bug) -> Result<(), Failed> {
+        let mut scripts = Script::all()?;
+        scripts.retain(|script| bug.plant_during(|| script.play(0, Detail::Nothing)).result.is_err());
+        let names: Vec<&str> = scripts.iter().map(|script| &script.name[..]).collect();
+        let fails = |seed| seed::run(seed, Detail::Nothing).verdict.is_err();
+        let limit = std::env::var("SEEDS").map_or(Ok(SURVEY_SEEDS), |seeds| seeds.parse())?;
+        let first = (0..limit).find(|&seed| bug.plant_during(|| fails(seed)) && !fails(seed));
+        println!("{bug:?}: first of {limit} seeds {first:?}, {} scripts {names:?}", names.len());
+        Ok(())
+    }
+}
