@@ -45,6 +45,7 @@ fn of_one_machine(verb: &str) -> Result<fn(MachineId) -> Fault> {
         "power-cut" => |id| Fault::Crash(id, Crash::PowerCut),
         "restart" => Fault::Restart,
         "pause" => Fault::Pause,
+        "suspend" => Fault::Suspend,
         "resume" => Fault::Resume,
         "isolate" => Fault::Isolate,
         "back-up" => Fault::Backup,

@@ -41,7 +41,7 @@ mod hunt {
             Bug::AcknowledgeOnOneDisk | Bug::AcknowledgeBeforeSync => "rule6-one-disk-is-not-enough",
             Bug::WriteIgnoresFences => "rule1-write-overtaken-by-move",
             Bug::ReadIgnoresFences => "shipped-read-overtaken-by-move",
-            Bug::ReadWithoutRound => "shipped-stale-read-after-pause",
+            Bug::ReadWithoutRound => "rule7-read-after-suspend",
             Bug::ScanRepeatsLastRow => "shipped-splits-disturb-clients",
             Bug::ScanSkipsFenceKey => "brief-split-storm-with-moves",
             Bug::ForgetPost => "brief-half-done-split",
