@@ -1,0 +1,71 @@
+# Planted bugs
+
+A test that passes says little until it has been seen to fail. So nineteen mistakes are kept in the protocol, switched
+off, and every test run switches each on in turn.
+
+## How they are kept
+
+| Option | Verdict |
+|---|---|
+| Patches, applied to a copy of the source | Not built. A change to `protocol` took about 25 s to reach the tests on a busy machine, so nineteen would take eight minutes |
+| A cargo feature | Not built. Cargo unifies features, so one `cargo build --release` of the workspace would put them in the server |
+| `planted!(Name)`, constant `false` without `debug_assertions` | Chosen. One build, and all nineteen run in under a second. It costs up to three lines at each site |
+
+The switch is for one thread, so the trials run side by side. A debug build of the server holds the bugs, but nothing in
+it can switch them on.
+
+## What catches them
+
+`cargo test -p rightlink-scenario --test planted -- --ignored` tries each bug against every script, and against seeds from
+0 upwards. These figures are from one run, with 48 scripts (49 for the three that needed more than 30 seeds). They change
+with the protocol, so the tests rely only on the scripts.
+
+| Bug | Harm that its script shows | Scripts that fail | First seed that fails |
+|---|---|--:|--:|
+| `AcknowledgeOnOneDisk` | "written" while both followers' disks hang | 4 | 3 |
+| `AcknowledgeBeforeSync` | the same | 2 | 10 |
+| `WriteIgnoresFences` | an acknowledged write is lost in a move | 1 | 0 |
+| `ReadIgnoresFences` | a key that has just moved is "absent" | 2 | 1 |
+| `ReadWithoutRound` | a deposed leader gives the old value | 2 | 63 |
+| `ScanRepeatsLastRow` | rows come twice | 18 | 1 |
+| `ScanSkipsFenceKey` | rows are missing | 38 | 0 |
+| `ForgetPost` | an orphan | 39 | 0 |
+| `DropRestOfFact` | a parent stays behind for good | 2 | 3 |
+| `LastFactWins` | the same | 1 | 3 |
+| `ApplyRetryAgain` | a retry undoes a later write | 4 | 9 |
+| `ForgetWriteIdsOnMove` | the same, after a move | 1 | 9 |
+| `TakeAnyHandoff` | two groups serve one key | 2 | 2 |
+| `CallUnknownRefused` | a committed write is "refused" | 2 | 0 |
+| `VoteWithoutProof` | a restored disk elects a leader that lacks a write | 8 | 3 |
+| `VoteForOlderLog` | the same, after the others gave their word | 1 | 28 |
+| `FreePageEarly` | after a crash, the checkpoint names a page that is gone | 1 | 50 |
+| `ServeDamagedPage` | the keys of a damaged page are "absent" | 3 | 1 |
+| `SickLeaderStays` | writes stall behind a hung disk | 3 | 74 |
+
+## The hard ones
+
+- **`ReadWithoutRound`** was caught by the script that pauses a leader, and a few commits later it was not. A leader that
+  wakes from a pause usually sees from its own clock that it has heard nobody, and steps down before it reads. The timer
+  hid the bug. Its script now stops the leader's clock as well.
+- **`FreePageEarly`** escaped the first script for it, which cut the power under load. The bug needs a page to be written
+  between two checkpoints, and another to have been released before that. Mending does both.
+- **`VoteForOlderLog`** needs a witness that reports its log and then vanishes before it can be elected. Its script hangs
+  that witness's disk to hold the gap open.
+- **Three were at first caught for the wrong reason.** `WriteIgnoresFences`, `ApplyRetryAgain` and `ForgetWriteIdsOnMove`
+  each skip the line that notes a dangerous moment, and their scripts failed on the missing moment before they looked at the
+  value. Now only harm counts as a catch: a wrong outcome, or a violation.
+
+## Scripts that were wrong
+
+The first runs also found two real bugs, which are in [bugs.md](bugs.md). The other failures were mistakes in the scripts.
+
+- Three bounds counted split entries, though one entry can cut a node into several. They now count leaves and levels.
+- The fan-out script allowed 600 relays and saw 687. Relays cost five messages a machine for every 100 ms in which there is
+  news, so that bound measured how long the storm took. It keeps its bound and its keys, but holds the posts until the
+  storm is over. So it shows that news of 200 leaves travels together, and no longer says anything of a lasting storm.
+- Two scans expected to be refused at a key that is not a fence.
+- Three scripts demanded service in the instant of a restart or a vouch. They now wait for a leader first.
+- One expected a write to be refused after it had gone down a dead connection. "Unknown" was the truth; a new client is
+  refused.
+- One sent its read over a connection that a paused machine could not yet accept, and so missed its race. One looked for a
+  moment before the poll that reports it.
