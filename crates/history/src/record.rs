@@ -127,6 +127,14 @@ impl History {
         self.operations.push(Operation { timing, status, action });
     }
 
+    /// Retention may remove the key's record at any time from `due` on. That is a delete which never ended, by
+    /// no client.
+    pub fn allow_expiry(&mut self, key: &[u8], due: u64) {
+        let timing = Timing { client: u32::MAX, invoked: due, completed: due };
+        let action = Action::Delete { key: self.intern(key) };
+        self.operations.push(Operation { timing, status: Status::Unknown, action });
+    }
+
     /// How many operations are on record. Failed reads say nothing, and are not kept.
     pub fn len(&self) -> usize {
         self.operations.len()

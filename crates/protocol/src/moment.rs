@@ -44,6 +44,14 @@ pub enum Moment {
     /// Nodes came back before the receipt for their leaving did.
     NodesReturned,
 
+    LeafMerged,
+    InteriorMerged,
+    /// The node changed after the leader had found it sparse.
+    MergeOutdated,
+    AdoptionAgreed,
+    LeavesExpired,
+    KeysExpired,
+
     RetryAbsorbed,
     /// The first attempt was applied by another group, whose ids came here with a leaf.
     RetryAcrossMove,

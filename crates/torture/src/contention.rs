@@ -21,6 +21,8 @@ const KEYS: u8 = 40;
 const HOT_KEYS: u8 = 4;
 /// The first depot keeps everything. In the others, generations expire at this age.
 const GENERATIONS_KEPT: u64 = 4;
+/// Generations are dated far ahead, so that only these clients remove them.
+const BEYOND_RETENTION: u64 = 1 << 60;
 
 pub fn run(mut driver: impl Driver, seed: u64, rate: u32, duration: Duration) {
     let mut rng = Rng::with_seed(seed);
@@ -66,5 +68,6 @@ fn draw(rng: &mut Rng, elapsed: Duration, seed: u64) -> Op {
 }
 
 fn key(depot: u32, generation: u64, number: u8) -> Bytes {
-    [&depot.to_be_bytes()[..], &generation.to_be_bytes(), format!("{number:02}").as_bytes()].concat().into()
+    let time = BEYOND_RETENTION + generation;
+    [&depot.to_be_bytes()[..], &time.to_be_bytes(), format!("{number:02}").as_bytes()].concat().into()
 }

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, anyhow, ensure};
 use rightlink_bench::{Args, BenchError, Report, Share, run_with};
 
-use crate::contention;
 use crate::recorder::Recorder;
+use crate::{contention, turnover};
 
 const STANDARD_CLIENTS: usize = 200;
 const STANDARD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -39,6 +39,9 @@ impl Load {
                 contention::run(driver, seed.wrapping_add(index), rate / 4, duration)
             }));
         }
+        let share = Share { clients: turnover::CLIENTS, threads: 1 };
+        let (driver, ours) = (recorder.connect(STANDARD_TIMEOUT, share)?, recorder.clone());
+        contended.push(thread::spawn(move || turnover::run(driver, &ours, seed, duration)));
         Ok(Load { standard, contended, end: Instant::now() + duration })
     }
 

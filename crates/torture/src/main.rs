@@ -12,6 +12,7 @@ mod nemesis;
 mod network;
 mod recorder;
 mod stopwatch;
+mod turnover;
 mod verdict;
 
 use std::path::PathBuf;
@@ -99,6 +100,7 @@ fn set_up(args: &Args) -> Result<(Stopwatch, Cluster, Option<Network>)> {
 
 fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Option<&Network>) -> Result<()> {
     cluster.found(stopwatch)?;
+    turnover::switch_on(cluster)?;
     let recorder = Recorder::new(cluster.addresses(), stopwatch.clone());
     let load = Load::start(&recorder, args.seed, args.rate, args.duration)?;
 

@@ -51,6 +51,11 @@ impl Recorder {
         Ok(RecordingDriver { inner, recorder: self.clone(), number, first_client })
     }
 
+    pub fn allow_expiry(&self, key: &[u8], after: Duration) {
+        let due = self.stopwatch.micros() + after.as_micros() as u64;
+        self.lock().history.allow_expiry(key, due);
+    }
+
     /// Takes all that was recorded. What is still under way has an unknown outcome.
     pub fn close(&self) -> Record {
         let mut record = std::mem::take(&mut *self.lock());

@@ -14,6 +14,7 @@ use crate::census::Census;
 use crate::cluster::Cluster;
 use crate::recorder::Recorder;
 use crate::stopwatch::Stopwatch;
+use crate::turnover;
 
 pub const RECOVERY_PATIENCE: Duration = Duration::from_secs(60);
 const TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,6 +34,7 @@ pub fn await_whole(cluster: &Cluster, stopwatch: &Stopwatch) -> Result<()> {
 /// now. The pages go into the history, where they are checked against every write of the run.
 pub fn recover(cluster: &Cluster, recorder: &Recorder, stopwatch: &Stopwatch) -> Result<()> {
     await_whole(cluster, stopwatch)?;
+    turnover::await_expiry(cluster, stopwatch)?;
     let mut driver = recorder.connect(TIMEOUT, Share { clients: 1, threads: 1 })?;
     for reverse in [false, true] {
         let mut scan = Scan { from: Bytes::new(), to: None, reverse, max_rows: PAGE_ROWS, max_bytes: 0 };

@@ -17,11 +17,11 @@ use crate::dated::{Divided, TimeOfDay};
 use crate::env::Env;
 use crate::persist::Unread;
 use crate::state::{Leaf, Node, Nodes};
-use crate::{Index, Time};
+use crate::{Index, Moment, Time};
 
 const PASSES_A_RETENTION: u32 = 32;
 const SHORTEST_PERIOD: Duration = Duration::from_millis(200);
-const LONGEST_PERIOD: Duration = Duration::from_secs(30);
+const LONGEST_PERIOD: Duration = Duration::from_secs(5);
 /// A leaf that is only partly expired is left alone for this many periods. At a busy depot it is wholly
 /// expired by then, and is never written again.
 const PERIODS_OF_GRACE: u32 = 2;
@@ -48,9 +48,11 @@ impl Expiry {
                 {
                     return Applied::Nothing;
                 }
+                nodes.note(Moment::LeavesExpired);
                 clear::empty(&fences, at, nodes);
             }
             Expiry::Keys(keys) => {
+                nodes.note(Moment::KeysExpired);
                 keys.iter().for_each(|key| write::change_leaf(Record { key, value: None }, at, nodes));
             }
         }

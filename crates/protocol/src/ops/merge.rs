@@ -21,7 +21,7 @@ use super::{Applied, Command, Proposals};
 use crate::env::Env;
 use crate::query::{Ask, Errand, ErrandId};
 use crate::state::{Body, Duties, Node, NodeKey, Nodes};
-use crate::{Index, Time};
+use crate::{Index, Moment, Time};
 
 /// How long a node must stay sparse. A depot's edge may be empty for a moment, and belongs where it is.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -43,9 +43,11 @@ impl Merge {
         let unchanged =
             nodes.get(&self.node).filter(|node| !node.leaving && node.changed_at == self.changed_at);
         let Some(left) = unchanged.and_then(|node| left_neighbour(node, nodes)).map(Node::key) else {
+            nodes.note(Moment::MergeOutdated);
             return Applied::Nothing;
         };
         let (left, right) = (nodes.remove(&left), nodes.remove(&self.node));
+        nodes.note(if self.node.0 == Level::LEAF { Moment::LeafMerged } else { Moment::InteriorMerged });
         nodes.insert(absorb(left, right, at));
         Applied::Reshaped(|counters| &mut counters.merges)
     }
@@ -143,10 +145,11 @@ impl Merger {
     }
 
     /// At the home of the keys just below `node`. Returns the run that this group is now ready for.
-    pub fn adopt(&mut self, node: &Fact, nodes: &Nodes, env: &Env) -> Option<Run> {
+    pub fn adopt(&mut self, node: &Fact, nodes: &Nodes, env: &mut Env) -> Option<Run> {
         let left = nodes.serving(node.level, Point::Below(&node.fences.low))?;
         let fits = left.fences().high.is(&node.fences.low) && has_room(left, 1, env);
         (fits && node.group != nodes.group()).then(|| {
+            env.moments |= Moment::AdoptionAgreed;
             self.adopted.insert((node.level, node.fences.low.clone()), env.now + PATIENCE);
             Run { level: node.level, fences: node.fences.clone() }
         })

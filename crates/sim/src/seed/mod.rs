@@ -6,6 +6,7 @@ mod outage;
 mod plan;
 mod plot;
 mod probe;
+mod turnover;
 mod workload;
 
 use std::time::Duration;
@@ -66,20 +67,21 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
     }
     // A wrong answer explains more than the lack of progress that may follow from it.
     let progress = demand_progress(world, &mut workload, rng).and_then(|()| match plan.theme {
-        Theme::Faults if world.machines().len() >= 3 => epilogue(world, &mut workload, rng),
+        Theme::Faults if world.machines().len() >= 3 => epilogue(plan, world, &mut workload, rng),
         _ => Ok(()),
     });
     world.check_history().and(progress)
 }
 
 /// The tree that the faults have left is a good stage for a few that are aimed.
-fn epilogue(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {
+fn epilogue(plan: &Plan, world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {
     match rng.u8(..4) {
         0 => ailment::stage(world, workload, rng)?,
         1 => Plot::cast(world, workload, rng)?.map_or(Ok(()), Plot::hatch_any)?,
         2 if rng.u8(..4) == 0 => {
             return Plot::cast(world, workload, rng)?.map_or(Ok(()), Plot::make_both_holders_forget);
         }
+        3 => return turnover::stage(plan, world, workload, rng),
         _ => return Ok(()),
     }
     demand_progress(world, workload, rng)

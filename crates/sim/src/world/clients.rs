@@ -164,6 +164,11 @@ impl World {
         self.clients.history.check().map(drop).map_err(|violation| Broken::History.by(violation))
     }
 
+    /// From `due` on, the history accepts that the key's record vanishes, once.
+    pub fn allow_expiry(&mut self, key: &[u8], due: Time) {
+        self.clients.history.allow_expiry(key, due.as_micros());
+    }
+
     fn end(&mut self, ticket: Ticket, result: Result<Outcome, Error>, hops: u32, root_restarts: u32) {
         let Some(Pending { client, op, invoked, .. }) = self.clients.pending.remove(&ticket) else { return };
         trace!(self, Story, "c{} #{} -> {}", client.0, ticket.0, Brief(&result));

@@ -31,6 +31,9 @@ pub enum Fault {
     /// The first machine's connection to the second closes, though both are well.
     CloseLink(MachineId, MachineId),
 
+    /// The machine's wall clock is ahead by so many microseconds from now on. Healing does not set it right.
+    WallClock(MachineId, i64),
+
     Disk(MachineId, DiskHealth),
     /// Copies the disk as it is, for [`Injury::Restore`].
     Backup(MachineId),
@@ -98,6 +101,7 @@ impl World {
             Fault::Reconnect => self.network.cuts.clear(),
             Fault::Weather(weather) => self.network.weather = weather,
             Fault::CloseLink(machine, peer) => self.close_link(peer, machine),
+            Fault::WallClock(machine, error) => self.host(machine).wall_clock_error = error,
             Fault::Disk(machine, health) => self.set_disk_health(machine, health),
             Fault::Backup(machine) => {
                 let host = self.host(machine);

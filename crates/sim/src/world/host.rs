@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::storage::{DiskEvent, DiskRequest};
-use rightlink_protocol::{ClientId, Config, Effect, Envelope, Machine, MachineId, Start, Time, codec};
+use rightlink_protocol::{
+    ClientId, Config, Effect, Envelope, Machine, MachineId, Start, Time, TimeOfDay, codec,
+};
 use rightlink_wire::{Address, Request};
 
 use super::agenda::Event;
@@ -18,12 +20,17 @@ use crate::{Broken, Violation};
 /// In microseconds: how long a process may take to get round to what has arrived, so that polls have batches.
 const LONGEST_REACTION: u64 = 150;
 
+/// Every simulation begins with the year 2027.
+const FIRST_TIME_OF_DAY: TimeOfDay = TimeOfDay(1_798_761_600_000_000);
+
 pub struct Host {
     pub address: Address,
     pub disk: Disk,
     pub backup: Option<Image>,
     /// With no process, it refuses connections. Otherwise it is silent.
     pub refuses: bool,
+    /// In microseconds.
+    pub wall_clock_error: i64,
     pub process: Option<Process>,
 }
 
@@ -116,12 +123,23 @@ impl Host {
 }
 
 impl World {
+    /// What a wall clock that is right shows at `time`.
+    pub fn time_of_day(time: Time) -> TimeOfDay {
+        TimeOfDay(FIRST_TIME_OF_DAY.0 + time.as_micros())
+    }
+
     /// Sets up the computer of a machine that `roster` lists.
     pub(super) fn admit(&mut self, applicant: &Applicant, roster: Roster) {
         let id = roster.machine_at(&applicant.address).expect("the roster lists the applicant");
         let disk = Disk::new(Image::blank(roster), self.setup.sync_time);
-        let host =
-            Host { address: applicant.address.clone(), disk, backup: None, refuses: true, process: None };
+        let host = Host {
+            address: applicant.address.clone(),
+            disk,
+            backup: None,
+            refuses: true,
+            wall_clock_error: 0,
+            process: None,
+        };
         self.hosts.insert(id, host);
         self.boot(id, applicant.start);
     }
@@ -207,6 +225,7 @@ impl World {
 
     pub(super) fn poll_machine(&mut self, id: MachineId) -> Result<(), Violation> {
         let now = self.now;
+        let error = self.hosts.get(&id).map_or(0, |host| host.wall_clock_error);
         let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut());
         let Some(process) = process.filter(|process| process.poll_at <= now || process.alarm_at <= now)
         else {
@@ -217,6 +236,7 @@ impl World {
             return Ok(());
         }
         let mut effects = Vec::new();
+        process.machine.handle_time_of_day(TimeOfDay(World::time_of_day(now).0.saturating_add_signed(error)));
         let wake = process.machine.poll(process.clock.read(now), &mut effects);
         let alarm_at = process.clock.reaches(wake).max(now + Duration::from_micros(1));
         if std::mem::replace(&mut process.alarm_at, alarm_at) != alarm_at {

@@ -1,0 +1,148 @@
+//! A last act for some seeds: retention is switched on, and the faults begin again, with one wall clock that
+//! jumps about. Then everything is deleted, and the tree must shrink to nothing.
+//!
+//! Each dated key is put once, and the history is told of a delete with an unknown outcome that begins when the
+//! key's time is up. So the usual check finds a record that went early, and one that came back.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rightlink_protocol::admin::{AdminRequest, Chore, Setting};
+use rightlink_protocol::{Time, TimeOfDay};
+use rightlink_wire::{Op, Outcome, Scan, Write};
+
+use super::nemesis::Nemesis;
+use super::{Plan, Workload, millis, pick};
+use crate::world::{ClientKind, Fault, World};
+use crate::{Broken, Violation};
+
+/// Merges begin only after a few seconds, and they too should meet faults.
+const LENGTH: Duration = Duration::from_secs(6);
+const PATIENCE: Duration = Duration::from_secs(90);
+const TIMEOUT: Duration = Duration::from_secs(2);
+const DEPOTS: u32 = 3;
+const YEAR_MICROS: i64 = 365 * 86_400 * 1_000_000;
+
+pub fn stage(
+    plan: &Plan,
+    world: &mut World,
+    workload: &mut Workload,
+    rng: &mut Rng,
+) -> Result<(), Violation> {
+    let mut scanners = Scanners { retention: millis(&[300, 1500], rng), keys: Vec::new(), rng: rng.fork() };
+    let (liar, setting) = (pick(&world.machines(), rng), Setting::Retention(Some(scanners.retention)));
+    insist("the retention was not set", world, |world| {
+        Ok(world.ask(liar, &AdminRequest::Set(setting.clone()))?.is_some())
+    })?;
+    world.hold(Chore::Moves, Duration::ZERO);
+
+    let (mut nemesis, end) = (Nemesis::new(plan, workload, rng.fork()), world.now() + LENGTH);
+    while world.now() < end {
+        // A machine that is all alone has nobody to contradict it.
+        if rng.u8(..30) == 0 && plan.setup.machines > 1 {
+            let error = pick(&[YEAR_MICROS, YEAR_MICROS, 1_000_000, 0, -YEAR_MICROS], rng);
+            world.inject(Fault::WallClock(liar, error))?;
+        }
+        scanners.step(world, workload);
+        workload.step(world)?;
+        nemesis.step(world)?;
+    }
+    nemesis.finish(world)?;
+    world.inject(Fault::WallClock(liar, YEAR_MICROS * i64::from(plan.setup.machines > 1)))?;
+    world.await_groups()?;
+    workload.drain(world)?;
+    demand_expiry(world)?;
+    world.read_back(rng.bool())?;
+    demand_shrinking(world)
+}
+
+struct Scanners {
+    retention: Duration,
+    keys: Vec<Bytes>,
+    rng: Rng,
+}
+
+impl Scanners {
+    fn step(&mut self, world: &mut World, workload: &mut Workload) {
+        let key = self.new_key(world);
+        let recent = self.keys.len().saturating_sub(pick(&[20, 200, usize::MAX], &mut self.rng));
+        self.keys.push(key.clone());
+        let (from, reverse) = (self.keys[self.rng.usize(recent..self.keys.len())].clone(), self.rng.bool());
+        let read = match self.rng.bool() {
+            true => Op::Get { key: from },
+            false => Op::Scan(Scan { from, to: Some(bound(DEPOTS)), reverse, max_rows: 7, max_bytes: 0 }),
+        };
+        for op in [workload.put(key), read] {
+            world.submit(pick(workload.clients(), &mut self.rng), op, TIMEOUT);
+        }
+    }
+
+    fn new_key(&mut self, world: &mut World) -> Bytes {
+        let late =
+            if self.rng.u8(..10) == 0 { self.rng.u64(..2 * self.retention.as_micros() as u64) } else { 0 };
+        let scanned = Time::from_micros(world.now().as_micros().saturating_sub(late));
+        let prefix =
+            [&bound(self.rng.u32(..DEPOTS))[..], &World::time_of_day(scanned).0.to_be_bytes()].concat();
+        if self.rng.u8(..50) == 0 {
+            // With no parcel it is not a dated key, and must outlive its neighbours.
+            return prefix.into();
+        }
+        let key: Bytes = [prefix, format!("p{}", self.keys.len()).into()].concat().into();
+        world.allow_expiry(&key, scanned + self.retention);
+        key
+    }
+}
+
+fn bound(depot: u32) -> Bytes {
+    Bytes::copy_from_slice(&depot.to_be_bytes())
+}
+
+fn demand_expiry(world: &mut World) -> Result<(), Violation> {
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    let mut scan =
+        Scan { from: Bytes::new(), to: Some(bound(DEPOTS)), reverse: false, max_rows: 0, max_bytes: 0 };
+    insist("records outlive the retention", world, |world| {
+        while let Ok(Outcome::Page(page)) = world.call(client, Op::Scan(scan.clone()), TIMEOUT)?.result
+            && page.rows.iter().all(|(key, _)| TimeOfDay::of_key(key).is_none())
+        {
+            let Some(cursor) = page.cursor else { return Ok(true) };
+            scan.resume(cursor);
+        }
+        Ok(false)
+    })
+}
+
+fn demand_shrinking(world: &mut World) -> Result<(), Violation> {
+    let (client, mut from) = (world.add_client(ClientKind::Smart(world.machines())), Bytes::new());
+    insist("the tree could not be cleared", world, |world| {
+        loop {
+            let write = Write::Clear { from: from.clone(), to: None };
+            match world.call(client, Op::Write { id: None, write }, TIMEOUT)?.result {
+                Ok(Outcome::Cleared { cursor: Some(cursor) }) => from = cursor,
+                ending => return Ok(ending.is_ok()),
+            }
+        }
+    })?;
+    insist("an empty tree has more than one node on a level", world, |world| {
+        world.check_tree()?;
+        Ok(world.nodes().all(|node| node.fact.fences.low.is_empty() && node.right.is_none()))
+    })?;
+    world.settle()?;
+    world.read_back(false).map(drop)
+}
+
+fn insist(
+    complaint: &str,
+    world: &mut World,
+    mut is_done: impl FnMut(&mut World) -> Result<bool, Violation>,
+) -> Result<(), Violation> {
+    let deadline = world.now() + PATIENCE;
+    while !is_done(world)? {
+        if world.now() >= deadline {
+            return Err(Broken::Progress.by(complaint));
+        }
+        world.run_for(Duration::from_millis(250))?;
+    }
+    Ok(())
+}

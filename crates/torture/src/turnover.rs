@@ -1,0 +1,77 @@
+//! Records that expire while the faults go on.
+//!
+//! The retention is decades long, so that it spares the other workloads, and these records are dated just short
+//! of it. Each is put once, and the history is told of a delete with an unknown outcome that begins when its
+//! time is up. So the usual check finds a record that went early, and one that came back.
+
+use std::ops::Range;
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use fastrand::Rng;
+use rightlink_bench::{Driver, Ticket};
+use rightlink_client::ScanKey;
+use rightlink_wire::{Op, Scan, Write};
+use slab::Slab;
+
+use crate::cluster::Cluster;
+use crate::recorder::Recorder;
+use crate::stopwatch::Stopwatch;
+use crate::verdict::RECOVERY_PATIENCE;
+
+pub const CLIENTS: usize = 4;
+/// Beyond those of the other workloads.
+const DEPOTS: Range<u32> = 2001..2004;
+const RETENTION: Duration = Duration::from_secs(30 * 365 * 86_400);
+/// A record is dated so as to live for up to this long.
+const LIFE_MICROS: u64 = 3_000_000;
+/// For the drift between the wall clock and the history's.
+const DRIFT: Duration = Duration::from_millis(50);
+const GAP: Duration = Duration::from_millis(2);
+const MAX_UNDER_WAY: usize = 256;
+
+pub fn switch_on(cluster: &Cluster) -> Result<()> {
+    let set = cluster.rightlink(&["set", "retention", &format!("{}s", RETENTION.as_secs())])?;
+    ensure!(set.status.success(), "cannot set the retention: {}", String::from_utf8_lossy(&set.stderr));
+    Ok(())
+}
+
+pub fn run(mut driver: impl Driver, recorder: &Recorder, seed: u64, duration: Duration) {
+    let (mut rng, start) = (Rng::with_seed(seed), Instant::now());
+    let (mut due, mut keys, mut under_way, mut completions) = (start, Vec::new(), Slab::new(), Vec::new());
+    while due < start + duration || !under_way.is_empty() {
+        while due <= Instant::now() {
+            if due < start + duration && under_way.len() < MAX_UNDER_WAY {
+                // One in ten is a late upload.
+                let life = if rng.u8(..10) == 0 { rng.u64(..LIFE_MICROS) } else { LIFE_MICROS };
+                let horizon = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(RETENTION);
+                let (micros, parcel) = (horizon.as_micros() as u64 + life, keys.len().to_string());
+                let key = ScanKey::new(rng.u32(DEPOTS), micros, parcel).encode();
+                recorder.allow_expiry(&key, Duration::from_micros(life).saturating_sub(DRIFT));
+                keys.push(key.clone());
+                let put = Op::Write { id: None, write: Write::Put { value: key.clone(), key } };
+                let (from, to) =
+                    (keys[rng.usize(..keys.len())].clone(), Some(ScanKey::bound(DEPOTS.end, None)));
+                let scan =
+                    Op::Scan(Scan { from, to, reverse: false, max_rows: rng.u32(1..10), max_bytes: 0 });
+                for op in [put, scan] {
+                    driver.submit(Instant::now(), rng.usize(..CLIENTS), Ticket(under_way.insert(())), op);
+                }
+            }
+            due += GAP;
+        }
+        driver.wait(due, &mut completions);
+        completions.drain(..).for_each(|completion| under_way.remove(completion.ticket.0));
+    }
+}
+
+pub fn await_expiry(cluster: &Cluster, stopwatch: &Stopwatch) -> Result<()> {
+    let (from, to) = (DEPOTS.start.to_string(), DEPOTS.end.to_string());
+    let all_gone = stopwatch.retry(RECOVERY_PATIENCE, || {
+        let scan = cluster.rightlink(&["scan", "--from", &from, "--to", &to, "--limit", "1"])?;
+        ensure!(scan.status.success(), "{}", String::from_utf8_lossy(&scan.stderr));
+        ensure!(scan.stdout.is_empty(), "{} is still there", String::from_utf8_lossy(&scan.stdout).trim());
+        Ok(())
+    });
+    all_gone.context("records outlive the retention")
+}
