@@ -85,6 +85,13 @@ impl FactMap {
         self.by_low.is_empty()
     }
 
+    /// The one fact of which all that is here are pieces, if there is one. The map must have no gaps.
+    pub fn as_one(&self) -> Option<Fact> {
+        let (first, last) = (self.iter().next()?, self.iter().next_back()?);
+        let whole = Fences { low: first.fences.low.clone(), high: last.fences.high.clone() };
+        self.iter().all(|piece| piece.link() == first.link()).then(|| first.about(whole))
+    }
+
     /// A summary of the keys inside `fences`. Two maps that agree on every such key have the same digest,
     /// however their facts happen to be cut into pieces.
     pub fn digest(&self, fences: &Fences) -> u64 {

@@ -56,8 +56,9 @@ impl Merge {
 fn absorb(mut left: Node, right: Node, at: Index) -> Node {
     // A leaf keeps its pages as they are. One that it shares stays clipped to the keys that it had, or else
     // records that were cleared from its neighbour would show through again.
-    if let (Body::Interior(children), Body::Interior(more)) = (&mut left.body, &right.body) {
-        append(children, more);
+    if let (Body::Interior(children), Body::Interior(more)) = (&mut left.body, right.body) {
+        let halves = [joined(std::mem::take(children)), joined(more)];
+        *children = joined(halves.iter().flat_map(FactMap::iter).cloned().collect());
     }
     let header = Header {
         fences: Fences { low: left.header.fences.low.clone(), high: right.header.fences.high },
@@ -68,16 +69,10 @@ fn absorb(mut left: Node, right: Node, at: Index) -> Node {
     Node { header, duties: Duties { unposted: true, ..left.duties }, changed_at: at, ..left }
 }
 
-/// A child that has grown across the fence between its two parents is in both, and becomes one fact again.
-/// Otherwise the parents of one wide, empty leaf would fill up with pieces of it, and stop merging.
-fn append(children: &mut FactMap, more: &FactMap) {
-    for fact in more.iter() {
-        let begun = children.iter().next_back().filter(|last| last.link() == fact.link());
-        let low = begun.unwrap_or(fact).fences.low.clone();
-        let whole = fact.about(Fences { low, high: fact.fences.high.clone() });
-        children.forget(&whole.fences);
-        children.merge(&whole);
-    }
+/// A child that has grown across the fence between two parents is in both, as pieces of one fact. Unless the
+/// pieces are joined, the parents of one wide, empty leaf fill up with them, and stop merging.
+fn joined(children: FactMap) -> FactMap {
+    children.as_one().map_or(children, |fact| [fact].into_iter().collect())
 }
 
 fn left_neighbour<'a>(node: &Node, nodes: &'a Nodes) -> Option<&'a Node> {
@@ -86,7 +81,7 @@ fn left_neighbour<'a>(node: &Node, nodes: &'a Nodes) -> Option<&'a Node> {
 
 /// Whether `left` could take so many more children without having to split again.
 fn has_room(left: &Node, children: usize, env: &Env) -> bool {
-    left.children().is_none_or(|own| own.len() + children <= env.roster.settings.fanout as usize)
+    left.distinct_children() + children <= env.roster.settings.fanout as usize
 }
 
 /// The leader's half.
@@ -113,7 +108,7 @@ impl Merger {
             if (env.now >= due || self.adopted.contains_key(&key)) && is_sparse(&key, nodes, env) {
                 let node = nodes.get(&key).expect("the index is exact");
                 if let Some(left) = left_neighbour(node, nodes) {
-                    if has_room(left, node.children().map_or(0, FactMap::len), env) {
+                    if has_room(left, node.distinct_children(), env) {
                         proposals
                             .push(&Command::Merge(Merge { node: key.clone(), changed_at: node.changed_at }));
                     }
@@ -173,5 +168,5 @@ fn is_sparse((level, low): &NodeKey, nodes: &mut Nodes, env: &mut Env) -> bool {
 fn is_remnant(node: &Node, nodes: &Nodes) -> bool {
     let is_alone =
         nodes.extent(node.header.level, Point::At(&node.fences().low)).as_ref() == Some(node.fences());
-    is_alone && node.children().is_none_or(|children| children.len() == 1)
+    is_alone && node.distinct_children() <= 1
 }

@@ -74,6 +74,11 @@ impl<L> Node<L> {
         }
     }
 
+    /// How many facts it would bring to a merge. A wide child that was posted in pieces counts once.
+    pub fn distinct_children(&self) -> usize {
+        self.children().map_or(0, |children| children.as_one().map_or(children.len(), |_| 1))
+    }
+
     pub fn note_undated(&mut self, key: &[u8]) {
         let only = Fences::new(key, Some(&Key::after(key)));
         let span = self.undated.get_or_insert_with(|| Box::new(only.clone()));

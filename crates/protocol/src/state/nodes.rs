@@ -295,7 +295,7 @@ impl Indexes {
         };
         let sparse = match &node.body {
             Body::Leaf(_) => size.records == 0,
-            Body::Interior(children) => children.len() <= (self.fanout / SPARSE_DIVISOR).max(1),
+            Body::Interior(_) => node.distinct_children() <= (self.fanout / SPARSE_DIVISOR).max(1),
         } && !node.fences().low.is_empty();
         Entry { size, overfull, sparse, has_duties: node.duties.any() }
     }

@@ -124,10 +124,12 @@ fn demand_shrinking(world: &mut World) -> Result<(), Violation> {
             }
         }
     })?;
-    insist("an empty tree has more than one node on a level", world, |world| {
+    let shrunk = insist("an empty tree has more than one node on a level", world, |world| {
         world.check_tree()?;
         Ok(world.nodes().all(|node| node.fact.fences.low.is_empty() && node.right.is_none()))
-    })?;
+    });
+    world.nodes().cloned().collect::<Vec<_>>().iter().for_each(|node| world.remark(format_args!("{node:?}")));
+    shrunk?;
     world.settle()?;
     world.read_back(false).map(drop)
 }
