@@ -21,6 +21,7 @@ use crate::{Broken, Violation};
 const LENGTH: Duration = Duration::from_secs(6);
 const PATIENCE: Duration = Duration::from_secs(90);
 const TIMEOUT: Duration = Duration::from_secs(2);
+const LONGEST_STRAGGLE: Duration = Duration::from_secs(5);
 const DEPOTS: u32 = 3;
 const YEAR_MICROS: i64 = 365 * 86_400 * 1_000_000;
 
@@ -52,6 +53,9 @@ pub fn stage(
     world.inject(Fault::WallClock(liar, YEAR_MICROS * i64::from(plan.setup.machines > 1)))?;
     world.await_groups()?;
     workload.drain(world)?;
+    // A put that is still on its way, even one that its client has given up, would outlive the last clear.
+    world.check_history()?;
+    world.run_for(LONGEST_STRAGGLE)?;
     demand_expiry(world)?;
     world.read_back(rng.bool())?;
     demand_shrinking(world)
