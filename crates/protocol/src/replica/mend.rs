@@ -47,6 +47,7 @@ pub struct Mender {
     wounds: BTreeMap<(PageId, Key), Wound>,
     /// The machine's damaged pages that have been looked for among this replica's leaves.
     looked_for: Vec<PageId>,
+    has_ticked: bool,
     untidy: VecDeque<Key>,
     scrub: Scrub,
 }
@@ -79,6 +80,7 @@ impl Mender {
     }
 
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
+        self.has_ticked = true;
         self.scrub.tick(core, env);
         self.rewrite_untidy(core, env);
         self.find_wounds(core, env);
@@ -158,8 +160,12 @@ impl Mender {
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
         let applied = core.consensus.applied().index;
-        let mut treated = BTreeSet::new();
+        let (mut treated, has_ticked) = (BTreeSet::new(), std::mem::take(&mut self.has_ticked));
         self.wounds.retain(|&(page, _), wound| {
+            // There may be thousands, and a poll comes with every request.
+            if wound.cure.is_none() && !has_ticked {
+                return true;
+            }
             let nodes = &mut core.state.nodes;
             let uses_page = |node: &&Node| node.leaf().is_some_and(|leaf| leaf.pages().any(|id| id == page));
             // A left neighbour that shares the page may have grown into these fences. The cure lacks its keys.
@@ -184,7 +190,9 @@ impl Mender {
             treated.insert(page);
             false
         });
-        treated.retain(|page| !self.wounds.keys().any(|(open, _)| open == page));
+        treated.retain(|&page| {
+            self.wounds.range((page, Key::first())..).next().is_none_or(|(next, _)| next.0 != page)
+        });
         for page in treated {
             env.pages.write_off(page);
             env.counters.pages_repaired += 1;
