@@ -98,3 +98,55 @@ Found by simulator seed 2669, as the code then stood. Fix: it is proven only onc
 - **Found by** the scripts `shipped-bridged-partition`, `partition-leader-cannot-hear` and `partition-leader-cannot-speak`.
 - **Cause.** Clients learned addresses only from successes.
 - **Fix.** A failed search names the members of the group that it was trying to reach, in a route for no keys.
+
+## A page that many leaves shared took minutes to mend
+
+The parts of a cold leaf that splits share its pages. Only one part was mended for each pass of the scrub. Found by
+simulator seed 297 and 21 more of the first 6,000. Fix: a wound for each leaf, all mended at once.
+
+## A dead range was never refused, if no fact named its group
+
+With the forwarding facts gone and the parent dead, a search ran out of leads and answered "busy", so clients waited
+for their whole timeout and a write ended as unknown. Found by seed 481. Fix: if a survey finds nobody with the key
+and some group is down, the search ends by refusing.
+
+## Five voters could fail to elect anyone, for good
+
+On hearing a request for a vote, every replica put off its own campaign by the same span, with no jitter. Once their
+back-offs had all reached the cap they stood at the same instant, split the vote, and so kept each other in step. A
+pre-vote from a replica with an old log also set all the others off at once. Found by seed 8015 (the roster group, 4 ms
+of latency, 8 ms a sync). Fix: jitter in the first case, and turns in the second.
+
+## The only log that could win was a learner's
+
+A learner held its own promotion, which the other voter lacked, when the leader lost its disk. The leader then waited
+for a log that new, and a learner does not campaign. Found by seeds 3090 and 6800. Fix: a learner stands once its
+promotion is in its log. It needs a majority of the old voters.
+
+## A machine whose roster listed nobody alive could not learn a newer one
+
+The first machine of a cluster that had grown from one lost its store, and began again from the roster with which it
+was admitted. It heard the others, and had no address at which to answer. Found by seed 3123. Fix: it answers gossip
+at the address that the gossip gives.
+
+## After a power cut, new writes were called too old
+
+The clock resumed from the last checkpoint, below the floor of a group that had forgotten sessions since. Found by seed
+3786, where sessions live for 0.6 s; in production it would take the early forgetting of a full table. Fix: a leader
+moves the clock up to its floor.
+
+## A parcel that overtook another waited 200 ms
+
+The receiver dropped it, so of several runs that left together each could be out of service for one more resend. Found
+by seeds 289 and 14194, whose trees were still being balanced 30 s after the load had stopped. Fix: the receiver keeps
+early parcels. Interior nodes also follow their children eight at a time, not one.
+
+## A leader with a damaged store fed a snapshot 16 pages at a time
+
+Each attempt stopped at the next damaged page and cost the follower 3 s, while the scrub rested. Found by seed 2100.
+Fix: finding damage starts a pass of the scrub at once.
+
+## `check` could report a contradiction in a tree that was moving
+
+A parent that was read at both ends of its move put the list of children out of order, and a child was compared with
+an entry that it did not overlap. Found by seed 14194. Fix: the overlap is tested.

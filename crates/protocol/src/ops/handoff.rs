@@ -35,6 +35,7 @@ use crate::{Index, Limits, MachineId, Moment, Time};
 const RESEND_AFTER: Duration = Duration::from_millis(200);
 /// How long an offer stands, and how long a receiver expects what it has said it is ready for.
 const OFFER_LIFE: Duration = Duration::from_secs(2);
+const MAX_EARLY: usize = 32;
 
 /// Neighbouring nodes of one level.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,6 +169,9 @@ pub struct Courier {
     shipments: BTreeMap<(GroupId, HandoffNumber), Shipment>,
     /// For each giver, the latest handoff that is proposed, and where to send the receipt.
     receiving: BTreeMap<GroupId, (HandoffNumber, MachineId)>,
+    /// Parcels that overtook an earlier one, as when that had to be read from disk. If they were dropped,
+    /// their runs would be out of service until they were sent again.
+    early: BTreeMap<(GroupId, HandoffNumber), (Box<Parcel>, Time)>,
 }
 
 enum Shipment {
@@ -247,12 +251,22 @@ impl Courier {
         let taken = state.ledger.handoffs.taken_from(parcel.giver);
         let (proposed, reply_to) = self.receiving.entry(parcel.giver).or_insert((taken, from));
         *reply_to = from;
-        if parcel.number == proposed.next() || planted!(TakeAnyHandoff) {
+        let giver = parcel.giver;
+        let mut next = if parcel.number == proposed.next() || planted!(TakeAnyHandoff) {
+            Some(parcel)
+        } else {
+            if parcel.number <= taken {
+                env.moments |= Moment::ParcelRepeated;
+            } else if parcel.number > *proposed && self.early.len() < MAX_EARLY {
+                self.early.insert((giver, parcel.number), (parcel, env.now + OFFER_LIFE));
+            }
+            None
+        };
+        while let Some(parcel) = next {
             *proposed = parcel.number;
             env.moments |= Moment::TakeOverProposed;
             proposals.push(&Command::TakeOver(parcel));
-        } else if parcel.number <= taken {
-            env.moments |= Moment::ParcelRepeated;
+            next = self.early.remove(&(giver, proposed.next())).map(|(parcel, _)| parcel);
         }
     }
 
@@ -267,6 +281,7 @@ impl Courier {
     pub fn poll(&mut self, state: &GroupState, env: &mut Env) {
         self.offered.retain(|(.., until)| env.now < *until);
         self.expected.retain(|(_, until)| env.now < *until);
+        self.early.retain(|_, (_, until)| env.now < *until);
         self.receiving.retain(|&giver, &mut (proposed, reply_to)| {
             let taken = state.ledger.handoffs.taken_from(giver);
             if taken >= proposed {

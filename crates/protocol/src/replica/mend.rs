@@ -67,6 +67,8 @@ struct Scrub {
     next: Key,
     began: Option<Time>,
     rest_until: Time,
+    /// Damage has been found since the last pass began. It seldom comes alone, so another follows at once.
+    is_alarmed: bool,
 }
 
 impl Mender {
@@ -84,6 +86,7 @@ impl Mender {
         self.scrub.tick(core, env);
         self.rewrite_untidy(core, env);
         self.find_wounds(core, env);
+        self.scrub.is_alarmed |= !self.wounds.is_empty();
         let peers: Vec<MachineId> = core
             .consensus
             .membership()
@@ -217,8 +220,11 @@ fn gather(fences: &Fences, core: &mut Core, env: &mut Env) -> Option<Records> {
 impl Scrub {
     /// Reads pages that nobody is asking for, so that damage is found while other replicas are still sound.
     fn tick(&mut self, core: &Core, env: &mut Env) {
-        if env.now < self.rest_until {
+        if env.now < self.rest_until && !self.is_alarmed {
             return;
+        }
+        if self.began.is_none() {
+            self.is_alarmed = false;
         }
         let began = *self.began.get_or_insert(env.now);
         let rest = Fences::new(&self.next, None);
@@ -231,7 +237,7 @@ impl Scrub {
             None => {
                 let rest_until =
                     env.now + ((env.now - began) * REST_FACTOR).max(env.limits.shortest_scrub_rest);
-                *self = Scrub { rest_until, ..Scrub::default() };
+                *self = Scrub { rest_until, is_alarmed: self.is_alarmed, ..Scrub::default() };
             }
         }
     }

@@ -35,7 +35,7 @@ pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Resul
     world.hold(Chore::Moves, Duration::from_secs(3600));
     workload.run_for(GRACE, world)?;
     let (lost, healthy): (Vec<_>, Vec<_>) =
-        leaves(world)?.into_iter().partition(|leaf| is_down(leaf.group, &dead, world));
+        leaves(world)?.into_iter().partition(|leaf| is_down(leaf.group, &living, world));
     let doors = living.into_iter().map(|machine| vec![machine]).collect();
     let mut probe = Probe { world, workload, doors, rng };
     probe.demand_service(&healthy, &lost)?;
@@ -66,7 +66,10 @@ fn kill_a_majority(world: &mut World, rng: &mut Rng) -> Result<BTreeSet<MachineI
     Ok(members.into_iter().collect())
 }
 
-fn is_down(group: GroupId, dead: &BTreeSet<MachineId>, world: &World) -> bool {
-    let members = world.roster().members_of(group);
-    members.iter().filter(|member| !dead.contains(member)).count() <= members.len() / 2
+/// By the group's own voters. The roster may list a newcomer that never got to be one.
+fn is_down(group: GroupId, living: &[MachineId], world: &World) -> bool {
+    let replicas = living.iter().filter_map(|&id| world.machine(id)).flat_map(|up| up.status().replicas);
+    let furthest = replicas.filter(|replica| replica.group == group).max_by_key(|replica| replica.applied);
+    let voters = furthest.map_or(Vec::new(), |replica| replica.voters);
+    voters.iter().filter(|voter| living.contains(voter)).count() <= voters.len() / 2
 }

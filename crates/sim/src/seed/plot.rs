@@ -63,17 +63,17 @@ impl<'a> Plot<'a> {
     fn usurp_the_leader(&mut self) -> Result<(), Violation> {
         let [old, heir, other] = self.members;
         self.put(old)?;
-        self.inject([Fault::Suspend(old)])?;
         if self.rng.bool() {
             self.inject([Fault::CloseLink(heir, old), Fault::CloseLink(other, old)])?;
         }
+        self.inject([Fault::Suspend(old), Fault::Isolate(old)])?;
         self.world.run_until(TIMEOUT, |world| world.leader_of(self.group) != Some(old))?;
         if self.rng.bool() {
             self.move_the_leaf(heir)?;
         }
         self.put(heir)?;
-        if self.rng.bool() {
-            self.inject([Fault::Isolate(old)])?;
+        if self.rng.u8(..4) == 0 {
+            self.inject([Fault::Reconnect])?;
         }
         self.inject([Fault::Resume(old)])?;
         self.get(&[old, old, heir])
