@@ -23,6 +23,14 @@ pub struct Split {
 }
 
 impl Split {
+    /// `None` if a leaf begins at `cut` already, or none here covers it.
+    pub fn at(cut: &Key, nodes: &Nodes) -> Option<Split> {
+        let leaf = nodes
+            .serving(rightlink_tree::Level::LEAF, Point::At(cut))
+            .filter(|leaf| leaf.fences().low != *cut)?;
+        Some(Split { node: leaf.key(), version: leaf.header.version, cuts: vec![cut.clone()] })
+    }
+
     pub fn apply(self, at: Index, nodes: &mut Nodes) -> Applied {
         if nodes.get(&self.node).is_none_or(|node| node.leaving || node.header.version != self.version) {
             return Applied::Nothing;

@@ -331,7 +331,9 @@ impl Leader {
         if !env.is_held(Chore::Posts) {
             self.poster.tick(&core.state.nodes, env);
         }
-        for (run, receiver, bid) in self.balancer.tick(self.is_open(core, env), core, env) {
+        for (run, receiver, bid) in
+            self.balancer.tick(self.is_open(core, env), &mut self.proposals, core, env)
+        {
             self.courier.offer(run, receiver, Some(bid), &core.state.nodes, env);
         }
         if !env.is_held(Chore::Moves) && !self.proposals.is_backlog() {

@@ -49,6 +49,8 @@ pub struct Spot {
     pub rate: f32,
     /// Writes are arriving in its last leaf.
     pub is_edge: bool,
+    /// Where they will be arriving in a moment.
+    pub ahead: Option<Key>,
 }
 
 /// A group's requests, sorted into those that are concentrated and the rest.
@@ -109,7 +111,9 @@ impl Heat {
                 hits.iter().any(|hit| hit.age <= LATELY) && hits.iter().any(|hit| hit.age >= LONG_AGO);
             let is_edge = edges.binary_search(&&fences.high).is_ok();
             if lasts && hits.len() >= FEWEST_HITS && (is_edge || rate >= HOT_LEAF_SHARE * load.burden.rate) {
-                map.spots.push(Spot { fences, rate, is_edge });
+                let writes = hits.iter().filter(|hit| is_edge && hit.is_write).map(|hit| (hit.age, &hit.key));
+                let ahead = super::ahead::cut(writes.collect()).filter(|cut| fences.contains(cut));
+                map.spots.push(Spot { ahead, fences, rate, is_edge });
             } else {
                 map.diffuse.push((fences, rate));
             }

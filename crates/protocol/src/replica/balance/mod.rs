@@ -4,6 +4,7 @@
 //! which a depot's keys are arriving, and with them go the depot's future writes and most of its reads. Only
 //! a group that stays too busy or too full for all that hands over its lead, or copies runs of older leaves.
 
+mod ahead;
 mod heat;
 mod interior;
 mod plan;
@@ -20,6 +21,8 @@ use crate::admin::Chore;
 use crate::env::Env;
 use crate::load::{Bid, Load, Reason, Scale};
 use crate::ops::handoff::Run;
+use crate::ops::split::Split;
+use crate::ops::{Command, Proposals};
 use crate::roster::ROSTER_GROUP;
 use crate::state::{GroupState, Nodes};
 
@@ -96,7 +99,13 @@ impl Balancer {
     }
 
     /// Returns the offers to make now. `is_open` says that the group could take nodes itself.
-    pub fn tick(&mut self, is_open: bool, core: &mut Core, env: &mut Env) -> Vec<Offer> {
+    pub fn tick(
+        &mut self,
+        is_open: bool,
+        proposals: &mut Proposals,
+        core: &mut Core,
+        env: &mut Env,
+    ) -> Vec<Offer> {
         let (elapsed, window) = (env.now - self.window_began, env.limits.balance_window);
         if elapsed >= window && core.state.group() != ROSTER_GROUP {
             (self.window_began, self.intake_bytes) = (env.now, 0.0);
@@ -111,8 +120,18 @@ impl Balancer {
         // A run is out of service from when it is let go, so it must not have to wait for the disk then.
         // A cache that cannot hold all of it at once gets no more than half of a window to try.
         let is_due = env.now - self.window_began >= window / 2;
-        let ready: Vec<Offer> =
-            self.loading.extract_if(.., |(run, ..)| run.load(&mut core.state.nodes, env) || is_due).collect();
+        let ready: Vec<Offer> = self
+            .loading
+            .extract_if(.., |(run, ..)| {
+                match Split::at(&run.fences.low, &core.state.nodes).filter(|_| run.level == Level::LEAF) {
+                    Some(split) => {
+                        proposals.push(&Command::Split(split));
+                        false
+                    }
+                    None => run.load(&mut core.state.nodes, env) || is_due,
+                }
+            })
+            .collect();
         self.offered.extend(ready.iter().cloned());
         ready
     }

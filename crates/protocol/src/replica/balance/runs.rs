@@ -29,6 +29,9 @@ pub struct Candidate {
 /// The leaves that would take a spot's requests with them.
 pub fn of_spot(spot: &Spot, max_bytes: usize, nodes: &Nodes) -> Option<Fences> {
     let here = nodes.extent(Level::LEAF, top_of(&spot.fences))?.intersect(&spot.fences)?;
+    if let Some(cut) = spot.ahead.clone().filter(|cut| here.contains(cut)) {
+        return Some(Fences { low: cut, high: here.high });
+    }
     let most = if spot.is_edge { EDGE_LEAVES } else { RUN_LEAVES };
     let leaves = nodes.overlapping(Level::LEAF, &here).rev().take(most);
     let (fences, _) = gather(leaves, max_bytes, |_| true)?;
