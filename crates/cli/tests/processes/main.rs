@@ -4,6 +4,7 @@
 //! is removed when the test ends, however it ends.
 
 mod bad_input;
+mod balance;
 mod commands;
 mod drain;
 mod expiry;

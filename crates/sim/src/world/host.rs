@@ -215,6 +215,13 @@ impl World {
         }
     }
 
+    /// Work takes no time here, so it is the caller who says how busy a machine's thread has been.
+    pub fn tell_busy(&mut self, id: MachineId, share: f32) {
+        if let Some(process) = &mut self.host(id).process {
+            process.machine.handle_busy(share);
+        }
+    }
+
     pub(super) fn retire(&mut self, id: MachineId) {
         let now = self.now;
         if let Some(process) = &mut self.host(id).process {

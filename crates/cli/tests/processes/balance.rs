@@ -1,0 +1,103 @@
+//! Load and data spread by themselves, whether or not the load has edges. Only counts are judged.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use serde_json::Value;
+
+use crate::support::*;
+
+const SMALL_LEAVES: &str = "--leaf-records 16 --cache-mb 16";
+/// Longer than a leader's patience, and than the life of its samples.
+const QUIET: Duration = Duration::from_secs(5);
+
+/// The least and the greatest of the machines' figures, as multiples of their mean.
+fn spread(status: &Value, field: &str) -> (f64, f64) {
+    let each: Vec<f64> =
+        status["nodes"].as_array().unwrap().iter().map(|node| node[field].as_f64().unwrap()).collect();
+    let mean = (each.iter().sum::<f64>() / each.len() as f64).max(f64::MIN_POSITIVE);
+    each.iter().fold((f64::MAX, 0.0), |(least, most), one| (least.min(one / mean), most.max(one / mean)))
+}
+
+fn is_even(cluster: &Cluster, field: &str, least: f64, most: f64) -> bool {
+    let (min, max) = spread(&cluster.status(), field);
+    min >= least && max <= most
+}
+
+async fn until_moves_stop(cluster: &Cluster) {
+    let mut last = (cluster.counter("handoffs"), Instant::now());
+    until("nothing moves any more", || {
+        let moves = cluster.counter("handoffs");
+        if moves != last.0 {
+            last = (moves, Instant::now());
+        }
+        last.1.elapsed() >= QUIET
+    })
+    .await;
+}
+
+/// Puts them all into the first group.
+async fn import_unbalanced(cluster: &Cluster, count: usize) -> Records {
+    cluster.run("hold moves 1h").succeeds();
+    let records: Records = (0..count).map(|_| key(1)).map(|key| (key.clone(), value_of(&key))).collect();
+    put_all(&cluster.client().await, &records).await;
+    assert_eq!(cluster.counter("handoffs"), 0);
+    cluster.run("hold moves 0s").succeeds();
+    records
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cold_data_spreads_in_long_extents_and_the_index_follows() {
+    let cluster = Cluster::up(9, "--leaf-records 16 --cache-mb 1");
+    let records = import_unbalanced(&cluster, 60_000).await;
+    until("every machine has its share", || is_even(&cluster, "bytes", 0.7, 1.3)).await;
+    until_moves_stop(&cluster).await;
+
+    let status = cluster.status();
+    assert!(spread(&status, "interior_nodes").1 < 2.5, "the first group has kept the index: {status:#}");
+    // Two thirds must move. Much more would mean that leaves went back and forth.
+    let bytes: u64 = status["nodes"].as_array().unwrap().iter().map(|n| n["bytes"].as_u64().unwrap()).sum();
+    assert!(cluster.counter("handoff_bytes") < bytes / 3 * 2);
+    let (client, mut cursor, mut extents) = (cluster.client().await, Some(Bytes::from_static(&[0])), 0);
+    while let Some(key) = cursor {
+        let extent = client.locate(key).await.unwrap().route.fences;
+        (cursor, extents) = (extent.high.key().map(|high| Bytes::copy_from_slice(high)), extents + 1);
+    }
+    let leaves = cluster.converged().await["leaves"].as_u64().unwrap();
+    assert!(extents * 100 < leaves, "{leaves} leaves lie in {extents} extents");
+    assert_holds_exactly(&cluster, &records).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_of_data_that_never_changes_spread_over_the_leaders() {
+    // Every machine holds everything, so only the reads can be the reason for a move.
+    let cluster = Cluster::up(3, SMALL_LEAVES);
+    let (records, client) = (import_unbalanced(&cluster, 20_000).await, cluster.client().await);
+    let reader = tokio::spawn(async move {
+        let records: Vec<_> = records.into_iter().collect();
+        let scattered = (0..).map(|turn: usize| records[turn * 7919 % records.len()].clone());
+        let read = |(key, value)| {
+            let client = client.clone();
+            async move { assert_eq!(client.get(key).await.unwrap(), Some(value)) }
+        };
+        stream::iter(scattered).for_each_concurrent(8, read).await;
+    });
+    until("every machine serves its share", || reader.is_finished() || is_even(&cluster, "load", 0.6, 1.4))
+        .await;
+    assert!(!reader.is_finished(), "a read failed");
+    reader.abort();
+    until_moves_stop(&cluster).await;
+    cluster.converged().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_single_edge_goes_round_the_machines() {
+    let cluster = Cluster::up(9, SMALL_LEAVES);
+    let load = Load::start(&cluster, 16, 1).await;
+    load.advance(20_000).await;
+    until("every machine has its share", || is_even(&cluster, "bytes", 0.6, 1.3)).await;
+    assert_holds_exactly(&cluster, &load.finish().await).await;
+    until_moves_stop(&cluster).await;
+    assert!(is_even(&cluster, "bytes", 0.6, 1.3));
+}

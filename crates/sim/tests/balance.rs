@@ -1,0 +1,149 @@
+//! How well balancing does, by counts that no noisy neighbour can disturb. The seeds test that it is safe.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::MachineStatus;
+use rightlink_protocol::roster::Settings;
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, Ticket, World};
+use rightlink_wire::{Op, Write};
+
+const SECOND: Duration = Duration::from_secs(1);
+const REQUESTS_A_SECOND: u32 = 2000;
+const DEPOTS: usize = 60;
+
+/// Scanners at depots that are unevenly busy. Half of their requests insert, and half read a recent key.
+struct Floor {
+    world: World,
+    client: ClientNo,
+    rng: Rng,
+    /// Each depot as often as it is likely.
+    draws: Vec<usize>,
+    edges: [u32; DEPOTS],
+    in_flight: VecDeque<Ticket>,
+    /// Machines that take this share of a second for a thousand requests. The others never say.
+    costs: Vec<(MachineId, f32)>,
+}
+
+impl Floor {
+    fn new(machines: u32) -> Result<Floor, Violation> {
+        let settings = Settings { leaf_records: 64, ..Settings::default() };
+        let mut world = World::new(Setup { machines, settings, ..Setup::default() });
+        world.await_groups()?;
+        let client = world.add_client(ClientKind::Smart(world.machines()));
+        let (rng, draws, in_flight) = (Rng::with_seed(1), (0..DEPOTS).collect(), VecDeque::new());
+        Ok(Floor { world, client, rng, draws, edges: [0; DEPOTS], in_flight, costs: Vec::new() })
+    }
+
+    /// That depot gets 21% of the requests, the next half as many, and so on.
+    fn make_busiest(&mut self, depot: usize) {
+        self.draws = (0..DEPOTS).flat_map(|rank| vec![(depot + rank) % DEPOTS; 600 / (rank + 1)]).collect();
+    }
+
+    /// Returns the requests that each machine served, in the order of the machines.
+    fn work(&mut self, seconds: u32) -> Result<Vec<f64>, Violation> {
+        let served = |status: &MachineStatus| status.counters.reads + status.counters.writes;
+        let mut total = vec![0.0; self.each(served).len()];
+        for _ in 0..seconds {
+            let before = self.each(served);
+            (0..REQUESTS_A_SECOND).try_for_each(|_| self.request())?;
+            let second: Vec<f64> =
+                self.each(served).iter().zip(before).map(|(now, before)| now - before).collect();
+            for &(machine, cost) in &self.costs {
+                self.world
+                    .tell_busy(machine, (cost * second[machine.0 as usize - 1] as f32 / 1000.0).min(1.0));
+            }
+            total.iter_mut().zip(second).for_each(|(total, served)| *total += served);
+        }
+        Ok(total)
+    }
+
+    fn request(&mut self) -> Result<(), Violation> {
+        let (depot, is_insert) = (self.draws[self.rng.usize(..self.draws.len())], self.rng.bool());
+        self.edges[depot] += u32::from(is_insert);
+        let age = if is_insert { 0 } else { self.rng.u32(..=self.edges[depot].min(30)) };
+        let key = Bytes::from(format!("{depot:02}/{:06}", self.edges[depot] - age));
+        let put =
+            |key| Op::Write { id: None, write: Write::Put { key, value: Bytes::from_static(&[7; 100]) } };
+        let op = if is_insert { put(key) } else { Op::Get { key } };
+        self.in_flight.push_back(self.world.submit(self.client, op, 5 * SECOND));
+        while let Some(ended) = self.in_flight.front().and_then(|&ticket| self.world.take_ended(ticket)) {
+            ended.result.expect("balancing fails no request");
+            self.in_flight.pop_front();
+        }
+        self.world.run_for(SECOND / REQUESTS_A_SECOND)
+    }
+
+    /// For the machines that are up.
+    fn each(&self, figure: impl Fn(&MachineStatus) -> u64) -> Vec<f64> {
+        let running = self.world.machines().into_iter().filter_map(|id| self.world.machine(id));
+        running.map(|machine| figure(&machine.status()) as f64).collect()
+    }
+
+    fn moves(&self) -> f64 {
+        self.each(|status| status.counters.handoffs + status.counters.elections_won).iter().sum()
+    }
+}
+
+/// The greatest, as a multiple of the mean.
+fn peak(each: &[f64]) -> f64 {
+    each.iter().copied().fold(0.0, f64::max) * each.len() as f64 / each.iter().sum::<f64>()
+}
+
+#[test]
+fn a_steady_load_settles_and_stays() -> Result<(), Violation> {
+    let mut floor = Floor::new(6)?;
+    floor.work(12)?;
+    let moves = floor.moves();
+    let served = floor.work(10)?;
+    assert!(peak(&served) < 1.25, "{served:?}");
+    assert!(floor.moves() - moves <= 5.0, "{} more moves after {moves}", floor.moves() - moves);
+    floor.world.check_history()
+}
+
+#[test]
+fn balance_follows_the_busy_depot_and_data_stays_even() -> Result<(), Violation> {
+    let mut floor = Floor::new(12)?;
+    for depot in [0, 30] {
+        floor.make_busiest(depot);
+        floor.work(9)?;
+        // Alone, the busiest depot makes a machine 2.6 times as busy as the mean.
+        let served = floor.work(1)?;
+        assert!(peak(&served) < 2.6 * 1.2, "{served:?}");
+    }
+    floor.work(10)?;
+    let bytes = floor.each(|status| status.replicas.iter().map(|replica| replica.bytes).sum());
+    assert!(peak(&bytes) < 1.3, "{bytes:?}");
+
+    floor.world.run_for(10 * SECOND)?;
+    let moves = floor.moves();
+    floor.world.run_for(20 * SECOND)?;
+    assert_eq!(floor.moves(), moves, "an idle cluster is still moving things");
+    floor.world.check_history()
+}
+
+#[test]
+fn machines_that_inherit_a_dead_leaders_groups_pass_on_the_load() -> Result<(), Violation> {
+    let mut floor = Floor::new(6)?;
+    floor.work(10)?;
+    floor.world.inject(Fault::Crash(MachineId(1), Crash::Kill))?;
+    floor.work(8)?;
+    // Left alone, its two mates would each serve 1.25 times the mean.
+    let served = floor.work(4)?;
+    assert!(peak(&served) < 1.17, "{served:?}");
+    floor.world.check_history()
+}
+
+#[test]
+fn a_slow_machine_is_given_less() -> Result<(), Violation> {
+    let mut floor = Floor::new(3)?;
+    floor.costs = vec![(MachineId(1), 0.4), (MachineId(2), 1.6), (MachineId(3), 0.4)];
+    floor.work(20)?;
+    let served = floor.work(5)?;
+    assert!(served[1] < 0.6 * served[0].min(served[2]), "{served:?}");
+    floor.world.check_history()
+}
