@@ -28,6 +28,7 @@ pub enum Moment {
     WarmRunOffered,
     ColdRunOffered,
     InteriorOffered,
+    CutAhead,
     /// A leader hands over because a follower has more time.
     LeadShed,
     OfferAccepted,

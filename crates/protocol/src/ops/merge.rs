@@ -27,7 +27,7 @@ use crate::{Index, Moment, Time};
 const PATIENCE: Duration = Duration::from_secs(2);
 const TRY_AGAIN: Duration = Duration::from_millis(500);
 const NODES_A_TICK: usize = 256;
-/// Each leads to a handoff, which carries the group's write ids however small the node is.
+/// Each leads to a handoff, which costs two groups three log entries however small the node is.
 const PLEAS_A_TICK: usize = 2;
 
 /// A replica cannot tell whether a leaf on its disk is empty. So the leader looks, and names the entry that

@@ -17,7 +17,7 @@ pub mod write;
 
 use std::collections::BTreeMap;
 
-use rightlink_tree::{Fact, Fences, GroupId, Record};
+use rightlink_tree::{Fact, Fences, GroupId, Key, Record};
 use rightlink_wire::{Outcome, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +45,7 @@ pub enum Command<'a> {
         before: Stamp,
     },
     Split(split::Split),
+    Cut(Key),
     Merge(merge::Merge),
     Expire(expire::Expiry),
     Post(Vec<Fact>),
@@ -89,6 +90,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Split(split) => split.apply(at, &mut state.nodes),
         Command::Merge(merge) => merge.apply(at, &mut state.nodes),
         Command::Expire(expiry) => expiry.apply(at, &mut state.nodes),
+        Command::Cut(key) => split::cut(&key, at, &mut state.nodes),
         Command::Post(facts) => post::take(facts, at, &mut state.nodes),
         Command::Relink(fact) => post::relink(&fact, at, &mut state.nodes),
         Command::Told(duty, facts) => post::discharge(duty, &facts, at, &mut state.nodes),

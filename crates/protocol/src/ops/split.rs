@@ -23,14 +23,6 @@ pub struct Split {
 }
 
 impl Split {
-    /// `None` if a leaf begins at `cut` already, or none here covers it.
-    pub fn at(cut: &Key, nodes: &Nodes) -> Option<Split> {
-        let leaf = nodes
-            .serving(rightlink_tree::Level::LEAF, Point::At(cut))
-            .filter(|leaf| leaf.fences().low != *cut)?;
-        Some(Split { node: leaf.key(), version: leaf.header.version, cuts: vec![cut.clone()] })
-    }
-
     pub fn apply(self, at: Index, nodes: &mut Nodes) -> Applied {
         if nodes.get(&self.node).is_none_or(|node| node.leaving || node.header.version != self.version) {
             return Applied::Nothing;
@@ -41,6 +33,15 @@ impl Split {
             Some(_) => Applied::Reshaped(|counters| &mut counters.interior_splits),
         }
     }
+}
+
+/// Makes a leaf begin at `key`. It names no version, since a busy leaf splits faster than the log commits.
+pub fn cut(key: &Key, at: Index, nodes: &mut Nodes) -> Applied {
+    let leaf = nodes.serving(Level::LEAF, Point::At(key)).filter(|leaf| leaf.fences().low != *key);
+    let Some(leaf) = leaf.map(Node::key) else { return Applied::Nothing };
+    half_split(&leaf, std::slice::from_ref(key), at, nodes);
+    nodes.note(Moment::CutAhead);
+    Applied::Reshaped(|counters| &mut counters.leaf_splits)
 }
 
 pub fn half_split(key: &NodeKey, cuts: &[Key], at: Index, nodes: &mut Nodes) {

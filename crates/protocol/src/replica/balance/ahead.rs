@@ -1,22 +1,57 @@
-//! Cutting ahead of an edge, so that what moves is a range which nobody uses yet.
+//! Cutting ahead of an edge, so that what moves is a range which nobody uses yet, and no request waits.
 //!
-//! Keys are opaque, so they are read as fractions, and the edge is taken to go on at the pace that it had.
+//! Keys are opaque, so they are read as fractions, and the edge is taken to keep the pace that it had. A cut
+//! that falls short only moves a few live leaves. One that is too far ahead is made again a little later.
 
 use rightlink_tree::Key;
 
-/// In windows, from the middle of the last one. The cut and the handoff must be over by then.
+/// In windows, from the middle of the last one. The cut and the handoff should be over by then.
 const LEAD: f64 = 1.75;
+/// Of the eight bytes that are read as a number, so many come before the first that has changed.
+const CARRY_BYTES: usize = 3;
 
-/// `writes` are an edge's sampled keys, each with its age in windows.
+/// Where writes will be arriving in a moment, if they advance steadily. Each comes with its age in windows.
 pub fn cut(mut writes: Vec<(u32, &Key)>) -> Option<Key> {
     writes.sort();
     // The median, since a few keys are late or wrongly dated.
-    let mut medians = writes.chunk_by(|a, b| a.0 == b.0).map(|window| window[window.len() / 2]);
-    let ((new_age, new), (old_age, old)) = (medians.next()?, medians.next_back()?);
-    let shared = new.iter().zip(old.iter()).take_while(|(a, b)| a == b).count().saturating_sub(4);
-    let number =
-        |key: &Key| u128::from_be_bytes(std::array::from_fn(|at| *key.get(shared + at).unwrap_or(&0)));
-    let pace = number(new).checked_sub(number(old))? as f64 / f64::from(old_age - new_age);
-    let ahead = number(new).checked_add((pace * (LEAD + f64::from(new_age - 1))) as u128)?;
-    Some(Key::from(&[&new[..shared], &ahead.to_be_bytes()[..8]].concat()[..])).filter(|cut| cut > new)
+    let medians: Vec<_> = writes.chunk_by(|a, b| a.0 == b.0).map(|window| window[window.len() / 2]).collect();
+    let [(new_age, new), _, .., (old_age, old)] = medians[..] else { return None };
+    if !medians.is_sorted_by(|newer, older| newer.1 > older.1) {
+        return None;
+    }
+    let kept = new.iter().zip(old.iter()).take_while(|(a, b)| a == b).count().saturating_sub(CARRY_BYTES);
+    let number = |key: &Key| u64::from_be_bytes(std::array::from_fn(|at| *key.get(kept + at).unwrap_or(&0)));
+    let pace = (number(new) - number(old)) as f64 / f64::from(old_age - new_age);
+    let ahead = number(new).saturating_add((pace * (LEAD + f64::from(new_age - 1))) as u64);
+    Some(Key::from(&[&new[..kept], &ahead.to_be_bytes()].concat()[..])).filter(|cut| cut > new)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(micros: u64) -> Key {
+        Key::from(&[&7u32.to_be_bytes()[..], &micros.to_be_bytes(), b"parcel"].concat()[..])
+    }
+
+    /// The times written in each window, oldest first.
+    fn cut_after(windows: &[&[u64]]) -> Option<Key> {
+        let aged = windows.iter().rev().zip(1..);
+        let keys: Vec<_> =
+            aged.flat_map(|(times, age)| times.iter().map(move |&at| (age, key(at)))).collect();
+        cut(keys.iter().map(|(age, key)| (*age, key)).collect())
+    }
+
+    #[test]
+    fn the_cut_keeps_the_pace_whatever_stray_keys_arrive() {
+        let cut = cut_after(&[&[1000], &[5, 2000, 2001], &[2999, 3000, u64::MAX]]).unwrap();
+        assert!(key(4700) < cut && cut < key(4800), "{cut:?}");
+    }
+
+    #[test]
+    fn writes_that_stand_still_or_jump_about_have_no_ahead() {
+        assert_eq!(cut_after(&[&[1000], &[1000], &[1000]]), None);
+        assert_eq!(cut_after(&[&[1000], &[9000], &[3000]]), None);
+        assert_eq!(cut_after(&[&[3000], &[2000], &[1000]]), None);
+    }
 }

@@ -49,7 +49,7 @@ pub struct Spot {
     pub rate: f32,
     /// Writes are arriving in its last leaf.
     pub is_edge: bool,
-    /// Where they will be arriving in a moment.
+    /// Where they will be arriving in a moment, if they advance.
     pub ahead: Option<Key>,
 }
 
@@ -112,7 +112,7 @@ impl Heat {
             let is_edge = edges.binary_search(&&fences.high).is_ok();
             if lasts && hits.len() >= FEWEST_HITS && (is_edge || rate >= HOT_LEAF_SHARE * load.burden.rate) {
                 let writes = hits.iter().filter(|hit| is_edge && hit.is_write).map(|hit| (hit.age, &hit.key));
-                let ahead = super::ahead::cut(writes.collect()).filter(|cut| fences.contains(cut));
+                let ahead = super::ahead::cut(writes.collect());
                 map.spots.push(Spot { ahead, fences, rate, is_edge });
             } else {
                 map.diffuse.push((fences, rate));

@@ -1,7 +1,7 @@
 //! Balance. Each leader decides for itself what to give away, from the loads that gossip brings.
 //!
-//! Old leaves stay where they were written, if they can. What moves first is an *edge*: the few leaves at
-//! which a depot's keys are arriving, and with them go the depot's future writes and most of its reads. Only
+//! Old leaves stay where they were written, if they can. What moves first is an *edge*: the range that a
+//! depot's keys are about to reach, and with it go the depot's future writes and most of its reads. Only
 //! a group that stays too busy or too full for all that hands over its lead, or copies runs of older leaves.
 
 mod ahead;
@@ -21,7 +21,6 @@ use crate::admin::Chore;
 use crate::env::Env;
 use crate::load::{Bid, Load, Reason, Scale};
 use crate::ops::handoff::Run;
-use crate::ops::split::Split;
 use crate::ops::{Command, Proposals};
 use crate::roster::ROSTER_GROUP;
 use crate::state::{GroupState, Nodes};
@@ -30,8 +29,8 @@ use crate::state::{GroupState, Nodes};
 const SMOOTHING: f32 = 0.25;
 /// A group that is busier for no more windows than this may only be catching up after a stall.
 const BURST: u32 = 3;
-/// For how many windows a group is too busy, with no spot to give, before it looks for other relief. Until then the
-/// cause may be the reads that trail behind an edge which has left.
+/// For how many windows a group is too busy, with no spot to give, before it looks for other relief. Until
+/// then the cause may be the reads that trail behind an edge which has left.
 const PATIENCE: u32 = 10;
 /// For how many more it tries to hand over its lead, before it copies leaves.
 const LEAD_FIRST: u32 = 2;
@@ -46,8 +45,8 @@ pub struct Balancer {
     window_began: Time,
     heat: Heat,
     follower: Follower,
-    /// Chosen, and waiting for their pages.
-    loading: Vec<Offer>,
+    /// Chosen, and waiting for their cut or their pages.
+    preparing: Vec<Offer>,
     /// Made in this window.
     offered: Vec<Offer>,
     intake_bytes: f32,
@@ -64,7 +63,7 @@ impl Balancer {
             window_began: now,
             heat: Heat::new(),
             follower: Follower::new(),
-            loading: Vec::new(),
+            preparing: Vec::new(),
             offered: Vec::new(),
             intake_bytes: 0.0,
             busier_for: 0,
@@ -114,31 +113,27 @@ impl Balancer {
             if env.is_held(Chore::Moves) || env.is_held(Chore::Balance) {
                 self.stuck_for = 0;
             } else if core.state.ledger.handoffs.outgoing().is_empty() {
-                self.loading = self.plan(&core.state, env);
+                self.preparing = self.plan(&core.state, env);
+                let uncut = self.preparing.iter().filter(|(run, ..)| needs_cut(run, &core.state.nodes));
+                uncut.for_each(|(run, ..)| proposals.push(&Command::Cut(run.fences.low.clone())));
             }
         }
-        // A run is out of service from when it is let go, so it must not have to wait for the disk then.
+        self.take_prepared(&mut core.state.nodes, env)
+    }
+
+    /// A run is out of service from when it is let go, so it must not have to wait for the disk then.
+    fn take_prepared(&mut self, nodes: &mut Nodes, env: &mut Env) -> Vec<Offer> {
         // A cache that cannot hold all of it at once gets no more than half of a window to try.
-        let is_due = env.now - self.window_began >= window / 2;
-        let ready: Vec<Offer> = self
-            .loading
-            .extract_if(.., |(run, ..)| {
-                match Split::at(&run.fences.low, &core.state.nodes).filter(|_| run.level == Level::LEAF) {
-                    Some(split) => {
-                        proposals.push(&Command::Split(split));
-                        false
-                    }
-                    None => run.load(&mut core.state.nodes, env) || is_due,
-                }
-            })
-            .collect();
-        self.offered.extend(ready.iter().cloned());
-        ready
+        let is_due = env.now - self.window_began >= env.limits.balance_window / 2;
+        let is_prepared = |(run, ..): &mut Offer| !needs_cut(run, nodes) && (run.load(nodes, env) || is_due);
+        let prepared: Vec<Offer> = self.preparing.extract_if(.., is_prepared).collect();
+        self.offered.extend(prepared.iter().cloned());
+        prepared
     }
 
     /// What was offered was counted as gone.
     fn take_back_refused(&mut self, nodes: &Nodes, env: &mut Env) {
-        for (run, _, bid) in self.offered.drain(..).chain(self.loading.drain(..)) {
+        for (run, _, bid) in self.offered.drain(..).chain(self.preparing.drain(..)) {
             if nodes.serves(run.level, top_of(&run.fences)) {
                 env.loads.shift(nodes.group(), bid.rate, 0.0);
             }
@@ -187,4 +182,10 @@ fn report(measured: f32, is_open: bool, core: &Core, env: &mut Env) {
     env.loads.put(load);
     env.gauge.burden.rate = env.loads.rate_of(env.me);
     env.loads.put(Load { burden: env.gauge.burden, ..load });
+}
+
+fn needs_cut(run: &Run, nodes: &Nodes) -> bool {
+    nodes
+        .serving(run.level, Point::At(&run.fences.low))
+        .is_some_and(|node| node.fences().low != run.fences.low)
 }

@@ -8,8 +8,6 @@ use rightlink_tree::{Fences, GroupId, Level, Point};
 use super::heat::{HeatMap, Spot, top_of};
 use crate::state::{GroupState, Node, Nodes};
 
-/// Scanners' clocks differ, so writes land a little behind an edge too.
-const EDGE_LEAVES: usize = 3;
 /// Bounds the facts that one move has to post, when leaves are tiny.
 const RUN_LEAVES: usize = 512;
 /// How many places are considered for one move.
@@ -26,16 +24,17 @@ pub struct Candidate {
     pub neighbour: Option<GroupId>,
 }
 
-/// The leaves that would take a spot's requests with them.
+/// The keys that would take a spot's requests with them: what lies ahead if it advances, or else all of it.
 pub fn of_spot(spot: &Spot, max_bytes: usize, nodes: &Nodes) -> Option<Fences> {
     let here = nodes.extent(Level::LEAF, top_of(&spot.fences))?.intersect(&spot.fences)?;
-    if let Some(cut) = spot.ahead.clone().filter(|cut| here.contains(cut)) {
-        return Some(Fences { low: cut, high: here.high });
+    match &spot.ahead {
+        // If the cut is not here, the edge is about to leave by itself.
+        Some(cut) => here.contains(cut).then(|| Fences { low: cut.clone(), high: here.high }),
+        None => {
+            let leaves = nodes.overlapping(Level::LEAF, &here).take(RUN_LEAVES);
+            gather(leaves, max_bytes, |_| true).map(|(run, _)| run).filter(|run| run.encloses(&here))
+        }
     }
-    let most = if spot.is_edge { EDGE_LEAVES } else { RUN_LEAVES };
-    let leaves = nodes.overlapping(Level::LEAF, &here).rev().take(most);
-    let (fences, _) = gather(leaves, max_bytes, |_| true)?;
-    (spot.is_edge || fences.encloses(&here)).then_some(fences)
 }
 
 /// Finds runs that keep clear of the spots.
