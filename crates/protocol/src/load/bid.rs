@@ -6,21 +6,22 @@ use serde::{Deserialize, Serialize};
 use super::{Load, Loads};
 use crate::roster::Settings;
 
-/// A move must leave the receiver under less than this part of the pressure that the giver is under now.
-/// So each lowers the greater of two pressures by a clear step, and none invites the move back.
-const GAIN: f32 = 0.85;
+/// A move must leave the receiver under less strain than the giver is under now, by this part of it.
+/// So each lowers the greater of two strains by a clear step, and none invites the move back.
+const GAIN: f32 = 0.15;
 /// Rates are counts, and may be off by this many times their square root.
 const NOISE: f32 = 3.0;
-/// A group's own rate counts a little beside its machine's, so that one failover does not shift it all.
-const GROUP_WEIGHT: f32 = 0.5;
+/// One machine's groups are kept within about this factor of each other, so that if it fails, its load does
+/// not all fall on one successor. That is worth moving an edge for, but not copying leaves.
+const LOPSIDED: f32 = 2.0;
 /// An edge with more than this many times a machine's mean rate fills whichever disks it is on.
 const HEAVY: f32 = 1.2;
 /// Fullness, as a multiple of the mean: at which a heavy edge moves on, and beyond which cold data moves.
 const FILLED: f32 = 1.1;
-const OVERFULL: f32 = 1.2;
+const OVERFULL: f32 = 1.15;
 const UNDERFULL: f32 = 0.8;
 /// Differences of fewer leaves than this do not count as one machine being fuller.
-const SLACK_LEAVES: usize = 4;
+const SLACK_LEAVES: usize = 2;
 /// Cold data stays if the excess is no more than a machine takes in during so many seconds.
 const OUTGROWN_IN: f32 = 2.0;
 
@@ -47,8 +48,8 @@ pub struct Bid {
 }
 
 impl Load {
-    pub fn pressure(&self) -> f32 {
-        self.burden.strain_with(GROUP_WEIGHT * self.rate)
+    pub fn strain(&self) -> f32 {
+        self.burden.strain_with(0.0)
     }
 }
 
@@ -74,13 +75,12 @@ impl Scale {
     pub fn favours(&self, bid: &Bid, receiver: &Load) -> bool {
         let giver = &bid.giver;
         let is_favoured = match bid.reason {
+            Reason::Busier if receiver.leader == giver.leader => {
+                bid.bytes == 0.0 && is_clear_gain(giver.rate, LOPSIDED * (receiver.rate + bid.rate))
+            }
             Reason::Busier => {
-                let mut after = receiver.shifted(bid.rate, 0.0);
-                if receiver.leader == giver.leader {
-                    after.burden = giver.burden;
-                }
-                giver.pressure() > self.machine_rate
-                    && is_clear_gain(giver.pressure(), after.pressure())
+                giver.strain() > self.machine_rate
+                    && is_clear_gain(giver.strain(), receiver.burden.strain_with(bid.rate))
                     && !(self.is_heavy(bid.rate) && self.is_filled(receiver))
             }
             Reason::Filled => {
@@ -115,9 +115,9 @@ impl Scale {
     }
 }
 
-/// Whether it is worth relieving a machine under pressure `before` by putting another under `after`.
+/// Whether it is worth relieving a machine under strain `before` by putting another under `after`.
 pub fn is_clear_gain(before: f32, after: f32) -> bool {
-    after < GAIN * before - NOISE * before.sqrt()
+    before - after > (GAIN * before).hypot(NOISE * before.sqrt())
 }
 
 #[cfg(test)]
@@ -167,6 +167,6 @@ mod tests {
     fn cold_data_moves_only_from_the_overfull_or_to_the_underfull() {
         let moves =
             |from: f32, to: f32| favours(Reason::Fuller, load(1, 0.0, from * GB), 0.0, load(2, 0.0, to * GB));
-        assert_eq!([moves(1.15, 0.85), moves(1.25, 0.95), moves(1.02, 0.5)], [false, true, true]);
+        assert_eq!([moves(1.12, 0.85), moves(1.25, 0.95), moves(1.02, 0.5)], [false, true, true]);
     }
 }

@@ -12,6 +12,8 @@ use crate::ops::handoff::Run;
 use crate::state::GroupState;
 
 const SPOTS_A_WINDOW: usize = 12;
+/// Of one machine's groups, whose reports differ a little in age, the less busy one is chosen.
+const TIE_BREAK: f32 = 0.2;
 
 /// Each offer is entered in the known loads at once, so that the next one allows for it.
 pub struct Planner<'a> {
@@ -104,18 +106,18 @@ impl Planner<'_> {
 
     fn best_receiver(&self, bid: &Bid) -> Option<Load> {
         let cost = |load: &Load| match bid.reason {
-            Reason::Busier => load.shifted(bid.rate, 0.0).pressure(),
+            Reason::Busier => load.burden.strain_with(bid.rate) + TIE_BREAK * load.rate,
             _ => load.fullness,
         };
         let willing = self.env.loads.iter().filter(|load| self.scale.favours(bid, load));
-        willing.min_by(|a, b| cost(a).total_cmp(&cost(b)).then(a.pressure().total_cmp(&b.pressure())))
+        willing.min_by(|a, b| cost(a).total_cmp(&cost(b)).then(a.strain().total_cmp(&b.strain())))
     }
 
     /// The requests a second that would make this machine as busy as the best receiver.
     fn surplus(&self) -> f32 {
         let Some(receiver) = self.best_receiver(&self.bid(Reason::Busier, 0.0, 0)) else { return 0.0 };
         let own = self.own();
-        (own.pressure() - receiver.pressure()) / (own.burden.handicap + receiver.burden.handicap) / 1.5
+        (own.strain() - receiver.strain()) / (own.burden.handicap + receiver.burden.handicap)
     }
 
     /// Leaves room for a run to grow before it is let go.
