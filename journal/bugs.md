@@ -150,3 +150,14 @@ Fix: finding damage starts a pass of the scrub at once.
 
 A parent that was read at both ends of its move put the list of children out of order, and a child was compared with
 an entry that it did not overlap. Found by seed 14194. Fix: the overlap is tested.
+
+## The parents of one wide leaf stopped merging
+
+- **Symptom.** After everything was deleted, one leaf was left, under dozens of interior nodes that stayed for good.
+- **Found by** the simulator's last act under retention, seed 984.
+- **Cause.** A wide fact is posted in pieces, one to each parent. If two parents merged between two pieces, the result held
+  both as separate facts, and so never counted as down to one child.
+- **Fix.** A node whose facts all name the same version and group counts as having one child, and a merge joins them.
+
+Seeds 249 and 1124 then failed in the same words, by a fault of the act: it cleared the tree while puts were still on their
+way. It now waits for them. Seed 604 was `check` comparing facts about different keys after it had read a node in two homes.
