@@ -31,6 +31,11 @@ impl Health {
         }
     }
 
+    /// Worse than unfit: it is holding up its groups at this moment.
+    pub fn is_ailing(&self, now: Time) -> bool {
+        self.disk_full || self.retiring || self.late_since.is_some_and(|since| now - since >= SLOW)
+    }
+
     pub fn is_fit(&self, now: Time) -> bool {
         !self.disk_full && !self.retiring && now >= self.distrusted_until
     }

@@ -224,7 +224,7 @@ impl Scrub {
             return;
         }
         if self.began.is_none() {
-            self.is_alarmed = false;
+            (self.is_alarmed, self.rest_until) = (false, env.now);
         }
         let began = *self.began.get_or_insert(env.now);
         let rest = Fences::new(&self.next, None);

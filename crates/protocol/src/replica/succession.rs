@@ -103,8 +103,11 @@ fn relief(core: &Core, env: &Env) -> Option<MachineId> {
 
 fn can_succeed(member: MachineId, core: &Core, env: &Env) -> bool {
     let consensus = &core.consensus;
+    // A mate whose disk was slow a while ago is still better than a leader whose disk is slow now.
+    let is_better =
+        |mate: &super::Standing| mate.fit_to_lead || (env.health.is_ailing(env.now) && !mate.ailing);
     let willing =
-        |mate: &super::Standing| mate.ability == Ability::Proven && (mate.fit_to_lead || env.health.retiring);
+        |mate: &super::Standing| mate.ability == Ability::Proven && (is_better(mate) || env.health.retiring);
     consensus.membership().voters.contains(&member)
         && core.mates.live(member, env).is_some_and(willing)
         && consensus.matched(member).0 + NEAR >= consensus.last().index.0
