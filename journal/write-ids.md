@@ -15,8 +15,8 @@ would pass through the checkpoints. And a scanner that has been idle for 30 seco
 With the third, memory follows the number of clients and their writes in flight, not the rate. So a group can afford to remember for
 ten minutes. Splits need do nothing, since they stay in the group.
 
-**What it costs.** A handoff carries the giver's whole table, about 30 bytes a client, because the table does not say which leaf an id
-belongs to.
+**What it costs.** The table does not say which leaf an id belongs to, so at first a handoff carried all of it, about 30 bytes a client.
+Now each entry has bounds on the keys written, and most stay behind: see [balance](balance.md).
 
 **Stamps** come from a clock that machines keep among themselves, each running on its monotonic clock and jumping to the highest
 reading that it hears. We first thought of the time of day. One machine set to next year would then raise every floor, and every write
