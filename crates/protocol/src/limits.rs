@@ -32,6 +32,11 @@ pub struct Limits {
     pub balance_window: Duration,
     /// Copying leaves is not worth it for fewer requests a second than this.
     pub warm_rate: f32,
+    /// How long a retiring group stays once it is empty: for its forwarding facts, and for handoffs that it had
+    /// agreed to take.
+    pub linger: Duration,
+    /// A new group that is not whole by then has probably lost its founder, and nobody else can begin it.
+    pub stillborn_after: Duration,
 }
 
 impl Default for Limits {
@@ -52,6 +57,8 @@ impl Default for Limits {
             shortest_scrub_rest: Duration::from_secs(60),
             balance_window: Duration::from_millis(250),
             warm_rate: 100.0,
+            linger: Duration::from_secs(2),
+            stillborn_after: Duration::from_secs(15),
         }
     }
 }

@@ -83,4 +83,13 @@ pub enum Moment {
     ProvenByWord,
     ProvenAfterLoss,
     Vouched,
+
+    ReplacementAsked,
+    ReplicaDropped,
+    GroupAbandoned,
+    Sealed,
+    GroupForgotten,
+    /// A run had been let go of towards a group that was then removed.
+    RunTakenBack,
+    RemovedGroupPassed,
 }

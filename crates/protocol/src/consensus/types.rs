@@ -27,6 +27,8 @@ pub struct Membership {
     pub generation: u64,
     /// The roster that the last change followed. A leader with an older one must not undo it.
     pub roster_edition: u64,
+    /// It only repeats the one before, to close a move.
+    pub is_closing: bool,
 }
 
 impl Membership {

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use rightlink_tree::{Fact, GroupId, Level, Point};
 use rightlink_wire::Op;
 
-use crate::MachineId;
 use crate::consensus::Membership;
 use crate::env::Env;
 use crate::message::Message;
@@ -17,6 +16,7 @@ use crate::replica::{Replica, Standing};
 use crate::roster::{FIRST_EDITION, ROSTER_GROUP, Roster};
 use crate::state::Nodes;
 use crate::storage::DiskRequest;
+use crate::{MachineId, Moment};
 
 pub struct Replicas {
     by_group: BTreeMap<GroupId, Replica>,
@@ -179,6 +179,7 @@ impl Replicas {
             let replica = self.by_group.remove(&group).expect("just seen");
             env.log.append(&LogRecord::Dropped { group });
             self.checkpoints.remove_group(replica.into_state().nodes);
+            env.moments |= Moment::ReplicaDropped;
             self.dropped.insert(group);
             self.dropped.retain(|&group| !env.roster.has_removed_group(group));
         }

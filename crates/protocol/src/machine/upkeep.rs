@@ -11,11 +11,9 @@ use super::replicas::Replicas;
 use crate::env::Env;
 use crate::query::Outlook;
 use crate::roster::{Amendment, Change, ROSTER_GROUP, Roster, Stage};
-use crate::{Time, gossip};
+use crate::{Moment, Time, gossip};
 
 const REPEAT: Duration = Duration::from_millis(250);
-/// A group that is not whole by now has probably lost its founder, and nobody else can begin it.
-const STILLBORN_AFTER: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
 pub struct Upkeep {
@@ -61,7 +59,8 @@ impl Upkeep {
         let since = |group| self.unborn_since.get(&group).copied().unwrap_or(env.now);
         self.unborn_since = unborn.map(|(&group, _)| (group, since(group))).collect();
         for (&group, &since) in &self.unborn_since {
-            if env.now - since >= STILLBORN_AFTER {
+            if env.now - since >= env.limits.stillborn_after {
+                env.moments |= Moment::GroupAbandoned;
                 env.petition(Change::Abandon(group));
             }
         }

@@ -25,7 +25,7 @@ use crate::admin::Chore;
 use crate::env::Env;
 use crate::roster::Stage;
 use crate::state::{GroupState, HandoffNumber, Nodes, Outgoing};
-use crate::{Index, Time};
+use crate::{Index, Moment, Time};
 
 /// A run is this part of the largest allowed, since requests for it wait and there is no hurry.
 const RUN_FRACTION: usize = 8;
@@ -37,20 +37,23 @@ const OFFER_PATIENCE: Duration = Duration::from_millis(150);
 /// One heir gets all the runs for this long, so that neighbours mostly stay together.
 const HEIR_TURN: Duration = Duration::from_millis(500);
 const HEIRS_COMPARED: usize = 8;
-/// An empty group stays this long, for its forwarding facts and for handoffs that it had agreed to take.
-const LINGER: Duration = Duration::from_secs(2);
 const REPEAT: Duration = Duration::from_millis(250);
 
 pub fn seal(cleared: &BTreeMap<GroupId, HandoffNumber>, state: &mut GroupState) -> Applied {
     if state.nodes.iter().next().is_none() {
         state.ledger.handoffs.seal(cleared);
     }
+    if state.ledger.handoffs.is_sealed() {
+        state.nodes.note(Moment::Sealed);
+    }
     Applied::Nothing
 }
 
 /// The roster of this edition no longer lists `gone`.
 pub fn forget(gone: GroupId, edition: u64, at: Index, state: &mut GroupState) -> Applied {
+    state.nodes.note(Moment::GroupForgotten);
     for Outgoing { forwarding, .. } in state.ledger.handoffs.forget(gone, edition) {
+        state.nodes.note(Moment::RunTakenBack);
         let nodes = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
         handoff::settle_in(nodes, &forwarding, at, &mut state.nodes);
     }
@@ -103,7 +106,10 @@ impl Executor {
             env.doubt_if_silent(giver, 2 * REPEAT);
             handoff::send(state.group(), giver, HandoffMessage::Closing, env);
         }
-        if owing.is_empty() && env.now - empty_since >= LINGER && !state.ledger.handoffs.is_sealed() {
+        if owing.is_empty()
+            && env.now - empty_since >= env.limits.linger
+            && !state.ledger.handoffs.is_sealed()
+        {
             proposals.push(&Command::Seal(self.cleared.clone()));
         }
     }

@@ -2,6 +2,11 @@
 //!
 //! A newcomer joins as a learner, and votes only once it is proven and has caught up. Nobody leaves until
 //! everyone who should be a voter is one, so a group never has fewer copies than it had.
+//!
+//! A last entry that changes nobody closes the move, and only then is the roster told. That entry brings to a
+//! majority's disks the news that the removal is committed, or after a power cut they would await the word of a
+//! machine that has since left for good. It also bears the roster's edition, so that a later leader with an older
+//! roster cannot take up a move that was called off.
 
 use super::{Ability, Core};
 use crate::consensus::{Membership, Payload};
@@ -20,7 +25,8 @@ pub fn is_whole(core: &Core, env: &Env) -> bool {
 /// The edition that the group has caught up with, if the roster is waiting to hear that.
 pub fn newly_settled(core: &Core, env: &Env) -> Option<u64> {
     let (entry, present) = (env.roster.groups.get(&core.state.group())?, core.consensus.membership());
-    let is_exact = is_whole(core, env) && present.members().count() == entry.members.len();
+    let is_exact =
+        present.is_closing && is_whole(core, env) && present.members().count() == entry.members.len();
     (is_exact && present.roster_edition >= entry.reseating.as_ref()?.edition).then_some(env.roster.edition)
 }
 
@@ -41,7 +47,7 @@ pub fn follow_roster(core: &mut Core, env: &mut Env) {
 }
 
 fn next_step(listed: &[MachineId], core: &Core, env: &Env) -> Option<Membership> {
-    let mut next = core.consensus.membership().clone();
+    let mut next = Membership { is_closing: false, ..core.consensus.membership().clone() };
     let is_ready = |member| {
         let proven = core.mates.live(member, env).is_some_and(|mate| mate.ability == Ability::Proven);
         member == env.me
@@ -54,10 +60,9 @@ fn next_step(listed: &[MachineId], core: &Core, env: &Env) -> Option<Membership>
     } else if let Some(ready) = next.learners.iter().position(|&learner| is_ready(learner)) {
         next.voters.push(next.learners.remove(ready));
     } else if next.learners.is_empty() && next.voters.len() == listed.len() {
-        // A move that was called off changes no voter. Log its edition all the same, or a later leader with an
-        // older roster could take the move up again after the roster has been told that all is settled.
         let reseating = env.roster.groups.get(&core.state.group())?.reseating.as_ref();
-        reseating.filter(|reseating| reseating.edition > next.roster_edition)?;
+        reseating.filter(|_| newly_settled(core, env).is_none())?;
+        next.is_closing = true;
     } else if next.learners.is_empty() {
         // A leader that is to leave hands over first, and its successor removes it.
         let leaver = next.voters.iter().position(|&voter| !listed.contains(&voter) && voter != env.me)?;

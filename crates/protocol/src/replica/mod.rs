@@ -295,7 +295,7 @@ impl Replica {
     pub fn poll(&mut self, env: &mut Env) {
         if !self.intake.is_installing() {
             self.proof.poll(&mut self.core, env);
-            if self.is_proven() {
+            if self.is_proven() && !env.roster.has_removed_group(self.core.state.group()) {
                 self.election.poll(&mut self.core, env);
             }
         }

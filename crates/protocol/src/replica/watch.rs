@@ -8,7 +8,7 @@ use std::time::Duration;
 use super::{Core, membership};
 use crate::env::Env;
 use crate::roster::Change;
-use crate::{MachineId, Time};
+use crate::{MachineId, Moment, Time};
 
 /// A report is made again until the roster shows it.
 const REPEAT: Duration = Duration::from_millis(250);
@@ -43,6 +43,9 @@ impl Watch {
         if env.now >= self.report_at {
             for change in self.news(core, env) {
                 self.report_at = env.now + REPEAT;
+                if matches!(change, Change::Replace { .. }) {
+                    env.moments |= Moment::ReplacementAsked;
+                }
                 env.petition(change);
             }
         }

@@ -6,7 +6,7 @@ use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::{GroupEntry, MachineEntry, Roster, Settings};
-use crate::MachineId;
+use crate::{MachineId, Start};
 
 /// A machine that is further behind than this many changed entries gets the whole roster.
 const CHANGES_KEPT: usize = 1024;
@@ -33,6 +33,7 @@ pub struct Amendment {
     edition: u64,
     settings: Settings,
     next: (MachineId, GroupId),
+    departed: Vec<Start>,
     changes: Vec<(u64, Subject)>,
     machines: Vec<(MachineId, Option<MachineEntry>)>,
     groups: Vec<(GroupId, Option<GroupEntry>)>,
@@ -72,16 +73,26 @@ impl Roster {
             }
         }
         let (settings, next) = (self.settings.clone(), (self.next_machine, self.next_group));
-        Some(Amendment { since, edition: self.edition, settings, next, changes, machines, groups })
+        Some(Amendment {
+            since,
+            edition: self.edition,
+            settings,
+            next,
+            departed: self.departed.clone(),
+            changes,
+            machines,
+            groups,
+        })
     }
 
     /// Returns whether the amendment was news, and fitted this edition.
     pub(crate) fn amend(&mut self, amendment: Amendment) -> bool {
-        let Amendment { since, edition, settings, next, changes, machines, groups } = amendment;
+        let Amendment { since, edition, settings, next, departed, changes, machines, groups } = amendment;
         if !(since..edition).contains(&self.edition) {
             return false;
         }
         self.history.extend(changes.into_iter().filter(|&(edition, _)| edition > self.edition));
+        self.departed = departed;
         overwrite(&mut self.machines, machines);
         overwrite(&mut self.groups, groups);
         (self.edition, self.settings, (self.next_machine, self.next_group)) = (edition, settings, next);

@@ -11,6 +11,7 @@ use super::{FIRST_GROUP, GROUPS_LED_BY_EACH, REPLICAS, Roster, Stage};
 use crate::MachineId;
 
 const MOST_MOVES: usize = 32;
+const DEPARTED_KEPT: usize = 8;
 
 pub fn begin(roster: &mut Roster, machine: MachineId) -> Result<(), String> {
     let left =
@@ -75,5 +76,10 @@ pub fn vacate(roster: &mut Roster) {
 pub fn remove_vacant(roster: &mut Roster) {
     let holders = roster.groups.values().flat_map(|entry| entry.holders());
     let needed: BTreeSet<_> = holders.filter(|&machine| roster.is_draining(machine)).collect();
-    roster.machines.retain(|machine, entry| !entry.draining || needed.contains(machine));
+    roster.machines.retain(|machine, entry| {
+        let is_vacant = entry.draining && !needed.contains(machine);
+        roster.departed.extend(is_vacant.then_some(entry.joined_as));
+        !is_vacant
+    });
+    roster.departed.drain(..roster.departed.len().saturating_sub(DEPARTED_KEPT));
 }

@@ -22,7 +22,7 @@ const ZONES_TRIED: usize = 8;
 const MOST_SEATS: usize = GROUPS_LED_BY_EACH * REPLICAS * 3 / 2;
 
 pub fn admit(roster: &mut Roster, applicant: &Applicant) {
-    if roster.machine_at(&applicant.address).is_none() {
+    if roster.machine_at(&applicant.address).is_none() && !roster.departed.contains(&applicant.start) {
         let machine = roster.next_machine;
         roster.next_machine.0 += 1;
         roster.machines.insert(machine, MachineEntry::of(applicant));

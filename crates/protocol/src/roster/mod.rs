@@ -58,6 +58,8 @@ pub struct Roster {
     /// No number is used twice, so a lower one that is not listed has been removed for good.
     next_machine: MachineId,
     next_group: GroupId,
+    /// How the last few machines to be removed had joined, so that a late copy of that request admits nobody.
+    departed: Vec<Start>,
     history: History,
 }
 
@@ -109,6 +111,7 @@ pub struct MachineEntry {
     pub missing: bool,
     /// It is to be removed once it is in no group.
     pub draining: bool,
+    joined_as: Start,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -158,8 +161,8 @@ impl GroupEntry {
 
 impl MachineEntry {
     fn of(applicant: &Applicant) -> MachineEntry {
-        let Applicant { address, zone, .. } = applicant.clone();
-        MachineEntry { address, zone, missing: false, draining: false }
+        let Applicant { address, zone, start } = applicant.clone();
+        MachineEntry { address, zone, missing: false, draining: false, joined_as: start }
     }
 
     /// Whether it may be given a seat.
@@ -188,6 +191,7 @@ impl Roster {
             next_group: GroupId(groups.len() as u32),
             machines,
             groups,
+            departed: Vec::new(),
             history: History::default(),
         }
     }

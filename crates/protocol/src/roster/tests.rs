@@ -166,6 +166,8 @@ fn one_machine_grows_to_thirty_and_shrinks_to_five() {
     roster.apply(Change::Drain(MachineId(30)));
     settle(&mut roster);
     roster.apply(Change::Join(applicant(30, 3)));
+    assert_eq!(roster.machine_at("host30:1"), None, "that was a late copy of its first request");
+    roster.apply(Change::Join(Applicant { start: Start(99), ..applicant(30, 3) }));
     assert_eq!(roster.machine_at("host30:1"), Some(MachineId(31)));
     assert_eq!(roster.groups.keys().last(), Some(&GroupId(62)));
 }

@@ -148,6 +148,7 @@ impl Search {
         // A group is removed only once all its nodes have left, so it would have answered "not here".
         while let Some(stale) = lead.take_if(|lead| guide.env.roster.has_removed_group(lead.group)) {
             guide.env.counters.moves_up += 1;
+            guide.env.moments |= Moment::RemovedGroupPassed;
             self.trail.spend(&stale);
             lead = self.trail.lead(level, guide.copies.root_level(), known);
         }

@@ -7,6 +7,7 @@ mod plan;
 mod plot;
 mod probe;
 mod turnover;
+mod upkeep;
 mod workload;
 
 use std::time::Duration;
@@ -17,6 +18,7 @@ use rightlink_protocol::admin::Chore;
 use self::nemesis::Nemesis;
 pub use self::plan::{Plan, Theme};
 use self::plot::Plot;
+use self::upkeep::Upkeep;
 pub use self::workload::{Mix, Workload};
 use crate::world::{Coverage, Crash, Detail, Fault, Injury, World};
 use crate::{Violation, catch_panic};
@@ -51,14 +53,16 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
     world.await_groups()?;
     let mut workload = Workload::new(plan.mix.clone(), world, rng.fork());
     let mut nemesis = Nemesis::new(plan, &workload, rng.fork());
+    let mut upkeep = Upkeep::new(plan);
     let end = world.now() + plan.length;
     while world.now() < end {
         workload.step(world)?;
         nemesis.step(world)?;
+        upkeep.as_mut().map_or(Ok(()), |upkeep| upkeep.step(world))?;
     }
     nemesis.finish(world)?;
     match plan.theme {
-        Theme::Faults => {}
+        Theme::Faults => upkeep.map_or(Ok(()), |upkeep| upkeep.finish(world, &mut workload))?,
         Theme::Outage => outage::stage(world, &mut workload, rng)?,
         Theme::BeyondPromise => {
             workload.run_for(AFTERMATH, world)?;

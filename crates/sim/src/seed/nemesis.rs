@@ -6,6 +6,7 @@ use std::time::Duration;
 use enumset::{EnumSet, EnumSetType};
 use fastrand::Rng;
 use rightlink_protocol::admin::{AdminRequest, Chore};
+use rightlink_protocol::roster::GroupEntry;
 use rightlink_protocol::{MachineId, Moment, Time};
 
 use super::{CRASHES, INJURIES, Plan, Theme, Workload, millis, pick, roughly};
@@ -237,8 +238,9 @@ impl Nemesis {
     /// The promise is that each group survives one forgetful disk at a time, if it has another.
     fn may_injure(&self, victim: MachineId, world: &World) -> bool {
         let shares_group = |other: &MachineId| {
-            let mut groups = world.roster().groups.values().map(|entry| &entry.members);
-            *other != victim && groups.any(|members| members.contains(&victim) && members.contains(other))
+            let mut groups = world.roster().groups.values();
+            let has = |entry: &GroupEntry, machine| entry.holders().any(|holder| holder == machine);
+            *other != victim && groups.any(|entry| has(entry, victim) && has(entry, *other))
         };
         self.plan.theme == Theme::BeyondPromise
             || (has_company(victim, world) && !self.injured.iter().any(shares_group))

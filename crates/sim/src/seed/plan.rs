@@ -11,7 +11,7 @@ use rightlink_protocol::Limits;
 use rightlink_protocol::roster::Settings;
 
 use super::nemesis::Mischief;
-use super::{Mix, millis, pick};
+use super::{Mix, millis, pick, upkeep};
 use crate::world::{Detail, Setup};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +35,8 @@ pub struct Plan {
     pub fault_span: Duration,
     /// For how long faults go on.
     pub length: Duration,
+    /// Whether machines are also replaced and drained.
+    pub upkeep: bool,
 }
 
 impl Plan {
@@ -52,9 +54,17 @@ impl Plan {
             mischief |= Mischief::LoseDisk;
         }
         let length = if rng.u8(..50) == 0 { 20_000 } else { pick(&[1500, 2500, 4000], rng) };
+        let mut setup = draw_setup(machines, rng);
+        // An outage is staged against groups that keep their members.
+        let upkeep = theme != Outage && setup.seed.is_multiple_of(3);
+        if upkeep {
+            let mut own_rng = Rng::with_seed(setup.seed / 3);
+            upkeep::hurry(&mut setup, &mut own_rng);
+        }
         Plan {
             theme,
-            setup: draw_setup(machines, rng),
+            setup,
+            upkeep,
             mix: Mix::draw(rng),
             mischief,
             fault_gap: millis(&[60, 150, 300, 600], rng),
@@ -103,5 +113,6 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         shortest_scrub_rest: millis(&[300, 1500], rng),
         balance_window: millis(&[50, 50, 250], rng),
         warm_rate: 1.0,
+        ..real
     }
 }

@@ -138,7 +138,7 @@ impl World {
     /// Whether the machine has every replica that it should, each proven on its disk, and no damaged page.
     pub fn has_recovered(&self, id: MachineId) -> bool {
         let host = &self.hosts[&id];
-        let Some((machine, mark)) = host.machine().zip(host.disk.mark.as_ref()) else { return false };
+        let Some((machine, mark)) = host.machine().zip(host.disk.mark.as_ref()) else { return host.has_left };
         let listed = self.roster().groups.iter().filter(|(_, entry)| entry.members.contains(&id));
         let held = machine.status().replicas.into_iter().map(|replica| replica.group);
         self.has_mark(id)
@@ -163,7 +163,7 @@ impl World {
     }
 
     fn restart(&mut self, id: MachineId) {
-        if self.machine(id).is_none() {
+        if self.machine(id).is_none() && !self.hosts[&id].has_left {
             let start = Start(self.rng.u64(..));
             self.boot(id, start);
         }

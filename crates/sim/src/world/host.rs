@@ -14,7 +14,7 @@ use super::agenda::Event;
 use super::clients::ConnectionNo;
 use super::disk::{Disk, Image, Job};
 use super::operator::OPERATOR;
-use super::{Party, World, trace};
+use super::{Crash, Fault, Party, World, trace};
 use crate::{Broken, Violation};
 
 /// In microseconds: how long a process may take to get round to what has arrived, so that polls have batches.
@@ -32,6 +32,8 @@ pub struct Host {
     /// In microseconds.
     pub wall_clock_error: i64,
     pub process: Option<Process>,
+    /// It has learned that it was drained, and has stopped for good.
+    pub has_left: bool,
 }
 
 pub struct Process {
@@ -139,6 +141,7 @@ impl World {
             refuses: true,
             wall_clock_error: 0,
             process: None,
+has_left: false,
         };
         self.hosts.insert(id, host);
         self.boot(id, applicant.start);
@@ -262,6 +265,10 @@ impl World {
         }
         effects.into_iter().for_each(|effect| self.carry_out(id, effect));
         self.begin_disk_jobs(id);
+        if self.machine(id).is_some_and(Machine::is_removed) {
+            self.host(id).has_left = true;
+            self.inject(Fault::Crash(id, Crash::Kill))?;
+        }
         ambush.map_or(Ok(()), |ambush| self.spring(ambush, id))
     }
 

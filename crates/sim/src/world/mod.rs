@@ -141,9 +141,9 @@ impl World {
         &self.coverage
     }
 
-    /// Every machine, up or down.
+    /// Every machine, up or down, that has not left.
     pub fn machines(&self) -> Vec<MachineId> {
-        self.hosts.keys().copied().collect()
+        self.hosts.iter().filter(|(_, host)| !host.has_left).map(|(&id, _)| id).collect()
     }
 
     /// `None` while its process is down.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use rightlink_check::{Copies, Evidence, Page, Replica, Report, verify};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ProofStatus, ReplicaStatus};
+use rightlink_protocol::roster::Stage;
 use rightlink_tree::{GroupId, Key, Level};
 use rightlink_wire::{Op, Outcome, Scan};
 
@@ -24,6 +25,20 @@ impl World {
     /// Runs until every group is whole and has a leader, and every disk has recovered.
     pub fn await_groups(&mut self) -> Result<(), Violation> {
         self.insist(|world| Ok(world.check_groups()))
+    }
+
+    /// Runs until, besides, every machine that is being drained has left and every surplus group has retired.
+    pub fn await_drains(&mut self) -> Result<(), Violation> {
+        self.insist(|world| Ok(world.check_groups().and_then(|()| world.check_drains())))
+    }
+
+    fn check_drains(&self) -> Result<(), Unsettled> {
+        let roster = self.roster();
+        if let Some((group, entry)) = roster.groups.iter().find(|(_, entry)| entry.stage != Stage::Open) {
+            return Err(format!("group {group} is still {:?}", entry.stage));
+        }
+        let is_leaving = |id: &MachineId| roster.is_draining(*id) || roster.has_removed_machine(*id);
+        self.machines().into_iter().find(is_leaving).map_or(Ok(()), |id| Err(format!("{id} has not left")))
     }
 
     /// Runs until all work is done, the replicas agree on every record, and every copy is fresh. The cluster
@@ -68,7 +83,18 @@ impl World {
         if let Some((id, status)) = statuses.iter().find(|(_, status)| status.proof != ProofStatus::Proven) {
             return Err(format!("a replica is {:?}: group {} on {id}", status.proof, status.group));
         }
+        if let Some((id, status)) =
+            statuses.iter().find(|(id, status)| !roster.members_of(status.group).contains(id))
+        {
+            return Err(format!("a replica of group {} is left over on {id}", status.group));
+        }
+        if let Some(id) = roster.machines.keys().find(|&&id| roster.is_missing(id)) {
+            return Err(format!("{id} is still taken for missing"));
+        }
         for (group, entry) in &roster.groups {
+            if entry.reseating.is_some() {
+                return Err(format!("the roster is waiting for group {group} to settle"));
+            }
             let leader = statuses.iter().find(|(_, status)| status.group == *group && status.serving);
             let (_, leader) = leader.ok_or_else(|| format!("no leader serves group {group}"))?;
             if leader.voters.len() != entry.members.len()

@@ -49,7 +49,10 @@ impl Watch {
         self.furthest.values().flat_map(|replica| &replica.pages[0].nodes)
     }
 
-    fn check(&mut self) -> Result<(), Violation> {
+    fn check(&mut self, removed: &[GroupId]) -> Result<(), Violation> {
+        // If one was removed while it still had a node, that now shows as a gap.
+        self.furthest.retain(|group, _| !removed.contains(group));
+        self.others.retain(|replica| !removed.contains(&replica.group));
         let mut replicas = std::mem::take(&mut self.others);
         let others = replicas.len();
         replicas.extend(std::mem::take(&mut self.furthest).into_values());
@@ -85,7 +88,9 @@ impl World {
         for (&id, host) in &self.hosts {
             host.machine().into_iter().for_each(|machine| self.watch.see_states(id, machine.inspect()));
         }
-        self.watch.check()
+        let (roster, seen) = (self.roster(), self.watch.furthest.keys().copied());
+        let removed: Vec<_> = seen.filter(|&group| roster.has_removed_group(group)).collect();
+        self.watch.check(&removed)
     }
 
     /// The nodes of the true tree, as of the last [`World::check_tree`]. Those on their way are left out.
