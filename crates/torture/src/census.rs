@@ -47,7 +47,8 @@ impl Census {
             ensure!(*damaged_pages == 0, "node {node} has {damaged_pages} damaged pages of {group:?}");
         }
         // A wiped node lists no replicas, and would pass the tests above.
-        for &group in cluster.roster(0)?.groups.keys() {
+        for (group, entry) in cluster.roster(0)?.groups {
+            ensure!(entry.reseating.is_none(), "{group:?} is changing its members");
             let replicas = || self.replicas().filter(move |(_, replica)| replica.group == group);
             let (_, leader) = replicas()
                 .find(|(_, replica)| replica.serving)

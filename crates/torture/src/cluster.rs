@@ -1,6 +1,6 @@
 //! The nodes under test. Dropping this kills them and deletes all that they wrote.
 
-use std::cell::OnceCell;
+use std::cell::RefCell;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::Duration;
@@ -26,7 +26,8 @@ const LOG_LINES_SHOWN: usize = 8;
 pub struct Cluster {
     pub local: LocalCluster,
     binary: PathBuf,
-    founders: OnceCell<Roster>,
+    /// For the nodes' numbers, which name their marks.
+    roster: RefCell<Option<Roster>>,
     runtime: Runtime,
     keep: bool,
     dir: TempDir,
@@ -43,7 +44,7 @@ impl Cluster {
         let settings = Settings { nodes, base_port: ports.base(), leaf_records, fanout, cache_mb };
         let local = LocalCluster::create(dir.path(), &binary, settings)?.on_hosts(hosts);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Cluster { local, binary, founders: OnceCell::new(), runtime, keep, dir, _ports: ports })
+        Ok(Cluster { local, binary, roster: RefCell::new(None), runtime, keep, dir, _ports: ports })
     }
 
     pub fn found(&self, stopwatch: &Stopwatch) -> Result<()> {
@@ -59,9 +60,7 @@ impl Cluster {
             &FANOUT.to_string(),
         ])?;
         // Even a founding that failed may have left marks to clean up.
-        if let Ok(roster) = self.roster(0) {
-            self.founders.get_or_init(|| roster);
-        }
+        let _ = self.learn_roster_from(0);
         ensure!(init.status.success(), "`rightlink init` failed: {}", String::from_utf8_lossy(&init.stderr));
         stopwatch.note(String::from_utf8_lossy(&init.stdout).trim());
         Ok(())
@@ -98,6 +97,10 @@ impl Cluster {
         }
     }
 
+    pub fn learn_roster_from(&self, node: usize) -> Result<()> {
+        self.roster(node).map(|roster| drop(self.roster.replace(Some(roster))))
+    }
+
     /// A node that stopped by itself has broken a promise, whatever was done to its disk.
     pub fn require_all_running(&self) -> Result<()> {
         Ok(self.nodes().into_iter().try_for_each(|node| self.local.require_running(node))?)
@@ -105,9 +108,10 @@ impl Cluster {
 
     /// What a reboot does to a node, beyond killing it.
     pub fn remove_mark(&self, node: usize) -> Result<()> {
-        let founders = self.founders.get().context("the cluster was not founded")?;
-        let machine = founders.machine_at(&self.local.address(node)).context("the node is no founder")?;
-        match rightlink_disk::mark_path(founders.cluster, machine).filter(|mark| mark.exists()) {
+        let roster = self.roster.borrow();
+        let roster = roster.as_ref().context("the cluster was not founded")?;
+        let machine = roster.machine_at(&self.local.address(node)).context("the node is not listed")?;
+        match rightlink_disk::mark_path(roster.cluster, machine).filter(|mark| mark.exists()) {
             Some(mark) => Ok(fs::remove_file(mark)?),
             None => Ok(()),
         }

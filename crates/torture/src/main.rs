@@ -6,6 +6,7 @@
 mod census;
 mod cluster;
 mod contention;
+mod departure;
 mod disk;
 mod load;
 mod nemesis;

@@ -15,10 +15,10 @@ use rightlink_local::Signal;
 
 use crate::census::{Census, Group, require_readable};
 use crate::cluster::Cluster;
-use crate::disk;
 use crate::network::{Cut, Network};
 use crate::stopwatch::Stopwatch;
 use crate::verdict::{RECOVERY_PATIENCE, await_whole};
+use crate::{departure, disk};
 
 /// In milliseconds: from shorter than an election to longer than a client waits.
 const OUTAGE: Range<u64> = 100..3000;
@@ -54,6 +54,10 @@ pub enum Fault {
     FlipBits,
     /// It restarts with one file cut short
     Truncate,
+    /// It stays dead until the cluster has replaced it, and then returns
+    Replace,
+    /// It is drained, running or dead, and joins again as a new machine
+    Drain,
 }
 
 pub struct Nemesis<'a> {
@@ -77,6 +81,7 @@ impl<'a> Nemesis<'a> {
     ) -> Nemesis<'a> {
         let mut kinds = if wanted.is_empty() { Fault::value_variants() } else { wanted }.to_vec();
         kinds.retain(|fault| network.is_some() || !fault.is_partition());
+        kinds.retain(|fault| cluster.nodes().len() >= departure::FEWEST_NODES || !fault.is_departure());
         Nemesis {
             cluster,
             network,
@@ -101,7 +106,7 @@ impl<'a> Nemesis<'a> {
                 self.rng.shuffle(&mut deck);
             }
             let fault = deck.pop();
-            if fault.is_some_and(Fault::harms_disk) {
+            if fault.is_some_and(|fault| fault.harms_disk() || fault.is_departure()) {
                 self.await_sound_disks()?;
             }
             if is_over() {
@@ -164,6 +169,11 @@ impl<'a> Nemesis<'a> {
             Fault::Wipe | Fault::Restore | Fault::FlipBits | Fault::Truncate => {
                 self.harm_disk(fault, victim, follower, rng)
             }
+            Fault::Replace => {
+                departure::have_replaced(victim, self.cluster, self.stopwatch)?;
+                self.restart(&[victim], rng)
+            }
+            Fault::Drain => self.drain(victim, rng),
         }
     }
 
@@ -171,6 +181,18 @@ impl<'a> Nemesis<'a> {
         self.kill(nodes)?;
         self.wait(OUTAGE, rng)?;
         self.restart(nodes, rng)
+    }
+
+    fn drain(&self, node: usize, rng: &mut Rng) -> Result<()> {
+        departure::drain(node, rng.bool(), self.cluster, self.stopwatch)?;
+        // That copy is of a machine that has left, and would only be told to leave again.
+        let _ = std::fs::remove_dir_all(self.old_copy(node));
+        self.restart(&[node], rng)?;
+        self.stopwatch.retry(RECOVERY_PATIENCE, || self.cluster.learn_roster_from(node))
+    }
+
+    fn old_copy(&self, node: usize) -> std::path::PathBuf {
+        self.cluster.scratch().join(format!("old-copy-{node}"))
     }
 
     fn reboot(&self, nodes: &[usize], rng: &mut Rng) -> Result<()> {
@@ -191,7 +213,7 @@ impl<'a> Nemesis<'a> {
     /// victim forgets them, and comes back while their only other holder is down.
     fn harm_disk(&mut self, fault: Fault, victim: usize, follower: usize, rng: &mut Rng) -> Result<()> {
         let (local, dir) = (&self.cluster.local, self.cluster.local.data_dir(victim));
-        let old_copy = self.cluster.scratch().join(format!("old-copy-{victim}"));
+        let old_copy = self.old_copy(victim);
         let (trap, loses_mark, takes_new_copy) = (rng.bool(), rng.bool(), rng.bool());
         if fault == Fault::Restore && (takes_new_copy || !old_copy.exists()) {
             local.signal(victim, Signal::Pause);
@@ -261,6 +283,10 @@ impl<'a> Nemesis<'a> {
 impl Fault {
     fn is_partition(self) -> bool {
         matches!(self, Fault::Isolate | Fault::OneWay | Fault::Bridge)
+    }
+
+    fn is_departure(self) -> bool {
+        matches!(self, Fault::Replace | Fault::Drain)
     }
 
     /// A lost mark forgets nothing, but it takes away a proof. Beside a disk that did forget, that could
