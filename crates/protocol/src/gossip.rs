@@ -46,6 +46,10 @@ impl Gossiper {
         if !neighbours.is_empty() && self.ticks.is_multiple_of(TICKS_A_RUMOUR) {
             env.loads.expire(env.me, env.clock.read(env.now));
             let neighbour = neighbours[(self.ticks / TICKS_A_RUMOUR) as usize % neighbours.len()];
+            // The neighbours that this roster names may all have left the cluster since.
+            let is_forsaken = neighbours.iter().all(|&neighbour| env.peers.is_closed(neighbour));
+            let anyone = is_forsaken.then(|| env.rng.choice(env.roster.machines.keys().copied())).flatten();
+            let neighbour = anyone.filter(|&machine| machine != env.me).unwrap_or(neighbour);
             let loads = env.loads.sample(env.me, &mut env.rng);
             let (roster_edition, address) = (env.roster.edition, env.roster.address_of(env.me).cloned());
             env.send(neighbour, Message::Gossip(Gossip { roster_edition, address, digest: digest(), loads }));

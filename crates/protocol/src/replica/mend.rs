@@ -87,16 +87,15 @@ impl Mender {
         self.rewrite_untidy(core, env);
         self.find_wounds(core, env);
         self.scrub.is_alarmed |= !self.wounds.is_empty();
-        let peers: Vec<MachineId> = core
-            .consensus
-            .membership()
-            .members()
-            .filter(|&member| core.mates.live(member, env).is_some())
-            .collect();
+        let members = core.consensus.membership().members();
+        let peers: Vec<_> =
+            members.filter_map(|member| Some((member, core.mates.live(member, env)?.committed))).collect();
         for (&(page, _), wound) in
             self.wounds.iter_mut().filter(|(_, wound)| wound.cure.is_none()).take(MENDS_AT_ONCE)
         {
-            if let Some(&peer) = env.rng.choice(&peers) {
+            // A member that is behind cannot answer, and may be waiting for a snapshot that needs this page.
+            let able: Vec<_> = peers.iter().filter(|(_, committed)| *committed >= wound.since).collect();
+            if let Some(&&(peer, _)) = env.rng.choice(&able) {
                 wound.asks += 1;
                 let want = MendMessage::Want { page, fences: wound.fences.clone(), since: wound.since };
                 core.send(peer, ReplicaMessage::Mend(want), env);

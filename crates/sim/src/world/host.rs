@@ -141,7 +141,7 @@ impl World {
             refuses: true,
             wall_clock_error: 0,
             process: None,
-has_left: false,
+            has_left: false,
         };
         self.hosts.insert(id, host);
         self.boot(id, applicant.start);
