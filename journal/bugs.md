@@ -161,3 +161,40 @@ an entry that it did not overlap. Found by seed 14194. Fix: the overlap is teste
 
 Seeds 249 and 1124 then failed in the same words, by a fault of the act: it cleared the tree while puts were still on their
 way. It now waits for them. Seed 604 was `check` comparing facts about different keys after it had read a node in two homes.
+
+## A replica that its group had forgotten was never told so
+
+- **Found by** simulator seeds 227 and 466, once seats began to move.
+- **Cause.** A machine learns another's start only when that one pulses to it, and a group does not pulse to a former member.
+- **Fix.** A pulse that names the wrong start is answered with an empty one.
+
+## After a power cut, a group waited for a member that had left
+
+- **Found by** simulator seeds 1282, 323 and 1343.
+- **Cause.** The voters had logged a member's removal, but not that it was committed. They came back counting it, and needed its
+  word. It had dropped its replica, or been drained.
+- **Fix.** A machine without the replica answers as a wiped disk would. One more entry closes each move before the roster hears.
+
+## Two replicas of a removed group elected each other for ever
+
+- **Found by** simulator seed 1626. A leader is not dropped until it has stepped down, and each was leading whenever its turn came.
+- **Fix.** Nobody campaigns for a removed group.
+
+## A late request to join admitted a machine that had been drained
+
+- **Found by** simulator seed 950. **Fix.** The roster remembers how the last few to leave had joined.
+
+## A drained machine never heard that it was removed
+
+- **Found by** simulator seed 699. All the neighbours in its old roster had left too. **Fix.** It then gossips to any machine.
+
+## A leader asked for a damaged page from members that were waiting for it
+
+- **Found by** simulator seed 217. Pages were mended three a second, and three of the four members asked at random
+  needed a snapshot, which needed those pages. Other changes moved the seed before we could confirm that this was all.
+- **Fix.** It asks only members that are far enough along.
+
+## The roster's five members could all be in one zone
+
+- **Found by** the unit test of a lost zone: with 30 machines in three zones, every sixth is in the same one.
+- **Fix.** The founding placement spreads them over the zones.

@@ -107,21 +107,33 @@ fn best_move(roster: &Roster) -> Option<(GroupId, MachineId, MachineId)> {
     takers.sort_by_cached_key(|&machine| seating.seats(machine));
     let mut zones = BTreeSet::new();
     takers.retain(|machine| zones.insert(&roster.machines[machine].zone));
+    let offered = ill_seated(seating.seats(*takers.first()?), roster, &seating);
     takers.into_iter().take(ZONES_TRIED).find_map(|new| {
-        let (group, old) = best_seat_for(new, roster, &seating)?;
+        let (group, old) = best_seat_for(new, &offered, &seating)?;
         Some((group, old, new))
     })
 }
 
-fn best_seat_for(new: MachineId, roster: &Roster, seating: &Seating<'_>) -> Option<(GroupId, MachineId)> {
-    let is_free = |entry: &GroupEntry| {
-        entry.reseating.is_none()
-            && entry.members.iter().all(|&member| member != new && !roster.is_missing(member))
-    };
-    let groups = roster.tree_groups().filter(|(_, entry)| is_free(entry));
-    let seats = groups.flat_map(|(group, entry)| entry.members.iter().map(move |&old| (group, old)));
+/// The seats that are free to move, and whose holders have too many or share a zone with another member.
+fn ill_seated(fewest: usize, roster: &Roster, seating: &Seating<'_>) -> Vec<(GroupId, MachineId)> {
+    let mut seats = Vec::new();
+    for (group, GroupEntry { members, reseating, .. }) in roster.tree_groups() {
+        if reseating.is_none() && !members.iter().any(|&member| roster.is_missing(member)) {
+            let is_ill =
+                |old: &MachineId| seating.seats(*old) > fewest + 1 || seating.clashes(*old, members) > 1;
+            seats.extend(members.iter().copied().filter(is_ill).map(|old| (group, old)));
+        }
+    }
+    seats
+}
+
+fn best_seat_for(
+    new: MachineId,
+    offered: &[(GroupId, MachineId)],
+    seating: &Seating<'_>,
+) -> Option<(GroupId, MachineId)> {
     let rank = |(group, old)| {
-        let mates = seating.mates(group, Some(old));
+        let mates = Some(seating.mates(group, Some(old))).filter(|mates| !mates.contains(&new))?;
         let zones_gained = seating.clashes(old, &mates).checked_sub(seating.clashes(new, &mates))?;
         let is_gain = seating.seats(old) > seating.seats(new) + 1
             || (zones_gained > 0 && seating.seats(new) < MOST_SEATS);
@@ -131,7 +143,7 @@ fn best_seat_for(new: MachineId, roster: &Roster, seating: &Seating<'_>) -> Opti
             (Reverse(zones_gained), pairs_added, Reverse(seating.seats(old)), group, old)
         })
     };
-    seats.filter_map(rank).min().map(|(.., group, old)| (group, old))
+    offered.iter().copied().filter_map(rank).min().map(|(.., group, old)| (group, old))
 }
 
 /// Puts first, in each group, a member that comes first in few others. Nothing has to be copied for that.
