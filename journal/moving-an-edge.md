@@ -28,7 +28,7 @@ The counts include every kind of move. In these runs the second way fell back on
 fragile. But a wrong guess is cheap: too short, and a few live leaves move; too far, and the edge is found and cut again.
 
 **What it costs.** Each cut leaves one leaf part empty, even if the offer is then refused. After two minutes on 30 machines, with 1,500
-moves on only 770,000 records, a leaf held 131 records on average. With live leaves, a run of 40 s had 190. Moves grow rarer as data
+moves on only 770,000 records, a leaf held 131 records on average. With live leaves, runs of 40 s had about 180. Moves grow rarer as data
 grows, so we expect this to fade, but have not measured it.
 
 **Changed after the comparison.** The cut was at first an ordinary split, which names the leaf's version. At full speed a leaf splits
