@@ -1,6 +1,6 @@
 //! Reading the disk back after a restart, and judging whether it can be trusted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_tree::GroupId;
 use rightlink_wire::Stamp;
@@ -65,12 +65,12 @@ impl Recovery {
             log: Log::new(last, disk.log.iter().map(|batch| batch.len()).sum()),
             pages: Pages::default(),
         };
-        let mut whole = !disk.damaged;
         recovery.load_checkpoint(disk.rows, disk.pages);
+        let mut misfits = BTreeSet::new();
         for batch in &disk.log {
-            whole &= recovery.replay(batch);
+            recovery.replay(batch, &mut misfits);
         }
-        recovery.judge(disk.mark, last, whole);
+        recovery.judge(disk.mark, last, !disk.damaged && misfits.is_empty());
         recovery.lineage.push(start);
         recovery.lineage.drain(..recovery.lineage.len().saturating_sub(LINEAGE_KEPT));
         recovery.log.append(&LogRecord::Started(start));
@@ -107,27 +107,33 @@ impl Recovery {
         self.replicas.values_mut().for_each(|replica| replica.state.nodes.take_unsaved(|_, _| {}));
     }
 
-    /// Returns whether the batch fits onto what came before it.
-    fn replay(&mut self, mut batch: &[u8]) -> bool {
-        let mut fits = true;
+    /// `misfits` are the groups whose log does not follow on from the checkpoint, as when only one of the two
+    /// was restored from a copy.
+    fn replay(&mut self, mut batch: &[u8], misfits: &mut BTreeSet<GroupId>) {
         while !batch.is_empty() {
             match codec::decode_next(&mut batch).expect("the log checks its batches and their format") {
-                LogRecord::Started(start) => self.lineage.push(start),
+                LogRecord::Started(start) => {
+                    // That start found the same misfits, recorded the loss, and went on from what did fit.
+                    misfits.clear();
+                    self.lineage.push(start);
+                }
                 LogRecord::Founded { group, membership, roster } => {
                     self.replica(group).found(membership, roster);
                 }
                 LogRecord::Ballot { group, ballot } => self.replica(group).saved.ballot = ballot,
                 LogRecord::Forgetful { group, forgetful } => self.replica(group).forgetful = forgetful,
+                // A later entry might happen to have the right index, and would then follow the wrong ones.
+                LogRecord::Entries { group, .. } if misfits.contains(&group) => {}
                 LogRecord::Entries { group, first, entries, committed } => {
-                    fits &= self.replica(group).saved.replay(first, entries.into_owned(), committed);
+                    let fits = self.replica(group).saved.replay(first, entries.into_owned(), committed);
+                    misfits.extend((!fits).then_some(group));
                 }
                 LogRecord::Installed { group, index } => {
-                    fits &= self.replica(group).saved.applied.index >= index
+                    misfits.extend((self.replica(group).saved.applied.index < index).then_some(group));
                 }
                 LogRecord::Dropped { group } => self.replica(group).reset(),
             }
         }
-        fits
     }
 
     /// The first proof of Rule 9: the mark moved with every sync, so a disk that is not behind it has
