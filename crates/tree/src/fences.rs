@@ -1,81 +1,13 @@
-//! Keys, the ranges that they bound, and the points that searches aim at.
+//! Ranges of keys, and the points that searches aim at.
 
-use std::borrow::Borrow;
 use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::{Bound, Deref};
+use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
-/// A key that serves as a fence. Splits choose short ones, so most are stored inline.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Key(SmallVec<[u8; 16]>);
-
-impl Key {
-    /// The empty key, which sorts before all others.
-    pub fn first() -> Key {
-        Key::default()
-    }
-
-    /// The least key that sorts after `key`.
-    pub fn after(key: &[u8]) -> Key {
-        let mut next = Key::from(key);
-        next.0.push(0);
-        next
-    }
-
-    /// The shortest key in `(left, right]`.
-    pub fn between(left: &[u8], right: &[u8]) -> Key {
-        assert!(left < right);
-        let shared = left.iter().zip(right).take_while(|(l, r)| l == r).count();
-        Key::from(&right[..=shared])
-    }
-}
-
-impl From<&[u8]> for Key {
-    fn from(bytes: &[u8]) -> Key {
-        Key(SmallVec::from_slice(bytes))
-    }
-}
-
-impl Deref for Key {
-    type Target = [u8];
-    fn deref(&self) -> &[u8] {
-        &self.0
-    }
-}
-
-impl Borrow<[u8]> for Key {
-    fn borrow(&self) -> &[u8] {
-        self
-    }
-}
-
-impl Ord for Key {
-    fn cmp(&self, other: &Key) -> std::cmp::Ordering {
-        self[..].cmp(&other[..])
-    }
-}
-
-impl PartialOrd for Key {
-    fn partial_cmp(&self, other: &Key) -> Option<std::cmp::Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl std::hash::Hash for Key {
-    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
-        self[..].hash(state);
-    }
-}
-
-impl fmt::Debug for Key {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str("x")?;
-        self.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
-    }
-}
+use crate::Key;
+use crate::key::Bytewise;
 
 /// A high key: the first key that a range does not cover.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -98,25 +30,27 @@ impl High {
         }
     }
 
+    #[inline]
     pub fn is_above(&self, key: &[u8]) -> bool {
-        self.key().is_none_or(|high| key < &high[..])
+        self.key().is_none_or(|high| Bytewise::of(key) < Bytewise::of(high))
     }
 
     pub fn is(&self, key: &[u8]) -> bool {
         self.key().is_some_and(|high| key == &high[..])
     }
 
+    #[inline]
     pub fn is_passed_by(&self, point: Point<'_>) -> bool {
         let Some(high) = self.key() else { return false };
         match point {
-            Point::At(key) => key >= &high[..],
+            Point::At(key) => Bytewise::of(key) >= Bytewise::of(high),
             Point::Below(key) => key > &high[..],
             Point::End => true,
         }
     }
 
-    fn as_bound(&self) -> Bound<&[u8]> {
-        self.key().map_or(Bound::Unbounded, |high| Bound::Excluded(high))
+    fn as_bound(&self) -> Bound<&Bytewise> {
+        self.key().map_or(Bound::Unbounded, |high| Bound::Excluded(Bytewise::of(high)))
     }
 }
 
@@ -138,18 +72,18 @@ impl<'a> Point<'a> {
 
     /// In a map of ranges by low key, the last range that begins at or before this point.
     pub fn floor_in<V>(self, ranges: &BTreeMap<Key, V>) -> Option<(&Key, &V)> {
-        ranges.range::<[u8], _>((Bound::Unbounded, self.upper_bound())).next_back()
+        ranges.range::<Bytewise, _>((Bound::Unbounded, self.upper_bound())).next_back()
     }
 
     /// Like [`Point::floor_in`], for a caller that changes what it finds.
     pub fn floor_in_mut<V>(self, ranges: &mut BTreeMap<Key, V>) -> Option<(&Key, &mut V)> {
-        ranges.range_mut::<[u8], _>((Bound::Unbounded, self.upper_bound())).next_back()
+        ranges.range_mut::<Bytewise, _>((Bound::Unbounded, self.upper_bound())).next_back()
     }
 
-    fn upper_bound(self) -> Bound<&'a [u8]> {
+    fn upper_bound(self) -> Bound<&'a Bytewise> {
         match self {
-            Point::At(key) => Bound::Included(key),
-            Point::Below(key) => Bound::Excluded(key),
+            Point::At(key) => Bound::Included(Bytewise::of(key)),
+            Point::Below(key) => Bound::Excluded(Bytewise::of(key)),
             Point::End => Bound::Unbounded,
         }
     }
@@ -177,12 +111,12 @@ impl Fences {
     }
 
     pub fn contains(&self, key: &[u8]) -> bool {
-        &self.low[..] <= key && self.high.is_above(key)
+        Bytewise::of(&self.low) <= Bytewise::of(key) && self.high.is_above(key)
     }
 
     pub fn covers(&self, point: Point<'_>) -> bool {
         let begun = match point {
-            Point::At(key) => &self.low[..] <= key,
+            Point::At(key) => Bytewise::of(&self.low) <= Bytewise::of(key),
             Point::Below(key) => &self.low[..] < key,
             Point::End => true,
         };
@@ -228,7 +162,7 @@ impl Fences {
         let straddling =
             Point::At(&self.low).floor_in(ranges).filter(|(_, v)| high_of(v).is_above(&self.low));
         let first = straddling.map_or(&self.low, |(low, _)| low);
-        ranges.range::<[u8], _>((Bound::Included(&first[..]), self.high.as_bound()))
+        ranges.range::<Bytewise, _>((Bound::Included(Bytewise::of(first)), self.high.as_bound()))
     }
 }
 

@@ -5,6 +5,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::hints::Hints;
+use crate::key::Bytewise;
 use crate::{Fences, Record};
 
 /// Records in key order, at most one for each key.
@@ -16,13 +18,18 @@ use crate::{Fences, Record};
 pub struct Records {
     packed: Vec<u8>,
     sorted: Vec<u32>,
+    hints: Hints,
     /// Bytes of `packed` that belong to records since replaced or removed.
     garbage: usize,
 }
 
 impl Records {
     pub fn with_capacity(records: usize, bytes: usize) -> Records {
-        Records { packed: Vec::with_capacity(bytes), sorted: Vec::with_capacity(records), garbage: 0 }
+        Records {
+            packed: Vec::with_capacity(bytes),
+            sorted: Vec::with_capacity(records),
+            ..Records::default()
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -40,7 +47,10 @@ impl Records {
 
     /// The memory that they occupy.
     pub fn memory(&self) -> usize {
-        size_of::<Records>() + self.packed.capacity() + self.sorted.capacity() * size_of::<u32>()
+        size_of::<Records>()
+            + self.packed.capacity()
+            + self.sorted.capacity() * size_of::<u32>()
+            + self.hints.memory()
     }
 
     /// The record at `position` in key order.
@@ -90,7 +100,7 @@ impl Records {
                 let replaced = std::mem::replace(&mut self.sorted[position], offset);
                 self.discard(replaced);
             }
-            Err(position) => self.sorted.insert(position, offset),
+            Err(position) => self.index(position, offset, record.key),
         }
         found.is_ok()
     }
@@ -98,6 +108,7 @@ impl Records {
     pub fn remove(&mut self, key: &[u8]) {
         if let Ok(position) = self.search(key) {
             let removed = self.sorted.remove(position);
+            self.hints.remove(position);
             self.discard(removed);
         }
     }
@@ -115,29 +126,40 @@ impl Records {
     pub fn push(&mut self, record: Record<'_>) -> bool {
         let ascending = self.sorted.last().is_none_or(|&last| self.unpack(last).key < record.key);
         if ascending {
-            self.sorted.push(self.packed.len() as u32);
+            let offset = self.packed.len() as u32;
             record.pack_into(&mut self.packed);
+            self.index(self.len(), offset, record.key);
         }
         ascending
     }
 
     /// A tightly packed copy of the records inside `fences`.
     pub fn clip(&self, fences: &Fences) -> Records {
-        let bytes = self.within(fences).map(|record| record.packed_len()).sum();
+        self.clip_with_room(fences, 0)
+    }
+
+    /// Like [`Records::clip`], but the copy can grow to `bytes` without moving.
+    pub fn clip_with_room(&self, fences: &Fences, bytes: usize) -> Records {
         let inside = self.within(fences);
-        let mut clipped = Records::with_capacity(inside.len(), bytes);
+        let typical = self.bytes().div_ceil(self.len().max(1)).max(1);
+        let bytes = bytes.max(inside.len() * typical);
+        let mut clipped = Records::with_capacity(bytes / typical, bytes);
         for record in inside {
             clipped.sorted.push(clipped.packed.len() as u32);
             record.pack_into(&mut clipped.packed);
         }
+        clipped.choose_hints();
         clipped
     }
 
-    /// The positions in key order of the last `count` records to have been added, oldest first.
+    /// The positions in key order of the last `count` records to have been added.
     pub fn latest_positions(&self, count: usize) -> Vec<usize> {
         let mut positions: Vec<usize> = (0..self.len()).collect();
-        positions.sort_by_key(|&position| self.sorted[position]);
-        positions.split_off(self.len().saturating_sub(count))
+        let older = self.len().saturating_sub(count.max(1));
+        if !positions.is_empty() {
+            positions.select_nth_unstable_by_key(older, |&position| self.sorted[position]);
+        }
+        positions.split_off(older)
     }
 
     /// How many records sort before `key`.
@@ -153,7 +175,23 @@ impl Records {
     }
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        self.sorted.binary_search_by(|&offset| self.unpack(offset).key.cmp(key))
+        let candidates = self.hints.candidates(key);
+        let compare = |&offset: &u32| Bytewise::of(self.unpack(offset).key).cmp(Bytewise::of(key));
+        let found = self.sorted[candidates.clone()].binary_search_by(compare);
+        found.map(|at| candidates.start + at).map_err(|at| candidates.start + at)
+    }
+
+    fn index(&mut self, position: usize, offset: u32, key: &[u8]) {
+        self.sorted.insert(position, offset);
+        self.hints.insert(position, key);
+        // What the keys have in common changes as they come. Looking again at 4, 16, 64… costs little in all.
+        if self.len().is_power_of_two() && self.len().ilog2().is_multiple_of(2) {
+            self.choose_hints();
+        }
+    }
+
+    fn choose_hints(&mut self) {
+        self.hints = Hints::new(self.len(), self.sorted.capacity(), |position| self.at(position).key);
     }
 
     #[inline]

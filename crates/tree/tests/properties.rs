@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use rightlink_tree::{
-    Fact, FactMap, Fences, GroupId, Level, Link, Point, RangeSet, Record, Records, Version,
+    Fact, FactMap, Fences, GroupId, Key, Level, Link, Point, RangeSet, Record, Records, Version,
 };
 
 const KEYS: u8 = 16;
@@ -94,6 +94,22 @@ proptest! {
         let runs = model.iter().filter(|&&key| key == 0 || !model.contains(&(key - 1))).count();
         prop_assert_eq!(set.iter().count(), runs);
         prop_assert_eq!(held, model);
+    }
+
+    #[test]
+    fn keys_sort_as_their_bytes_do(left in vec(0..2u8, 0..20), right in vec(0..2u8, 0..20)) {
+        prop_assert_eq!(Key::from(&left[..]).cmp(&Key::from(&right[..])), left.cmp(&right));
+    }
+
+    #[test]
+    fn records_are_found_whatever_their_keys_share(stem in 0..12usize, ends in vec((0..9u8, vec(0..3u8, 0..8)), 0..400)) {
+        let key = |(stray, end): &(u8, Vec<u8>)| [&vec![1; if *stray == 0 { stem / 2 } else { stem }][..], end].concat();
+        let (mut records, mut model) = (Records::default(), BTreeSet::new());
+        for key in ends.iter().map(key) {
+            prop_assert_eq!(records.position(&key), model.range(..key.clone()).count());
+            prop_assert_eq!(records.insert(Record { key: &key, value: Some(b"") }), !model.insert(key));
+        }
+        prop_assert!(model.iter().all(|key| records.get(key).is_some()));
     }
 
     #[test]

@@ -29,6 +29,7 @@ pub struct Consensus {
     group: GroupId,
     raft: Raft<Tail>,
     membership: Membership,
+    applied_term: Term,
     logged_ballot: Ballot,
     /// The batches that hold this replica's latest ballot, and its latest record of any kind.
     ballot_batch: LogSeq,
@@ -68,6 +69,7 @@ impl Consensus {
             group,
             raft: Raft::new(&config, tail, &silent).expect("the configuration is valid"),
             membership,
+            applied_term: applied.term,
             logged_ballot: ballot,
             ballot_batch: LogSeq::default(),
             last_batch: LogSeq::default(),
@@ -121,7 +123,11 @@ impl Consensus {
     }
 
     pub fn applied(&self) -> Position {
-        self.position(self.raft.raft_log.applied)
+        Position { term: self.applied_term, index: Index(self.raft.raft_log.applied) }
+    }
+
+    pub fn has_applied_own_term(&self) -> bool {
+        self.applied_term == self.term()
     }
 
     pub fn committed(&self) -> Index {
@@ -340,6 +346,7 @@ impl Consensus {
             self.membership = (**next).clone();
         }
         self.raft.commit_apply(index);
+        self.applied_term = entry.term;
         Some((Index(index), entry.payload))
     }
 

@@ -59,7 +59,8 @@ impl Replicas {
         let point = op.point()?;
         let serves =
             |replica: &Replica| replica.leads() && replica.core().state.nodes.serves(Level::LEAF, point);
-        match named.filter(|&group| self.get(group).is_some_and(serves)) {
+        // The leader checks the key in any case, and a route is nearly always right.
+        match named.filter(|&group| self.get(group).is_some_and(Replica::leads)) {
             Some(group) => self.get_mut(group).map(|replica| (replica, true)),
             None => self.iter_mut().find(|replica| serves(replica)).map(|replica| (replica, false)),
         }

@@ -77,7 +77,7 @@ pub struct Core {
 impl Core {
     /// Until it has applied an entry of its own term, a leader may lack what earlier ones acknowledged.
     pub fn is_current(&self) -> bool {
-        self.consensus.leads() && self.consensus.applied().term == self.consensus.term()
+        self.consensus.leads() && self.consensus.has_applied_own_term()
     }
 
     fn send(&self, to: MachineId, message: ReplicaMessage, env: &mut Env) {

@@ -15,6 +15,7 @@ use crate::storage::PageId;
 
 /// A leaf with more pages than this is read and written again as one.
 const MAX_LAYERS: usize = 4;
+const EDGE_ROOM: usize = 40 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Leaf {
@@ -123,7 +124,13 @@ impl Leaf {
     /// The part of this leaf inside `fences`, which is one of `parts`.
     pub fn part(&self, fences: &Fences, parts: usize) -> Leaf {
         if let Some(image) = &self.image {
-            return Leaf::new(Arc::new(image.clip(fences)));
+            // The last part is usually an edge, and will be as large as the whole within moments.
+            let room = if image.iter().next_back().is_some_and(|last| fences.contains(last.key)) {
+                self.size.bytes.min(EDGE_ROOM)
+            } else {
+                0
+            };
+            return Leaf::new(Arc::new(image.clip_with_room(fences, room)));
         }
         let share = |layer: &Layer<Page>| {
             let clip = layer.clip.as_ref().map_or(Some(fences.clone()), |clip| clip.intersect(fences))?;

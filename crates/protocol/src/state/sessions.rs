@@ -3,18 +3,20 @@
 //! They are kept for each client rather than for each write. A client says with every write which of its
 //! earlier ones it has finished with, so a group remembers only those that are still in flight.
 
-use std::collections::{BTreeMap, VecDeque};
-
 use rightlink_tree::Fences;
 use rightlink_wire::{SessionId, Stamp, WriteId};
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-/// A client that never settles its writes loses the oldest ids beyond this many.
-const MAX_UNSETTLED: usize = 1 << 20;
+/// A client that never settles its writes loses the oldest ids beyond this many blocks of them.
+const MAX_BLOCKS: usize = 1 << 14;
+const BLOCK: u64 = u64::BITS as u64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sessions {
-    by_id: BTreeMap<SessionId, Session>,
+    /// The hasher has no random seed, and nothing depends on the order.
+    by_id: hashbrown::HashMap<SessionId, Session, FxBuildHasher>,
     /// Every write whose session was forgotten has a stamp below this.
     floor: Stamp,
 }
@@ -25,11 +27,18 @@ struct Session {
     settled_below: u64,
     /// The numbers from `settled_below` on that have been applied, ascending. Pipelined writes arrive in
     /// any order, so the highest alone would not do.
-    applied: VecDeque<u64>,
+    applied: SmallVec<[Block; 1]>,
     reach: Reach,
     /// The last number that came from another group. No verdict depends on it.
     #[serde(skip)]
     inherited: Option<u64>,
+}
+
+/// One bit for each of 64 numbers. While one write is stuck, a pipelined client leaves thousands unsettled.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Block {
+    first: u64,
+    bits: u64,
 }
 
 /// Bounds on the keys that a session has written, by their first eight bytes. A scanner keeps to its depot,
@@ -79,9 +88,9 @@ impl Sessions {
             ours.newest = ours.newest.max(theirs.newest);
             ours.reach.widen(theirs.reach);
             ours.settle_below(theirs.settled_below);
-            for number in theirs.applied {
-                if ours.record(number) == Verdict::New {
-                    ours.inherited = Some(number);
+            for block in theirs.applied {
+                if let Some(highest) = ours.add(block).checked_ilog2() {
+                    ours.inherited = Some(block.first + u64::from(highest));
                 }
             }
         }
@@ -133,8 +142,10 @@ fn prefix(key: &[u8]) -> u64 {
 impl Session {
     fn settle_below(&mut self, number: u64) {
         self.settled_below = self.settled_below.max(number);
-        while self.applied.front().is_some_and(|&applied| applied < self.settled_below) {
-            self.applied.pop_front();
+        let settled =
+            self.applied.iter().take_while(|block| block.first / BLOCK < self.settled_below / BLOCK).count();
+        if settled > 0 {
+            self.applied.drain(..settled);
         }
     }
 
@@ -142,17 +153,26 @@ impl Session {
         if number < self.settled_below {
             return Verdict::TooOld;
         }
-        if self.applied.back().is_none_or(|&last| last < number) {
-            self.applied.push_back(number);
-        } else if let Err(position) = self.applied.binary_search(&number) {
-            self.applied.insert(position, number);
-        } else {
-            return Verdict::AlreadyApplied;
+        let is_new = self.add(Block { first: number - number % BLOCK, bits: 1 << (number % BLOCK) }) != 0;
+        if self.applied.len() > MAX_BLOCKS {
+            self.settle_below(self.applied[MAX_BLOCKS / 2].first);
         }
-        if self.applied.len() > MAX_UNSETTLED {
-            self.settle_below(self.applied[1]);
+        if is_new { Verdict::New } else { Verdict::AlreadyApplied }
+    }
+
+    /// Returns the bits that were not set before.
+    fn add(&mut self, block: Block) -> u64 {
+        match self.applied.binary_search_by_key(&block.first, |known| known.first) {
+            Ok(position) => {
+                let before = self.applied[position].bits;
+                self.applied[position].bits |= block.bits;
+                block.bits & !before
+            }
+            Err(position) => {
+                self.applied.insert(position, block);
+                block.bits
+            }
         }
-        Verdict::New
     }
 }
 

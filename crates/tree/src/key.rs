@@ -1,0 +1,134 @@
+//! Keys, which are plain bytes in their natural order.
+
+use std::borrow::Borrow;
+use std::cmp::Ordering;
+use std::fmt;
+use std::ops::Deref;
+
+use ref_cast::RefCast;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+
+/// A key that serves as a fence. Splits choose short ones, so most are stored inline.
+#[derive(Clone, Default, PartialEq, Eq)]
+pub struct Key(SmallVec<[u8; 16]>);
+
+impl Key {
+    /// The empty key, which sorts before all others.
+    pub fn first() -> Key {
+        Key::default()
+    }
+
+    /// The least key that sorts after `key`.
+    pub fn after(key: &[u8]) -> Key {
+        let mut next = Key::from(key);
+        next.0.push(0);
+        next
+    }
+
+    /// The shortest key in `(left, right]`.
+    pub fn between(left: &[u8], right: &[u8]) -> Key {
+        assert!(left < right);
+        let shared = left.iter().zip(right).take_while(|(l, r)| l == r).count();
+        Key::from(&right[..=shared])
+    }
+}
+
+impl From<&[u8]> for Key {
+    fn from(bytes: &[u8]) -> Key {
+        Key(SmallVec::from_slice(bytes))
+    }
+}
+
+impl Deref for Key {
+    type Target = [u8];
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Borrow<[u8]> for Key {
+    fn borrow(&self) -> &[u8] {
+        self
+    }
+}
+
+impl Ord for Key {
+    #[inline]
+    fn cmp(&self, other: &Key) -> Ordering {
+        Bytewise::of(self).cmp(Bytewise::of(other))
+    }
+}
+
+impl PartialOrd for Key {
+    fn partial_cmp(&self, other: &Key) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl std::hash::Hash for Key {
+    fn hash<H: std::hash::Hasher>(&self, state: &mut H) {
+        self[..].hash(state);
+    }
+}
+
+impl fmt::Debug for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("x")?;
+        self.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+    }
+}
+
+impl Serialize for Key {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(self)
+    }
+}
+
+impl<'de> Deserialize<'de> for Key {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Key, D::Error> {
+        <&[u8]>::deserialize(deserializer).map(Key::from)
+    }
+}
+
+/// Bytes in the same order as a slice's. A request is compared with dozens of fences, and they are so short
+/// that the call to `memcmp` would cost more than the comparison.
+#[derive(PartialEq, Eq, RefCast)]
+#[repr(transparent)]
+pub(crate) struct Bytewise([u8]);
+
+impl Bytewise {
+    #[inline]
+    pub fn of(bytes: &[u8]) -> &Bytewise {
+        Bytewise::ref_cast(bytes)
+    }
+}
+
+impl Borrow<Bytewise> for Key {
+    #[inline]
+    fn borrow(&self) -> &Bytewise {
+        Bytewise::of(self)
+    }
+}
+
+impl Ord for Bytewise {
+    #[inline]
+    fn cmp(&self, other: &Bytewise) -> Ordering {
+        let (mut left, mut right) = (&self.0, &other.0);
+        while let Some(((l, l_rest), (r, r_rest))) = left.split_first_chunk().zip(right.split_first_chunk()) {
+            if l != r {
+                return u64::from_be_bytes(*l).cmp(&u64::from_be_bytes(*r));
+            }
+            (left, right) = (l_rest, r_rest);
+        }
+        left.iter().zip(right).find(|(l, r)| l != r).map_or(left.len().cmp(&right.len()), |(l, r)| l.cmp(r))
+    }
+}
+
+impl PartialOrd for Bytewise {
+    #[inline]
+    fn partial_cmp(&self, other: &Bytewise) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
