@@ -11,8 +11,8 @@ pub fn backoff(first: Duration, limit: Duration, earlier_tries: u32, rng: &mut R
     Duration::from_micros(rng.u64(micros / 2..=micros))
 }
 
-/// Limits second opinions on requests that are merely slow to a tenth of the traffic, after a first burst.
-/// When everything is slow, asking twice only makes it slower.
+/// Limits second tries of requests that are slow or refused for overload to a tenth of the traffic, after a
+/// first burst. When everything is slow, asking twice only makes it slower.
 pub struct Allowance {
     credit: u32,
 }

@@ -18,6 +18,7 @@ use rightlink_wire::Address;
 use super::Effect;
 use super::agenda::Slot;
 use super::backoff::backoff;
+use super::demand::Demand;
 use super::routes::Members;
 use crate::Time;
 
@@ -29,6 +30,8 @@ const SILENT_LIFE: Duration = Duration::from_secs(2);
 /// How long requests wait for a dial, before they go to another machine.
 const DIAL_PATIENCE: Duration = Duration::from_millis(100);
 const DIAL_LIFE: Duration = Duration::from_secs(2);
+/// Beyond this many connections, only a machine that is in demand gets one.
+const FREE_CONNECTIONS: usize = 2;
 const MIN_REDIAL: Duration = Duration::from_millis(20);
 const MAX_REDIAL: Duration = Duration::from_millis(500);
 
@@ -76,6 +79,7 @@ struct Machine {
     /// Connections lost or refused since it last answered a request.
     failures: u32,
     patience: Duration,
+    demand: Demand,
     /// The requests whose answers someone is waiting for, by id.
     awaited: BTreeMap<u64, Slot>,
 }
@@ -136,10 +140,39 @@ impl Connections {
                 dials: 0,
                 failures: 0,
                 patience: MIN_PATIENCE,
+                demand: Demand::default(),
                 awaited: BTreeMap::new(),
             });
             Peer(self.machines.len() as u32 - 1)
         })
+    }
+
+    /// Notes that `request` is for a range that `leader` leads. If the client has too little use for that
+    /// machine to dial it, returns one that can forward the request.
+    pub fn go_between<T>(
+        &mut self,
+        now: Time,
+        request: u64,
+        leader: Peer,
+        effects: &mut Vec<Effect<T>>,
+    ) -> Option<Peer> {
+        self.machine_mut(leader).demand.note(now, request);
+        if !self.machine(leader).may_dial(now) || self.machine(leader).failures > 0 {
+            return None;
+        }
+        let open = (0..).map(Peer).zip(&self.machines).filter(|(_, m)| matches!(m.state, State::Open { .. }));
+        if open.clone().count() < FREE_CONNECTIONS {
+            return None;
+        }
+        if !self.machine(leader).demand.is_high(now, request) {
+            return open.max_by_key(|(_, m)| m.demand.share(request)).map(|(peer, _)| peer);
+        }
+        let spare = open.filter(|(_, m)| m.awaited.is_empty() && !m.demand.is_high(now, request));
+        if let Some((peer, _)) = spare.min_by_key(|(_, m)| m.demand.share(request)) {
+            effects.push(Effect::Close(self.id(peer)));
+            self.set_state(peer, State::Closed { redial_at: now });
+        }
+        None
     }
 
     /// The leader, or else another replica, or else any machine, among those that are `wanted`.

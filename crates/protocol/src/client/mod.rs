@@ -17,6 +17,7 @@ mod agenda;
 mod backoff;
 mod completion;
 mod connections;
+mod demand;
 mod operation;
 mod router;
 mod routes;

@@ -156,6 +156,11 @@ impl<T> Operation<T> {
         pause
     }
 
+    /// So much is being refused that asking again would only add to the load.
+    pub fn accept_overload(&mut self) {
+        self.setbacks.get_or_insert_default().overloads = MAX_OVERLOADS;
+    }
+
     pub fn next_step(&self, now: Time) -> Step {
         if now >= self.deadline {
             return Step::GiveUp;

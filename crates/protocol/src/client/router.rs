@@ -198,6 +198,9 @@ impl<T> Router<T> {
             _ if self.session.has_stamp(now) => return self.advance(now, slot),
             _ => Failure { kind: FailureKind::Busy, message: "the machine is starting".into(), range: None },
         };
+        if failure.kind == FailureKind::Overloaded && !self.allowance.spend() {
+            operation.accept_overload();
+        }
         let pause = operation.fail(now, attempt, failure, &mut self.rng);
         match operation.next_step(now) {
             Step::Try if !pause.is_zero() => self.schedule(now, slot, now + pause, None),
@@ -236,6 +239,12 @@ impl<T> Router<T> {
     fn try_somewhere(&mut self, now: Time, slot: Slot) {
         let operation = &self.operations[slot.0];
         let route = operation.op.point().and_then(|point| self.routes.find(point));
+        if let Some((group, members)) = route.filter(|_| operation.appointment.is_none())
+            && let Some(peer) =
+                self.connections.go_between(now, self.last_request, members.leader, &mut self.effects)
+        {
+            return self.send(now, slot, peer, Some((group, members.leader)));
+        }
         let members = route.map(|(_, members)| members);
         let may_ask = |peer| operation.may_ask(now, peer);
         let is_new = |peer| may_ask(peer) && Some(peer) != operation.rotate_from();

@@ -16,7 +16,9 @@ use crate::env::Env;
 use crate::query::{Answer, Ask, ErrandId, Found, SearchId, Ticket};
 use crate::{ClientId, MachineId, Time};
 
-const MAX_SEARCHES: usize = 65_536;
+/// A search costs several times what a request does. Beyond this many, clients are told to try again, by when
+/// the searches under way will have taught them the way.
+const MAX_SEARCHES: usize = 4096;
 /// How often a search that waits for a leader looks whether the group has gone down.
 const STALL_CHECK: Duration = Duration::from_millis(50);
 
@@ -63,12 +65,13 @@ impl Searches {
     pub fn begin(&mut self, owner: Owner, mut ask: Ask, guide: &mut Guide<'_>) {
         let id = self.next;
         self.next.0 += 1;
-        let mut refusal = (self.active.len() >= MAX_SEARCHES).then(|| {
-            Outcome::failed(
-                FailureKind::Overloaded,
-                "this machine is forwarding more requests than it can queue",
-            )
-        });
+        let mut refusal =
+            (self.active.len() >= MAX_SEARCHES && matches!(owner, Owner::Client(..))).then(|| {
+                Outcome::failed(
+                    FailureKind::Busy,
+                    "this machine is forwarding more requests than it can queue",
+                )
+            });
         if let Ask::Op(Op::Write { id: unnamed @ None, .. }) = &mut ask {
             let settled_below = self.active.keys().next().unwrap_or(&id).0;
             let stamp = guide.env.clock.issue(guide.env.now);
