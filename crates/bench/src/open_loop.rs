@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
+use std::thread;
 use std::time::{Duration, Instant};
 
 use slab::Slab;
@@ -25,6 +26,9 @@ pub struct Pace {
     pub depth: usize,
     /// A thread sends at most this often, since waking costs more than sending. The wait counts as latency.
     pub grain: Duration,
+    /// Look for answers only once a grain too. On one box, a server pays for waking the thread that it
+    /// answers, which it would not over a network.
+    pub on_the_beat: bool,
     pub reconnect_every: Option<Duration>,
 }
 
@@ -99,10 +103,14 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
                 None if self.under_way.is_empty() => return self.tally,
                 None => now + self.pace.timeout,
             };
-            self.driver.wait(self.pace.start + wake, &mut completions);
-            let now = self.pace.start.elapsed();
+            let looks_until = if self.pace.on_the_beat { now } else { wake };
+            self.driver.wait(self.pace.start + looks_until, &mut completions);
+            let (next_beat, now) = (wake.min(now + self.pace.grain), self.pace.start.elapsed());
             for completion in completions.drain(..) {
                 self.complete(completion, now);
+            }
+            if self.pace.on_the_beat {
+                thread::sleep(next_beat.saturating_sub(self.pace.start.elapsed()));
             }
         }
     }

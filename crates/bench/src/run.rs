@@ -20,7 +20,9 @@ const PIPELINE_DEPTH: usize = 4096;
 const RATE_PER_THREAD: u64 = 35_000;
 const PIPELINED_RATE_PER_THREAD: u64 = 150_000;
 const GRAIN: Duration = Duration::from_micros(100);
-const PIPELINED_GRAIN: Duration = Duration::from_micros(250);
+const COARSE_GRAIN: Duration = Duration::from_micros(250);
+/// From this many operations a second, a thread has something to do in every grain.
+const BEAT_FROM_RATE: u64 = 20_000;
 /// So that a storm of reconnections waits for the store, and not for us.
 const CLIENTS_PER_THREAD: usize = 1500;
 const MAX_THREADS: usize = 24;
@@ -101,13 +103,16 @@ fn measure<D: Driver>(
     let greeted = greeted.into_iter().collect::<Result<Vec<_>, _>>()?;
 
     eprintln!("measuring");
+    let on_the_beat =
+        args.connections.is_none() && args.clients >= 1000 && args.rate >= BEAT_FROM_RATE * threads as u64;
     let pace = Pace {
         // The threads must be running before the first request is due.
         start: Instant::now() + Duration::from_millis(20),
         duration: args.duration,
         timeout,
         depth: if args.connections.is_some() { PIPELINE_DEPTH } else { 1 },
-        grain: if args.connections.is_some() { PIPELINED_GRAIN } else { GRAIN },
+        grain: if args.connections.is_some() || on_the_beat { COARSE_GRAIN } else { GRAIN },
+        on_the_beat,
         reconnect_every: args.traffic.reconnect_every,
     };
     let tallies = in_parallel(greeted, |(driver, seats)| {

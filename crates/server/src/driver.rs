@@ -1,7 +1,7 @@
 //! The loop of the machine's own thread.
 //!
-//! Each turn gathers whatever has arrived, hands it all to the machine, and then acts once. Nothing waits to
-//! fill a batch: the busier the machine, the longer a turn, and the more that each sync and write carries.
+//! Each turn gathers whatever has arrived, hands it all to the machine, and then acts once. The busier
+//! the machine, the longer a turn, and the more that each sync and write carries.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -18,6 +18,7 @@ use crate::identity::Identity;
 use crate::mailbox::{EventLoop, Mailbox};
 use crate::member::{Equipment, Member};
 use crate::notice::Notice;
+use crate::pacer::Pacer;
 use crate::waiting::{self, Answer, Waiting};
 use crate::{ServerError, peers};
 
@@ -68,13 +69,22 @@ pub struct Driver {
     requests: VecDeque<(ClientId, Request)>,
     /// When the next turn must begin even if nothing arrives.
     due: Option<Instant>,
+    pacer: Pacer,
     is_told_to_stop: bool,
 }
 
 impl Driver {
     pub fn new(host: Host, phase: Phase) -> Driver {
         let (notices, requests) = (VecDeque::new(), VecDeque::new());
-        Driver { phase, host, notices, requests, due: Some(Instant::now()), is_told_to_stop: false }
+        Driver {
+            phase,
+            host,
+            notices,
+            requests,
+            due: Some(Instant::now()),
+            pacer: Pacer::new(1),
+            is_told_to_stop: false,
+        }
     }
 
     pub fn run(&mut self) -> Result<(), ServerError> {
@@ -126,12 +136,14 @@ impl Driver {
         self.answer_while_waiting(now)?;
 
         self.due = None;
+        let taken = self.requests.len().min(REQUESTS_PER_TURN);
         if let Phase::Member(member) = &mut self.phase {
             member.receive_from_peers(now);
-            member.handle_requests(now, self.requests.drain(..self.requests.len().min(REQUESTS_PER_TURN)));
+            member.handle_requests(now, self.requests.drain(..taken));
             self.due = member.act(now, &mut self.host.clients);
         }
         self.host.clients.flush();
+        self.pacer.rest(taken, self.host.clients.connections());
         Ok(())
     }
 

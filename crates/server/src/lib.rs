@@ -26,6 +26,7 @@ mod join;
 mod mailbox;
 mod member;
 mod notice;
+mod pacer;
 mod peers;
 mod process;
 mod server;

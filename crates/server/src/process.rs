@@ -10,9 +10,6 @@ use tracing::level_filters::LevelFilter;
 
 use crate::{Options, Server, ServerError};
 
-/// A machine with no more cache than this is taken to be one of many on its host.
-const SMALL_CACHE_MB: usize = 32;
-
 /// Runs a machine until SIGTERM or SIGINT, after which it hands over its groups and returns. The caller
 /// must then exit, since that is what closes the files and sockets.
 ///
@@ -35,7 +32,7 @@ pub fn run(options: Options) -> Result<(), ServerError> {
 
 fn default_io_threads(options: &Options) -> usize {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    if options.cache_mb <= SMALL_CACHE_MB { 0 } else { (cores / 2).min(2) }
+    if options.is_small() { 0 } else { (cores / 2).min(2) }
 }
 
 fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {

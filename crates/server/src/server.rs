@@ -34,6 +34,13 @@ pub struct Options {
     pub cache_mb: usize,
 }
 
+impl Options {
+    /// So little memory marks one of many nodes on a box, which should make do with few threads.
+    pub fn is_small(&self) -> bool {
+        self.cache_mb <= 32
+    }
+}
+
 /// A machine that has its port and its directory. Unlike [`run`](crate::run), it leaves the process's
 /// signals, limits and logging alone.
 pub struct Server {

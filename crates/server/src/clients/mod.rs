@@ -1,10 +1,13 @@
 //! Clients, as the driver sees them: requests come in and replies go out, whichever thread has the sockets.
 
 mod connection;
+mod gate;
 mod room;
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use mio::event::Event;
@@ -12,6 +15,7 @@ use rightlink_protocol::ClientId;
 use rightlink_wire::{Request, Response};
 
 use crate::mailbox::{EventLoop, Mailbox, Worker};
+use crate::pacer::Pacer;
 use crate::stream::Stream;
 use room::Room;
 pub use room::{MAX_ROOMS, MAX_SLOTS};
@@ -20,7 +24,15 @@ pub enum Clients {
     /// On the driver's own thread: no hop between threads, and one core at most.
     Inline(Room),
     /// The mailbox is bounded by the rooms, which refuse requests while it is long.
-    Threaded { requests: Mailbox<(ClientId, Request)>, threads: Vec<IoThread> },
+    Threaded { requests: Mailbox<(ClientId, Request)>, threads: Vec<IoThread>, crowd: Arc<Crowd> },
+}
+
+/// What the driver and the I/O threads know of each other's load.
+#[derive(Default)]
+pub struct Crowd {
+    connections: AtomicUsize,
+    /// Requests that the driver has taken from its mailbox and not yet looked at.
+    taken: AtomicUsize,
 }
 
 impl Clients {
@@ -28,9 +40,10 @@ impl Clients {
         if io_threads == 0 {
             return Room::new(0, driver).map(Clients::Inline);
         }
-        let requests = driver.mailbox();
-        let threads = (0..io_threads).map(|number| IoThread::spawn(number, requests.clone()));
-        Ok(Clients::Threaded { threads: threads.collect::<io::Result<_>>()?, requests })
+        let (requests, crowd) = (driver.mailbox(), Arc::<Crowd>::default());
+        let threads = (0..io_threads)
+            .map(|number| IoThread::spawn((number, io_threads), requests.clone(), crowd.clone()));
+        Ok(Clients::Threaded { threads: threads.collect::<io::Result<_>>()?, requests, crowd })
     }
 
     pub fn entrances(&self) -> Vec<Mailbox<Stream>> {
@@ -48,6 +61,13 @@ impl Clients {
         }
     }
 
+    pub fn connections(&self) -> usize {
+        match self {
+            Clients::Inline(room) => room.connections(),
+            Clients::Threaded { crowd, .. } => crowd.connections.load(Relaxed),
+        }
+    }
+
     pub fn handle_event(&mut self, event: &Event) {
         if let Clients::Inline(room) = self {
             room.handle_event(event);
@@ -57,9 +77,10 @@ impl Clients {
     pub fn receive(&mut self, queue: &mut VecDeque<(ClientId, Request)>) {
         match self {
             Clients::Inline(room) => room.read(queue, queue.len()),
-            // Until the queue is empty, the rest stay in the mailbox, where the rooms can see how many wait.
-            Clients::Threaded { requests, .. } if queue.is_empty() => requests.take_all(queue),
-            Clients::Threaded { .. } => {}
+            Clients::Threaded { requests, crowd, .. } => {
+                requests.take_all(queue);
+                crowd.taken.store(queue.len(), Relaxed);
+            }
         }
     }
 
@@ -92,21 +113,29 @@ pub struct IoThread {
 }
 
 impl IoThread {
-    fn spawn(number: usize, to_driver: Mailbox<(ClientId, Request)>) -> io::Result<IoThread> {
+    fn spawn(
+        (number, of): (usize, usize),
+        to_driver: Mailbox<(ClientId, Request)>,
+        crowd: Arc<Crowd>,
+    ) -> io::Result<IoThread> {
         let events = EventLoop::new()?;
         let mut room = Room::new(number, &events)?;
         let (entrance, replies) = (room.entrance(), events.mailbox());
 
         let from_driver = replies.clone();
         let (mut requests, mut responses) = (VecDeque::new(), VecDeque::new());
+        let (mut pacer, mut counted) = (Pacer::new(of), 0);
         let worker = events.spawn(format!("io-{number}"), move |events| {
             events.wait(room.is_busy().then_some(Duration::ZERO)).for_each(|event| room.handle_event(event));
             // Requests first, so that the driver works on them while we write.
-            room.read(&mut requests, to_driver.backlog());
+            room.read(&mut requests, to_driver.backlog() + crowd.taken.load(Relaxed));
+            let read = requests.len();
             to_driver.post_all(&mut requests);
             from_driver.take_all(&mut responses);
             responses.drain(..).for_each(|(client, response)| room.reply(client, response));
             room.flush();
+            let change = room.connections().wrapping_sub(std::mem::replace(&mut counted, room.connections()));
+            pacer.rest(read, crowd.connections.fetch_add(change, Relaxed).wrapping_add(change));
         })?;
         Ok(IoThread { entrance, replies, batch: VecDeque::new(), _worker: worker })
     }

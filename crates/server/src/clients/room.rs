@@ -1,21 +1,21 @@
 //! The client connections of one thread.
 
 use std::collections::VecDeque;
+use std::time::Instant;
 use std::{io, mem};
 
 use mio::event::Event;
 use mio::{Registry, Token};
 use rightlink_protocol::ClientId;
-use rightlink_wire::{FailureKind, Outcome, Request, Response};
+use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
 use slab::Slab;
 
 use super::connection::Connection;
+use super::gate::Gate;
 use crate::mailbox::{EventLoop, Mailbox};
 use crate::stream::Stream;
 
 const READ_BYTES: usize = 64 * 1024;
-/// When so many requests wait for the machine to look at them, more would only be answered late.
-const MAX_BACKLOG: usize = 32 * 1024;
 
 // From its high bits down, a `ClientId` holds a serial number, a slot and a room. The last two find the
 // connection without a search, and the first keeps a late reply from the slot's next tenant.
@@ -39,6 +39,7 @@ pub struct Room {
     entrance: Mailbox<Stream>,
     seats: Slab<Seat>,
     last_serial: u64,
+    gate: Gate,
     to_read: Vec<usize>,
     to_write: Vec<usize>,
     scratch: Vec<u8>,
@@ -60,6 +61,7 @@ impl Room {
             entrance: events.mailbox(),
             seats: Slab::new(),
             last_serial: 0,
+            gate: Gate::default(),
             to_read: Vec::new(),
             to_write: Vec::new(),
             scratch: vec![0; READ_BYTES],
@@ -75,6 +77,10 @@ impl Room {
         !self.to_read.is_empty()
     }
 
+    pub fn connections(&self) -> usize {
+        self.seats.len()
+    }
+
     pub fn handle_event(&mut self, event: &Event) {
         let Token(slot) = event.token();
         if let Some(seat) = self.seats.get_mut(slot) {
@@ -86,12 +92,15 @@ impl Room {
     /// Gives each connection that has something to say one turn. `backlog` requests are waiting already.
     pub fn read(&mut self, requests: &mut VecDeque<(ClientId, Request)>, backlog: usize) {
         self.seat_arrivals();
+        let now = Instant::now();
+        let full_at = requests.len() + self.gate.room(now, backlog);
         let mut slots = mem::take(&mut self.to_read);
         for &slot in &slots {
             let Some(seat) = self.seats.get_mut(slot) else { continue };
             seat.listed_to_read = false;
             let result = seat.connection.read(&mut self.scratch, |request| {
-                if backlog > MAX_BACKLOG {
+                if requests.len() >= full_at && !matches!(request.op, Op::Admin(_)) {
+                    self.gate.note_refusal(now);
                     return Some(overloaded(&request));
                 }
                 requests.push_back((seat.client, request));
