@@ -6,6 +6,7 @@ mod diagnosis;
 mod failure;
 mod fleet;
 mod founding;
+mod memory;
 mod output;
 mod record;
 mod target;
@@ -14,9 +15,6 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EPILOGUE: &str = "\
 Getting started:

@@ -30,6 +30,10 @@ pub struct Args {
 
 pub fn run(Args { dir, listen, advertise, join, zone, cache_mb }: Args) -> Result {
     let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
-    rightlink_server::run(Options { dir, listen, advertise, join, zone, cache_mb })
+    let options = Options { dir, listen, advertise, join, zone, cache_mb };
+    if !options.is_small() {
+        crate::memory::keep_warm();
+    }
+    rightlink_server::run(options)
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
 }
