@@ -15,8 +15,8 @@ const BLOCK: u64 = u64::BITS as u64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sessions {
-    /// The hasher has no random seed, and nothing depends on the order.
-    by_id: hashbrown::HashMap<SessionId, Session, FxBuildHasher>,
+    /// In the order of their first writes, which is the same on every replica.
+    by_id: indexmap::IndexMap<SessionId, Session, FxBuildHasher>,
     /// Every write whose session was forgotten has a stamp below this.
     floor: Stamp,
 }
