@@ -198,3 +198,24 @@ way. It now waits for them. Seed 604 was `check` comparing facts about different
 
 - **Found by** the unit test of a lost zone: with 30 machines in three zones, every sixth is in the same one.
 - **Fix.** The founding placement spreads them over the zones.
+
+## One failure, just after a member had left, could stop a group for good
+
+A membership takes effect when it is applied. The leader applied a removal and dismissed the leaver, which dropped its
+replica. Followers hear of a commit up to 50 ms later, and did not write it down. If the leader died then, or they
+restarted, they still counted four voters, of which one was dead and one gone. Found by simulator seeds 20615 and 20773;
+`tests/removal.rs` in the simulator stages it. Fix: applying a membership is logged, and a leaver is dismissed (and the
+roster told) only once a majority has that on disk. A leaver that loses its disk now also comes back as a witness.
+
+## A leader with a slow disk stayed, because its mates had once been slow
+
+A disk that was slow is distrusted for ten seconds, and nobody handed over to it. After a fault that had slowed all
+three, a leader with 800 ms syncs kept its groups. Found by seed 17930. Fix: a leader that is ailing now hands over to
+any mate that is not.
+
+## Two more ways in which mending crawled
+
+- The pass of the scrub that damage starts went back to rest half way, and then rested ten times as long as all that
+  had taken. The fix above for seed 2100 brought this in, and seed 17205 found it.
+- Cures were asked of a random member, though two of three were waiting for a snapshot of the damaged pages. Found by
+  seed 2100 again. Fix: only members that have committed enough are asked.

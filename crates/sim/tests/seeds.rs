@@ -29,3 +29,17 @@ fn a_seed_replays_exactly() {
         assert_eq!((untraced.coverage, untraced.simulated), (first.coverage, first.simulated));
     }
 }
+
+/// Nearly any change to the protocol changes what a seed does, so these are new runs with each commit.
+#[test]
+fn a_share_of_fresh_seeds_passes() {
+    let batch = assert_all_pass(1_000_000..1_000_200);
+    let crashes: u64 = batch.coverage.crashed_at.values().sum();
+    assert!(batch.coverage.operations > 50_000 && crashes > 0, "the runs did next to nothing:\n{batch}");
+}
+
+#[test]
+fn a_batch_that_is_too_small_misses_dangerous_moments() {
+    let missed = assert_all_pass(0..1).missed();
+    assert!(missed.iter().any(|moment| moment.starts_with("a crash at")), "{missed:?}");
+}

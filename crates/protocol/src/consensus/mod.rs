@@ -34,6 +34,8 @@ pub struct Consensus {
     /// The batches that hold this replica's latest ballot, and its latest record of any kind.
     ballot_batch: LogSeq,
     last_batch: LogSeq,
+    /// The batch which says that the membership is committed.
+    membership_batch: LogSeq,
     /// The last entry in each batch that is not yet synced.
     unsynced: VecDeque<(LogSeq, Position)>,
     /// Messages that promise something, each with the batch that must be synced first.
@@ -73,6 +75,7 @@ impl Consensus {
             logged_ballot: ballot,
             ballot_batch: LogSeq::default(),
             last_batch: LogSeq::default(),
+            membership_batch: LogSeq::default(),
             unsynced: VecDeque::new(),
             held: Vec::new(),
         }
@@ -288,6 +291,17 @@ impl Consensus {
     /// Appends a record that must be synced before this replica says anything more.
     pub fn record(&mut self, record: &LogRecord<'_>, log: &mut Log) {
         self.last_batch = log.append(record);
+    }
+
+    /// Call this when a membership has just been applied.
+    pub fn keep_membership(&mut self, log: &mut Log) {
+        self.membership_batch =
+            log.append(&LogRecord::Committed { group: self.group, index: self.applied().index });
+    }
+
+    /// Whether the replica would still have this membership after a restart.
+    pub fn has_kept_membership(&self, log: &Log) -> bool {
+        self.membership_batch <= log.synced()
     }
 
     /// Writes what is new to the log, and sends the messages that may now go.

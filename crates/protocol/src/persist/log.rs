@@ -45,6 +45,11 @@ pub enum LogRecord<'a> {
     Dropped {
         group: GroupId,
     },
+    /// A change of membership has been applied here, and must be again after a restart.
+    Committed {
+        group: GroupId,
+        index: Index,
+    },
 }
 
 pub struct Log {

@@ -131,6 +131,10 @@ impl Recovery {
                 LogRecord::Installed { group, index } => {
                     misfits.extend((self.replica(group).saved.applied.index < index).then_some(group));
                 }
+                LogRecord::Committed { group, index } => {
+                    let saved = &mut self.replica(group).saved;
+                    saved.committed = saved.committed.max(index);
+                }
                 LogRecord::Dropped { group } => self.replica(group).reset(),
             }
         }

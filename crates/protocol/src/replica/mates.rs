@@ -40,11 +40,16 @@ pub struct Standing {
     /// The generation of the sender's membership, and whether the receiver is in it.
     generation: u64,
     counts_you: bool,
+    /// The sender would still have that membership after a restart.
+    has_kept: bool,
+    /// It leads, and the group will never need the receiver's vote again.
+    dismisses_you: bool,
 }
 
 impl Standing {
     pub(super) fn new(core: &Core, ability: Ability, mate: MachineId, env: &Env) -> Standing {
         let consensus = &core.consensus;
+        let counts_you = consensus.membership().includes(mate);
         Standing {
             group: core.state.group(),
             term: consensus.term(),
@@ -57,7 +62,9 @@ impl Standing {
             time_of_day: env.time_of_day,
             burden: env.gauge.burden,
             generation: consensus.membership().generation,
-            counts_you: consensus.membership().includes(mate),
+            counts_you,
+            has_kept: consensus.has_kept_membership(&env.log),
+            dismisses_you: consensus.leads() && !counts_you && core.mates.have_kept_membership(core, env),
         }
     }
 
@@ -138,10 +145,20 @@ impl Mates {
         others.map(committed).min().unwrap_or(core.consensus.committed())
     }
 
-    /// Whether a leader has applied a membership without this replica, no older than any that it knows.
+    /// Whether every majority includes a voter that knows the membership to be committed. Until then an
+    /// election may still be counted by the last one, and fail for want of a member that has left.
+    pub fn have_kept_membership(&self, core: &Core, env: &Env) -> bool {
+        let membership = core.consensus.membership();
+        membership.has_majority(|voter| match self.standings.get(&voter) {
+            _ if voter == env.me => core.consensus.has_kept_membership(&env.log),
+            mate => mate.is_some_and(|(mate, _)| mate.has_kept && mate.generation >= membership.generation),
+        })
+    }
+
+    /// Whether a leader has settled on a membership without this replica, no older than any that it knows.
     pub fn dismiss(&self, core: &Core, env: &Env) -> bool {
         let known = core.consensus.membership().generation;
         let mut live = self.standings.keys().filter_map(|&mate| self.live(mate, env));
-        live.any(|standing| standing.leads && !standing.counts_you && standing.generation >= known)
+        live.any(|standing| standing.dismisses_you && standing.generation >= known)
     }
 }

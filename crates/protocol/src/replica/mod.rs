@@ -335,6 +335,7 @@ impl Replica {
     fn apply_committed(&mut self, env: &mut Env) {
         while let Some((index, payload)) = self.core.consensus.next_committed() {
             let Payload::Commands(commands) = payload else {
+                self.core.consensus.keep_membership(&mut env.log);
                 env.pulse_now = true;
                 continue;
             };
