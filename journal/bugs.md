@@ -219,3 +219,14 @@ any mate that is not.
   had taken. The fix above for seed 2100 brought this in, and seed 17205 found it.
 - Cures were asked of a random member, though two of three were waiting for a snapshot of the damaged pages. Found by
   seed 2100 again. Fix: only members that have committed enough are asked.
+
+## A machine that was cut off gave out stamps that were too old
+
+It heard nobody, its clock fell behind, and a new client that asked it first had its write called forgotten. Found by
+simulator seed 24815, where sessions live for 0.6 s. In production it would take a few machines that restart after
+ten minutes and hear only each other. Fix: a failure carries no stamp.
+
+## An idle disk was called overloaded
+
+With a backlog limit below the size that starts a checkpoint, the log reached the first and waited for the timer. Found
+by seed 24911. Production's limits are in the right order. Fix: a quarter of the backlog limit starts a checkpoint.

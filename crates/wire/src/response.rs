@@ -9,7 +9,7 @@ use crate::{Address, Stamp};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {
     pub id: u64,
-    /// The cluster's clock, for the ids of later writes. A machine that has only just started gives none.
+    /// The cluster's clock, for the ids of later writes. A failure has none, nor has a machine just started.
     pub stamp: Option<Stamp>,
     /// How many times the machine had to ask another on the client's behalf.
     pub forwards: u32,

@@ -82,7 +82,9 @@ impl Machine {
 
 fn response(id: u64, outcome: Outcome, found: Option<(Box<Found>, MachineId)>, env: &Env) -> Response {
     let route = found.and_then(|(found, leader)| route(*found, leader, env)).map(Box::new);
-    Response { stamp: env.clock.issue(env.now), route, ..Response::plain(id, outcome) }
+    // A machine that fails may be cut off, with a clock that has fallen behind what the groups remember.
+    let stamp = env.clock.issue(env.now).filter(|_| !matches!(outcome, Outcome::Failed(_)));
+    Response { stamp, route, ..Response::plain(id, outcome) }
 }
 
 /// A route for no keys. This machine may be the one that is cut off, and the only one that its client knows.

@@ -126,7 +126,9 @@ impl Checkpoints {
     /// `awaited` says that a replica can do nothing until the next checkpoint.
     pub fn is_due(&self, changed_nodes: usize, awaited: bool, env: &Env) -> bool {
         let logged = env.log.bytes_since_checkpoint();
-        let pressing = awaited || logged >= env.limits.checkpoint_bytes || changed_nodes >= CHANGED_NODES;
+        let pressing = awaited
+            || logged >= env.limits.checkpoint_bytes.min(env.limits.backlog_bytes / 4)
+            || changed_nodes >= CHANGED_NODES;
         let anything = logged > 0 || changed_nodes > 0 || env.pages.has_released();
         let new_roster = self.saved_edition != env.roster.edition
             && (self.saved_edition == 0 || env.now - self.last_at >= ROSTER_INTERVAL);

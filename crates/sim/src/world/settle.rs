@@ -138,7 +138,10 @@ impl World {
             let mut pages = Vec::new();
             // Nodes may arrive while others are read, and a replica is judged by all that it lacks.
             for level in (0..=height).map(Level) {
-                pages.extend(self.read_nodes(machine, status.group, level)?);
+                let Some(read) = self.read_nodes(machine, status.group, level)? else {
+                    return Ok(Err(format!("group {} cannot be read on {machine}", status.group)));
+                };
+                pages.extend(read);
             }
             evidence.replicas.push(Replica { machine, group: status.group, leads: status.serving, pages });
         }
@@ -165,16 +168,15 @@ impl World {
         machine: MachineId,
         group: GroupId,
         level: Level,
-    ) -> Result<Vec<Page>, Violation> {
+    ) -> Result<Option<Vec<Page>>, Violation> {
         let (mut pages, mut cursor) = (Vec::new(), Some(Key::first()));
-        while let Some(from) = cursor
-            && let Some(AdminReply::Nodes { applied, nodes, next }) =
-                self.ask(machine, &AdminRequest::Nodes { group, level, from })?
-        {
+        while let Some(from) = cursor {
+            let reply = self.ask(machine, &AdminRequest::Nodes { group, level, from })?;
+            let Some(AdminReply::Nodes { applied, nodes, next }) = reply else { return Ok(None) };
             pages.push(Page { applied, nodes });
             cursor = next;
         }
-        Ok(pages)
+        Ok(Some(pages))
     }
 
     fn read_copies(&mut self, machine: MachineId) -> Result<Copies, Violation> {
