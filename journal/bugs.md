@@ -205,7 +205,7 @@ A membership takes effect when it is applied. The leader applied a removal and d
 replica. Followers hear of a commit up to 50 ms later, and did not write it down. If the leader died then, or they
 restarted, they still counted four voters, of which one was dead and one gone. Found by simulator seeds 20615 and 20773;
 `tests/removal.rs` in the simulator stages it. Fix: applying a membership is logged, and a leaver is dismissed (and the
-roster told) only once a majority has that on disk. A leaver that loses its disk now also comes back as a witness.
+roster told) only once a majority has that on disk.
 
 ## A leader with a slow disk stayed, because its mates had once been slow
 
@@ -213,12 +213,10 @@ A disk that was slow is distrusted for ten seconds, and nobody handed over to it
 three, a leader with 800 ms syncs kept its groups. Found by seed 17930. Fix: a leader that is ailing now hands over to
 any mate that is not.
 
-## Two more ways in which mending crawled
+## The scrub rested half way
 
-- The pass of the scrub that damage starts went back to rest half way, and then rested ten times as long as all that
-  had taken. The fix above for seed 2100 brought this in, and seed 17205 found it.
-- Cures were asked of a random member, though two of three were waiting for a snapshot of the damaged pages. Found by
-  seed 2100 again. Fix: only members that have committed enough are asked.
+The pass that damage starts went back to rest after one tick, and then rested ten times as long as all that had taken.
+The fix above for seed 2100 brought this in, and seed 17205 found it.
 
 ## A machine that was cut off gave out stamps that were too old
 
@@ -230,3 +228,15 @@ ten minutes and hear only each other. Fix: a failure carries no stamp.
 
 With a backlog limit below the size that starts a checkpoint, the log reached the first and waited for the timer. Found
 by seed 24911. Production's limits are in the right order. Fix: a quarter of the backlog limit starts a checkpoint.
+
+## A leader that handed over campaigned against its heir
+
+It learned of the new term from a pulse, and its election timer, long expired, fired before it had resigned. With syncs
+slower than the network it deposed the heir every time, so the lead changed twice every two seconds for good, and no
+leader lasted long enough to merge a node. Found by simulator seed 27421. Fix: it resigns first.
+
+## A former member's word could let an old disk revive an old membership
+
+A machine without the replica answers as a wiped disk would. With that word and a lagging mate's, a disk restored from
+before a move could be proven, and the two could elect a leader beside the real one. Found by reading; no seed has
+shown it. Fix: that answer names the roster's present members, who become witnesses too.

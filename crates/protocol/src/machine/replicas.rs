@@ -96,11 +96,7 @@ impl Replicas {
     pub fn follow_roster(&mut self, env: &mut Env) {
         let roster = env.roster.clone();
         for (&group, entry) in &roster.groups {
-            // A member that is leaving is still a witness. Having lost its disk, it must be there to say so.
-            let is_witness = self.checkpoints.began_blank()
-                && !self.dropped.contains(&group)
-                && entry.holders().any(|holder| holder == env.me);
-            if entry.members.contains(&env.me) || is_witness {
+            if entry.members.contains(&env.me) {
                 self.ensure(group, env);
             }
         }

@@ -111,10 +111,6 @@ impl Checkpoints {
         }
     }
 
-    pub fn began_blank(&self) -> bool {
-        self.lineage.len() == 1
-    }
-
     pub fn has_run_as(&self, start: Start) -> bool {
         self.lineage.contains(&start)
     }

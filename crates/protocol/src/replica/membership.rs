@@ -25,10 +25,8 @@ pub fn is_whole(core: &Core, env: &Env) -> bool {
 /// The edition that the group has caught up with, if the roster is waiting to hear that.
 pub fn newly_settled(core: &Core, env: &Env) -> Option<u64> {
     let (entry, present) = (env.roster.groups.get(&core.state.group())?, core.consensus.membership());
-    let is_exact = present.is_closing
-        && is_whole(core, env)
-        && present.members().count() == entry.members.len()
-        && core.mates.have_kept_membership(core, env);
+    let is_exact =
+        present.is_closing && is_whole(core, env) && present.members().count() == entry.members.len();
     (is_exact && present.roster_edition >= entry.reseating.as_ref()?.edition).then_some(env.roster.edition)
 }
 

@@ -61,7 +61,7 @@ impl ReplicaMessage {
     /// of a machine that has dropped its replica, and that word is what a wiped disk would give.
     pub fn answer_without_replica(self, from: MachineId, group: GroupId, env: &mut Env) {
         if let ReplicaMessage::Rejoin(RejoinMessage::Ask(number)) = self {
-            let report = RejoinMessage::Report(number, Box::new(Report::blank()));
+            let report = RejoinMessage::Report(number, Box::new(Report::blank(group, env)));
             env.send(from, Message::Replica(group, ReplicaMessage::Rejoin(report)));
         }
     }
@@ -293,6 +293,8 @@ impl Replica {
     }
 
     pub fn poll(&mut self, env: &mut Env) {
+        // A leader that has just been deposed must learn of it first, or it would campaign against its heir.
+        self.change_role(env);
         if !self.intake.is_installing() {
             self.proof.poll(&mut self.core, env);
             if self.is_proven() && !env.roster.has_removed_group(self.core.state.group()) {

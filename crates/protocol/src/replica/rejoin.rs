@@ -12,6 +12,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::{Ability, Core, ReplicaMessage};
@@ -39,6 +40,8 @@ pub struct Report {
     /// Memberships in its log that it has not applied. Another replica may have.
     coming: Vec<Membership>,
     forgetful: bool,
+    /// From a machine that has no replica: who the roster says has one.
+    successors: Vec<MachineId>,
 }
 
 /// `None` once the disk is proven.
@@ -59,8 +62,8 @@ struct Inquiry {
 }
 
 impl Report {
-    pub fn blank() -> Report {
-        Report { forgetful: true, ..Report::default() }
+    pub fn blank(group: GroupId, env: &Env) -> Report {
+        Report { forgetful: true, successors: env.roster.members_of(group).to_vec(), ..Report::default() }
     }
 
     fn of(core: &Core, forgetful: bool) -> Report {
@@ -73,6 +76,7 @@ impl Report {
             membership,
             coming,
             forgetful,
+            successors: Vec::new(),
         }
     }
 }
@@ -221,6 +225,10 @@ impl Inquiry {
             let listed = env.roster.members_of(core.state.group()).iter();
             silent.extend(listed.filter(|&member| *member != env.me && !self.reports.contains_key(member)));
         }
+        // If a witness has left the group, this may be an old disk, and its other old mates may lag.
+        let successors = heard.iter().flat_map(|voter| &self.reports[voter].successors);
+        let unheard = successors.filter(|&member| *member != env.me && !self.reports.contains_key(member));
+        silent.extend(unheard.filter(|member| !voters.contains(member)));
         // A voter needs them all: the one that stays silent may be the one that holds its forgotten vote.
         // A newcomer has not voted, and needs only enough to meet every majority.
         let has_word = if is_voter {
@@ -244,6 +252,8 @@ impl Inquiry {
         let mut witnesses = self.witnesses(core, env).voters;
         witnesses.extend(core.mates.all(core, env));
         witnesses.extend(&self.fenced);
+        witnesses
+            .extend(self.reports.values().flat_map(|report| &report.successors).filter(|&&id| id != env.me));
         witnesses.retain(|witness| self.newest.is_none() || !self.reports.contains_key(witness));
         for witness in witnesses {
             core.send(witness, ReplicaMessage::Rejoin(RejoinMessage::Ask(self.number)), env);

@@ -67,7 +67,9 @@ impl Watch {
                 news.push(Change::Replace { group, member, silent_for });
             }
         }
-        news.extend(membership::newly_settled(core, env).map(|edition| Change::Settled { group, edition }));
+        let settled =
+            membership::newly_settled(core, env).filter(|_| core.mates.have_kept_membership(core, env));
+        news.extend(settled.map(|edition| Change::Settled { group, edition }));
         news.extend(core.state.ledger.handoffs.is_sealed().then_some(Change::Retired(group)));
         news
     }
