@@ -15,6 +15,8 @@ const SAMPLES_A_BURST: u32 = 256;
 const MEMORY: u32 = 8;
 const LATELY: u32 = 4;
 const LONG_AGO: u32 = 6;
+/// When others are idle, a wrong move costs less than waiting to be sure.
+const LONG_AGO_IN_A_HURRY: u32 = 3;
 const FEWEST_HITS: usize = 6;
 /// The most by which a place's rate is taken to exceed what its samples say.
 const OVERESTIMATE: f32 = 1.25;
@@ -97,18 +99,20 @@ impl Heat {
     }
 
     /// Shares out the group's requests over the places that it still serves.
-    pub fn map(&self, load: &Load, window: Duration, nodes: &Nodes) -> HeatMap {
+    pub fn map(&self, load: &Load, window: Duration, in_a_hurry: bool, nodes: &Nodes) -> HeatMap {
+        let long_ago = if in_a_hurry { LONG_AGO_IN_A_HURRY } else { LONG_AGO };
+        let remembered = window * self.samples.first().map_or(1, |oldest| oldest.age.max(1));
         let edges = self.edges();
         let mut places = self.places(&edges);
         places.retain(|(fences, _)| nodes.serves(Level::LEAF, top_of(fences)));
         let sampled: f32 = places.iter().flat_map(|(_, hits)| hits).map(|hit| hit.weight).sum();
         // Just after an edge has arrived, the group's rate allows for it and the samples do not.
-        let rate_a_request = (load.rate / sampled).min(OVERESTIMATE / (window * MEMORY).as_secs_f32());
+        let rate_a_request = (load.rate / sampled).min(OVERESTIMATE / remembered.as_secs_f32());
         let mut map = HeatMap::default();
         for (fences, hits) in places {
             let rate = rate_a_request * hits.iter().map(|hit| hit.weight).sum::<f32>();
             let lasts =
-                hits.iter().any(|hit| hit.age <= LATELY) && hits.iter().any(|hit| hit.age >= LONG_AGO);
+                hits.iter().any(|hit| hit.age <= LATELY) && hits.iter().any(|hit| hit.age >= long_ago);
             let is_edge = edges.binary_search(&&fences.high).is_ok();
             if lasts && hits.len() >= FEWEST_HITS && (is_edge || rate >= HOT_LEAF_SHARE * load.burden.rate) {
                 let writes = hits.iter().filter(|hit| is_edge && hit.is_write).map(|hit| (hit.age, &hit.key));

@@ -145,11 +145,12 @@ impl Balancer {
         let own = env.loads.get(state.group()).expect("just reported");
         let mut planner = Planner { state, env, scale, offers: Vec::new() };
         let causes = [Reason::Busier, Reason::Filled, Reason::Fuller].map(|reason| planner.has_cause(reason));
-        let heat = causes.contains(&true).then(|| self.heat.map(&own, window, &state.nodes));
+        let lopsided = planner.is_lopsided();
+        let heat = causes.contains(&true).then(|| self.heat.map(&own, window, lopsided, &state.nodes));
         let (heat, [busier, _, fuller]) = (heat.unwrap_or_default(), causes);
 
         self.busier_for = if busier { self.busier_for.saturating_add(1) } else { 0 };
-        if !planner.give_heavy_edge(&heat) && self.busier_for > BURST {
+        if !planner.give_heavy_edge(&heat) && (self.busier_for > BURST || lopsided) {
             planner.give_spots(&heat, self.settled_for <= PATIENCE);
         }
         let gave_edge = planner.offers.iter().any(|(run, ..)| heat.has_edge_at(&run.fences.high));

@@ -11,7 +11,9 @@ use crate::load::{Bid, Load, Reason, Scale};
 use crate::ops::handoff::Run;
 use crate::state::GroupState;
 
-const SPOTS_A_WINDOW: usize = 12;
+const SPOTS_A_WINDOW: usize = 32;
+/// No burst makes a machine this many times as busy as another.
+const LOPSIDED: f32 = 4.0;
 /// Of one machine's groups, whose reports differ a little in age, the less busy one is chosen.
 const TIE_BREAK: f32 = 0.2;
 
@@ -30,6 +32,12 @@ impl Planner<'_> {
             Reason::Filled => self.scale.is_filled(&self.own()),
             _ => self.best_receiver(&self.bid(reason, 0.0, 0)).is_some(),
         }
+    }
+
+    /// As it is when load first arrives, and every moment of waiting adds to a queue.
+    pub fn is_lopsided(&self) -> bool {
+        let receiver = self.best_receiver(&self.bid(Reason::Busier, 0.0, 0));
+        receiver.is_some_and(|receiver| LOPSIDED * receiver.strain() < self.own().strain())
     }
 
     /// Returns whether there was one to give.
