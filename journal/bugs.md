@@ -240,3 +240,14 @@ leader lasted long enough to merge a node. Found by simulator seed 27421. Fix: i
 A machine without the replica answers as a wiped disk would. With that word and a lagging mate's, a disk restored from
 before a move could be proven, and the two could elect a leader beside the real one. Found by reading; no seed has
 shown it. Fix: that answer names the roster's present members, who become witnesses too.
+
+## A leader with a hung store refused writes before it gave way
+
+It noticed only when its log reached the backlog limit, and then needed 200 ms to call itself slow. Found by simulator
+seed 33322. Fix: half of that limit counts as falling behind.
+
+## Leaves with several damaged pages were mended once for each
+
+Cures were asked for the oldest page first, though a cure replaces all the pages beneath its own. Hundreds of leaves
+that shared such pages were still being mended 30 s later. Found by seeds 33024 and 34318. Fix: newest first. The
+change also moves the seeds, so their passing does not prove that this was all.

@@ -327,7 +327,7 @@ impl Machine {
         env.health.tick(
             env.now,
             env.log.lag(env.now),
-            Checkpoints::is_backlog(env) || env.pages.is_stuck(env.now),
+            Checkpoints::is_falling_behind(env) || env.pages.is_stuck(env.now),
         );
         env.peers.forget_unlisted(env.now, &env.roster);
         self.replicas.tick(env);

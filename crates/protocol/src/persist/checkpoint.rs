@@ -132,6 +132,11 @@ impl Checkpoints {
         !self.writing && (pressing || new_roster || env.now - self.last_at >= interval)
     }
 
+    /// A leader should give way before it has to refuse anything.
+    pub fn is_falling_behind(env: &Env) -> bool {
+        env.log.bytes_since_checkpoint() > env.limits.backlog_bytes / 2 || Checkpoints::is_backlog(env)
+    }
+
     /// Whether the store has fallen so far behind the log that no more should be taken on.
     pub fn is_backlog(env: &Env) -> bool {
         let limit = env.limits.backlog_bytes;

@@ -90,8 +90,9 @@ impl Mender {
         let members = core.consensus.membership().members();
         let peers: Vec<_> =
             members.filter_map(|member| Some((member, core.mates.live(member, env)?.committed))).collect();
+        // Newest first, since a cure also replaces all the pages beneath the one that it is for.
         for (&(page, _), wound) in
-            self.wounds.iter_mut().filter(|(_, wound)| wound.cure.is_none()).take(MENDS_AT_ONCE)
+            self.wounds.iter_mut().rev().filter(|(_, wound)| wound.cure.is_none()).take(MENDS_AT_ONCE)
         {
             // A member that is behind cannot answer, and may be waiting for a snapshot that needs this page.
             let able: Vec<_> = peers.iter().filter(|(_, committed)| *committed >= wound.since).collect();

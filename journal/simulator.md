@@ -1,0 +1,73 @@
+# The simulator
+
+The promises are about interleavings that real processes meet once a month. `rightlink-sim` runs the real `Machine` and the
+real client in one thread, on a network, disks and clocks that are drawn from one seed. `world` is a cluster that does as it is
+told; `seed` tells it random things. The bugs that it found are in [bugs.md](bugs.md).
+
+## What a seed does
+
+1. It draws 1 to 12 machines, tiny leaves and fan-out, a workload, and a *subset* of the kinds of fault.
+2. Faults go on for 1.5 to 4 s (one seed in fifty: 20 s), while an operator moves nodes of every level.
+3. It heals everything, and demands leaders, proven disks, equal replicas, fresh copies, a put through each machine and a read-back.
+4. Most seeds add an act: a group loses its majority and all others must serve and split; one machine ails for good; a plot; expiry.
+5. The history of every client is checked. One seed in eight loses more disks than is promised, and is judged by this alone.
+
+## Choices
+
+**Shrunken limits, not longer runs.** A snapshot needs 8 MB of log, and a seed writes a few hundred records. The sizes that start
+rare work are in `protocol::Limits`. Two failures (seeds 3786 and 24911) came from limits that production does not combine.
+We fixed the protocol all the same, rather than narrow the draw.
+
+**The protocol names its dangerous moments.** Messages are private to it, and a crash "during a split" cannot be aimed from outside.
+So a machine sets one bit as it passes each `Moment`. An ambush strikes the next machine to pass one, perhaps with half of its
+effects undone. A batch of 1,000 seeds fails unless it reached every moment and crashed at each step of a split and a handoff.
+
+**An exact tree, not a lagging one.** `rightlink check` has to excuse an overlap as the lag of a replica. The simulator keeps the
+furthest state that any replica of each group has applied, also one that then crashed. In that tree an overlap or an orphan is a
+violation at once, and a gap must be matched by nodes that are leaving. It is checked every 250 ms.
+
+**Plots as well as chance.** We broke the protocol on purpose, in a scratch copy, and counted the seeds that noticed.
+
+| Broken on purpose | Random faults, 400 seeds | With plots, 250 seeds |
+|---|---|---|
+| Write ids stay behind in a move | 27 | not run |
+| A new leader serves before it is current | 21 | not run |
+| Reads skip their round | 0 | 0, then 1 |
+| A follower acknowledges before its sync | not run | 5 |
+| A disk with no mark is trusted | 0 | 4 |
+| One witness is enough | 0 | 25 |
+| An unproven replica votes for any log | 1 | 15 |
+| Two forgetful disks of three go on | 0 | 14 |
+| A loss is forgotten at the second restart | 0 | 5 |
+| A vote in a reported term; an unproven acknowledgment counts; a message for an earlier start is taken | 0 | 0 |
+| A page is mended from the future; Raft runs while a snapshot is installed | 0 | 0 |
+
+Our guess was that dense random faults would do. They find stalls well, and lost writes hardly at all: that takes five faults in
+order, and under dense faults little is acknowledged. A plot fixes the order and draws the rest. The first plot against reads
+missed too, as the paused leader found the news of its successor waiting when it woke; it is now cut off first. The last two rows
+are still not caught here. For the first of them we rely on the [model](model-checks.md).
+
+## Where the test was wrong
+
+Each was replaced by a check of the same promise, with the same limits.
+
+- An outage judged a group's majority by the roster, which may list a newcomer that is no voter yet (seeds 15204, 16444).
+- "One forgetful disk in a group" overlooked a member that was leaving and still a voter (20323).
+- A replica that could not be read, or a level that it had only just gained, was taken for empty (1000133, 14447).
+
+## Figures
+
+About 36,000 seeds were run while the protocol was being fixed. Of the first 6,000, 31 failed, leaving aside a hang that stopped the
+first batch. Of the 5,000 before the last two fixes, three failed. The 1,200 after them (35500..36700) had no violation and reached
+every moment. That is too few to say that the rate has fallen below one in two thousand.
+
+A seed took about 0.17 s of a core on a heavily loaded 32-core machine, with overflow checks on and no link-time optimisation.
+With merges, repair and expiry it simulates 13 s, not 5, and takes 0.45 s. So 100,000 seeds need about half an hour on 24 cores,
+where we had aimed at ten minutes, and that run has not been made. The profile is flat.
+
+## What it cannot show
+
+- A seed is a run of one version of the code. Almost any change sends it another way, so a failed seed that passes now proves
+  little. `tests/removal.rs` and `tests/restarts.rs` stage some of the bugs directly.
+- The disk is the contract of `storage.rs`, not the real files, and there are no sockets or threads. Torture covers those.
+- Work takes no time, so overload shows only where a limit was shrunk.
