@@ -1,0 +1,241 @@
+package main
+
+// The judge. Every put has a value of its own, so each read names the write that it saw, and linearizability
+// can be decided exactly by Gibbons and Korach's zones. A page of a scan counts as a read of every key, present
+// or not, between its bound and its cursor.
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+)
+
+const never = math.MaxInt64
+
+type event struct {
+	kind, outcome string
+	start, end    int64
+	attempts      int
+	args          []string
+}
+
+func parse(line string) event {
+	f := strings.Fields(line)
+	e := event{kind: f[0], outcome: f[3], args: f[5:]}
+	e.start, _ = strconv.ParseInt(f[1], 10, 64)
+	e.end, _ = strconv.ParseInt(f[2], 10, 64)
+	e.attempts, _ = strconv.Atoi(f[4])
+	return e
+}
+
+// zone is a write with the reads that saw it. If firstEnd < lastStart, the key held that value all the
+// time between them. If not, it held it at some moment between them.
+type zone struct {
+	value, outcome            string
+	sent, firstEnd, lastStart int64
+	seen                      bool
+}
+
+type register struct {
+	unborn zone  // absent, before any write
+	full   int64 // when a put was first acknowledged
+	writes []*zone
+}
+
+type judge struct {
+	registers  map[string]*register
+	writes     map[[2]string]*zone
+	keys       []string
+	counts     map[string]int
+	violations []string
+}
+
+func (j *judge) fail(kind string, details ...any) {
+	if j.counts["VIOLATION "+kind]++; j.counts["VIOLATION "+kind] <= 10 {
+		j.violations = append(j.violations, kind+": "+fmt.Sprintln(details...))
+	}
+}
+
+func (j *judge) write(e event) {
+	key, z := e.args[0], &zone{e.args[1], e.outcome, e.start, never, e.start, false}
+	r := j.registers[key]
+	if r == nil {
+		r = &register{full: never}
+		j.registers[key], j.keys = r, append(j.keys, key)
+	}
+	if e.outcome == ok {
+		z.firstEnd = e.end
+		if z.value != nothing {
+			r.full = min(r.full, e.end)
+		}
+	}
+	if j.writes[[2]string{key, z.value}] != nil {
+		j.fail("bad record", "written twice", e)
+	}
+	j.writes[[2]string{key, z.value}], r.writes = z, append(r.writes, z)
+}
+
+func (j *judge) read(key, value string, e event) {
+	j.counts["reads of one key, by get or scan"]++
+	r, z := j.registers[key], j.writes[[2]string{key, value}]
+	if value == nothing {
+		if r == nil {
+			return
+		} else if z == nil || z.outcome == refused || e.end < z.sent {
+			z = &r.unborn
+		} else if e.start <= r.full {
+			j.counts["reads that spanned both a key's insert and its delete, not judged"]++
+			return
+		}
+	}
+	switch {
+	case z == nil:
+		j.fail("never written", key, value, e.kind, e.start)
+	case z.outcome == refused:
+		j.fail("refused but applied", key, value, e.kind, e.start)
+	case e.end < z.sent:
+		j.fail("read before written", key, value, e.kind, e.start)
+	default:
+		z.seen, z.firstEnd, z.lastStart = true, min(z.firstEnd, e.end), max(z.lastStart, e.start)
+	}
+}
+
+// covered gives the range for which a page answers.
+func covered(e event) (from, to string) {
+	if cursor := e.args[2]; cursor != nothing && e.kind == "up" {
+		return e.args[0], cursor
+	} else if cursor != nothing {
+		return cursor, e.args[1]
+	}
+	return e.args[0], e.args[1]
+}
+
+func (j *judge) page(e event) {
+	from, to := covered(e)
+	if from < e.args[0] || to > e.args[1] || from >= to && e.args[2] != nothing {
+		j.fail("bad cursor", e)
+	}
+	rows := map[string]bool{}
+	for i := 3; i < len(e.args); i += 2 {
+		key := e.args[i]
+		if key < from || key >= to {
+			j.fail("row out of bounds", key, e.kind, e.start)
+		}
+		if i > 3 && (rows[key] || (e.args[i-2] < key) != (e.kind == "up")) {
+			j.fail("row repeated or out of order", key, e.kind, e.start)
+		}
+		rows[key] = true
+		j.read(key, e.args[i+1], e)
+	}
+	for i := sort.SearchStrings(j.keys, from); i < len(j.keys) && j.keys[i] < to; i++ {
+		if !rows[j.keys[i]] {
+			j.read(j.keys[i], nothing, e)
+		}
+	}
+}
+
+func (j *judge) linearize(key string, r *register) {
+	var held, touched []*zone
+	for _, z := range append(r.writes, &r.unborn) {
+		if z.outcome == unknown && z.seen {
+			j.counts["unknown writes that were seen"]++
+		}
+		if z.firstEnd < z.lastStart {
+			held = append(held, z)
+		} else if z != &r.unborn && z.outcome != refused {
+			touched = append(touched, z)
+		}
+	}
+	sort.Slice(held, func(a, b int) bool { return held[a].firstEnd < held[b].firstEnd })
+	for i := 1; i < len(held); i++ {
+		if held[i].firstEnd < held[i-1].lastStart {
+			j.fail("lost or stale", key, *held[i-1], *held[i])
+		}
+	}
+	for _, z := range touched {
+		i := sort.Search(len(held), func(i int) bool { return held[i].firstEnd >= z.lastStart }) - 1
+		if i >= 0 && z.firstEnd < held[i].lastStart {
+			j.fail("lost or stale", key, *held[i], *z)
+		}
+	}
+}
+
+// outage is a time throughout which these machines were down, and all others well.
+type outage struct {
+	start, end int64
+	down       []string
+	routes     []event // those of the two seconds before it
+}
+
+// grace is allowed for the machines to go down and for elections.
+const grace = 2e6
+
+func (j *judge) during(o *outage, e event) {
+	if e.kind == "route" && e.outcome == ok && o.start-2e6 < e.end && e.end < o.start && len(e.args) == 3 {
+		o.routes = append(o.routes, e)
+	}
+	if e.kind == "route" || e.kind == "again" || e.start < o.start+grace || e.end > o.end {
+		return
+	}
+	// A reverse scan aims just below its upper bound.
+	holds := func(r event) bool { return r.args[0] <= e.args[0] && e.args[0] < r.args[1] }
+	if e.kind == "down" {
+		holds = func(r event) bool { return r.args[0] < e.args[1] && e.args[1] <= r.args[1] }
+	}
+	for i := len(o.routes) - 1; i >= 0; i-- {
+		if !holds(o.routes[i]) {
+			continue
+		}
+		replicas := strings.Split(o.routes[i].args[2], ",")
+		size := len(replicas)
+		up := len(slices.DeleteFunc(replicas, func(a string) bool { return slices.Contains(o.down, a) }))
+		healthy := 2*up > size
+		j.counts[fmt.Sprintf("in outages, majority %v: %s", healthy, e.outcome)]++
+		// A write with no id gives up at its first "Perhaps", such as a connection that had been dead a while.
+		gaveUp := e.kind == "put" && e.outcome == unknown && e.end-e.start < 4e6
+		if healthy && e.outcome != ok && !gaveUp {
+			j.fail("healthy range not served", e, o.routes[i])
+		} else if !healthy && e.outcome == ok {
+			j.fail("served without a majority", e.kind, e.start, e.args[:2], o.routes[i])
+		}
+		return
+	}
+	j.counts["in outages, holder not known"]++
+}
+
+// check goes through the record twice: for the writes, and then for the reads.
+func check(lines func(func(string)), outages []*outage) *judge {
+	j := &judge{registers: map[string]*register{}, writes: map[[2]string]*zone{}, counts: map[string]int{}}
+	lines(func(line string) {
+		if strings.HasPrefix(line, "put ") {
+			j.write(parse(line))
+		}
+	})
+	sort.Strings(j.keys)
+	j.counts["keys"] = len(j.keys)
+	lines(func(line string) {
+		e := parse(line)
+		j.counts[e.kind+" "+e.outcome]++
+		if e.kind == "put" && e.attempts > 1 {
+			j.counts["put "+e.outcome+", after several attempts"]++
+		}
+		for _, o := range outages {
+			j.during(o, e)
+		}
+		if e.outcome == ok && e.kind == "get" {
+			j.read(e.args[0], e.args[1], e)
+		} else if e.outcome == ok && (e.kind == "up" || e.kind == "down") {
+			j.page(e)
+		} else if e.outcome == ok && e.kind == "again" {
+			z := j.writes[[2]string(e.args)] // an acknowledgment, even if the first attempts got none
+			z.firstEnd = min(z.firstEnd, e.end)
+		}
+	})
+	for key, r := range j.registers {
+		j.linearize(key, r)
+	}
+	return j
+}

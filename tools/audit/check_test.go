@@ -1,0 +1,46 @@
+package main
+
+import (
+	"strings"
+	"testing"
+)
+
+// Each forged record must get exactly this verdict. Times 1 to 9 are before the outage, and 5000000 is in it.
+func TestVerdicts(t *testing.T) {
+	const a, ab = "put 1 2 ok 1 a x;", "put 1 2 ok 1 a x;put 1 2 ok 1 b y;"
+	const routes = "route 1 2 ok 1 a b p,q,r;route 1 2 ok 1 b c q,r,s;"
+	for record, want := range map[string]string{
+		a + "get 3 4 ok 1 a x": "",
+		a + "get 1 4 ok 1 a -": "",
+		a + "put 3 4 unknown 1 a y;get 5 6 ok 1 a x;get 7 8 ok 1 a y": "",
+		a + "put 3 4 ok 1 a -;get 5 6 ok 1 a -":                       "",
+		ab + "up 3 4 ok 1 a z b a x;down 3 4 ok 1 a z - b y a x":      "",
+		a + "get 3 4 ok 1 a -":                                        "lost or stale",
+		a + "put 3 4 ok 1 a y;get 5 6 ok 1 a x":                       "lost or stale",
+		a + "put 3 9 ok 1 a y;get 4 5 ok 1 a y;get 6 7 ok 1 a x":      "lost or stale",
+		a + "put 3 4 ok 1 a -;get 5 6 ok 1 a x":                       "lost or stale",
+		a + "put 3 4 refused 1 a -;get 5 6 ok 1 a -":                  "lost or stale",
+		"put 1 2 unknown 1 a x;again 3 4 ok 1 a x;get 5 6 ok 1 a -":   "lost or stale",
+		ab + "up 3 4 ok 1 a z - b y":                                  "lost or stale",
+		ab + "down 3 4 ok 1 a z a a x":                                "lost or stale",
+		a + "put 3 4 refused 1 a y;get 5 6 ok 1 a y":                  "refused but applied",
+		a + "get 3 4 ok 1 a w":                                        "never written",
+		"get 1 2 ok 1 a x;put 3 4 ok 1 a x":                           "read before written",
+		ab + "up 3 4 ok 1 a z - b y a x":                              "row repeated or out of order",
+		ab + "down 3 4 ok 1 a z - b y b y a x":                        "row repeated or out of order",
+		ab + "up 3 4 ok 1 a z b a x b y":                              "row out of bounds",
+		"up 3 4 ok 1 a z a":                                           "bad cursor",
+		routes + "get 5000000 5000001 refused 1 a -":                  "",
+		routes + "get 5000000 5000001 ok 1 a -":                       "served without a majority",
+		routes + "get 5000000 5000001 refused 1 b -":                  "healthy range not served",
+	} {
+		j := check(func(each func(string)) {
+			for _, line := range strings.Split(record, ";") {
+				each(line)
+			}
+		}, []*outage{{start: 10, end: 9e6, down: []string{"p", "q"}}})
+		if got, _, _ := strings.Cut(strings.Join(j.violations, ""), ":"); got != want {
+			t.Errorf("%s: got %q, want %q", record, got, want)
+		}
+	}
+}

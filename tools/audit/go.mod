@@ -1,0 +1,3 @@
+module rightlink/audit
+
+go 1.22

@@ -1,0 +1,241 @@
+package main
+
+// The load, and its record. Each line is
+//
+//	KIND START END OUTCOME ATTEMPTS ARGUMENTS...
+//
+// with times in microseconds since 1970 by one monotonic clock, keys in hex, and "-" for nothing:
+//
+//	put, again  KEY VALUE   (a delete is a put of "-"; "again" is a late copy of an earlier put)
+//	get         KEY VALUE
+//	up, down    FROM TO CURSOR [KEY VALUE]...   (one page of a scan)
+//	route       FROM TO REPLICA,...
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math/rand"
+	"net"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const nothing = "-"
+
+type recorder struct {
+	machines      []string
+	first, depots int
+	sabotage      bool
+	began         time.Time
+	stop          atomic.Bool
+
+	mu   sync.Mutex
+	out  *bufio.Writer
+	keys []string // every fresh key, from just before its first attempt
+}
+
+func (r *recorder) now() int64 { return r.began.UnixMicro() + time.Since(r.began).Microseconds() }
+
+func (r *recorder) key(depot int, micros int64, parcel string) string {
+	b := binary.BigEndian.AppendUint32(nil, uint32(r.first+depot))
+	return string(binary.BigEndian.AppendUint64(b, uint64(micros))) + parcel
+}
+
+func show(key string) string { return hex.EncodeToString([]byte(key)) }
+
+type lateCopy struct {
+	due        time.Time
+	key, value string
+	body       proto
+}
+
+type worker struct {
+	*recorder
+	client
+	name            int
+	session, number uint64
+	lag             uint64 // how far settled_below trails
+	mine            []string
+	late            []lateCopy
+}
+
+func (r *recorder) worker(name int) *worker {
+	w := &worker{recorder: r, name: name, session: rand.Uint64(), lag: uint64(name % 2 * 200)}
+	w.client = client{machines: r.machines, conns: map[string]net.Conn{}, patience: 1500 * time.Millisecond}
+	if name%4 == 3 {
+		w.patience = 4 * time.Millisecond // so that attempts overlap even on a good day
+	}
+	return w
+}
+
+// do sends one request and records it, with the arguments that describe gives.
+func (w *worker) do(kind string, body proto, repeatable bool, describe func(message) []string) string {
+	start := w.now()
+	reply, outcome, attempts := w.call(body, repeatable)
+	end := w.now()
+	arguments := strings.Join(describe(reply), " ")
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	fmt.Fprintln(w.out, kind, start, end, outcome, attempts, arguments)
+	return outcome
+}
+
+func (w *worker) writeID() proto {
+	w.number++
+	id := proto{}.fixed(1, w.session).num(2, w.number).num(3, w.stamp).num(4, w.number-min(w.lag, w.number-1))
+	return proto{}.str(reqWriteID, string(id))
+}
+
+func (w *worker) write(key string, remove bool) string {
+	id, value, op := w.writeID(), nothing, proto{}.str(reqDelete, key)
+	if !remove {
+		value = fmt.Sprintf("%d.%d", w.name, w.number)
+		op = proto{}.str(reqPut, string(proto{}.str(1, key).str(2, value)))
+	}
+	if rand.Intn(10) == 0 {
+		id = nil
+	}
+	outcome := w.do("put", append(id, op...), id != nil, func(message) []string { return []string{show(key), value} })
+	if id != nil && outcome != refused && rand.Intn(8) == 0 {
+		// To the store this is an attempt that the network held up for as long as half a minute.
+		due := time.Now().Add(time.Duration(rand.Intn(30000)>>rand.Intn(8)) * time.Millisecond)
+		if w.sabotage {
+			id = nil
+		}
+		w.late = append(w.late, lateCopy{due, key, value, append(id, op...)})
+	}
+	return outcome
+}
+
+func (w *worker) sendLateCopy() {
+	for i, c := range w.late {
+		if time.Now().After(c.due) {
+			w.late = append(w.late[:i], w.late[i+1:]...)
+			w.do("again", c.body, false, func(message) []string { return []string{show(c.key), c.value} })
+			w.get(c.key)
+			return
+		}
+	}
+}
+
+func (w *worker) get(key string) string {
+	return w.do("get", proto{}.str(reqGet, key), true, func(m message) []string {
+		if v := m.sub(resValue); v.has(1) {
+			return []string{show(key), v.str(1)}
+		}
+		return []string{show(key), nothing}
+	})
+}
+
+// scan reads at most this many pages, asking again for any that fails, and says whether it reached the end.
+func (w *worker) scan(from, to string, reverse bool, rows, pages int) bool {
+	for ; pages > 0; pages-- {
+		kind, scan, bound := "up", proto{}.str(1, from).str(2, to).num(4, uint64(rows)), &from
+		if reverse {
+			kind, scan, bound = "down", scan.num(3, 1), &to
+		}
+		var page message
+		outcome := w.do(kind, proto{}.str(reqScan, string(scan)), true, func(m message) []string {
+			page = m.sub(resPage)
+			words := []string{show(from), show(to), nothing}
+			if page.has(2) {
+				words[2] = show(page.str(2))
+			}
+			for b := []byte(page.str(1)); len(b) > 0; {
+				k := 6 + int(binary.LittleEndian.Uint16(b))
+				v := k + int(binary.LittleEndian.Uint32(b[2:]))
+				words, b = append(words, show(string(b[6:k])), string(b[k:v])), b[v:]
+			}
+			return words
+		})
+		if outcome == ok && !page.has(2) {
+			return true
+		} else if outcome == ok {
+			*bound = page.str(2)
+		}
+	}
+	return false
+}
+
+// known picks a key that some worker has written or is writing: mostly one of the very latest.
+func (w *worker) known() string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.keys[len(w.keys)-1-rand.Intn(min(len(w.keys), []int{8, 200, 5000, 1 << 30}[rand.Intn(4)]))]
+}
+
+func (w *worker) step() {
+	depot := rand.Intn(1 + rand.Intn(w.depots))
+	// A contended key lasts ten seconds, and lies among the fresh keys, where leaves split and move.
+	hot := w.key(depot%4, w.now()/10e6*10e6, "hot")
+	if time.Since(w.stamped) > time.Minute {
+		w.call(proto{}.str(reqLocate, hot), true)
+		return
+	}
+	w.sendLateCopy()
+	switch n := rand.Intn(100); {
+	case n < 28 || len(w.mine) == 0:
+		key := w.key(depot, w.now()-rand.Int63n(50000), fmt.Sprint(w.name, ".", w.number))
+		w.mu.Lock()
+		w.keys = append(w.keys, key)
+		w.mu.Unlock()
+		if w.write(key, false) == ok {
+			w.mine = append(w.mine, key)
+		}
+	case n < 36: // Overwrite or delete. The checker needs each key to be deleted at most once.
+		i := len(w.mine) - 1 - rand.Intn(min(len(w.mine), 10<<rand.Intn(8)))
+		if w.write(w.mine[i], n < 31); n < 31 {
+			w.mine = append(w.mine[:i], w.mine[i+1:]...)
+		}
+	case n < 46:
+		w.write(hot, false)
+	case n < 60:
+		w.get(hot)
+	case n < 85:
+		w.get(w.known())
+	case n < 93:
+		w.scan(w.known(), w.key(w.depots, 0, ""), false, 1+rand.Intn(20), 1+rand.Intn(3))
+	case n < 96:
+		w.scan(w.key(0, 0, ""), w.known(), true, 1+rand.Intn(20), 1+rand.Intn(3))
+	default:
+		w.scan(w.key(depot, 0, ""), w.key(depot+1, 0, ""), true, 1+rand.Intn(20), 1+rand.Intn(3))
+	}
+}
+
+// survey records which machines hold each range, so that the checker knows whom an outage should hit.
+func (w *worker) survey() {
+	for from, more := w.key(0, 0, ""), true; more && !w.stop.Load(); {
+		w.do("route", proto{}.str(reqLocate, from), true, func(m message) []string {
+			route := m.sub(resRoute)
+			at, to := from, route.sub(1).str(2)
+			if to == "" && route.has(1) && !m.has(resFailure) {
+				to = w.key(w.depots, 0, "")
+			}
+			from, more = to, at < to && to < w.key(w.depots, 0, "")
+			return []string{show(at), show(max(at, to)), strings.Join(route.strs[4], ",")}
+		})
+	}
+}
+
+func (r *recorder) run(clients int, pause time.Duration) (readBack bool) {
+	var all sync.WaitGroup
+	repeat := func(step func(), pause time.Duration) {
+		defer all.Done()
+		for !r.stop.Load() {
+			step()
+			time.Sleep(time.Duration(rand.Int63n(2*int64(pause) + 1)))
+		}
+	}
+	all.Add(clients + 1)
+	go repeat(r.worker(0).survey, 100*time.Millisecond)
+	for i := 1; i <= clients; i++ {
+		go repeat(r.worker(i).step, pause)
+	}
+	all.Wait()
+	w, from, to := r.worker(0), r.key(0, 0, ""), r.key(r.depots, 0, "")
+	return w.scan(from, to, false, 0, 1e5) && w.scan(from, to, true, 0, 1e5)
+}
