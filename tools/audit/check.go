@@ -49,6 +49,7 @@ type judge struct {
 	registers  map[string]*register
 	writes     map[[2]string]*zone
 	keys       []string
+	born       []int64 // when each of the keys was first sent; until then it is plainly absent
 	counts     map[string]int
 	violations []string
 }
@@ -130,8 +131,8 @@ func (j *judge) page(e event) {
 		rows[key] = true
 		j.read(key, e.args[i+1], e)
 	}
-	for i := sort.SearchStrings(j.keys, from); i < len(j.keys) && j.keys[i] < to; i++ {
-		if !rows[j.keys[i]] {
+	for i, end := sort.SearchStrings(j.keys, from), sort.SearchStrings(j.keys, to); i < end; i++ {
+		if j.born[i] <= e.end && !rows[j.keys[i]] {
 			j.read(j.keys[i], nothing, e)
 		}
 	}
@@ -215,6 +216,10 @@ func check(lines func(func(string)), outages []*outage) *judge {
 		}
 	})
 	sort.Strings(j.keys)
+	for _, key := range j.keys {
+		first := slices.MinFunc(j.registers[key].writes, func(a, b *zone) int { return int(a.sent - b.sent) })
+		j.born = append(j.born, first.sent)
+	}
 	j.counts["keys"] = len(j.keys)
 	lines(func(line string) {
 		e := parse(line)
