@@ -207,15 +207,15 @@ func (w *worker) step() {
 }
 
 // survey records which machines hold each range, so that the checker knows whom an outage should hit.
-func (w *worker) survey() {
-	for from, more := w.key(0, 0, ""), true; more && !w.stop.Load(); {
+func (w *worker) survey(first, end int) {
+	for from, more := w.key(first, 0, ""), true; more && !w.stop.Load(); {
 		w.do("route", proto{}.str(reqLocate, from), true, func(m message) []string {
 			route := m.sub(resRoute)
 			at, to := from, route.sub(1).str(2)
 			if to == "" && route.has(1) && !m.has(resFailure) {
-				to = w.key(w.depots, 0, "")
+				to = w.key(end, 0, "")
 			}
-			from, more = to, at < to && to < w.key(w.depots, 0, "")
+			from, more = to, at < to && to < w.key(end, 0, "")
 			return []string{show(at), show(max(at, to)), strings.Join(route.strs[4], ",")}
 		})
 	}
@@ -230,8 +230,12 @@ func (r *recorder) run(clients int, pause time.Duration) (readBack bool) {
 			time.Sleep(time.Duration(rand.Int63n(2*int64(pause) + 1)))
 		}
 	}
-	all.Add(clients + 1)
-	go repeat(r.worker(0).survey, 100*time.Millisecond)
+	for first := 0; first < r.depots; first += 4 {
+		w := r.worker(0)
+		all.Add(1)
+		go repeat(func() { w.survey(first, min(first+4, r.depots)) }, 100*time.Millisecond)
+	}
+	all.Add(clients)
 	for i := 1; i <= clients; i++ {
 		go repeat(r.worker(i).step, pause)
 	}
