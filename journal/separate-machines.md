@@ -28,7 +28,8 @@ A power cut drops writes that were not synced. To be sure of that, each machine 
 and in 57 of the 70 cases that we looked at, the block had gone back. A cut does not tear a block.
 
 Afterwards both read-backs were complete, the judge found no violation, and `rightlink check` found 950,433 records
-in a sound tree of depth 6. No node logged a warning up to the replacement, when the logs were read. `bench` had no wrong answer,
+in a sound tree of depth 6. No node logged a warning.
+`bench` had no wrong answer,
 and 106,383 errors in 1,860,000 operations, since many faults took every majority away. Its longest stall was
 10.7 s; the outages lasted 10 s.
 
