@@ -53,11 +53,11 @@ pub fn stage(
     world.inject(Fault::WallClock(liar, YEAR_MICROS * i64::from(plan.setup.machines > 1)))?;
     world.await_groups()?;
     workload.drain(world)?;
+    demand_expiry(world)?;
+    world.read_back(rng.bool())?;
     // A put that is still on its way, even one that its client has given up, would outlive the last clear.
     world.check_history()?;
     world.run_for(LONGEST_STRAGGLE)?;
-    demand_expiry(world)?;
-    world.read_back(rng.bool())?;
     demand_shrinking(world)
 }
 

@@ -146,7 +146,10 @@ impl World {
             evidence.replicas.push(Replica { machine, group: status.group, leads: status.serving, pages });
         }
         for machine in self.running().map(|(id, _)| id).collect::<Vec<_>>() {
-            evidence.copies.push(self.read_copies(machine)?);
+            let Some(copies) = self.read_copies(machine)? else {
+                return Ok(Err(format!("the copies cannot be read on {machine}")));
+            };
+            evidence.copies.push(copies);
         }
         let report = verify(&evidence);
         if let Some(finding) = report.violations.first() {
@@ -179,20 +182,19 @@ impl World {
         Ok(Some(pages))
     }
 
-    fn read_copies(&mut self, machine: MachineId) -> Result<Copies, Violation> {
+    fn read_copies(&mut self, machine: MachineId) -> Result<Option<Copies>, Violation> {
         let mut all = Vec::new();
         for level in (1..=self.machine(machine).map_or(0, |machine| machine.status().root_level.0)).map(Level)
         {
             let mut cursor = Some(Key::first());
-            while let Some(from) = cursor
-                && let Some(AdminReply::Copies { copies, next }) =
-                    self.ask(machine, &AdminRequest::Copies { level, from })?
-            {
+            while let Some(from) = cursor {
+                let reply = self.ask(machine, &AdminRequest::Copies { level, from })?;
+                let Some(AdminReply::Copies { copies, next }) = reply else { return Ok(None) };
                 all.extend(copies);
                 cursor = next;
             }
         }
-        Ok(Copies { machine, copies: all })
+        Ok(Some(Copies { machine, copies: all }))
     }
 
     /// A new client scans everything, so that [`World::check_history`] sees whatever was lost. Returns how
