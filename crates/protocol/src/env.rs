@@ -28,6 +28,8 @@ pub struct Env {
     pub now: Time,
     pub rng: fastrand::Rng,
     pub roster: Arc<Roster>,
+    /// The edition that the roster's own leader has named since this start.
+    pub confirmed_edition: Option<u64>,
     pub limits: Limits,
     pub clock: Clock,
     /// By this machine's own clock, which is never trusted alone.
@@ -89,6 +91,12 @@ impl Env {
     /// Whether a machine that pulses to this one is alive.
     pub fn hears(&self, machine: MachineId) -> bool {
         self.peers.heard_within(SILENCE, self.now, machine)
+    }
+
+    /// Whether the roster has every change that was made before this start. A saved one may lack the latest, and
+    /// a retention that has since been lifted must remove nothing.
+    pub fn is_roster_confirmed(&self) -> bool {
+        self.confirmed_edition.is_some_and(|edition| edition <= self.roster.edition)
     }
 
     /// Asks the roster's group for a change. The only answer is a new roster, so ask again until one shows it.

@@ -59,6 +59,9 @@ pub(crate) enum Message {
         since: u64,
     },
     Amendment(Box<Amendment>),
+    /// To the roster's leader. The answer echoes the asker's start, since only a new one is of use.
+    WhichEdition(Start),
+    Edition(Start, u64),
     Roster(Box<Roster>),
 }
 

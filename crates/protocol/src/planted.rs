@@ -48,6 +48,7 @@ mod switch {
         FreePageEarly,
         ServeDamagedPage,
         SickLeaderStays,
+        RaftDuringInstall,
     }
 
     thread_local! {

@@ -74,6 +74,7 @@ fn disk_health(word: &str) -> Result<DiskHealth> {
         "sound" => DiskHealth::Sound,
         "slow" => DiskHealth::Slow(400),
         "hung" => DiskHealth::Hung,
+        "store-hung" => DiskHealth::StoreHung,
         "full" => DiskHealth::NearlyFull,
         _ => return Err(malformed(format!("a disk cannot be `{word}`"))),
     })

@@ -56,6 +56,7 @@ mod hunt {
             Bug::FreePageEarly => "disk-crash-after-mending",
             Bug::ServeDamagedPage => "disk-flipped-bit-met-by-read",
             Bug::SickLeaderStays => "shipped-hung-disk",
+            Bug::RaftDuringInstall => "rule6-snapshot-only-in-memory",
         }
     }
 

@@ -5,6 +5,8 @@
 mod front;
 mod operator;
 mod replicas;
+#[cfg(test)]
+mod tests;
 mod upkeep;
 
 use std::collections::BTreeMap;
@@ -85,6 +87,7 @@ impl Machine {
             now,
             rng: fastrand::Rng::with_seed(start.0),
             roster: Arc::new(roster),
+            confirmed_edition: None,
             limits,
             clock: Clock::new(now, clock),
             time_of_day: TimeOfDay::default(),
@@ -223,6 +226,9 @@ impl Machine {
                 self.gossiper.handle(from, gossip, env);
             }
             Message::WantRoster { since } => Gossiper::send_roster(from, since, env),
+            Message::WhichEdition(start) => Upkeep::name_edition(from, start, &self.replicas, env),
+            Message::Edition(start, edition) if start == env.start => env.confirmed_edition = Some(edition),
+            Message::Edition(..) => {}
             Message::Amendment(amendment) => self.amend_roster(*amendment),
             Message::Roster(roster) => self.adopt_roster(*roster),
         }

@@ -9,9 +9,10 @@ use rightlink_tree::GroupId;
 use super::Machine;
 use super::replicas::Replicas;
 use crate::env::Env;
+use crate::message::Message;
 use crate::query::Outlook;
 use crate::roster::{Amendment, Change, ROSTER_GROUP, Roster, Stage};
-use crate::{Moment, Time, gossip};
+use crate::{MachineId, Moment, Start, Time, gossip};
 
 const REPEAT: Duration = Duration::from_millis(250);
 
@@ -29,6 +30,17 @@ impl Upkeep {
             self.due_at = env.now + REPEAT;
             self.speak_up(replicas, env);
             self.abandon_stillborn(replicas, env);
+            if env.confirmed_edition.is_none() && env.roster.settings.retention.is_some() {
+                env.doubt_if_silent(ROSTER_GROUP, 2 * REPEAT);
+                env.send_to_leader(ROSTER_GROUP, Message::WhichEdition(env.start));
+            }
+        }
+    }
+
+    pub fn name_edition(to: MachineId, start: Start, replicas: &Replicas, env: &mut Env) {
+        match replicas.current_nodes(ROSTER_GROUP, env) {
+            Ok(_) => env.send(to, Message::Edition(start, env.roster.edition)),
+            Err(outlook) => env.send(to, Message::Outlook(ROSTER_GROUP, outlook)),
         }
     }
 

@@ -241,10 +241,10 @@ impl Leader {
         core: &Core,
         env: &mut Env,
     ) {
-        if !core.is_current() {
+        let (group, handoffs) = (core.state.group(), &core.state.ledger.handoffs);
+        if !core.is_current() || !handoffs.can_judge(from.1, &env.roster) {
             return;
         }
-        let (group, handoffs) = (core.state.group(), &core.state.ledger.handoffs);
         match message {
             HandoffMessage::Offer(run, bid) => {
                 if self.is_open(core, env) && bid.is_none_or(|bid| self.balancer.accepts(&bid, group, env)) {
@@ -256,7 +256,6 @@ impl Leader {
                 env.send(from.0, Message::Handoff { from: group, to: from.1, message });
             }
             HandoffMessage::Cleared(number) => self.executor.handle_cleared(from.1, number),
-            HandoffMessage::Parcel(_) if !handoffs.can_judge(from.1, &env.roster) => {}
             HandoffMessage::Ready(_) if env.is_held(Chore::Moves) => {}
             HandoffMessage::Ready(run) if self.merger.gives_up(&run, &core.state.nodes) => {
                 self.proposals.push(&Command::LetGo(run, from.1));
@@ -338,7 +337,7 @@ impl Leader {
         }
         if !env.is_held(Chore::Moves) && !self.proposals.is_backlog() {
             self.merger.tick(&mut core.state.nodes, &mut self.proposals, env);
-            if let Some(vouched) = core.mates.vouched_time(core, env) {
+            if let Some(vouched) = core.mates.vouched_time(core, env).filter(|_| env.is_roster_confirmed()) {
                 self.expirer.tick(vouched, &mut core.state.nodes, &mut self.proposals, env);
             }
         }

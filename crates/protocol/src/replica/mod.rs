@@ -38,6 +38,7 @@ use crate::message::Message;
 use crate::ops::handoff::HandoffMessage;
 use crate::persist::checkpoint::{Checkpoint, Checkpoints, Row};
 use crate::persist::recovery::RecoveredReplica;
+use crate::planted::planted;
 use crate::query::{Answer, ErrandId, Outlook, Query};
 use crate::state::GroupState;
 use crate::{MachineId, Moment, Term, codec, ops};
@@ -59,8 +60,12 @@ pub enum ReplicaMessage {
 impl ReplicaMessage {
     /// A crash can take a group's voters back to before they applied a member's removal. They then need the word
     /// of a machine that has dropped its replica, and that word is what a wiped disk would give.
+    ///
+    /// A group that was removed gets no word. It has no successors to name, so an old disk could bring it back.
     pub fn answer_without_replica(self, from: MachineId, group: GroupId, env: &mut Env) {
-        if let ReplicaMessage::Rejoin(RejoinMessage::Ask(number)) = self {
+        if let ReplicaMessage::Rejoin(RejoinMessage::Ask(number)) = self
+            && !env.roster.has_removed_group(group)
+        {
             let report = RejoinMessage::Report(number, Box::new(Report::blank(group, env)));
             env.send(from, Message::Replica(group, ReplicaMessage::Rejoin(report)));
         }
@@ -215,7 +220,9 @@ impl Replica {
     fn handle_raft(&mut self, from: MachineId, message: RaftMessage, env: &mut Env) {
         // A follower whose disk has fallen far behind would only fill its memory.
         let swamped = message.kind == Kind::Append && Checkpoints::is_backlog(env);
-        if swamped || self.intake.is_installing() || !self.proof.admits(&message) {
+        // What a replica promised on top of a snapshot that is not on its disk yet, a crash would take back.
+        let is_unsaved = self.intake.is_installing() && !planted!(RaftDuringInstall);
+        if swamped || is_unsaved || !self.proof.admits(&message) {
             return;
         }
         if self.election.admits(from, &message, &self.core, env) {

@@ -21,6 +21,7 @@ use crate::consensus::{Kind, Membership, Position, RaftMessage};
 use crate::env::Env;
 use crate::persist::LogRecord;
 use crate::planted::planted;
+use crate::roster::GroupEntry;
 use crate::storage::LogSeq;
 use crate::{MachineId, Moment, Term};
 
@@ -40,7 +41,8 @@ pub struct Report {
     /// Memberships in its log that it has not applied. Another replica may have.
     coming: Vec<Membership>,
     forgetful: bool,
-    /// From a machine that has no replica: who the roster says has one.
+    /// From a machine that has no replica, or an empty one: who the roster says may have one. It may have left the
+    /// group and been given its seat back, so those that are only now leaving count too.
     successors: Vec<MachineId>,
 }
 
@@ -63,10 +65,10 @@ struct Inquiry {
 
 impl Report {
     pub fn blank(group: GroupId, env: &Env) -> Report {
-        Report { forgetful: true, successors: env.roster.members_of(group).to_vec(), ..Report::default() }
+        Report { forgetful: true, successors: holders(group, env), ..Report::default() }
     }
 
-    fn of(core: &Core, forgetful: bool) -> Report {
+    fn of(core: &Core, forgetful: bool, env: &Env) -> Report {
         let consensus = &core.consensus;
         let (membership, coming) = (consensus.membership().clone(), consensus.coming_memberships().collect());
         Report {
@@ -76,9 +78,18 @@ impl Report {
             membership,
             coming,
             forgetful,
-            successors: Vec::new(),
+            successors: successors(core, env),
         }
     }
+}
+
+fn successors(core: &Core, env: &Env) -> Vec<MachineId> {
+    let is_empty = core.consensus.membership().generation == 0;
+    if is_empty { holders(core.state.group(), env) } else { Vec::new() }
+}
+
+fn holders(group: GroupId, env: &Env) -> Vec<MachineId> {
+    env.roster.groups.get(&group).into_iter().flat_map(GroupEntry::holders).collect()
 }
 
 impl Proof {
@@ -122,7 +133,7 @@ impl Proof {
     pub fn handle(&mut self, from: MachineId, message: RejoinMessage, core: &mut Core, env: &mut Env) {
         match (message, &mut self.0) {
             (RejoinMessage::Ask(number), _) => {
-                let report = Box::new(Report::of(core, self.is_forgetful()));
+                let report = Box::new(Report::of(core, self.is_forgetful(), env));
                 core.send(from, ReplicaMessage::Rejoin(RejoinMessage::Report(number, report)), env);
             }
             (RejoinMessage::Report(number, report), Some(inquiry)) if number == inquiry.number => {
@@ -198,7 +209,7 @@ struct Witnesses {
 impl Inquiry {
     /// The voters of the newest membership that anyone has applied, and of any that may have followed it.
     fn witnesses(&self, core: &Core, env: &Env) -> Witnesses {
-        let own = Report::of(core, self.forgetful);
+        let own = Report::of(core, self.forgetful, env);
         let reports = || self.reports.values().chain([&own]);
         let newest =
             reports().map(|report| &report.membership).max_by_key(|membership| membership.generation);
@@ -225,10 +236,12 @@ impl Inquiry {
             let listed = env.roster.members_of(core.state.group()).iter();
             silent.extend(listed.filter(|&member| *member != env.me && !self.reports.contains_key(member)));
         }
-        // If a witness has left the group, this may be an old disk, and its other old mates may lag.
-        let successors = heard.iter().flat_map(|voter| &self.reports[voter].successors);
+        // If one of the voters has left the group since, they are those of an old disk, and the rest may lag.
+        // That voter may be this machine.
+        let own = if is_voter { successors(core, env) } else { Vec::new() };
+        let successors = heard.iter().flat_map(|voter| &self.reports[voter].successors).chain(&own);
         let unheard = successors.filter(|&member| *member != env.me && !self.reports.contains_key(member));
-        silent.extend(unheard.filter(|member| !voters.contains(member)));
+        silent.extend(unheard.filter(|member| !voters.contains(member)).collect::<BTreeSet<_>>());
         // A voter needs them all: the one that stays silent may be the one that holds its forgotten vote.
         // A newcomer has not voted, and needs only enough to meet every majority.
         let has_word = if is_voter {
@@ -252,8 +265,9 @@ impl Inquiry {
         let mut witnesses = self.witnesses(core, env).voters;
         witnesses.extend(core.mates.all(core, env));
         witnesses.extend(&self.fenced);
-        witnesses
-            .extend(self.reports.values().flat_map(|report| &report.successors).filter(|&&id| id != env.me));
+        witnesses.extend(self.reports.values().flat_map(|report| &report.successors));
+        witnesses.extend(successors(core, env));
+        witnesses.remove(&env.me);
         witnesses.retain(|witness| self.newest.is_none() || !self.reports.contains_key(witness));
         for witness in witnesses {
             core.send(witness, ReplicaMessage::Rejoin(RejoinMessage::Ask(self.number)), env);

@@ -104,11 +104,12 @@ impl Handoffs {
         self.confirm(|outgoing| outgoing.forwarding.group == gone)
     }
 
-    /// Whether a parcel from `giver` can be judged by its number. A forgotten group's first would pass for new, and
-    /// only a roster at least as new as the one that removed that group can tell it from one never heard from.
-    pub fn can_judge(&self, giver: GroupId, roster: &Roster) -> bool {
-        !roster.has_removed_group(giver)
-            && (roster.edition >= self.forgotten_in || self.taken.contains_key(&giver))
+    /// Whether a message from `other` can be judged by the counters. A forgotten group's first parcel would pass for
+    /// new, and its old receipts would fit a new handoff. Only a roster at least as new as the one that removed that
+    /// group can tell it from one never heard from.
+    pub fn can_judge(&self, other: GroupId, roster: &Roster) -> bool {
+        let is_partner = self.given.contains_key(&other) || self.taken.contains_key(&other);
+        !roster.has_removed_group(other) && (roster.edition >= self.forgotten_in || is_partner)
     }
 
     /// Where the node at `point` went when it last left this group.

@@ -1,0 +1,94 @@
+//! Messages that come later than the simulator's network would bring them, given to a machine by hand.
+
+use rightlink_tree::{Fences, Key, Level};
+
+use super::*;
+use crate::admin::{AdminRequest, Move};
+use crate::ops::handoff::{HandoffMessage, Run};
+use crate::roster::{Applicant, FIRST_GROUP, Settings};
+use crate::state::HandoffNumber;
+use crate::{ClusterId, codec};
+
+const ME: MachineId = MachineId(1);
+const SECOND_GROUP: GroupId = GroupId(2);
+
+/// A cluster of one, whose disk does everything at once.
+struct Alone(Machine);
+
+impl Alone {
+    fn new() -> Alone {
+        let founder = Applicant { address: "m1".into(), zone: String::new(), start: Start(1) };
+        let roster = Roster::found(ClusterId(1), Settings::default(), &[founder]);
+        let config =
+            Config { me: ME, start: Start(1), roster, cache_bytes: 1 << 20, limits: Limits::default() };
+        let mut alone = Alone(Machine::new(Time::ZERO, config, Recovered::default()));
+        alone.run_ms(500);
+        alone
+    }
+
+    fn run_ms(&mut self, span: u32) {
+        for _ in 0..span {
+            let (now, mut effects) = (self.0.env.now + Duration::from_millis(1), Vec::new());
+            self.0.poll(now, &mut effects);
+            for effect in effects {
+                match effect {
+                    Effect::Disk(DiskRequest::Append(batch)) => {
+                        self.0.handle_disk(now, DiskEvent::Logged(batch.seq))
+                    }
+                    Effect::Disk(DiskRequest::Store(_)) => self.0.handle_disk(now, DiskEvent::Stored),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn order(&mut self, request: &AdminRequest) {
+        let op = Op::Admin(codec::encode(request).into());
+        self.0.handle_request(self.0.env.now, ClientId(1), Request { id: 1, group: None, op });
+        self.run_ms(100);
+    }
+
+    /// The first wish only makes the machine find the receiver's leader.
+    fn move_leaf(&mut self, to: GroupId) {
+        let wish = AdminRequest::Move(Move { level: Level::LEAF, key: Key::first(), neighbours: 0, to });
+        (0..2).for_each(|_| self.order(&wish));
+    }
+
+    fn hear_second_group(&mut self, message: HandoffMessage) {
+        self.0.handle_message(ME, Message::Handoff { from: SECOND_GROUP, to: FIRST_GROUP, message });
+        self.run_ms(5);
+    }
+
+    fn homes(&self) -> Vec<GroupId> {
+        self.0
+            .inspect()
+            .into_iter()
+            .filter(|(.., nodes)| !nodes.is_empty())
+            .map(|(group, ..)| group)
+            .collect()
+    }
+}
+
+/// A group that is forgotten has no counters, so its old receipt would fit a new handoff.
+#[test]
+fn the_late_messages_of_a_removed_group_do_not_make_a_giver_drop_its_nodes() {
+    let mut alone = Alone::new();
+    for group in [SECOND_GROUP, FIRST_GROUP] {
+        alone.move_leaf(group);
+        assert_eq!(alone.homes(), [group]);
+    }
+    // The hold keeps the answer to this offer from coming now.
+    alone.order(&AdminRequest::Hold(Chore::Moves, Duration::from_secs(1)));
+    alone.move_leaf(SECOND_GROUP);
+    alone.order(&AdminRequest::Hold(Chore::Moves, Duration::ZERO));
+    let mut roster = alone.0.roster().clone();
+    roster.groups.remove(&SECOND_GROUP);
+    roster.edition += 1;
+    alone.0.adopt_roster(roster);
+    alone.run_ms(300);
+
+    alone.hear_second_group(HandoffMessage::Ready(Run { level: Level::LEAF, fences: Fences::all() }));
+    alone.hear_second_group(HandoffMessage::Taken(HandoffNumber::default().next()));
+    alone.run_ms(500);
+    assert_eq!(alone.homes(), [FIRST_GROUP]);
+}
