@@ -251,3 +251,31 @@ seed 33322. Fix: half of that limit counts as falling behind.
 Cures were asked for the oldest page first, though a cure replaces all the pages beneath its own. Hundreds of leaves
 that shared such pages were still being mended 30 s later. Found by seeds 33024 and 34318. Fix: newest first. The
 change also moves the seeds, so their passing does not prove that this was all.
+
+## A member that was given its seat back could revive an old membership
+
+- **Symptom.** Two leaders in one term.
+- **Found by** `sim/tests/old_rosters.rs`, which was written for the next bug.
+- **Cause.** A group moved from A, B, C to A, B, D while B was down, and C was then listed again in D's place. A came back on a
+  backup. C now had an empty replica, which named no successors, and it took the old voters from A's and B's reports. So nobody
+  asked D.
+- **Fix.** An empty replica names every holder that the roster lists, the leaving ones too. If it takes itself for a voter, it needs
+  their word as well.
+
+## An old disk could revive a group that had retired
+
+A machine without the replica answered as a wiped disk would, and a removed group has no successors to name. A restored disk and a
+member that had slept then elected a leader, with the state that the group had before it retired. Found by reading, and staged in
+`sim/tests/old_rosters.rs`. Fix: a removed group gets no word.
+
+## A removed group's late receipt could destroy a run
+
+Forgetting a group drops its counters. A late `Ready` from it then began handoff number 1 again, and a late `Taken` for the first
+number 1 confirmed that. The giver dropped nodes that nobody had. Found by reading, and staged by hand in `machine/tests.rs`; both
+messages must be seconds late. Fix: the rule for a removed group's parcels now holds for all its messages.
+
+## A retention that had been switched off removed records after a restart
+
+Machines that stopped just after `set retention off` had not saved that roster. If a group came back before the roster's own did, it
+expired all that had grown old meanwhile. Found by reading, and staged in `sim/tests/old_rosters.rs`. Fix: after a start, a machine
+expires nothing until the roster's leader has named its edition, and the machine has that one.

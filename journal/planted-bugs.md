@@ -1,6 +1,6 @@
 # Planted bugs
 
-A test that passes says little until it has been seen to fail. So nineteen mistakes are kept in the protocol, switched
+A test that passes says little until it has been seen to fail. So twenty mistakes are kept in the protocol, switched
 off, and every test run switches each on in turn.
 
 ## How they are kept
@@ -42,6 +42,8 @@ with the protocol, so the tests rely only on the scripts.
 | `ServeDamagedPage` | the keys of a damaged page are "absent" | 3 | 1 |
 | `SickLeaderStays` | writes stall behind a hung disk | 3 | 74 |
 
+`RaftDuringInstall` was added after that run. Its script shows a write acknowledged on a snapshot that is only in memory.
+
 ## The hard ones
 
 - **`ReadWithoutRound`** was caught by the script that pauses a leader, and a few commits later it was not. A leader that
@@ -63,6 +65,7 @@ The first runs also found two real bugs, which are in [bugs.md](bugs.md). The ot
 - The fan-out script allowed 600 relays and saw 687. Relays cost five messages a machine for every 100 ms in which there is
   news, so that bound measured how long the storm took. It keeps its bound and its keys, but holds the posts until the
   storm is over. So it shows that news of 200 leaves travels together, and no longer says anything of a lasting storm.
+  A second script now does: see [replaced-tests.md](replaced-tests.md).
 - Two scans expected to be refused at a key that is not a fence.
 - Three scripts demanded service in the instant of a restart or a vouch. They now wait for a leader first.
 - One expected a write to be refused after it had gone down a dead connection. "Unknown" was the truth; a new client is

@@ -1,0 +1,47 @@
+# Tests that were changed after they failed
+
+When a fault test fails, we fix the system. If the test itself was wrong, its replacement must be as strict, and someone who
+did not write the change checks that. These are the verdicts. Most of the wrong versions were never committed, so for those we
+could judge only their authors' account and the test as it now stands.
+
+## Weaker, and made strict again
+
+**`brief-fan-out`.** Its bound of 600 relays was wrong: relays are paid for by the round, so no fixed number fits a storm of
+unknown length. But holding the posts changed the workload, and left a lasting storm unbounded. `brief-fan-out-in-a-lasting-storm`
+holds nothing, and bounds two seconds of storm by arithmetic: 3,450 relays on 30 machines. The system passes. With relays sent at
+every tick, not every other, it fails with 5,085. Its first draft guessed that 1,000 splits would fit in that time, and saw 971;
+it now asks for 500, which at one message to each machine would still be four times the bound.
+
+**The simulator's last clear.** The test was wrong, since a put that is still on its way may land after a clear. But the five
+seconds of waiting came before the demand for expiry, and so lengthened that deadline too. They now come just before the clear.
+The longest delay that a seed draws is 2.5 s.
+
+**A replica that could not be read.** It was wrong to take it for empty, and the replacement fails if it stays unreadable for the
+same 30 s. Reading a machine's *copies* had the opposite fault: a failed read gave no copies, and none of those is stale. That now
+counts as unsettled too.
+
+## Wrong, and replaced by one as strict
+
+| Test | Why it was wrong | Why nothing is lost |
+|---|---|---|
+| An outage judges a majority by the voters, not the roster | A listed newcomer may have no vote | It cuts both ways: a range judged dead must be refused, and one judged healthy must serve |
+| A leaver counts as a member when disks are injured | It still votes, so that was two forgetful disks in one group | One seed in eight loses more disks than is promised, and its history is still checked |
+| A level that a replica has just gained is read | It was taken for empty | More is compared than before |
+| `overlapping` in `check` tests the overlap | A child was compared with an entry for other keys | It drops only facts that do not overlap. In an ordered list there are none |
+| The range delete's scanners work beside the range | They demanded records that the test had deleted | The exact contents are still compared. Clears that race with puts and reads are in torture, where a history judges them |
+| Torture's contended keys are dated far ahead | Retention was switched on in the same commit, and would rightly have removed them | The operations and their order are the same, and a key that goes is still a violation |
+| `check_groups` and `require_whole` wait for seats to settle | They did not know of moves | They only gained conditions, within the same deadlines |
+| Three scripts count leaves and levels, not split entries | One entry can make several leaves | The counts only show that the storm took place. The limits on hops and restarts stand beside them |
+| Two scans are refused at a fence | A page ends at a fence | The exact rows and the refusal are both demanded |
+| Three scripts wait for a leader after a restart or a vouch | No service is promised in that instant | The wait is bounded, and the exact value is demanded after it |
+| A write down a dead connection is "unknown" | It may have arrived | A refusal is still demanded, of a new client |
+| Two scripts that missed their moment | They tested nothing | They now reach it |
+| The audit does not judge a scan against a key that was sent after it ended | It only cost time | Such a key is rightly absent, and a row that shows it is still judged |
+
+## The five breaks that seeds did not catch
+
+| Break | Now |
+|---|---|
+| Raft runs while a snapshot is installed | The planted bug `RaftDuringInstall`. In `rule6-snapshot-only-in-memory` a write is then acknowledged with one copy that would survive a crash |
+| A page is mended from the future | `disk-cure-from-the-future` fails with the break put in by hand. It sees the early mend, and no wrong answer, so the bug is not kept planted |
+| A vote in a reported term; an unproven acknowledgment counts; a message for an earlier start is taken | Still only the [model](model-checks.md). We found no story in which one of them alone does harm: a candidate stands down when a peer restarts, and an unproven replica votes only for the newest log |
