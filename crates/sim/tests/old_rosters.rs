@@ -42,7 +42,8 @@ fn a_retention_that_was_switched_off_removes_nothing_after_a_restart() -> Result
         }
         world.run_for(60 * SECOND)?;
         // They are a majority of the key's group, and too few for the roster's.
-        for machine in world.roster().members_of(FIRST_GROUP)[..2].to_vec() {
+        let early = world.roster().members_of(FIRST_GROUP)[..2].to_vec();
+        for machine in early {
             world.inject(Fault::Restart(machine))?;
         }
         world.run_for(10 * SECOND)?;
