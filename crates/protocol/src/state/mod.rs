@@ -23,6 +23,9 @@ pub use sessions::{Sessions, Verdict};
 use crate::Index;
 use crate::roster::{FIRST_GROUP, Roster, Settings};
 
+/// How many requests are prefetched together.
+pub const PREFETCHED: usize = 24;
+
 pub struct GroupState {
     pub nodes: Nodes,
     pub ledger: Ledger,
