@@ -8,7 +8,6 @@ use std::ops::Range;
 
 use crate::Key;
 use crate::key::Bytewise;
-use crate::prefetch::prefetch_all;
 
 /// Up to this many hints are quicker to count than to bisect.
 const COUNTED: usize = 256;
@@ -39,10 +38,6 @@ impl Hints {
 
     pub fn memory(&self) -> usize {
         self.hints.capacity() * size_of::<u32>()
-    }
-
-    pub fn prefetch(&self) {
-        prefetch_all(&self.hints[..self.hints.len().min(COUNTED)]);
     }
 
     pub fn insert(&mut self, position: usize, key: &[u8]) {

@@ -7,11 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::hints::Hints;
 use crate::key::Bytewise;
-use crate::prefetch::prefetch_all;
 use crate::{Fences, Record};
-
-/// A record's length is not known before it has arrived. This covers a small one however it is aligned.
-const PREFETCHED_BYTES: usize = 192;
 
 /// Records in key order, at most one for each key.
 ///
@@ -169,20 +165,6 @@ impl Records {
     /// How many records sort before `key`.
     pub fn position(&self, key: &[u8]) -> usize {
         self.search(key).unwrap_or_else(|position| position)
-    }
-
-    pub(crate) fn prefetch_index(&self) {
-        self.hints.prefetch();
-        prefetch_all(&self.sorted[..self.len().min(256)]);
-    }
-
-    /// Asks for the records from about where `key` is, going by the hints alone.
-    pub(crate) fn prefetch_from(&self, key: &[u8], records: usize) {
-        let start = self.hints.candidates(key).start;
-        for &offset in self.sorted[start..].iter().take(records) {
-            let record = &self.packed[offset as usize..];
-            prefetch_all(&record[..record.len().min(PREFETCHED_BYTES)]);
-        }
     }
 
     fn slice(

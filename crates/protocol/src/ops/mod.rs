@@ -65,12 +65,6 @@ pub enum Command<'a> {
     },
 }
 
-impl<'a> Command<'a> {
-    pub fn written_key(&self) -> Option<&'a [u8]> {
-        if let Command::Write { key, .. } = self { Some(key) } else { None }
-    }
-}
-
 /// What applying a command came to.
 #[derive(Debug)]
 pub enum Applied {

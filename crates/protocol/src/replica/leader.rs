@@ -25,7 +25,6 @@ use crate::persist::Unread;
 use crate::persist::checkpoint::Checkpoints;
 use crate::planted::planted;
 use crate::query::{Answer, Ask, Asker, ErrandId, Outlook, Query};
-use crate::state::PREFETCHED;
 use crate::{Index, MachineId, Moment, Term, Time};
 
 const MAX_READS: usize = 32_768;
@@ -306,11 +305,7 @@ impl Leader {
         loop {
             self.rounds.begin(core, env);
             let Some(reads) = self.rounds.take_confirmed(core, env.me) else { break };
-            let mut reads = reads.into_iter();
-            while reads.len() > 0 {
-                core.state.nodes.prefetch(reads.as_slice().iter().take(PREFETCHED).filter_map(serve::reach));
-                reads.by_ref().take(PREFETCHED).for_each(|query| self.read(query, core, env));
-            }
+            reads.into_iter().for_each(|query| self.read(query, core, env));
         }
     }
 

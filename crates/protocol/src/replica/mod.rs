@@ -35,13 +35,12 @@ use crate::consensus::{Ballot, Consensus, Kind, Payload, Position, RaftMessage};
 use crate::env::Env;
 use crate::load::Burden;
 use crate::message::Message;
-use crate::ops::Command;
 use crate::ops::handoff::HandoffMessage;
 use crate::persist::checkpoint::{Checkpoint, Checkpoints, Row};
 use crate::persist::recovery::RecoveredReplica;
 use crate::planted::planted;
 use crate::query::{Answer, ErrandId, Outlook, Query};
-use crate::state::{GroupState, PREFETCHED};
+use crate::state::GroupState;
 use crate::{MachineId, Moment, Term, codec, ops};
 
 /// A leader keeps so many times as much of its log while a member takes a snapshot.
@@ -350,23 +349,12 @@ impl Replica {
                 continue;
             };
             let waiters = self.leader.as_mut().map(|leader| leader.take_waiters(index));
-            let (mut encoded, mut waiters) = (&commands[..], waiters.into_iter().flatten());
-            let mut commands = Vec::with_capacity(PREFETCHED);
-            while !encoded.is_empty() {
-                let next = || {
-                    (!encoded.is_empty())
-                        .then(|| codec::decode_next(&mut encoded).expect("a leader encoded it"))
-                };
-                commands.extend(std::iter::from_fn(next).take(PREFETCHED));
-                self.core
-                    .state
-                    .nodes
-                    .prefetch(commands.iter().filter_map(Command::written_key).map(|key| (key, 0)));
-                for command in commands.drain(..) {
-                    let applied = ops::apply(command, index, &mut self.core.state, &env.limits);
-                    if let (Some(leader), Some(waiter)) = (&mut self.leader, waiters.next()) {
-                        leader.handle_applied(waiter, applied, &self.core, env);
-                    }
+            let (mut commands, mut waiters) = (&commands[..], waiters.into_iter().flatten());
+            while !commands.is_empty() {
+                let command = codec::decode_next(&mut commands).expect("a leader encoded it");
+                let applied = ops::apply(command, index, &mut self.core.state, &env.limits);
+                if let (Some(leader), Some(waiter)) = (&mut self.leader, waiters.next()) {
+                    leader.handle_applied(waiter, applied, &self.core, env);
                 }
             }
             let moments = self.core.state.nodes.take_moments();

@@ -27,15 +27,6 @@ pub fn command(query: &Query) -> Command<'_> {
     }
 }
 
-/// Where a read begins, and how many records from there are worth prefetching.
-pub fn reach(query: &Query) -> Option<(&[u8], usize)> {
-    match &query.ask {
-        Ask::Op(Op::Get { key }) => Some((key, 1)),
-        Ask::Op(Op::Scan(scan)) if !scan.reverse => Some((&scan.from, scan.max_rows.min(24) as usize)),
-        _ => None,
-    }
-}
-
 /// Serves a read whose round has been confirmed.
 pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
     let mut reader = Reader { nodes: &mut state.nodes, pages: &mut env.pages, cache: &mut env.cache };

@@ -23,9 +23,6 @@ pub use sessions::{Sessions, Verdict};
 use crate::Index;
 use crate::roster::{FIRST_GROUP, Roster, Settings};
 
-/// How many requests are prefetched together.
-pub const PREFETCHED: usize = 24;
-
 pub struct GroupState {
     pub nodes: Nodes,
     pub ledger: Ledger,

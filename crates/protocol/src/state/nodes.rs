@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, RangeSet, Records, Visit};
+use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, RangeSet, Records};
 
 use super::{Body, Leaf, Node, Size};
 use crate::persist::{Cache, Pages, Unread};
@@ -219,23 +219,12 @@ impl Nodes {
         cache: &mut Cache,
     ) -> Option<(&Node, Result<&Arc<Records>, Unread>)> {
         let node = &mut covering_slot(&mut self.levels, Level::LEAF, point)?.node;
-        let mut fetch = |node: &mut Node| leaf_of(node).fetch(pages).map(drop);
-        // Only reading a leaf from disk can correct its size.
-        let fetched =
-            if leaf_of(node).image().is_some() { fetch(node) } else { self.index.track(node, fetch) };
+        let fetched = self.index.track(node, |node| leaf_of(node).fetch(pages).map(drop));
         if let Some(memory) = leaf_of(node).offer_to_cache() {
             cache.admit(self.group, node.fences().low.clone(), memory);
         }
         let image = node.leaf().and_then(Leaf::image);
         Some((node, fetched.map(|()| image.expect("just fetched"))))
-    }
-
-    /// Tells the processor that so many records are about to be read from each key on.
-    pub fn prefetch<'a>(&'a self, reads: impl Iterator<Item = (&'a [u8], usize)>) {
-        rightlink_tree::prefetch(reads.filter_map(|(key, records)| {
-            let leaf = self.nearest_left(Level::LEAF, Point::At(key))?.leaf()?.image()?;
-            Some(Visit { leaf, key, records })
-        }));
     }
 
     /// See [`Leaf::evict`].
