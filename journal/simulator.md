@@ -45,7 +45,7 @@ violation at once, and a gap must be matched by nodes that are leaving. It is ch
 Our guess was that dense random faults would do. They find stalls well, and lost writes hardly at all: that takes five faults in
 order, and under dense faults little is acknowledged. A plot fixes the order and draws the rest. The first plot against reads
 missed too, as the paused leader found the news of its successor waiting when it woke; it is now cut off first. The last two rows
-are still not caught here. For the first of them we rely on the [model](model-checks.md). The second has since got
+are still not caught here. For the first of them we rely on the [model](model-checks.md), which covers two of the three. The second has since got
 [two scripts](replaced-tests.md).
 
 ## Where the test was wrong
