@@ -58,7 +58,9 @@ impl Fleet {
         while let Some((seed, reply)) = replies.next().await {
             failure = match reply {
                 Ok(AdminReply::Roster(roster)) => return Ok(*roster),
-                Ok(_) => Exit::Refused.because(format!("{seed} is in no cluster yet. Run `rightlink init`.")),
+                Ok(_) => Exit::Refused.because(format!(
+ "{seed} is in no cluster yet. If it belongs to one, bring up the machines that it is to join. \
+                     Only for a new cluster, run `rightlink init`.")),
                 Err(error) => error.into(),
             };
         }

@@ -30,9 +30,12 @@ pub fn run(options: Options) -> Result<(), ServerError> {
     server.serve_then(mem::forget)
 }
 
+/// Four can bring the machine's thread as many unpipelined requests as it can serve.
+const MAX_IO_THREADS: usize = 4;
+
 fn default_io_threads(options: &Options) -> usize {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    if options.is_small() { 0 } else { (cores / 2).min(2) }
+    if options.is_small() { 0 } else { (cores / 2).min(MAX_IO_THREADS) }
 }
 
 fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {

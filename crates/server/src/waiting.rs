@@ -112,7 +112,10 @@ impl Waiting {
     }
 
     fn not_yet(&self) -> Answer {
-        let message = format!("{} is not in a cluster yet; run `rightlink init`", self.me.address);
+        let message = format!(
+            "{} is waiting to join a cluster, or for `rightlink init` to found a new one",
+            self.me.address
+        );
         failed(FailureKind::Busy, message)
     }
 }

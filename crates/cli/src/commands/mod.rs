@@ -66,7 +66,7 @@ pub enum Command {
     Status(status::Args),
     /// Verify the whole tree. Exits with 1 if it is unsound, or a group is not serving
     ///
-    /// Reads every replica, and checks that each level's fences tile the key space, that right links and
+    /// Reads every replica that is up, and checks that each level's fences tile the key space, that right links and
     /// parents agree with the nodes, and that replicas hold the same data. It is safe under load: moves between
     /// groups wait meanwhile, and requests do not. Unposted splits and stale copies cost only hops.
     Check(check::Args),

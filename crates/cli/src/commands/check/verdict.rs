@@ -55,7 +55,11 @@ impl Verdict {
             ("replicas left over", self.stray_replicas.to_string()),
         ];
         let problems: Vec<_> = self.problems().iter().map(|problem| format!("! {problem}")).collect();
-        let verdict = if self.is_ok() { "The tree is sound.".into() } else { problems.join("\n") };
+        let verdict = match self.replicas_unread {
+            _ if !self.is_ok() => problems.join("\n"),
+            0 => "The tree is sound.".into(),
+            _ => "The tree is sound. Replicas that could not be read were not compared.".into(),
+        };
         format!("{}\n\n{verdict}", output::table(&rows.map(|(name, value)| [name.into(), value])))
     }
 
