@@ -16,6 +16,8 @@ use std::process::ExitCode;
 use clap::Parser;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
+const FILES_EXPECTED: u64 = 32 * 1024;
+
 const EPILOGUE: &str = "\
 Getting started:
   rightlink demo                                     watch a cluster at work
@@ -47,6 +49,7 @@ fn main() -> ExitCode {
     // Many commands hold a socket to each of hundreds of machines. If the limit stays low, they say so then.
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    grow_file_table();
 
     match command.run(&target) {
         Ok(()) => ExitCode::SUCCESS,
@@ -60,4 +63,11 @@ fn main() -> ExitCode {
 #[test]
 fn the_command_line_is_consistent() {
     <Cli as clap::CommandFactory>::command().debug_assert();
+}
+
+/// The kernel doubles a process's table of files as it fills. Once there are threads, each doubling stops
+/// whoever opens a socket for tens of milliseconds, so it is done now, while there are none.
+fn grow_file_table() {
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(FILES_EXPECTED);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), files.saturating_sub(1) as i32);
 }
