@@ -215,10 +215,10 @@ impl Nemesis {
             return Ok(());
         }
         let injury = pick(&INJURIES, &mut self.rng);
+        self.injured.insert(victim);
         if beyond && matches!(injury, Injury::DamageLog | Injury::Restore) {
             return lose_in_sight_of_mark(victim, injury, world);
         }
-        self.injured.insert(victim);
         world.inject(Fault::Crash(victim, crash))?;
         world.inject(Fault::Injure(victim, injury))?;
         if self.rng.u8(..3) == 0 {
