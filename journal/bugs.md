@@ -279,3 +279,37 @@ messages must be seconds late. Fix: the rule for a removed group's parcels now h
 Machines that stopped just after `set retention off` had not saved that roster. If a group came back before the roster's own did, it
 expired all that had grown old meanwhile. Found by reading, and staged in `sim/tests/old_rosters.rs`. Fix: after a start, a machine
 expires nothing until the roster's leader has named its edition, and the machine has that one.
+
+## A replica asked a voter for its word, and was ignored for ever
+
+- **Found by** simulator seed 327057. A group of four voters never elected a leader again.
+- **Cause.** The asker did not know the voter's present start, so its question was dropped. Only a pulse was answered with a
+  prompt to find out, and it sent that voter none: it knew of it only from another's report.
+- **Fix.** Any replica's message that names the wrong start is answered with an empty pulse.
+
+In the same seed, that voter had no replica at all. It seems to have been promoted on the last pulse of one that it had dropped,
+in a group whose whole log was shorter than the lag allowed. A learner must now have acknowledged something.
+
+## A snapshot of small, cold leaves never sent its first chunk
+
+- **Found by** simulator seed 326995. A dead machine was never replaced.
+- **Cause.** Hundreds of leaves shared one page, which was read from disk again for each. Filling a chunk took longer than the 3 s
+  for which a replica waits, so it began again, ten times over.
+- **Fix.** A shared page stays at hand for a second, and a chunk goes as it is after half a second. The second alone was not enough.
+
+## One damaged page threw a whole snapshot away
+
+The export kept the leaf as it was, so the cure of the live leaf did not help it. The replica waited 3 s and began again. Found by
+reading. Fix: the export takes the live leaf's pages, if that leaf has not changed since.
+
+## A replica fetched a snapshot of entries that it had
+
+An unproven replica acknowledges only what it knows to be committed, so its leader took it to be behind the trimmed log. The snapshot
+needed a damaged page, and the only other copy was this replica's, which could not give it before it had applied its own log. Found
+by a seed with denser faults than the usual plan draws. Fix: the leader names the term of its last dropped entry, and a replica that has
+that entry commits up to it.
+
+## A leader whose store had hung said "overloaded" while it handed over
+
+A burst took its log from under half of the backlog limit to over all of it, sooner than the 200 ms in which it calls itself slow. Clients
+soon give up on that answer. Found by simulator seed 313430. Fix: it says "busy" if the others are a majority that is keeping up.

@@ -138,8 +138,8 @@ impl Consensus {
     }
 
     /// The entries up to here have been dropped.
-    pub fn base(&self) -> Index {
-        self.raft.store().base().index
+    pub fn base(&self) -> Position {
+        self.raft.store().base()
     }
 
     fn position(&self, index: u64) -> Position {
@@ -253,7 +253,12 @@ impl Consensus {
     }
 
     pub fn needs_snapshot(&self, member: MachineId) -> bool {
-        self.raft.prs().get(raft_id(member)).is_some_and(|progress| progress.next_idx <= self.base().0)
+        self.raft.prs().get(raft_id(member)).is_some_and(|progress| progress.next_idx <= self.base().index.0)
+    }
+
+    /// A leader has applied the entry at `position`. A log that has that entry has all before it too.
+    pub fn commit_if_logged(&mut self, position: Position) {
+        self.raft.raft_log.maybe_commit(position.index.0, position.term.0);
     }
 
     /// Tells `leader` that this replica has everything that it knows to be committed.

@@ -156,7 +156,7 @@ impl Machine {
         self.env.now = now;
         self.env.clock.hear(now, clock);
         self.env.peers.hear(now, from);
-        let mut challenged = false;
+        let (mut challenged, mut prompted) = (false, false);
         for message in messages {
             let is_present_start = self.env.peers.start_of(from) == Some(from_start);
             match message {
@@ -170,12 +170,14 @@ impl Machine {
                         self.env.peers.challenge(from, &mut self.env.rng);
                     }
                 }
-                // Only a pulse makes the sender ask which start this is, and it may share no group that would send one.
-                Message::Pulse(standings) if to_start != Some(self.env.start) && !standings.is_empty() => {
-                    self.env.send(from, Message::Pulse(Vec::new()));
+                Message::Pulse(standings) if standings.is_empty() => {}
+                // Rule 9: a vote or an acknowledgment for an earlier start means nothing to this one. Only a
+                // pulse makes the sender ask which start this is, and it may share no group that would send one.
+                Message::Pulse(_) | Message::Replica(..) if to_start != Some(self.env.start) => {
+                    if !std::mem::replace(&mut prompted, true) {
+                        self.env.send(from, Message::Pulse(Vec::new()));
+                    }
                 }
-                // Rule 9: a vote or an acknowledgment for an earlier start means nothing to this one.
-                Message::Pulse(_) | Message::Replica(..) if to_start != Some(self.env.start) => {}
                 message => self.handle_message(from, message),
             }
         }

@@ -102,8 +102,15 @@ impl Pages {
 
     /// A page that [`Pages::request`] has just found at hand.
     pub fn take(&mut self, id: PageId) -> Arc<Records> {
-        let arrived = self.arrived.remove(&id).map(|(records, _)| records);
-        arrived.or_else(|| self.unstored.get(&id).cloned()).expect("the page is at hand")
+        let records = self.share(id);
+        self.arrived.remove(&id);
+        records
+    }
+
+    /// The same, but the page stays at hand for a while. The other leaves that share it tend to be read next.
+    pub fn share(&self, id: PageId) -> Arc<Records> {
+        let arrived = self.arrived.get(&id).map(|(records, _)| records);
+        arrived.or_else(|| self.unstored.get(&id)).expect("the page is at hand").clone()
     }
 
     /// Whether there is still no point in asking again.

@@ -103,7 +103,7 @@ impl Leader {
         if place.is_some_and(|(level, point)| !core.state.nodes.serves(level, point)) {
             return self.redirect(query, core, env);
         }
-        if let Some(refusal) = self.refusal(&query.ask, env) {
+        if let Some(refusal) = self.refusal(&query.ask, core, env) {
             env.counters.refusals += 1;
             return env.answer(query, refusal);
         }
@@ -137,7 +137,7 @@ impl Leader {
     }
 
     /// Work is refused before anything is done for it, so a refusal always means that nothing changed.
-    fn refusal(&self, ask: &Ask, env: &Env) -> Option<Answer> {
+    fn refusal(&self, ask: &Ask, core: &Core, env: &Env) -> Option<Answer> {
         let overloaded =
             || Answer::failed(FailureKind::Overloaded, "the group's leader has more work than it can queue");
         let Ask::Op(op) = ask else { return self.proposals.is_backlog().then(overloaded) };
@@ -158,6 +158,13 @@ impl Leader {
             return Some(Answer::failed(
                 FailureKind::Busy,
                 "the leader's disk is full, and it is handing over",
+            ));
+        }
+        // Likewise, clients soon give up on `Overloaded`.
+        if Checkpoints::is_backlog(env) && core.mates.majority_is_well(core, env) {
+            return Some(Answer::failed(
+                FailureKind::Busy,
+                "the leader's disk has fallen behind, and it is handing over",
             ));
         }
         (self.proposals.is_backlog() || Checkpoints::is_backlog(env)).then(overloaded)

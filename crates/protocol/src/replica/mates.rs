@@ -109,6 +109,13 @@ impl Mates {
             || membership.has_majority(|voter| is_full(voter) == Some(false))
     }
 
+    /// Whether a majority, without this replica, is in touch and keeping up.
+    pub fn majority_is_well(&self, core: &Core, env: &Env) -> bool {
+        core.consensus
+            .membership()
+            .has_majority(|voter| self.live(voter, env).is_some_and(|mate| !mate.ailing))
+    }
+
     /// Everyone who is in the group by its log or by the roster, or who believes that it is.
     pub fn all(&self, core: &Core, env: &Env) -> Vec<MachineId> {
         let listed = env.roster.members_of(core.state.group()).iter().copied();

@@ -50,8 +50,9 @@ fn next_step(listed: &[MachineId], core: &Core, env: &Env) -> Option<Membership>
     let mut next = Membership { is_closing: false, ..core.consensus.membership().clone() };
     let is_ready = |member| {
         let proven = core.mates.live(member, env).is_some_and(|mate| mate.ability == Ability::Proven);
-        member == env.me
-            || (proven && core.consensus.matched(member).0 + NEAR >= core.consensus.committed().0)
+        // Until it has acknowledged something, its standing may be that of a replica which it has dropped.
+        let matched = core.consensus.matched(member).0;
+        member == env.me || (proven && matched > 0 && matched + NEAR >= core.consensus.committed().0)
     };
     if let Some(unwanted) = next.learners.iter().position(|learner| !listed.contains(learner)) {
         next.learners.remove(unwanted);

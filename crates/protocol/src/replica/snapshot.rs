@@ -22,12 +22,14 @@ use crate::{Index, MachineId, Moment, Term, Time};
 
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 const GIVE_UP: Duration = Duration::from_secs(3);
+/// Small, cold leaves fill a chunk slowly. It goes as it is after this long, well before the replica gives up.
+const LONGEST_FILLING: Duration = Duration::from_millis(500);
 const UNSTORED_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotMessage {
     /// From the leader of this term: the log up to here is gone.
-    Behind(Term, Index),
+    Behind(Term, Position),
     Fetch(Fetch),
     Chunk(Box<Chunk>),
 }
@@ -120,7 +122,7 @@ impl Snapshots {
                 env.wake_at(outflow.send_at);
                 return true;
             }
-            match outflow.export.next_batch(env.limits.snapshot_chunk_bytes, &mut env.pages) {
+            match outflow.next_nodes(env) {
                 Ok(nodes) => {
                     outflow.send_at = env.throttle.spend(env.now, weigh(&nodes));
                     let last = outflow.export.is_finished().then(|| outflow.remainder.clone());
@@ -129,8 +131,9 @@ impl Snapshots {
                     core.send(member, ReplicaMessage::Snapshot(SnapshotMessage::Chunk(chunk)), env);
                     true
                 }
-                // The replica will begin again, by when the live leaf should be mended.
-                Err(unread) => matches!(unread, Unread::Reading(_)),
+                Err(Unread::Reading(_)) => true,
+                // If the leaf has changed since, the replica will have to begin again.
+                Err(Unread::Damaged(_)) => outflow.export.renew_next(&core.state.nodes),
             }
         });
     }
@@ -159,6 +162,12 @@ impl Outflow {
             sent: None,
             send_at: now,
         }
+    }
+
+    fn next_nodes(&mut self, env: &mut Env) -> Result<Vec<NodeImage>, Unread> {
+        let batch = self.export.next_batch(env.limits.snapshot_chunk_bytes, &mut env.pages);
+        let is_overdue = env.now - self.send_at >= LONGEST_FILLING && self.export.has_read_any();
+        batch.or_else(|unread| is_overdue.then(|| self.export.take_read()).ok_or(unread))
     }
 }
 
@@ -200,7 +209,9 @@ impl Intake {
     pub fn handle(&mut self, from: MachineId, message: SnapshotMessage, core: &mut Core, env: &mut Env) {
         match (message, &mut *self) {
             (SnapshotMessage::Behind(term, base), Intake::Idle) if term == core.consensus.term() => {
-                if core.consensus.committed() >= base {
+                // An unproven replica acknowledges only what it knows to be committed, and may have far more.
+                core.consensus.commit_if_logged(base);
+                if core.consensus.committed() >= base.index {
                     return core.consensus.acknowledge_committed(from);
                 }
                 let next =

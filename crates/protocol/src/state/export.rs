@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::{Body, Node, NodeImage};
+use super::{Body, Node, NodeImage, Nodes};
 use crate::persist::{Pages, Unread};
 
 /// How many leaves to ask the disk for at once.
@@ -36,8 +36,25 @@ impl Export {
             self.read_bytes += node.bytes();
             self.read.push(node.map_leaf(|leaf| leaf.image().expect("just fetched").clone()));
         }
+        Ok(self.take_read())
+    }
+
+    /// The next nodes that have been read, however few.
+    pub fn take_read(&mut self) -> Vec<NodeImage> {
         self.read_bytes = 0;
-        Ok(std::mem::take(&mut self.read))
+        std::mem::take(&mut self.read)
+    }
+
+    pub fn has_read_any(&self) -> bool {
+        !self.read.is_empty()
+    }
+
+    /// For when the next leaf has a damaged page. Only the live leaf is mended, so this takes its pages, and
+    /// returns false if it no longer holds the same records.
+    pub fn renew_next(&mut self, nodes: &Nodes) -> bool {
+        let Some(next) = self.unread.front_mut() else { return true };
+        let live = nodes.get(&next.key()).filter(|live| live.changed_at == next.changed_at);
+        live.map(|live| next.clone_from(live)).is_some()
     }
 
     pub fn is_finished(&self) -> bool {

@@ -151,7 +151,11 @@ impl Leaf {
     pub fn fetch(&mut self, pages: &mut Pages) -> Result<&Arc<Records>, Unread> {
         self.prefetch(pages)?;
         if self.image.is_none() {
-            let image = self.combine(self.pages().map(|id| pages.take(id)).collect());
+            let read = |layer: &Layer<Page>| match layer.clip {
+                Some(_) => pages.share(layer.page.id()),
+                None => pages.take(layer.page.id()),
+            };
+            let image = self.combine(self.layers.iter().map(read).collect());
             self.size = Size::of(&image);
             self.image = Some(image);
         } else {

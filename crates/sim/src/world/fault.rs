@@ -139,7 +139,9 @@ impl World {
     pub fn has_recovered(&self, id: MachineId) -> bool {
         let host = &self.hosts[&id];
         let Some((machine, mark)) = host.machine().zip(host.disk.mark.as_ref()) else { return host.has_left };
-        let listed = self.roster().groups.iter().filter(|(_, entry)| entry.members.contains(&id));
+        // A member that is leaving may be a voter still.
+        let listed =
+            self.roster().groups.iter().filter(|(_, entry)| entry.holders().any(|holder| holder == id));
         let held = machine.status().replicas.into_iter().map(|replica| replica.group);
         self.has_mark(id)
             && !host.disk.image.has_damaged_pages()
