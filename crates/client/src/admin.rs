@@ -41,7 +41,8 @@ impl AdminConnection {
                     .map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?
             }
         };
-        let request = Request { id: 1, group: None, op: Op::Admin(codec::encode(&request).into()) };
+        let request =
+            Request { id: 1, group: None, any_replica: false, op: Op::Admin(codec::encode(&request).into()) };
         let response = within(deadline, connection.call(&request))
             .await
             .map_err(|error| Error::lost(writes, format!("{address} did not answer ({error})")))?;

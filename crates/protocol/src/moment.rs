@@ -62,6 +62,7 @@ pub enum Moment {
     WriteMissedLeaf,
     /// The leaf left while the read waited for its round.
     ReadMissedLeaf,
+    ReadByFollower,
 
     RightLinkFollowed,
     ForwardingFollowed,

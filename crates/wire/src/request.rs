@@ -16,6 +16,8 @@ pub struct Request {
     /// The group in which the client expects the key. If it is absent or wrong, or the machine does not
     /// lead it, the response carries a [`Route`](crate::Route).
     pub group: Option<GroupId>,
+    /// A follower of that group may serve this lookup or scan. It is as current as the leader's answer.
+    pub any_replica: bool,
     pub op: Op,
 }
 

@@ -32,6 +32,8 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(100);
 const DIAL_LIFE: Duration = Duration::from_secs(2);
 /// Beyond this many connections, only a machine that is in demand gets one.
 const FREE_CONNECTIONS: usize = 2;
+/// A leader is relieved of reads if it is wanted for this many of the client's last 32 requests.
+const HOT_SHARE: u32 = 24;
 const MIN_REDIAL: Duration = Duration::from_millis(20);
 const MAX_REDIAL: Duration = Duration::from_millis(500);
 
@@ -173,6 +175,28 @@ impl Connections {
             self.set_state(peer, State::Closed { redial_at: now });
         }
         None
+    }
+
+    /// A follower to take a read off its leader, if this client keeps that one machine busy.
+    pub fn relief<T>(
+        &mut self,
+        now: Time,
+        request: u64,
+        members: &Members,
+        effects: &mut Vec<Effect<T>>,
+    ) -> Option<Peer> {
+        let leader = self.machine(members.leader);
+        let is_pipelined = self.machines.iter().any(|machine| !machine.awaited.is_empty());
+        if !is_pipelined || leader.demand.share(request) < HOT_SHARE {
+            return None;
+        }
+        let followers = self.rotation(members.replicas.len()).map(|i| members.replicas[i]);
+        let followers = followers.filter(|&peer| peer != members.leader);
+        if let Some(peer) = followers.clone().find(|&peer| self.machine(peer).may_dial(now)) {
+            self.dial(now, peer, effects);
+        }
+        let open = followers.filter(|&peer| matches!(self.machine(peer).state, State::Open { .. }));
+        open.min_by_key(|&peer| self.machine(peer).awaited.len())
     }
 
     /// The leader, or else another replica, or else any machine, among those that are `wanted`.

@@ -210,6 +210,10 @@ impl<T> Operation<T> {
             && !self.setbacks.as_deref().is_some_and(has_spoken)
     }
 
+    pub fn is_fresh_read(&self) -> bool {
+        self.appointment.is_none() && matches!(self.op, Op::Get { .. } | Op::Scan(_))
+    }
+
     pub fn rotate_from(&self) -> Option<Peer> {
         self.setbacks.as_ref()?.rotate_from
     }

@@ -243,7 +243,12 @@ impl<T> Router<T> {
             && let Some(peer) =
                 self.connections.go_between(now, self.last_request, members.leader, &mut self.effects)
         {
-            return self.send(now, slot, peer, Some((group, members.leader)));
+            return self.send(now, slot, peer, Some((group, members.leader)), false);
+        }
+        if let Some((group, members)) = route.filter(|_| operation.is_fresh_read())
+            && let Some(peer) = self.connections.relief(now, self.last_request, members, &mut self.effects)
+        {
+            return self.send(now, slot, peer, Some((group, members.leader)), true);
         }
         let members = route.map(|(_, members)| members);
         let may_ask = |peer| operation.may_ask(now, peer);
@@ -257,7 +262,7 @@ impl<T> Router<T> {
         }
         let route = route.map(|(group, members)| (group, members.leader));
         match choice {
-            Choice::Ask(peer) => self.send(now, slot, peer, route),
+            Choice::Ask(peer) => self.send(now, slot, peer, route, false),
             Choice::Await(peer) => self.schedule(now, slot, Time::NEVER, Some(Event::Dialed(peer))),
             Choice::Nobody => self.strand(now, slot),
         }
@@ -277,7 +282,7 @@ impl<T> Router<T> {
         }
     }
 
-    fn send(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>) {
+    fn send(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>, any_replica: bool) {
         let operation = &mut self.operations[slot.0];
         if let Op::Write { id, .. } = &mut operation.op {
             self.session.identify(now, id);
@@ -291,14 +296,14 @@ impl<T> Router<T> {
         };
         self.last_request += 1;
         let request = self.last_request;
-        let detour = route.filter(|&(_, leader)| leader != peer).map(|(group, _)| group);
+        let detour = route.filter(|&(_, leader)| leader != peer && !any_replica).map(|(group, _)| group);
         let attempt = Attempt { request, peer, sent: now, writes: matches!(op, Op::Write { .. }), detour };
         if let Some(dropped) = operation.begin(attempt) {
             self.connections.forget(dropped.peer, dropped.request);
         }
         let connection = self.connections.sent(now, peer, request, slot);
         let group = route.map(|(group, _)| group);
-        self.effects.push(Effect::Send(connection, Request { id: request, group, op }));
+        self.effects.push(Effect::Send(connection, Request { id: request, group, any_replica, op }));
         self.await_answer(now, slot, peer);
     }
 

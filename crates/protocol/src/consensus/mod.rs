@@ -137,6 +137,15 @@ impl Consensus {
         Index(self.raft.raft_log.committed)
     }
 
+    pub fn last_committed(&self) -> Position {
+        self.position(self.raft.raft_log.committed)
+    }
+
+    /// A leader has committed the entry at `position`. Does nothing unless this log has that very entry.
+    pub fn learn_committed(&mut self, position: Position) {
+        self.raft.raft_log.maybe_commit(position.index.0, position.term.0);
+    }
+
     /// The entries up to here have been dropped.
     pub fn base(&self) -> Position {
         self.raft.store().base()

@@ -131,7 +131,7 @@ impl Machine {
     /// Every request gets exactly one reply.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.now = now;
-        let Request { id, group, op } = request;
+        let Request { id, group, any_replica, op } = request;
         if let Err(problem) = op.validate() {
             return self.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
@@ -140,6 +140,13 @@ impl Machine {
         }
         if let Some(outcome) = front::answer_if_empty(&op) {
             return self.reply(client, id, outcome);
+        }
+        if let Some(group) = group.filter(|_| any_replica && matches!(op, Op::Get { .. } | Op::Scan(_)))
+            && let Some(replica) = self.replicas.get_mut(group)
+        {
+            let asker = Asker::Client { client, id, knows_route: true };
+            return replica
+                .handle_shared_read(Query { asker, ask: Ask::Op(op), arrived: now }, &mut self.env);
         }
         let can_go_direct = !matches!(op, Op::Write { id: None, .. } | Op::Locate { .. });
         match self.replicas.leading_for(group, &op).filter(|_| can_go_direct) {

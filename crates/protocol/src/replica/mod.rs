@@ -9,6 +9,7 @@ mod leader;
 mod mates;
 mod membership;
 mod mend;
+mod proxy;
 mod rejoin;
 mod rounds;
 mod serve;
@@ -26,6 +27,7 @@ use self::leader::Leader;
 pub use self::mates::Standing;
 use self::mates::{Ability, Mates};
 use self::mend::{MendMessage, Mender};
+use self::proxy::Proxy;
 use self::rejoin::{Proof, RejoinMessage, Report};
 use self::rounds::Round;
 use self::snapshot::{Intake, SnapshotMessage};
@@ -52,6 +54,9 @@ pub enum ReplicaMessage {
     /// Is this still the newest term that you know?
     Confirm(Term, Round),
     Confirmed(Term, Round),
+    /// This is the newest term that I know. If you lead in it, what is committed?
+    AskCommitted(Term, Round),
+    Committed(Round, Position),
     Rejoin(RejoinMessage),
     Snapshot(SnapshotMessage),
     Mend(MendMessage),
@@ -110,6 +115,7 @@ pub struct Replica {
     intake: Intake,
     mender: Mender,
     watch: Watch,
+    proxy: Proxy,
     leader: Option<Leader>,
     /// What was applied, logged, voted and forgotten at the last checkpoint. If that stands, so does its row.
     checkpointed: Option<(Position, Position, Ballot, bool)>,
@@ -130,6 +136,7 @@ impl Replica {
             intake: Intake::default(),
             mender: Mender::default(),
             watch: Watch::default(),
+            proxy: Proxy::new(env),
             leader: None,
             checkpointed: None,
         }
@@ -176,6 +183,11 @@ impl Replica {
         }
     }
 
+    /// A client's lookup or scan that any replica may serve.
+    pub fn handle_shared_read(&mut self, read: Query, env: &mut Env) {
+        if self.leads() { self.handle_query(read, env) } else { self.proxy.push(read, env) }
+    }
+
     pub fn handle_handoff(&mut self, from: (MachineId, GroupId), message: HandoffMessage, env: &mut Env) {
         match &mut self.leader {
             Some(leader) if leader.is_serving() => leader.handle_handoff(from, message, &self.core, env),
@@ -197,6 +209,15 @@ impl Replica {
                     self.core.send(from, ReplicaMessage::Confirmed(term, round), env);
                 }
             }
+            ReplicaMessage::AskCommitted(term, round) => {
+                let consensus = &self.core.consensus;
+                let is_majority =
+                    consensus.membership().has_majority(|voter| voter == from || voter == env.me);
+                if self.core.is_current() && term == consensus.term() && is_majority {
+                    self.core.send(from, ReplicaMessage::Committed(round, consensus.last_committed()), env);
+                }
+            }
+            ReplicaMessage::Committed(round, committed) => self.proxy.handle_committed(round, committed),
             ReplicaMessage::Rejoin(message) => self.proof.handle(from, message, &mut self.core, env),
             ReplicaMessage::Mend(message) => self.mender.handle(from, message, &mut self.core, env),
             ReplicaMessage::Snapshot(SnapshotMessage::Fetch(fetch)) => {
@@ -274,7 +295,9 @@ impl Replica {
         let is_listed = env.roster.members_of(group).contains(&env.me);
         let is_removed = env.roster.has_removed_group(group) || env.roster.has_removed_machine(env.me);
         // A deposed leader must first answer the queries that it has taken on.
-        !self.leads() && (is_removed || (!is_listed && self.core.mates.dismiss(&self.core, env)))
+        !self.leads()
+            && self.proxy.is_idle()
+            && (is_removed || (!is_listed && self.core.mates.dismiss(&self.core, env)))
     }
 
     pub fn tick(&mut self, env: &mut Env) {
@@ -309,8 +332,14 @@ impl Replica {
             }
         }
         self.change_role(env);
+        let followed = self.core.consensus.leader().filter(|&leader| leader != env.me);
+        let followed = followed.filter(|_| self.is_proven() && !self.intake.is_installing());
+        if followed.is_some() {
+            self.proxy.hasten(&mut self.core);
+        }
         self.apply_committed(env);
         self.change_role(env);
+        self.proxy.poll(followed, &mut self.core, env);
         if let Some(leader) = &mut self.leader {
             leader.poll(&mut self.core, env);
         }

@@ -20,6 +20,16 @@ const ROUNDS_IN_FLIGHT: usize = 2;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Round(u64);
 
+impl Round {
+    pub fn random(rng: &mut fastrand::Rng) -> Round {
+        Round(rng.u64(..u64::MAX / 2))
+    }
+
+    pub fn next(self) -> Round {
+        Round(self.0 + 1)
+    }
+}
+
 #[derive(Default)]
 pub struct Rounds {
     latest: Round,

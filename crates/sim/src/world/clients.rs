@@ -299,9 +299,10 @@ impl World {
     fn hear_simply(&mut self, connection: ConnectionNo, ticket: Ticket, news: News) {
         let Some(pending) = self.clients.pending.get(&ticket) else { return };
         match news {
-            News::Connected => {
-                self.request(connection, Request { id: ticket.0, group: None, op: pending.op.clone() })
-            }
+            News::Connected => self.request(
+                connection,
+                Request { id: ticket.0, group: None, any_replica: false, op: pending.op.clone() },
+            ),
             News::Closed => self.end(ticket, Err(Error::Unknown(Cause::Unreachable)), 0, 0),
             News::Response(Response { outcome, forwards, root_restarts, .. }) => {
                 self.end(ticket, judge(outcome), 1 + forwards, root_restarts);

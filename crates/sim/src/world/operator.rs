@@ -77,7 +77,7 @@ impl World {
     fn send_as_operator(&mut self, machine: MachineId, request: &AdminRequest) -> u64 {
         self.operator.requests += 1;
         let (id, op) = (self.operator.requests, Op::Admin(codec::encode(request).into()));
-        self.deliver(machine, Input::FromOperator(Request { id, group: None, op }));
+        self.deliver(machine, Input::FromOperator(Request { id, group: None, any_replica: false, op }));
         id
     }
 

@@ -14,14 +14,17 @@ impl Request {
         };
         let group = self.group.map(|group| group.0);
         let op = Some(op_to_proto(self.op.clone()));
-        frame::write_message(out, &proto::Request { id: self.id, group, write_id, op });
+        frame::write_message(
+            out,
+            &proto::Request { id: self.id, group, any_replica: self.any_replica, write_id, op },
+        );
     }
 
     /// Checks the form only. [`Op::validate`] checks the sizes, whose excess deserves an answer.
     pub fn decode(payload: Bytes) -> Result<Request, WireError> {
-        let proto::Request { id, group, write_id, op } = frame::read_message(payload)?;
+        let proto::Request { id, group, any_replica, write_id, op } = frame::read_message(payload)?;
         let op = op_from_proto(op.ok_or(WireError::UnknownOp { id })?, write_id.map(write_id_from_proto));
-        Ok(Request { id, group: group.map(GroupId), op })
+        Ok(Request { id, group: group.map(GroupId), any_replica, op })
     }
 }
 

@@ -25,7 +25,10 @@ impl RawConnection {
 
     /// One attempt.
     pub fn call(&mut self, op: Op) -> Response {
-        Response::decode(self.exchange(|out| Request { id: 1, group: None, op }.encode_frame(out))).unwrap()
+        Response::decode(
+            self.exchange(|out| Request { id: 1, group: None, any_replica: false, op }.encode_frame(out)),
+        )
+        .unwrap()
     }
 
     /// Tries again for as long as the machine says that it is busy, which promises that nothing was changed.
