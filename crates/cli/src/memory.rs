@@ -21,17 +21,25 @@ const NEVER: std::ffi::c_long = -1;
 const PROBE_BYTES: usize = (32 << 20) - (256 << 10);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const PAGE: usize = 4096;
+/// With this much beside a full cache, a node hardly grows. Touching more would only spread it over more chunks.
+const BESIDE_CACHE_BYTES: usize = 96 << 20;
 
-/// Costs up to 64 MiB, so it is not for one of many small nodes.
-pub fn keep_warm() {
+/// Costs over 100 MiB at once, so it is not for one of many small nodes.
+pub fn keep_warm(cache_bytes: usize) {
     // SAFETY: any value is valid for this option, and no other thread is setting options.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, NEVER) };
     // A node works without this thread, only less evenly.
-    let _ = thread::Builder::new().name("memory".into()).spawn(|| {
-        while warm_next_chunks().is_ok() {
+    let _ = thread::Builder::new().name("memory".into()).spawn(move || {
+        let is_filling = || resident_bytes().is_some_and(|bytes| bytes < cache_bytes + BESIDE_CACHE_BYTES);
+        while is_filling() && warm_next_chunks().is_ok() {
             thread::sleep(LOOK_EVERY);
         }
     });
+}
+
+fn resident_bytes() -> Option<usize> {
+    let pages = std::fs::read_to_string("/proc/self/statm").ok()?;
+    Some(pages.split(' ').nth(1)?.parse::<usize>().ok()? * PAGE)
 }
 
 /// Asks the allocator where it would go next, and gives the room back at once so that it does go there.

@@ -32,7 +32,7 @@ pub fn run(Args { dir, listen, advertise, join, zone, cache_mb }: Args) -> Resul
     let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
     let options = Options { dir, listen, advertise, join, zone, cache_mb };
     if !options.is_small() {
-        crate::memory::keep_warm();
+        crate::memory::keep_warm(cache_mb << 20);
     }
     rightlink_server::run(options)
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
