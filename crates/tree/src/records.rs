@@ -21,6 +21,8 @@ pub struct Records {
     hints: Hints,
     /// Bytes of `packed` that belong to records since replaced or removed.
     garbage: usize,
+    /// Whether a deletion was ever among them.
+    had_deletion: bool,
 }
 
 impl Records {
@@ -30,6 +32,29 @@ impl Records {
             sorted: Vec::with_capacity(records),
             ..Records::default()
         }
+    }
+
+    /// Takes records that are already packed in ascending order. `expected` is a guess at their number.
+    pub fn from_packed(packed: Vec<u8>, expected: usize) -> Result<Records, &'static str> {
+        let (mut sorted, mut had_deletion) = (Vec::with_capacity(expected), false);
+        let (mut offset, mut previous) = (0, None);
+        while offset < packed.len() {
+            let record = Record::unpack(&packed[offset..]).ok_or("a record is cut short")?;
+            let key = Some(Bytewise::of(record.key));
+            if std::mem::replace(&mut previous, key) >= key {
+                return Err("records are out of order");
+            }
+            had_deletion |= record.value.is_none();
+            sorted.push(offset as u32);
+            offset += record.packed_len();
+        }
+        let mut records = Records { packed, sorted, had_deletion, ..Records::default() };
+        records.choose_hints();
+        Ok(records)
+    }
+
+    pub fn has_deletions(&self) -> bool {
+        self.had_deletion && self.iter().any(|record| record.value.is_none())
     }
 
     pub fn len(&self) -> usize {
@@ -73,8 +98,21 @@ impl Records {
         from: &[u8],
         to: Option<&[u8]>,
     ) -> impl DoubleEndedIterator<Item = Record<'a>> + ExactSizeIterator + use<'a> {
+        self.slice(self.positions(from, to))
+    }
+
+    /// Where the records in `[from, to)` are in key order.
+    pub fn positions(&self, from: &[u8], to: Option<&[u8]>) -> Range<usize> {
         let start = self.position(from);
-        self.slice(start..to.map_or(self.len(), |to| self.position(to).max(start)))
+        start..to.map_or(self.len(), |to| self.position(to).max(start))
+    }
+
+    /// Has the processor fetch these records all at once. A scan that copied them
+    /// one by one would wait for memory once for each.
+    pub fn warm(&self, positions: Range<usize>) {
+        let bytes = self.sorted[positions].iter().flat_map(|&offset| [offset, offset + 64]);
+        let sum = bytes.filter_map(|offset| self.packed.get(offset as usize)).fold(0, |sum, byte| sum ^ byte);
+        std::hint::black_box(sum);
     }
 
     pub fn within<'a>(
@@ -95,6 +133,7 @@ impl Records {
             );
         }
         record.pack_into(&mut self.packed);
+        self.had_deletion |= record.value.is_none();
         match found {
             Ok(position) => {
                 let replaced = std::mem::replace(&mut self.sorted[position], offset);
@@ -128,6 +167,7 @@ impl Records {
         if ascending {
             let offset = self.packed.len() as u32;
             record.pack_into(&mut self.packed);
+            self.had_deletion |= record.value.is_none();
             self.index(self.len(), offset, record.key);
         }
         ascending
@@ -148,6 +188,7 @@ impl Records {
             clipped.sorted.push(clipped.packed.len() as u32);
             record.pack_into(&mut clipped.packed);
         }
+        clipped.had_deletion = self.had_deletion;
         clipped.choose_hints();
         clipped
     }
@@ -167,7 +208,7 @@ impl Records {
         self.search(key).unwrap_or_else(|position| position)
     }
 
-    fn slice(
+    pub fn slice(
         &self,
         positions: Range<usize>,
     ) -> impl DoubleEndedIterator<Item = Record<'_>> + ExactSizeIterator {
@@ -227,15 +268,6 @@ impl TryFrom<Bytes> for Records {
     type Error = &'static str;
 
     fn try_from(packed: Bytes) -> Result<Records, Self::Error> {
-        let mut records = Records::with_capacity(0, packed.len());
-        let mut rest = &packed[..];
-        while !rest.is_empty() {
-            let record = Record::unpack(rest).ok_or("a record is cut short")?;
-            if !records.push(record) {
-                return Err("records are out of order");
-            }
-            rest = &rest[record.packed_len()..];
-        }
-        Ok(records)
+        Records::from_packed(packed.to_vec(), 0)
     }
 }

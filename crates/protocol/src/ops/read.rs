@@ -10,6 +10,8 @@ use crate::state::Nodes;
 
 /// Bounds the work of one page, when leaves are tiny or empty.
 const LEAVES_A_PAGE: usize = 256;
+/// The processor has only so many fetches under way at once.
+const ROWS_WARMED: usize = 32;
 
 /// Why a read has no outcome.
 pub enum Miss {
@@ -48,7 +50,12 @@ impl Reader<'_> {
                     }
                     Err(_) => break,
                 };
-            let rows = records.range(from, to);
+            // Most scans end far beyond the leaf, and need no second search of it.
+            let positions = records.positions(from, to.filter(|to| fences.high.is_above(to)));
+            let first = positions.len().min(page.rows_wanted()).min(ROWS_WARMED);
+            let start = if scan.reverse { positions.end - first } else { positions.start };
+            records.warm(start..start + first);
+            let rows = records.slice(positions);
             cursor = match if scan.reverse { page.fill(rows.rev()) } else { page.fill(rows) } {
                 Some(last) if scan.reverse => Some(last.into()),
                 Some(last) if planted!(ScanRepeatsLastRow) => Some(last.into()),
@@ -91,6 +98,10 @@ impl PageBuilder {
         let (max_rows, max_bytes) =
             (limit(scan.max_rows, Scan::MAX_ROWS), limit(scan.max_bytes, Scan::MAX_BYTES));
         PageBuilder { rows: RowsBuilder::default(), max_rows, max_bytes }
+    }
+
+    fn rows_wanted(&self) -> usize {
+        self.max_rows - self.rows.rows()
     }
 
     fn is_full(&self) -> bool {

@@ -15,7 +15,8 @@ use crate::storage::PageId;
 
 /// A leaf with more pages than this is read and written again as one.
 const MAX_LAYERS: usize = 4;
-const EDGE_ROOM: usize = 40 << 10;
+/// A busy edge takes in several leaves' worth while its split is being committed.
+const EDGE_ROOM: usize = 256 << 10;
 
 #[derive(Clone, Debug)]
 pub struct Leaf {
@@ -172,8 +173,7 @@ impl Leaf {
         });
         let mut stack = clipped.chain(self.patch.clone()).peekable();
         // A patch can end up at the bottom, when a split leaves it nothing to lie on.
-        let mut image =
-            stack.next_if(|page| page.iter().all(|record| record.value.is_some())).unwrap_or_default();
+        let mut image = stack.next_if(|page| !page.has_deletions()).unwrap_or_default();
         for changes in stack {
             let image = Arc::make_mut(&mut image);
             changes.iter().for_each(|change| image.apply(change));
