@@ -69,6 +69,7 @@ pub(crate) mod os {
     use std::io;
 
     use rustix::fs::{Advice, AtFlags, FallocateFlags, OFlags, StatxFlags};
+    use rustix::io::ReadWriteFlags;
 
     pub fn drop_cache(file: &File) {
         let _ = rustix::fs::fadvise(file, 0, None, Advice::DontNeed);
@@ -85,6 +86,12 @@ pub(crate) mod os {
     pub fn punch_hole(file: &File, offset: u64, len: u64) {
         let _ =
             rustix::fs::fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len);
+    }
+
+    /// Whether the system's cache held all the bytes. Never waits for the disk.
+    pub fn read_cached(file: &File, offset: u64, out: &mut [u8]) -> bool {
+        let len = out.len();
+        rustix::io::preadv2(file, &mut [io::IoSliceMut::new(out)], offset, ReadWriteFlags::NOWAIT) == Ok(len)
     }
 
     /// Sends writes straight to the device, and returns the multiple to which they must be aligned.
@@ -110,6 +117,10 @@ pub(crate) mod os {
     }
 
     pub fn punch_hole(_: &File, _offset: u64, _len: u64) {}
+
+    pub fn read_cached(_: &File, _offset: u64, _out: &mut [u8]) -> bool {
+        false
+    }
 
     pub fn bypass_cache(_: &File) -> Option<usize> {
         None

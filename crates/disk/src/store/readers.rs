@@ -1,7 +1,10 @@
 //! The threads that read pages. There are none until a page is asked for, and more only as reads pile up.
+//!
+//! Waking a thread costs more than reading a page from the system's cache. So one thread reads all that it
+//! finds there, and calls another only when it must itself wait for the disk.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 
 use rightlink_protocol::storage::{DiskEvent, PageId};
@@ -11,12 +14,12 @@ use super::directory::{Directory, Pin, Place};
 use super::page;
 use crate::context::Context;
 use crate::error::Result;
-use crate::file::DataFile;
+use crate::file::{DataFile, os};
 use crate::seal::checksum;
 
-const MAX_THREADS: usize = 8;
+const MAX_THREADS: usize = 16;
 /// Another thread is put to work when this many reads are waiting for each one that is working.
-const READS_PER_THREAD: usize = 2;
+const READS_PER_THREAD: usize = 32;
 
 #[derive(Clone)]
 pub(crate) struct Readers(Arc<Shared>);
@@ -37,6 +40,8 @@ struct Queue {
     asleep: usize,
     /// Threads that have been told to wake, and have not yet done so.
     waking: usize,
+    /// Threads that are waiting for the disk.
+    blocked: usize,
     stopped: bool,
 }
 
@@ -54,22 +59,7 @@ impl Readers {
         let place = self.0.directory.lock().unwrap().find(id);
         let mut queue = self.0.queue.lock().unwrap();
         queue.reads.push_back((id, place));
-        if queue.reads.len() <= (queue.threads.len() - queue.asleep) * READS_PER_THREAD {
-            return;
-        }
-        if queue.asleep > 0 {
-            queue.asleep -= 1;
-            queue.waking += 1;
-            drop(queue);
-            self.0.wake.notify_one();
-        } else if queue.threads.len() < MAX_THREADS {
-            let shared = self.0.clone();
-            match self.0.context.spawn("read", move || shared.serve()) {
-                Ok(thread) => queue.threads.push(thread),
-                Err(error) if queue.threads.is_empty() => self.0.context.fail(error),
-                Err(_) => {}
-            }
-        }
+        self.0.call_help(queue);
     }
 
     pub fn stop(&self) {
@@ -85,7 +75,29 @@ impl Readers {
 }
 
 impl Shared {
-    fn serve(&self) -> Result<()> {
+    /// Puts one more thread to work, unless those that are working will do.
+    fn call_help(self: &Arc<Self>, mut queue: MutexGuard<'_, Queue>) {
+        if queue.stopped
+            || queue.reads.len() <= (queue.threads.len() - queue.asleep - queue.blocked) * READS_PER_THREAD
+        {
+            return;
+        }
+        if queue.asleep > 0 {
+            queue.asleep -= 1;
+            queue.waking += 1;
+            drop(queue);
+            self.wake.notify_one();
+        } else if queue.threads.len() < MAX_THREADS {
+            let shared = self.clone();
+            match self.context.spawn("read", move || shared.serve()) {
+                Ok(thread) => queue.threads.push(thread),
+                Err(error) if queue.threads.is_empty() => self.context.fail(error),
+                Err(_) => {}
+            }
+        }
+    }
+
+    fn serve(self: &Arc<Self>) -> Result<()> {
         let mut buffer = Vec::new();
         while let Some((id, place)) = self.next() {
             let records = place.and_then(|(place, _pin)| self.read(id, place, &mut buffer));
@@ -107,11 +119,18 @@ impl Shared {
         None
     }
 
-    fn read(&self, id: PageId, place: Place, buffer: &mut Vec<u8>) -> Option<Records> {
+    fn read(self: &Arc<Self>, id: PageId, place: Place, buffer: &mut Vec<u8>) -> Option<Records> {
         let len = place.extent.len as usize;
         buffer.resize(buffer.len().max(len), 0);
         let bytes = &mut buffer[..len];
-        self.file.read(place.extent.offset, bytes).ok()?;
+        if !os::read_cached(&self.file.file, place.extent.offset, bytes) {
+            let mut queue = self.queue.lock().unwrap();
+            queue.blocked += 1;
+            self.call_help(queue);
+            let result = self.file.read(place.extent.offset, bytes);
+            self.queue.lock().unwrap().blocked -= 1;
+            result.ok()?;
+        }
         if checksum(id.0, bytes) == place.sum { page::decode(bytes) } else { None }
     }
 }
