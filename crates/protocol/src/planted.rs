@@ -34,6 +34,8 @@ mod switch {
         WriteIgnoresFences,
         ReadIgnoresFences,
         ReadWithoutRound,
+        FollowerReadsUnasked,
+        FollowerReadsUnapplied,
         ScanRepeatsLastRow,
         ScanSkipsFenceKey,
         ForgetPost,

@@ -71,6 +71,7 @@ impl Cast {
     pub fn client(&mut self, who: Who<'_>, world: &mut World) -> Result<ClientNo> {
         let kind = match who {
             Who::Via(machine) => ClientKind::Simple(self.machine(machine, world)?),
+            Who::At(machine) => ClientKind::Local(self.machine(machine, world)?),
             Who::New(machine) => ClientKind::Smart(vec![self.machine(machine, world)?]),
             Who::Named(name) => {
                 let add = || world.add_client(ClientKind::Smart(world.machines()));
@@ -85,6 +86,8 @@ impl Cast {
 pub enum Who<'a> {
     /// Asks this machine once, and takes its answer.
     Via(&'a str),
+    /// The same, but the machine may serve a read as a follower.
+    At(&'a str),
     /// A router that has never made a request, and knows only this machine.
     New(&'a str),
     /// A router that keeps what it learns for the whole script.
@@ -94,6 +97,7 @@ pub enum Who<'a> {
 impl<'a> Who<'a> {
     pub fn parse(line: &mut Line<'a>) -> Who<'a> {
         let stranger = line.option("via").map(Who::Via).or_else(|| line.option("new-client").map(Who::New));
+        let stranger = stranger.or_else(|| line.option("replica").map(Who::At));
         stranger.unwrap_or_else(|| Who::Named(line.option("client").unwrap_or("client")))
     }
 }

@@ -22,10 +22,11 @@ pub struct Load {
 }
 
 impl Load {
-    pub fn start(recorder: &Recorder, seed: u64, rate: u32, duration: Duration) -> Result<Load> {
+    pub fn start(recorder: &Recorder, seed: u64, rate: u32, duration: Duration, hot: bool) -> Result<Load> {
+        let shape = if hot { "--depots 1 --connections 2" } else { "" };
         let millis = duration.as_millis();
         let args = Args::from_words(&format!(
-            "--rate {rate} --clients {STANDARD_CLIENTS} --duration {millis}ms --seed {seed}"
+            "--rate {rate} --clients {STANDARD_CLIENTS} --duration {millis}ms --seed {seed} {shape}"
         ))?;
         let ours = recorder.clone();
         let standard = thread::spawn(move || {

@@ -47,6 +47,9 @@ struct Args {
     /// Operations a second of the standard workload. The contended keys get half as many again
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(2..))]
     rate: u32,
+    /// Put the standard workload on one depot and pipeline it, so that followers serve reads
+    #[arg(long)]
+    hot: bool,
     /// Only these faults [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
@@ -103,7 +106,7 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     cluster.found(stopwatch)?;
     turnover::switch_on(cluster)?;
     let recorder = Recorder::new(cluster.addresses(), stopwatch.clone());
-    let load = Load::start(&recorder, args.seed, args.rate, args.duration)?;
+    let load = Load::start(&recorder, args.seed, args.rate, args.duration, args.hot)?;
 
     let mut nemesis = Nemesis::new(cluster, network, stopwatch, args.seed, &args.faults);
     let survived = nemesis.run(|| load.is_over());

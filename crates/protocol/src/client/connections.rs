@@ -32,8 +32,10 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(100);
 const DIAL_LIFE: Duration = Duration::from_secs(2);
 /// Beyond this many connections, only a machine that is in demand gets one.
 const FREE_CONNECTIONS: usize = 2;
-/// A leader is relieved of reads if it is wanted for this many of the client's last 32 requests.
+/// A leader is relieved of reads if it is wanted for this many of the client's last 32 requests,
 const HOT_SHARE: u32 = 24;
+/// and its group owes the client this many answers. Otherwise a follower would only be slower.
+const HOT_DEPTH: usize = 8;
 const MIN_REDIAL: Duration = Duration::from_millis(20);
 const MAX_REDIAL: Duration = Duration::from_millis(500);
 
@@ -185,18 +187,19 @@ impl Connections {
         members: &Members,
         effects: &mut Vec<Effect<T>>,
     ) -> Option<Peer> {
-        let leader = self.machine(members.leader);
-        let is_pipelined = self.machines.iter().any(|machine| !machine.awaited.is_empty());
-        if !is_pipelined || leader.demand.share(request) < HOT_SHARE {
+        let awaited = members.replicas.iter().map(|&peer| self.machine(peer).awaited.len());
+        if self.machine(members.leader).demand.share(request) < HOT_SHARE
+            || awaited.sum::<usize>() < HOT_DEPTH
+        {
             return None;
         }
-        let followers = self.rotation(members.replicas.len()).map(|i| members.replicas[i]);
-        let followers = followers.filter(|&peer| peer != members.leader);
-        if let Some(peer) = followers.clone().find(|&peer| self.machine(peer).may_dial(now)) {
+        let replicas = self.rotation(members.replicas.len()).map(|i| members.replicas[i]);
+        if let Some(peer) = replicas.clone().find(|&peer| self.machine(peer).may_dial(now)) {
             self.dial(now, peer, effects);
         }
-        let open = followers.filter(|&peer| matches!(self.machine(peer).state, State::Open { .. }));
-        open.min_by_key(|&peer| self.machine(peer).awaited.len())
+        // A replica that is slow or has stopped owes more and more answers, and so gets no more reads.
+        let open = replicas.filter(|&peer| matches!(self.machine(peer).state, State::Open { .. }));
+        open.min_by_key(|&peer| self.machine(peer).awaited.len()).filter(|&peer| peer != members.leader)
     }
 
     /// The leader, or else another replica, or else any machine, among those that are `wanted`.

@@ -1,7 +1,7 @@
 //! One machine's replica of one group.
 //!
 //! [`Replica`] only directs traffic. Each concern has a module that owns its state: [`election`], [`rejoin`],
-//! [`snapshot`], [`mend`], [`watch`], and for as long as the replica leads, [`leader`].
+//! [`snapshot`], [`mend`], [`proxy`], [`watch`], and for as long as the replica leads, [`leader`].
 
 mod balance;
 mod election;

@@ -12,6 +12,7 @@ use super::{Core, ReplicaMessage, serve};
 use crate::consensus::Position;
 use crate::env::Env;
 use crate::ops::read::Miss;
+use crate::planted::planted;
 use crate::query::{Answer, Query};
 use crate::{MachineId, Moment, Time};
 
@@ -69,7 +70,9 @@ impl Proxy {
     /// `leader` is the one that this replica follows, if it is fit to vouch for its term.
     pub fn poll(&mut self, leader: Option<MachineId>, core: &mut Core, env: &mut Env) {
         while let Some(batch) = self.begun.front() {
-            let is_ready = batch.committed.is_some_and(|at| at.index <= core.consensus.applied().index);
+            let is_applied =
+                |at: Position| at.index <= core.consensus.applied().index || planted!(FollowerReadsUnapplied);
+            let is_ready = batch.committed.is_some_and(is_applied) || planted!(FollowerReadsUnasked);
             if !is_ready && leader.is_some() && env.now - batch.began < PATIENCE {
                 break;
             }

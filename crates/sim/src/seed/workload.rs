@@ -37,6 +37,7 @@ pub struct Mix {
     depots: usize,
     smart_clients: u32,
     simple_clients: u32,
+    local_clients: u32,
     /// The share of overwrites, deletes and reads that go to the hot keys.
     contention: f64,
     /// The mean time between bursts, and the most operations in one.
@@ -63,6 +64,7 @@ impl Mix {
             depots: pick(&[1, 2, 4], rng),
             smart_clients: rng.u32(1..=4),
             simple_clients: rng.u32(0..=2),
+            local_clients: rng.u32(0..=2),
             contention: pick(&[0.1, 0.5, 0.9], rng),
             gap: millis(&[4, 8, 16], rng) * (burst + 1) / 2,
             burst,
@@ -88,6 +90,7 @@ impl Workload {
         let machines = world.machines();
         let mut kinds = vec![ClientKind::Smart(machines.clone()); mix.smart_clients as usize];
         kinds.extend((0..mix.simple_clients).map(|_| ClientKind::Simple(pick(&machines, &mut rng))));
+        kinds.extend((0..mix.local_clients).map(|_| ClientKind::Local(pick(&machines, &mut rng))));
         let clients = kinds.into_iter().map(|kind| world.add_client(kind)).collect();
         Workload {
             edges: vec![0; mix.depots],

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rightlink_history::{Ending, History, Timing};
 use rightlink_protocol::client::{Cause, ConnectionId, Effect, Error, Router};
 use rightlink_protocol::{ClientId, MachineId, Start, Time};
+use rightlink_tree::{GroupId, Level, Point};
 use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
 
 use super::agenda::Event;
@@ -36,6 +37,8 @@ pub enum ClientKind {
     Smart(Vec<MachineId>),
     /// Sends each request once, to this machine, with no route and no write id.
     Simple(MachineId),
+    /// The same, but it names the key's group, and lets any replica of it serve a read.
+    Local(MachineId),
 }
 
 #[derive(Clone, Debug)]
@@ -65,7 +68,7 @@ pub struct Clients {
 
 enum Client {
     Smart { router: Box<Router<Ticket>>, connections: BTreeMap<ConnectionId, ConnectionNo>, wake_at: Time },
-    Simple(MachineId),
+    Simple { machine: MachineId, any_replica: bool },
 }
 
 struct Connection {
@@ -106,7 +109,8 @@ impl Clients {
 impl World {
     pub fn add_client(&mut self, kind: ClientKind) -> ClientNo {
         self.clients.clients.push(match kind {
-            ClientKind::Simple(machine) => Client::Simple(machine),
+            ClientKind::Simple(machine) => Client::Simple { machine, any_replica: false },
+            ClientKind::Local(machine) => Client::Simple { machine, any_replica: true },
             ClientKind::Smart(machines) => {
                 let addresses: Vec<Address> =
                     machines.iter().map(|id| self.hosts[id].address.clone()).collect();
@@ -128,7 +132,7 @@ impl World {
                 router.submit(self.now, op, deadline, ticket);
                 self.poll_router(client);
             }
-            &mut Client::Simple(machine) => {
+            &mut Client::Simple { machine, .. } => {
                 self.dial(client, machine, Purpose::Single(ticket));
                 self.agenda.add(deadline, Event::Wake(client));
             }
@@ -190,7 +194,7 @@ impl World {
         match self.clients.clients[client.0 as usize] {
             Client::Smart { wake_at, .. } if wake_at > self.now => {}
             Client::Smart { .. } => self.poll_router(client),
-            Client::Simple(_) => {
+            Client::Simple { .. } => {
                 let late = |pending: &Pending| pending.client == client && pending.deadline <= self.now;
                 let tickets = self.clients.pending.iter().filter(|(_, pending)| late(pending));
                 for ticket in tickets.map(|(&ticket, _)| ticket).collect::<Vec<_>>() {
@@ -230,7 +234,7 @@ impl World {
     fn connections_of(&mut self, client: ClientNo) -> &mut BTreeMap<ConnectionId, ConnectionNo> {
         match &mut self.clients.clients[client.0 as usize] {
             Client::Smart { connections, .. } => connections,
-            Client::Simple(_) => unreachable!("only a router names its connections"),
+            Client::Simple { .. } => unreachable!("only a router names its connections"),
         }
     }
 
@@ -292,17 +296,28 @@ impl World {
                 self.poll_router(client);
             }
             (Purpose::Single(ticket), _) => self.hear_simply(connection, ticket, news),
-            (Purpose::Router(_), Client::Simple(_)) => unreachable!("a simple client has no router"),
+            (Purpose::Router(_), Client::Simple { .. }) => unreachable!("a simple client has no router"),
         }
+    }
+
+    /// As of the last look at the tree, so it may be stale like any route.
+    fn home_of(&self, point: Point<'_>) -> Option<GroupId> {
+        let mut facts = self.nodes().map(|node| &node.fact);
+        facts.find(|fact| fact.level == Level::LEAF && fact.fences.covers(point)).map(|fact| fact.group)
     }
 
     fn hear_simply(&mut self, connection: ConnectionNo, ticket: Ticket, news: News) {
         let Some(pending) = self.clients.pending.get(&ticket) else { return };
         match news {
-            News::Connected => self.request(
-                connection,
-                Request { id: ticket.0, group: None, any_replica: false, op: pending.op.clone() },
-            ),
+            News::Connected => {
+                let client = &self.clients.clients[pending.client.0 as usize];
+                let any_replica = matches!(client, Client::Simple { any_replica: true, .. });
+                let group = pending.op.point().filter(|_| any_replica).and_then(|point| self.home_of(point));
+                self.request(
+                    connection,
+                    Request { id: ticket.0, group, any_replica, op: pending.op.clone() },
+                );
+            }
             News::Closed => self.end(ticket, Err(Error::Unknown(Cause::Unreachable)), 0, 0),
             News::Response(Response { outcome, forwards, root_restarts, .. }) => {
                 self.end(ticket, judge(outcome), 1 + forwards, root_restarts);
