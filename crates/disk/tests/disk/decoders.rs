@@ -12,7 +12,9 @@ use rightlink_tree::{Record, Records};
 use crate::rig::batches;
 
 fn records() -> impl Strategy<Value = Records> {
-    vec((vec(0..3u8, 0..6), proptest::option::of(vec(any::<u8>(), 0..140))), 0..12).prop_map(|pairs| {
+    // Pages of the second kind of value get compressed.
+    let value = prop_oneof![vec(any::<u8>(), 0..140), vec(0..2u8, 0..140)];
+    vec((vec(0..3u8, 0..6), proptest::option::of(value)), 0..12).prop_map(|pairs| {
         let mut records = Records::default();
         for (key, value) in &pairs {
             records.insert(Record { key, value: value.as_deref() });
@@ -25,6 +27,17 @@ fn encoded(records: &Records) -> Vec<u8> {
     let mut bytes = Vec::new();
     page::encode(records, &mut bytes);
     bytes
+}
+
+#[test]
+fn a_page_of_text_is_compressed() {
+    let mut records = Records::default();
+    for key in 0..100u8 {
+        records.insert(Record { key: &[key], value: Some(br#"{"status":"loaded","belt":4}"#) });
+    }
+    let bytes = encoded(&records);
+    assert!(bytes.len() < records.bytes() / 2);
+    assert_eq!(page::decode(&bytes), Some(records));
 }
 
 proptest! {
