@@ -44,7 +44,11 @@ impl Alone {
 
     fn order(&mut self, request: &AdminRequest) {
         let op = Op::Admin(codec::encode(request).into());
-        self.0.handle_request(self.0.env.now, ClientId(1), Request { id: 1, group: None, op });
+        self.0.handle_request(
+            self.0.env.now,
+            ClientId(1),
+            Request { id: 1, group: None, any_replica: false, op },
+        );
         self.run_ms(100);
     }
 

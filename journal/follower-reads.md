@@ -1,0 +1,62 @@
+# One hot depot: let followers serve its reads
+
+**The problem.** With everything on one depot, one thread serves it all. At 500,000 operations a second the leader's
+thread was full: 1.8 µs each, of which about half went on finding and copying records for lookups and scans, and
+that mostly in waiting for memory. Its followers were half idle. Moving the edge only fills another thread.
+
+**Options.** Both were built.
+
+1. *The leader alone.* It is still how every request without `any_replica` is served. The last tree with nothing else is `@PARENT@`.
+2. *Followers too* (`replica/proxy.rs`). A follower asks the leader what is committed, once for a whole batch, applies
+   that much and reads. The client does this only while it has a deep queue for one leader.
+
+## Measurements
+
+`tools/measure -- --depots 1 --connections 64 --clients 9000 --preload 100000`, for 5 to 10 s. Three machines on eight
+cores and one disk, real syncs. **The box was shared and busy** (load 13 to 68 on 32 cores, with other work on the
+servers' cores and the disk), so the tails are pessimistic and vary. No run had a wrong answer or a restart from the root.
+
+| Offered | Reads by | Served | Failed | Reads' p99, ms | Inserts' p99, ms |
+|---|---|---|---|---|---|
+| 300,000 | leader | all | 0 | 4.5 | 6.1 |
+| 500,000 | leader | 407,000, 489,000, all, 497,000, 495,000 | 555,174, 67,013, 1, 19,329, 36,335 | -, -, 35, 201, - | -, -, 46, 120, - |
+| 700,000, 1,000,000 | leader | 525,000, 350,000 | 23%, 63% | - | - |
+| 400,000 | followers too | all | 0 | 8.3 | 15 |
+| 500,000 | followers too | all, in nine runs | 0 | 34, 16, 9.5, 9.2, 11, 19, 7.7, 9.8, 13 | 40, 17, 15, 15, 15, 26, 21, 19, 20 |
+| 500,000, data in memory-backed files | followers too | all | 0 | 5.2 | 7.4 |
+| 800,000 | followers too | 785,000, 786,000 | 70,590, 96,665 | - | - |
+| 500,000 with `--overwrites 1` | leader | 457,000 | 182,123 | - | - |
+| | followers too | all, in four runs | 0 | 14, 11, 22, 20 | 20, 18, 30, 40 |
+
+A dash means that over 1% failed. Each of the four runs with overwrites followed one with splits, in which reads' p99 was
+0.4 to 0.7 times as long. Splits cost reads nothing; overwritten leaves stand still, so the balancer moves them whole.
+
+On the standard workload (64 connections, 800,000 a second, one run each) the client's rule leaves all reads with the
+leaders: median 9 ms, p99 39 ms, 6.8 µs an operation. With the rule switched off by hand, so that any read could go to any
+replica: median 18 ms, p99 137 ms, 993 failures, 6.5 µs. There every machine already leads its share, and nothing is won.
+
+**Chosen:** followers too, for a client with a deep queue on one leader. The ceiling rises from about 500,000 to about
+780,000. It costs about 1 µs an operation at 500,000, in more and smaller writes to sockets.
+
+**Not reached:** inserts' p99 of 10 ms at 500,000 on this disk. Without the disk it was 7.4 ms, so the rest is syncs: three
+logs and three stores write 150 MB a second to one device that others were using. A quiet disk was not to be had.
+
+## Also tried, at 500,000
+
+| | Inserts' median | Inserts' p99 | µs an operation | |
+|---|---|---|---|---|
+| As it is | 4.8 to 6.4 | 15 to 40 | 8.4 to 9.3 | |
+| Four entries in flight, not two | 4.2, 4.9, 4.5 | 13, 187, 45 | 8.6, 8.8, 9.2 | Not kept: the tail is unclear. The second run had seven elections |
+| A beat of 160 µs, not 400 | 4.8 | 29 | 9.7 | Not kept |
+| Both | 3.2 | 14 | 9.9 | Not kept |
+
+A scan now touches its first rows before it copies them, so that the fetches overlap, and searches a leaf once. In the
+profile, scans' copying fell from 1.1 to 0.8 times the cost of lookups' searching. That is too little to see end to end.
+
+## How it is tested
+
+The simulator has clients that send every read to one machine with `any_replica`. In 1,000 seeds, followers served reads in
+35,165 polls. Two scripts catch two planted bugs: reading without asking, and reading without having applied.
+`rightlink-torture --hot` puts its load on one depot. Three runs at 20,000 a second on crowded cores kept every promise. One had
+servers from before this change, and 66% of its operations failed amid the faults, against 58% with it. In the third, 94% failed, and
+24 s passed between two faults. We did not keep its logs, and do not know whether overload alone explains that.
