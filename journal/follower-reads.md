@@ -55,8 +55,11 @@ profile, scans' copying fell from 1.1 to 0.8 times the cost of lookups' searchin
 
 ## How it is tested
 
-The simulator has clients that send every read to one machine with `any_replica`. In 1,000 seeds, followers served reads in
-35,165 polls. Two scripts catch two planted bugs: reading without asking, and reading without having applied.
-`rightlink-torture --hot` puts its load on one depot. Three runs at 20,000 a second on crowded cores kept every promise. One had
-servers from before this change, and 66% of its operations failed amid the faults, against 58% with it. In the third, 94% failed, and
-24 s passed between two faults. We did not keep its logs, and do not know whether overload alone explains that.
+The simulator has clients that send every read to one machine with `any_replica`. 3,000 seeds passed; in the first 1,000,
+followers served reads in 35,165 polls. Two scripts catch two planted bugs: reading without asking, and reading without
+having applied.
+
+`rightlink-torture --hot` puts its load on one depot. All five runs kept every promise. Four had one seed and 20,000
+operations a second. On starved cores, 94% of the operations failed in the first, with 24 s between two faults, and 58% in the
+second; beside that one, servers from before this change failed 66%. With more room, 13% failed amid eleven faults. So we take the
+first for overload, but its logs were not kept.
