@@ -2,7 +2,7 @@
 
 **The question.** The standard workload's values are random, so compression can only cost there. Real scans are likely to be text.
 
-**Options.** Both were built: pages with only their keys' prefixes left out (last at `@PLAIN@`), and the same bytes through
+**Options.** Both were built: pages with only their keys' prefixes left out (last at `d66afe1`), and the same bytes through
 `lz4_flex`, kept only if an eighth is saved. The log is not compressed, since clients wait for it.
 
 **Measured** on one machine with a 4 MB cache: 600,000 records in 20 depots, then one scan of them all. The JSON values are about 90 bytes with
