@@ -23,13 +23,15 @@ servers' cores and the disk), so the tails are pessimistic and vary. No run had 
 | 700,000, 1,000,000 | leader | 525,000, 350,000 | 23%, 63% | - | - |
 | 400,000 | followers too | all | 0 | 8.3 | 15 |
 | 500,000 | followers too | all, in nine runs | 0 | 34, 16, 9.5, 9.2, 11, 19, 7.7, 9.8, 13 | 40, 17, 15, 15, 15, 26, 21, 19, 20 |
+| 500,000, the final code, 10 s | followers too | all, 499,600 | 0, 3,388 | 32, 183 | 35, 264 |
 | 500,000, data in memory-backed files | followers too | all | 0 | 5.2 | 7.4 |
 | 800,000 | followers too | 785,000, 786,000 | 70,590, 96,665 | - | - |
 | 500,000 with `--overwrites 1` | leader | 457,000 | 182,123 | - | - |
-| | followers too | all, in four runs | 0 | 14, 11, 22, 20 | 20, 18, 30, 40 |
+| | followers too | all, in six runs | 0 | 14, 11, 22, 20, 17, 13 | 20, 18, 30, 40, 27, 22 |
 
-A dash means that over 1% failed. Each of the four runs with overwrites followed one with splits, in which reads' p99 was
-0.4 to 0.7 times as long. Splits cost reads nothing; overwritten leaves stand still, so the balancer moves them whole.
+A dash means that over 1% failed. Each run with overwrites followed one with splits, in which reads' p99 was 0.7, 0.7, 0.4,
+0.6, 1.9 and 14 times as long. The last of those had six elections, whose cause we did not find. The two loads differ in more than
+splits: overwritten leaves stand still, so the balancer moves them whole, and inserts make memory grow.
 
 On the standard workload (64 connections, 800,000 a second, one run each) the client's rule leaves all reads with the
 leaders: median 9 ms, p99 39 ms, 6.8 µs an operation. With the rule switched off by hand, so that any read could go to any
@@ -55,9 +57,11 @@ profile, scans' copying fell from 1.1 to 0.8 times the cost of lookups' searchin
 
 ## How it is tested
 
-The simulator has clients that send every read to one machine with `any_replica`. 3,000 seeds passed; in the first 1,000,
-followers served reads in 35,165 polls. Two scripts catch two planted bugs: reading without asking, and reading without
-having applied.
+The simulator has clients that send every read to one machine with `any_replica`. In 1,000 seeds, followers served reads in
+35,165 polls. Of 5,000 seeds one failed, in which no follower served a read: 3433, at `d080443`. A cluster of one has just promoted its
+second machine, which is down and has not heard, and then the first one's store is damaged. The group stays refused. That is still open.
+
+Two scripts catch two planted bugs: reading without asking, and reading without having applied.
 
 `rightlink-torture --hot` puts its load on one depot. All five runs kept every promise. Four had one seed and 20,000
 operations a second. On starved cores, 94% of the operations failed in the first, with 24 s between two faults, and 58% in the
