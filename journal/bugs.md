@@ -313,3 +313,10 @@ that entry commits up to it.
 
 A burst took its log from under half of the backlog limit to over all of it, sooner than the 200 ms in which it calls itself slow. Clients
 soon give up on that answer. Found by simulator seed 313430. Fix: it says "busy" if the others are a majority that is keeping up.
+
+## The pages of one leaf were never all at hand
+
+- **Found by** simulator seed 51431: expired records stayed for good.
+- **Cause.** The leaf had many shared pages, which the scrub had read at different times. Each lapsed a second after its reading, so at
+  every tick one was missing. Keeping shared pages, the fix above for seed 326995, brought this out.
+- **Fix.** Pages at hand do not lapse while somebody waits for the rest of their leaf.

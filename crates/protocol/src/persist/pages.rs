@@ -59,6 +59,7 @@ pub struct Pages {
     reading: BTreeSet<PageId>,
     /// When a read last finished, or none was outstanding.
     progress_at: Time,
+    ticked_at: Time,
     to_read: Vec<PageId>,
     arrived: BTreeMap<PageId, (Arc<Records>, Time)>,
     damaged: BTreeSet<PageId>,
@@ -81,9 +82,9 @@ impl Pages {
     }
 
     /// Begins to read those of the pages that are not at hand, and says whether all are.
-    pub fn request(&mut self, ids: impl Iterator<Item = PageId>) -> Result<(), Unread> {
+    pub fn request(&mut self, ids: impl Iterator<Item = PageId> + Clone) -> Result<(), Unread> {
         let mut result = Ok(());
-        for id in ids.filter(|id| !self.unstored.contains_key(id) && !self.arrived.contains_key(id)) {
+        for id in ids.clone().filter(|id| !self.unstored.contains_key(id) && !self.arrived.contains_key(id)) {
             if self.damaged.contains(&id) {
                 return Err(Unread::Damaged(id));
             }
@@ -91,6 +92,10 @@ impl Pages {
                 self.to_read.push(id);
             }
             result = Err(Unread::Reading(id));
+        }
+        // Those at hand wait for the rest. If they lapsed in turn, there might never be all of them at once.
+        for id in ids.take_while(|_| result.is_err()) {
+            self.arrived.entry(id).and_modify(|(_, at)| *at = self.ticked_at.max(*at));
         }
         result
     }
@@ -163,6 +168,7 @@ impl Pages {
     }
 
     pub fn tick(&mut self, now: Time) {
+        self.ticked_at = now;
         if self.reading.is_empty() {
             self.progress_at = now;
         }

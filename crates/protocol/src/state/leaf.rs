@@ -97,7 +97,7 @@ impl Leaf {
         self.image.as_ref()
     }
 
-    pub fn pages(&self) -> impl Iterator<Item = PageId> {
+    pub fn pages(&self) -> impl Iterator<Item = PageId> + Clone {
         self.layers.iter().map(|layer| layer.page.id())
     }
 
