@@ -263,7 +263,5 @@ fn lose_in_sight_of_mark(victim: MachineId, injury: Injury, world: &mut World) -
 
 /// Whether the machine is up and is the only voter of no group, in its own eyes or in another's.
 fn has_company(id: MachineId, world: &World) -> bool {
-    let machines = world.machines().into_iter().filter_map(|machine| world.machine(machine));
-    let mut replicas = machines.flat_map(|machine| machine.status().replicas);
-    world.machine(id).is_some() && !replicas.any(|replica| replica.voters == [id])
+    world.machine(id).is_some() && !world.is_sole_voter(id)
 }

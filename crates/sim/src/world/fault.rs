@@ -148,10 +148,20 @@ impl World {
             && listed.map(|(&group, _)| group).chain(held).all(|group| mark.proven.contains(&group))
     }
 
+    /// Whether any machine, up or down, takes this one for the only voter of some group.
+    pub fn is_sole_voter(&self, id: MachineId) -> bool {
+        let hosts = self.hosts.values().filter(|host| !host.has_left);
+        let mut replicas = hosts.flat_map(|host| {
+            host.machine().map_or_else(|| host.last_replicas.clone(), |up| up.status().replicas)
+        });
+        replicas.any(|replica| replica.voters == [id])
+    }
+
     fn crash(&mut self, id: MachineId, crash: Crash) -> Result<(), Violation> {
         let host = self.hosts.get_mut(&id).expect("the machine was admitted");
         if let Some(machine) = host.machine() {
             self.watch.see_states(id, machine.inspect());
+            host.last_replicas = machine.status().replicas;
         }
         let was_up = host.process.take().is_some();
         host.refuses = crash == Crash::Kill;

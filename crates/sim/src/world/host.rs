@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use rightlink_protocol::admin::ReplicaStatus;
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::storage::{DiskEvent, DiskRequest};
 use rightlink_protocol::{
@@ -34,6 +35,8 @@ pub struct Host {
     pub process: Option<Process>,
     /// It has learned that it was drained, and has stopped for good.
     pub has_left: bool,
+    /// What its last process would have reported, at the instant that it died.
+    pub last_replicas: Vec<ReplicaStatus>,
 }
 
 pub struct Process {
@@ -142,6 +145,7 @@ impl World {
             wall_clock_error: 0,
             process: None,
             has_left: false,
+            last_replicas: Vec::new(),
         };
         self.hosts.insert(id, host);
         self.boot(id, applicant.start);

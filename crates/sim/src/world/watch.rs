@@ -4,7 +4,7 @@
 //! furthest state that any replica of each group has ever applied, even one that then crashed. A group acts
 //! only on what another has applied, so those states together are the true tree at this instant.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_check::{Evidence, Finding, Flaw, Replica, verify};
 use rightlink_protocol::admin::NodeReport;
@@ -20,6 +20,8 @@ pub struct Watch {
     furthest: BTreeMap<GroupId, Replica>,
     /// States seen since the last check that were not, or are no longer, the furthest.
     others: Vec<Replica>,
+    /// An old disk may bring one of these back, while no machine is up whose roster shows that it is gone.
+    removed: BTreeSet<GroupId>,
 }
 
 impl Watch {
@@ -49,10 +51,10 @@ impl Watch {
         self.furthest.values().flat_map(|replica| &replica.pages[0].nodes)
     }
 
-    fn check(&mut self, removed: &[GroupId]) -> Result<(), Violation> {
+    fn check(&mut self) -> Result<(), Violation> {
         // If one was removed while it still had a node, that now shows as a gap.
-        self.furthest.retain(|group, _| !removed.contains(group));
-        self.others.retain(|replica| !removed.contains(&replica.group));
+        self.furthest.retain(|group, _| !self.removed.contains(group));
+        self.others.retain(|replica| !self.removed.contains(&replica.group));
         let mut replicas = std::mem::take(&mut self.others);
         let others = replicas.len();
         replicas.extend(std::mem::take(&mut self.furthest).into_values());
@@ -90,7 +92,8 @@ impl World {
         }
         let (roster, seen) = (self.roster(), self.watch.furthest.keys().copied());
         let removed: Vec<_> = seen.filter(|&group| roster.has_removed_group(group)).collect();
-        self.watch.check(&removed)
+        self.watch.removed.extend(removed);
+        self.watch.check()
     }
 
     /// The nodes of the true tree, as of the last [`World::check_tree`]. Those on their way are left out.
