@@ -320,3 +320,15 @@ soon give up on that answer. Found by simulator seed 313430. Fix: it says "busy"
 - **Cause.** The leaf had many shared pages, which the scrub had read at different times. Each lapsed a second after its reading, so at
   every tick one was missing. Keeping shared pages, the fix above for seed 326995, brought this out.
 - **Fix.** Pages at hand do not lapse while somebody waits for the rest of their leaf.
+
+## A large truncation took minutes to mend
+
+- **Symptom.** After half of a node's `pages` file was cut off, 32,000 damaged pages were not mended within torture's 60 s. They were
+  when we looked, four minutes later. Smaller files, earlier in the same run, had passed.
+- **Found by** `rightlink-torture --duration 1h --seed 20270101`, after 15 minutes.
+- **Cause.** A replica asked for 32 leaves a tick. A peer that had to read one from disk said nothing, and the next tick might ask the other
+  peer. And the scrub went on at its idle pace, although it knew of damage.
+- **Fix.** Up to 512 leaves or 1 MB a tick; a peer answers when it has read; an alarmed scrub goes eight times as fast.
+
+The same run showed that the checker of histories was quadratic in scans over expired records. It had taken 44 GB when we stopped it, so
+**that run's history was never judged**. It now drops the misses that an earlier one implies, and was compared with Porcupine again.

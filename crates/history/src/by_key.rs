@@ -27,6 +27,7 @@ impl<'a> ByKey<'a> {
         for (id, _) in history.operations() {
             by_key.add(id, &births);
         }
+        by_key.add_omissions(births);
         by_key
     }
 
@@ -45,7 +46,11 @@ impl<'a> ByKey<'a> {
             Action::Put { key, value } => self.push(key, id, Effect::Put(value)),
             Action::Delete { key } => self.push(key, id, Effect::Delete),
             Action::Get { key, value } => self.push(key, id, value.map_or(Effect::Missed, Effect::Found)),
-            Action::Scan(ref page) => self.add_page(id, page, births),
+            Action::Scan(ref page) => {
+                for row in self.history.rows(page) {
+                    self.push(row.key, id, Effect::Found(row.value));
+                }
+            }
             Action::Clear { from, to, cursor } => {
                 let cleared_below = self.rank_or_end(cursor);
                 let until =
@@ -58,23 +63,44 @@ impl<'a> ByKey<'a> {
         }
     }
 
-    fn add_page(&mut self, id: OperationId, page: &ScanPage, births: &Births) {
-        for row in self.history.rows(page) {
-            self.push(row.key, id, Effect::Found(row.value));
+    /// Adds a miss for each key that a page left out.
+    ///
+    /// A scan over expired records misses them all, again and again, which would take quadratic time too. But
+    /// once a key has been missed after all its puts and sightings had ended, it is absent for good, and a miss
+    /// that ends later says nothing new. So the pages are taken in the order of their ends.
+    fn add_omissions(&mut self, mut births: Births) {
+        let history = self.history;
+        let last_seen: Vec<u64> = self.effects.iter().map(|effects| last_seen(history, effects)).collect();
+        let mut pages: Vec<_> =
+            history.operations().filter(|(_, op)| matches!(op.action, Action::Scan(_))).collect();
+        pages.sort_by_key(|(_, operation)| operation.timing.completed);
+        for (id, operation) in pages {
+            let Action::Scan(page) = &operation.action else { continue };
+            let mut returned: Vec<usize> = history.rows(page).iter().map(|row| self.rank(row.key)).collect();
+            returned.sort_unstable();
+            let mut gone = Vec::new();
+            births.each_born_by(operation.timing.completed, &self.span(page), &mut |rank| {
+                if returned.binary_search(&rank).is_err() {
+                    self.effects[rank].push((id, Effect::Missed));
+                    gone.extend(
+                        (operation.status == Status::Ok && operation.timing.invoked > last_seen[rank])
+                            .then_some(rank),
+                    );
+                }
+            });
+            gone.into_iter().for_each(|rank| births.forget(rank));
         }
+    }
+
+    /// The ranks that a page speaks for.
+    fn span(&self, page: &ScanPage) -> Range<usize> {
         let mut span = self.rank(page.from)..self.rank_or_end(page.to);
         match page.cursor.map(|cursor| self.rank(cursor)) {
             Some(cursor) if page.reverse => span.start = span.start.max(cursor),
             Some(cursor) => span.end = span.end.min(cursor),
             None => {}
         }
-        births.each_born_by(self.history.operation(id).timing.completed, &span, &mut |rank| {
-            let effects = &mut self.effects[rank];
-            let returned = effects.last().is_some_and(|&(last, _)| last == id);
-            if !returned {
-                effects.push((id, Effect::Missed));
-            }
-        });
+        span
     }
 
     fn push(&mut self, key: KeyId, id: OperationId, effect: Effect) {
@@ -89,6 +115,15 @@ impl<'a> ByKey<'a> {
     fn rank_or_end(&self, bound: Option<KeyId>) -> usize {
         bound.map_or(self.sorted.len(), |key| self.rank(key))
     }
+}
+
+/// When the last operation ended that shows the key to have been present. A put with an unknown outcome shows
+/// nothing by itself: if nobody saw its value, it may as well not have happened.
+fn last_seen(history: &History, effects: &[(OperationId, Effect)]) -> u64 {
+    let present = effects.iter().filter(|(_, effect)| matches!(effect, Effect::Put(_) | Effect::Found(_)));
+    let certain =
+        present.map(|&(id, _)| history.operation(id)).filter(|operation| operation.status == Status::Ok);
+    certain.map(|operation| operation.timing.completed).max().unwrap_or(0)
 }
 
 /// When each key was first put, as a tree of minimums over the ranks.
@@ -118,6 +153,15 @@ impl Births {
             earliest[node] = earliest[2 * node].min(earliest[2 * node + 1]);
         }
         Births { earliest }
+    }
+
+    fn forget(&mut self, rank: usize) {
+        let mut node = self.earliest.len() / 2 + rank;
+        self.earliest[node] = Births::NEVER;
+        while node > 1 {
+            node /= 2;
+            self.earliest[node] = self.earliest[2 * node].min(self.earliest[2 * node + 1]);
+        }
     }
 
     fn each_born_by(&self, time: u64, span: &Range<usize>, visit: &mut impl FnMut(usize)) {

@@ -16,11 +16,15 @@ use crate::{Index, MachineId, Moment, Time};
 
 /// At twenty ticks a second, the scrub reads 5 GB in about twenty minutes.
 const SCRUBS_A_TICK: usize = 8;
+/// After damage has been found, the rest of it must be found before another replica fails.
+const ALARMED_SCRUBS_A_TICK: usize = 64;
 /// The scrub rests for this many times as long as a pass took.
 const REST_FACTOR: u32 = 10;
 const TIDIES_A_TICK: usize = 32;
 const MAX_UNTIDY: usize = 1 << 16;
-const MENDS_AT_ONCE: usize = 32;
+/// A truncated file leaves tens of thousands of wounds. These bound what is asked for in one tick.
+const MENDS_A_TICK: usize = 512;
+const MEND_BYTES_A_TICK: usize = 1 << 20;
 /// No peer can answer for fences of which a part has since moved to another group. So a wound that has been
 /// asked about this often is measured again.
 const MAX_ASKS: u8 = 20;
@@ -48,6 +52,8 @@ pub struct Mender {
     /// The machine's damaged pages that have been looked for among this replica's leaves.
     looked_for: Vec<PageId>,
     has_ticked: bool,
+    /// What peers have asked for since the last tick that is still being read from disk.
+    wanted: Vec<(MachineId, PageId, Fences, Unread)>,
     untidy: VecDeque<Key>,
     scrub: Scrub,
 }
@@ -57,6 +63,7 @@ struct Wound {
     fences: Fences,
     /// What had been applied when the damage was found.
     since: Index,
+    bytes: usize,
     asks: u8,
     /// A peer's records, waiting until this replica has applied as much as that peer had.
     cure: Option<(Index, Arc<Records>)>,
@@ -69,6 +76,8 @@ struct Scrub {
     rest_until: Time,
     /// Damage has been found since the last pass began. It seldom comes alone, so another follows at once.
     is_alarmed: bool,
+    /// This pass has met damage, or follows one that did.
+    is_hurried: bool,
 }
 
 impl Mender {
@@ -83,6 +92,7 @@ impl Mender {
 
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
         self.has_ticked = true;
+        self.wanted.clear();
         self.scrub.tick(core, env);
         self.rewrite_untidy(core, env);
         self.find_wounds(core, env);
@@ -91,9 +101,14 @@ impl Mender {
         let peers: Vec<_> =
             members.filter_map(|member| Some((member, core.mates.live(member, env)?.committed))).collect();
         // Newest first, since a cure also replaces all the pages beneath the one that it is for.
+        let mut bytes = 0;
         for (&(page, _), wound) in
-            self.wounds.iter_mut().rev().filter(|(_, wound)| wound.cure.is_none()).take(MENDS_AT_ONCE)
+            self.wounds.iter_mut().rev().filter(|(_, wound)| wound.cure.is_none()).take(MENDS_A_TICK)
         {
+            if bytes >= MEND_BYTES_A_TICK {
+                break;
+            }
+            bytes += wound.bytes;
             // A member that is behind cannot answer, and may be waiting for a snapshot that needs this page.
             let able: Vec<_> = peers.iter().filter(|(_, committed)| *committed >= wound.since).collect();
             if let Some(&&(peer, _)) = env.rng.choice(&able) {
@@ -126,14 +141,16 @@ impl Mender {
         self.wounds.retain(|(page, _), _| damaged.contains(page));
         let before = self.wounds.len();
         self.wounds.retain(|_, wound| wound.cure.is_some() || wound.asks < MAX_ASKS);
-        if self.wounds.len() == before && damaged.iter().eq(&self.looked_for) {
+        // Looking walks every leaf, so it waits until most of what is known has been mended.
+        if self.wounds.len() == before && (before > 4 * MENDS_A_TICK || damaged.iter().eq(&self.looked_for)) {
             return;
         }
         self.looked_for = damaged.iter().copied().collect();
         let since = core.consensus.applied().index;
         for node in core.state.nodes.iter() {
             for page in node.leaf().into_iter().flat_map(Leaf::pages).filter(|page| damaged.contains(page)) {
-                let wound = Wound { fences: node.fences().clone(), since, asks: 0, cure: None };
+                let wound =
+                    Wound { fences: node.fences().clone(), since, bytes: node.bytes(), asks: 0, cure: None };
                 self.wounds.entry((page, wound.fences.low.clone())).or_insert(wound);
             }
         }
@@ -142,11 +159,8 @@ impl Mender {
     pub fn handle(&mut self, from: MachineId, message: MendMessage, core: &mut Core, env: &mut Env) {
         match message {
             MendMessage::Want { page, fences, since } => {
-                let as_of = core.consensus.applied().index;
-                // If some of it is still on disk, it will have been read by the time that the peer asks again.
-                if let Some(records) = (as_of >= since).then(|| gather(&fences, core, env)).flatten() {
-                    let records = MendMessage::Records { page, fences, as_of, records: Arc::new(records) };
-                    core.send(from, ReplicaMessage::Mend(records), env);
+                if core.consensus.applied().index >= since {
+                    self.supply(from, page, fences, core, env);
                 }
             }
             MendMessage::Records { page, fences, as_of, records } => {
@@ -161,7 +175,24 @@ impl Mender {
         }
     }
 
+    fn supply(&mut self, to: MachineId, page: PageId, fences: Fences, core: &mut Core, env: &mut Env) {
+        match gather(&fences, core, env) {
+            Some(Ok(records)) => {
+                let (as_of, records) = (core.consensus.applied().index, Arc::new(records));
+                core.send(
+                    to,
+                    ReplicaMessage::Mend(MendMessage::Records { page, fences, as_of, records }),
+                    env,
+                );
+            }
+            Some(Err(unread @ Unread::Reading(_))) => self.wanted.push((to, page, fences, unread)),
+            _ => {}
+        }
+    }
+
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
+        let read: Vec<_> = self.wanted.extract_if(.., |(.., unread)| !env.pages.is_still(*unread)).collect();
+        read.into_iter().for_each(|(to, page, fences, _)| self.supply(to, page, fences, core, env));
         let applied = core.consensus.applied().index;
         let (mut treated, has_ticked) = (BTreeSet::new(), std::mem::take(&mut self.has_ticked));
         self.wounds.retain(|&(page, _), wound| {
@@ -205,16 +236,19 @@ impl Mender {
     }
 }
 
-/// This replica's records for `fences`, if it has leaves for all of them and they are in memory.
-fn gather(fences: &Fences, core: &mut Core, env: &mut Env) -> Option<Records> {
-    let (mut gathered, mut all_read) = (Records::default(), true);
+/// This replica's records for `fences`, or what they wait for. `None` unless it has leaves for all of them.
+fn gather(fences: &Fences, core: &mut Core, env: &mut Env) -> Option<Result<Records, Unread>> {
+    let (mut gathered, mut unread) = (Records::default(), None);
     let mut next = Some(fences.low.clone());
     while let Some(low) = next.filter(|low| fences.contains(low)) {
         let (node, records) = core.state.nodes.fetch(Point::At(&low), &mut env.pages, &mut env.cache)?;
-        all_read &= records.is_ok_and(|records| records.within(fences).all(|record| gathered.push(record)));
+        match records {
+            Ok(records) => assert!(records.within(fences).all(|record| gathered.push(record))),
+            Err(reason) => unread = Some(reason),
+        }
         next = node.fences().high.key().cloned();
     }
-    all_read.then_some(gathered)
+    Some(unread.map_or(Ok(gathered), Err))
 }
 
 impl Scrub {
@@ -223,13 +257,18 @@ impl Scrub {
         if env.now < self.rest_until && !self.is_alarmed {
             return;
         }
+        self.is_hurried |= self.is_alarmed;
         if self.began.is_none() {
             (self.is_alarmed, self.rest_until) = (false, env.now);
         }
         let began = *self.began.get_or_insert(env.now);
         let rest = Fences::new(&self.next, None);
         let mut leaves = core.state.nodes.overlapping(Level::LEAF, &rest);
-        for leaf in leaves.by_ref().take(SCRUBS_A_TICK).filter_map(Node::leaf) {
+        for leaf in leaves
+            .by_ref()
+            .take(if self.is_hurried { ALARMED_SCRUBS_A_TICK } else { SCRUBS_A_TICK })
+            .filter_map(Node::leaf)
+        {
             leaf.pages().for_each(|page| env.pages.verify(page));
         }
         match leaves.next() {
