@@ -297,6 +297,9 @@ in a group whose whole log was shorter than the lag allowed. A learner must now 
   for which a replica waits, so it began again, ten times over.
 - **Fix.** A shared page stays at hand for a second, and a chunk goes as it is after half a second. The second alone was not enough.
 
+Seeds 334461 and 315382 failed in the same words, and in 333852 expiry crawled while one page was read over and over. We did not trace
+those three to the end, and the fix moves them.
+
 ## One damaged page threw a whole snapshot away
 
 The export kept the leaf as it was, so the cure of the live leaf did not help it. The replica waited 3 s and began again. Found by
@@ -316,7 +319,7 @@ soon give up on that answer. Found by simulator seed 313430. Fix: it says "busy"
 
 ## The pages of one leaf were never all at hand
 
-- **Found by** simulator seed 51431: expired records stayed for good.
+- **Found by** simulator seeds 51431 and 56472, where expired records stayed for good, and 6913, where no peer could give a cure.
 - **Cause.** The leaf had many shared pages, which the scrub had read at different times. Each lapsed a second after its reading, so at
   every tick one was missing. Keeping shared pages, the fix above for seed 326995, brought this out.
 - **Fix.** Pages at hand do not lapse while somebody waits for the rest of their leaf.

@@ -59,7 +59,7 @@ profile, scans' copying fell from 1.1 to 0.8 times the cost of lookups' searchin
 
 The simulator has clients that send every read to one machine with `any_replica`. In 1,000 seeds, followers served reads in
 35,165 polls. Of 5,000 seeds one failed, in which no follower served a read: 3433, at `d080443`. A cluster of one has just promoted its
-second machine, which is down and has not heard, and then the first one's store is damaged. The group stays refused. That is still open.
+second machine, which is down and has not heard, and then the first one's store is damaged. The group stays refused, as it should: see [the simulator](simulator.md#where-the-test-was-wrong).
 
 Two scripts catch two planted bugs: reading without asking, and reading without having applied.
 

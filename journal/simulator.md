@@ -55,6 +55,11 @@ Each was replaced by a check of the same promise, with the same limits.
 - An outage judged a group's majority by the roster, which may list a newcomer that is no voter yet (seeds 15204, 16444).
 - "One forgetful disk in a group" overlooked a member that was leaving and still a voter (20323).
 - A replica that could not be read, or a level that it had only just gained, was taken for empty (1000133, 14447).
+- The operator vouched for a disk that had just been restored or had its log damaged, and writes were then lost, as that command warns
+  (304662, 309602, 310292, 318938, 325560, 325799, 332994, 336455). Such a disk was not entered among the injured.
+- With every machine down, the watch fell back on an old roster, and counted a removed group that a restored disk had brought back (53832).
+- A disk could be lost while a member that was down still took it for the only voter (3433), or while a leaving voter had yet to recover
+  from its own loss (a seed with denser faults than the plan draws). Both are beyond the promise, and the group rightly refused.
 
 ## Figures
 
