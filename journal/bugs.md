@@ -335,3 +335,11 @@ soon give up on that answer. Found by simulator seed 313430. Fix: it says "busy"
 
 The same run showed that the checker of histories was quadratic in scans over expired records. It had taken 44 GB when we stopped it, so
 **that run's history was never judged**. It now drops the misses that an earlier one implies, and was compared with Porcupine again.
+
+## A newcomer took one snapshot after another, and never caught up
+
+- **Found by** simulator seed 7263, which keeps no log for members that lag. A dead machine was not replaced while the load lasted.
+- **Cause.** The log that followed a snapshot was dropped while the snapshot travelled. Production kept 32 MB of it, and small writes all
+  over a large group could outrun that too.
+- **Fix.** The leader keeps the log from the snapshot's last entry, up to 128 MB, and until 3 s after the last chunk. A group that writes
+  more than that during every snapshot would still chase; we have not tried to provoke it.

@@ -378,9 +378,10 @@ impl Consensus {
         Some((Index(index), entry.payload))
     }
 
-    /// See [`Tail::trim`].
-    pub fn trim(&mut self, unwanted: Index, budget: usize) {
+    /// See [`Tail::trim`]. Entries after `keep_after` stay in any case.
+    pub fn trim(&mut self, unwanted: Index, keep_after: Option<Index>, budget: usize) {
         let applied = self.applied().index;
+        let applied = keep_after.map_or(applied, |index| index.min(applied));
         self.raft.mut_store().trim(unwanted, applied, budget);
     }
 }

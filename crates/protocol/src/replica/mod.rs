@@ -45,8 +45,8 @@ use crate::query::{Answer, ErrandId, Outlook, Query};
 use crate::state::GroupState;
 use crate::{MachineId, Moment, Term, codec, ops};
 
-/// A leader keeps so many times as much of its log while a member takes a snapshot.
-const TAILS_IN_SNAPSHOT: usize = 4;
+/// The most log that a leader keeps for a member to go on from, once that has its snapshot.
+const SEQUEL_BYTES: usize = 128 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ReplicaMessage {
@@ -316,10 +316,15 @@ impl Replica {
         if outlook == Outlook::Leading && self.core.is_current() {
             self.watch.report(&self.core, env);
         }
-        let in_snapshot = self.leader.as_ref().is_some_and(|leader| leader.snapshots.is_sending());
+        self.trim_log(env);
+    }
+
+    /// A member that found the log after its snapshot gone would need another, and under load one more after that.
+    fn trim_log(&mut self, env: &Env) {
+        let sequel = self.leader.as_ref().and_then(|leader| leader.snapshots.needs_log_after(&self.core));
         let everyone_has = self.core.mates.committed_by_all(&self.core, env);
-        let tails = if in_snapshot { TAILS_IN_SNAPSHOT } else { 1 };
-        self.core.consensus.trim(everyone_has, tails * env.limits.tail_bytes);
+        self.core.consensus.trim(everyone_has, sequel, env.limits.tail_bytes);
+        self.core.consensus.trim(everyone_has, None, SEQUEL_BYTES.max(env.limits.tail_bytes));
     }
 
     pub fn poll(&mut self, env: &mut Env) {

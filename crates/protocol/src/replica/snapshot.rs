@@ -77,15 +77,16 @@ struct Outflow {
 }
 
 impl Snapshots {
-    pub fn is_sending(&self) -> bool {
-        !self.outflows.is_empty()
+    /// Where the members that are taking a snapshot, or have just taken one, will go on from.
+    pub fn needs_log_after(&self, core: &Core) -> Option<Index> {
+        let outflows = self.outflows.iter();
+        outflows.map(|(&member, outflow)| outflow.as_of.index.max(core.consensus.matched(member))).min()
     }
 
     pub fn tick(&mut self, core: &Core, env: &mut Env) {
         let consensus = &core.consensus;
-        self.outflows.retain(|&member, outflow| {
-            env.now - outflow.asked_at < GIVE_UP && consensus.matched(member) < outflow.as_of.index
-        });
+        // One that is finished stays as long, which gives its member the time to fetch the log that followed.
+        self.outflows.retain(|_, outflow| env.now - outflow.asked_at < GIVE_UP);
         for member in consensus.membership().members() {
             if consensus.needs_snapshot(member) && core.mates.live(member, env).is_some() {
                 core.send(
