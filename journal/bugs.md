@@ -343,3 +343,10 @@ The same run showed that the checker of histories was quadratic in scans over ex
   over a large group could outrun that too.
 - **Fix.** The leader keeps the log from the snapshot's last entry, up to 128 MB, and until 3 s after the last chunk. A group that writes
   more than that during every snapshot would still chase; we have not tried to provoke it.
+
+## A search waited two seconds for a leaf that was not coming
+
+- **Found by** simulator seed 93522, which keeps no forwarding facts. A put to a healthy leaf was told "not yet" over a hundred times.
+- **Cause.** A group that had agreed to take a run said so for as long as the offer stood, also if the run had come and gone again, or if
+  the giver had kept it.
+- **Fix.** It stops once the run has come, and after 250 ms in any case. The search then goes up a level.

@@ -33,8 +33,9 @@ use crate::state::{
 use crate::{Index, Limits, MachineId, Moment, Time};
 
 const RESEND_AFTER: Duration = Duration::from_millis(200);
-/// How long an offer stands, and how long a receiver expects what it has said it is ready for.
 const OFFER_LIFE: Duration = Duration::from_secs(2);
+/// How long a receiver tells searches to wait for what it has said it is ready for. The giver may keep it after all.
+const EXPECTATION: Duration = Duration::from_millis(250);
 const MAX_EARLY: usize = 32;
 
 /// Neighbouring nodes of one level.
@@ -220,7 +221,7 @@ impl Courier {
 
     pub fn accept(&mut self, run: Run, giver: (MachineId, GroupId), group: GroupId, env: &mut Env) {
         env.moments |= Moment::OfferAccepted;
-        self.expected.push((run.clone(), env.now + OFFER_LIFE));
+        self.expected.push((run.clone(), env.now + EXPECTATION));
         env.send(giver.0, Message::Handoff { from: group, to: giver.1, message: HandoffMessage::Ready(run) });
     }
 
@@ -280,7 +281,10 @@ impl Courier {
 
     pub fn poll(&mut self, state: &GroupState, env: &mut Env) {
         self.offered.retain(|(.., until)| env.now < *until);
-        self.expected.retain(|(_, until)| env.now < *until);
+        // A run that has come may leave again at once.
+        self.expected.retain(|(run, until)| {
+            env.now < *until && !state.nodes.serves(run.level, Point::At(&run.fences.low))
+        });
         self.early.retain(|_, (_, until)| env.now < *until);
         self.receiving.retain(|&giver, &mut (proposed, reply_to)| {
             let taken = state.ledger.handoffs.taken_from(giver);
