@@ -60,6 +60,8 @@ Each was replaced by a check of the same promise, with the same limits.
 - With every machine down, the watch fell back on an old roster, and counted a removed group that a restored disk had brought back (53832).
 - A disk could be lost while a member that was down still took it for the only voter (3433), or while a leaving voter had yet to recover
   from its own loss (a seed with denser faults than the plan draws). Both are beyond the promise, and the group rightly refused.
+- A machine that was removed while it was down had to find that out, though its store was lost and every machine in its first roster
+  had left (92302). It runs on and serves nothing, so the operator now stops it. This one demands less than before.
 
 ## Figures
 
