@@ -59,6 +59,12 @@ Four machines is the worst case, since each survivor both sends and receives.
 At that pace 5 GB takes about 105 s. **That is extrapolated**, sevenfold: the disk had no room for more, and these pages were
 probably still in the kernel's cache. The box was too busy to say what repair does to a p99 of 10 ms.
 
+**At full size**, later, on five separate 2-core machines about 3 ms apart (commit `6e28980`, one run). They held 8 million records of 1,000
+bytes, and served 5,000 operations a second (5% inserts). The machine that was killed held 5.08 GiB. With `repair-after` at 10 s, the copying
+began 12 s after the kill and every group had three copies 140 s after that. Four of the five groups were done in a minute; the last and
+largest went to one machine, at about 20 MB/s. No request failed. The longest stall was 356 ms, and p99 in the 10-second windows was 27 and 20 ms
+before the kill and 17 to 88 ms after it.
+
 ## The roster at 1,000 machines
 
 It is 62 kB. The amendment for one machine's loss and its six new seats is 180 bytes. The roster itself lists which entries its
