@@ -75,6 +75,14 @@ We took four, for 6% more CPU. With one, 250,000 offered gave 175,000 served. Th
 - **Reno in place of BBR.** BBR was in the profile. Changing it moved nothing beyond the noise.
 - **Data on a memory file system**, to see whether the disk caused the early stalls. They stayed.
 
+## Not settled
+
+**Rarer checkpoints.** With one every 64 MB of log in place of 16, a replica wrote 591 and 657 MB for about 240 MB of records, against 729 and 824 MB
+(12 connections, 250,000 a second, 25 s, alternated). But that box was too busy to show what the longer bursts do to p99, so it is not in.
+
+**Leaves hold more memory than they use.** In those runs a node took about 800 MB for 250 MB of records. We suspect the room that the last part of
+each split is given, which is wasted when that part is not the edge.
+
 ## Where it stands
 
 Unpipelined, three quarters of the CPU is in the I/O threads, and nearly all of that is the kernel's TCP. We did not try `io_uring`: the time

@@ -1,0 +1,38 @@
+# The journal
+
+One file for each decision: the problem, what was tried, the numbers, and what we got wrong. "The starting design" is the plan on paper
+that the work began from.
+
+| The tree | |
+|---|---|
+| [tree-and-copies](tree-and-copies.md) | Copies as maps of facts, and searches that ask each group in turn |
+| [leaves-without-reads](leaves-without-reads.md) | Applying the log without reading the disk |
+| [write-ids](write-ids.md) | Remembering clients, not writes |
+| [consensus](consensus.md) | The `raft` crate, with our own timers, reads and snapshots |
+
+| A machine | |
+|---|---|
+| [log](log.md), [page-store](page-store.md) | Files of our own, against `raft-engine` and `redb` |
+| [leaf-size](leaf-size.md), [compression](compression.md) | What a page should hold |
+| [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
+| [client-retries](client-retries.md) | When a client asks a second machine |
+
+| A cluster that looks after itself | |
+|---|---|
+| [repair](repair.md), [drain](drain.md) | Replacing, adding and removing machines |
+| [balance](balance.md), [moving-an-edge](moving-an-edge.md) | Spreading load and data with no master |
+| [expiry](expiry.md), [soak](soak.md) | Dropping old records, and an hour in which nothing may grow |
+
+| Speed | |
+|---|---|
+| [baseline](baseline.md), [results](results.md) | Where we began, and every run since |
+| [following-the-bottleneck](following-the-bottleneck.md) | Step by step, with the ideas that failed |
+| [follower-reads](follower-reads.md) | One hot depot |
+| [load-generator](load-generator.md), [rivals](rivals.md) | How we measure, and how etcd and PostgreSQL were set up |
+
+| Knowing that it is right | |
+|---|---|
+| [bugs](bugs.md) | Every bug that was found |
+| [simulator](simulator.md), [torture](torture.md), [model-checks](model-checks.md), [separate-machines](separate-machines.md) | The means |
+| [checking-histories](checking-histories.md), [checking-a-live-tree](checking-a-live-tree.md) | The two judges |
+| [planted-bugs](planted-bugs.md), [replaced-tests](replaced-tests.md) | Whether the tests can fail |
