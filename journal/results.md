@@ -1,0 +1,74 @@
+# Results
+
+Every run behind the README's table, the bad ones too. [baseline.md](baseline.md) has those against the baseline and the echo.
+
+All were made on a 32-core AMD EPYC virtual machine that ran nothing else; each of the three sittings had a fresh one. Unless a line
+says otherwise: three nodes share 8 cores and one disk, the generator has the other 24, syncs are real, settings are the defaults, and the load
+is the standard workload, open loop, on a fresh cluster. Times are in ms, and percentiles are those of the slowest kind of operation.
+No run gave a wrong answer.
+
+This machine is slow at system calls. A bare TCP echo costs 18 µs on it, where the targets assumed 4.5, so 8 cores could not
+even echo 500,000 unpipelined requests a second at that cost.
+
+"Lag" is the p99 of the generator's own delay, which counts in every latency. Where it is large, the run says little about the store.
+
+## First sitting: etcd, PostgreSQL and the baseline (`aa90251`)
+
+Three sweeps of `tools/compare/run --duration 4s --warm-up 2s`, with fewer rates than its own. The rows are in
+[compare.csv](../docs/figures/compare.csv), and the set-up in [rivals.md](rivals.md).
+
+| | Highest rate tried with a median p99 within 10 ms | p99 there | CPU, µs | Next rate | p99 there |
+|---|---|---|---|---|---|
+| Rightlink, pipelined | 300,000 | 6.5, 5.9, 8.0 | 15.6 | 500,000 | 10.1, 11.7, 9.7 |
+| Rightlink, 9,000 clients | 100,000 | 6.9, 8.6, 6.0 | 45.8 | 200,000 | 16, 27, 27 |
+| PostgreSQL | 40,000 | 6.9, 11.8, 8.5 | 145 | 60,000 | 729, serving 51,600 |
+| etcd | 18,000 | 7.3, 7.6, 8.0 | 314 | 30,000 | 18, 26, 32 |
+
+- We stopped each sweep after 205 s, which cut off its last points. So etcd never ran at 45,000 and its peak is unknown, PostgreSQL
+  ran once at 60,000, and the baseline twice at 700,000.
+- **The picture is unfair to the baseline at 100,000 and 300,000.** In four of those six runs the generator lagged by 47 to 110 ms. The other two had
+  a p99 of 7.1 and 7.3. The same befell one run of Rightlink at 100,000 (172 ms).
+- At 700,000 Rightlink kept up once (p99 19), and twice had requests fail: 59,658 and 443,099. In the last the generator lagged by 700 ms.
+  We did not find the cause.
+
+## Second sitting (`87715b9`)
+
+One run each. "Warm" is the p99 of a 2 s warm-up; a run without one includes the new cluster's first seconds, when every key is in one group.
+
+| Load | Seconds | Served | Median | p99 | p99.9 | Stall | Failed | Lag | CPU, µs | MiB | Warm |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 150,000, 9,000 clients | 60 | 149,999 | 3.9 | 8.3 | 36 | 80 | 0 | 0.4 | 32.8 | 853 | |
+| 600,000, 9,000 clients | 6 | 331,379 | 2,458 | 4,981 | 5,046 | 5,112 | 6,881 | 0.7 | 21.9 | 509 | |
+| 400,000, pipelined | 30 | 399,997 | 3.7 | 18.9 | 177 | 206 | 0 | 5.4 | 10.7 | 1,065 | |
+| 700,000, pipelined | 5 | 699,904 | 7.3 | 19.5 | 26 | 36 | 0 | 1.3 | 7.7 | 671 | 34 |
+| 1,400,000, pipelined | 8 | 853,081 | 897 | 5,014 | 5,014 | 2,566 | 2,994,180 | 7.8 | 6.2 | 1,031 | |
+| 300,000, one depot, 64 connections | 5 | 299,946 | 6.1 | 24.8 | 28 | 30 | 0 | 20 | 15.3 | 345 | 885 |
+| 300,000, pipelined, 64 MiB of cache, 5.2 million records first | 20 | 299,995 | 3.7 | 29.3 | 61 | 69 | 0 | 23 | 17.6 | 387 | |
+| 100,000, 9,000 clients that all reconnect every 3 s | 7 | 99,997 | 3.0 | 164 | 193 | 214 | 0 | 54 | 45.4 | 325 | 30 |
+| 5,000, 1,000 clients, values of 10,000 bytes | 8 | 5,000 | 1.2 | 4.1 | 7 | 17 | 0 | 0.4 | 404 | 539 | |
+
+- **Windows of 10 s, p99/p99.9.** At 150,000: 8.9/44, 10.3/54, 7.6/12, 7.7/13, 8.1/15, 8.6/15. At 400,000: 118/199, 9.5/15, 11.7/18.
+  With the small cache: 43/62, 15/23.
+- **Overload.** A failed request counts as the whole timeout, even if it was refused at once. At 1,400,000 the error that we sampled was a refusal. At 600,000 it
+  was a request that timed out unsent, behind its scanner's others.
+- **Bytes.** The run at 400,000 inserted 468 MB (3.6 million records of 130 bytes). Each replica wrote 1,489 MB and kept 490, log included: 3.2 and 1.05 times.
+  The small cache's run kept 929 MB for 910. It wrote 960 MB while 234 went in, or 4.1 times, which may include the end of the preload.
+- **One client**, 200 operations a second for 4 s, median/p99: lookup 0.37/1.22, scan 0.39/0.98, insert 1.00/1.65.
+- The overwrite twin of the one-depot run did not start: we forgot its `--preload`.
+
+### Failures
+
+Six nodes on the same 8 cores, 3,000 unpipelined clients, 120,000 a second. We did not search for the peak of six nodes. Each run has a fresh cluster, and the
+busiest leader fails 3.5 s in. The figure is the slowest wait from then to the end, 1.5 s later for a kill and 2.5 s for a freeze. No request failed.
+
+- **kill -9:** 38, 33, **317**, 23, 56, 32, 33, 55, 36, 40, 30, 41, 39, 44, 49, 28, 31, 42, 25, 40. In the bad run some waits grew steadily for 1.3 s
+  and then cleared, while the rate served hardly fell. That looks like a queue and not like a slow election, but we have not explained it.
+- **Freeze:** 353, **501**, 349, 344. In the worst, the only one whose timeline we kept, a few requests went on taking 125 ms until the end.
+
+The README draws the worst of each.
+
+**SIGTERM and restart of each node in turn**, three nodes, 9,000 clients, 100,000 a second for 18 s: no request failed, and the slowest waits were 122, 102 and 119 ms.
+
+**3 nodes to 30 and back to 5**, all on the 8 cores, with two million records and 20,000 a second from 300 clients for 40 s. Starting 27 nodes took 3.4 s, and 12 s later all 30 had load.
+Draining 25, the first three among them, took 15 s. No request failed, and `check` found the tree sound. The slowest wait was 171 ms while it grew, and 777 ms
+in the first three seconds of the drain. The 2.7 s of [drain.md](drain.md) did not recur.
