@@ -338,7 +338,7 @@ The same run showed that the checker of histories was quadratic in scans over ex
 
 ## A newcomer took one snapshot after another, and never caught up
 
-- **Found by** simulator seed 7263, which keeps no log for members that lag. A dead machine was not replaced while the load lasted.
+- **Found by** simulator seeds 7263 and 40710, which keep no log for members that lag. A dead machine was not replaced while the load lasted.
 - **Cause.** The log that followed a snapshot was dropped while the snapshot travelled. Production kept 32 MB of it, and small writes all
   over a large group could outrun that too.
 - **Fix.** The leader keeps the log from the snapshot's last entry, up to 128 MB, and until 3 s after the last chunk. A group that writes
@@ -350,3 +350,8 @@ The same run showed that the checker of histories was quadratic in scans over ex
 - **Cause.** A group that had agreed to take a run said so for as long as the offer stood, also if the run had come and gone again, or if
   the giver had kept it.
 - **Fix.** It stops once the run has come, and after 250 ms in any case. The search then goes up a level.
+
+## A leader that fell ill waited out the two seconds meant for a healthy one
+
+It had just planned to give the lead back to the roster's choice, once that member had been steady for 2 s. Its store then hung, and it
+kept that date, as the heir was the same. Found by simulator seed 90009. Fix: the plan is dropped when the leader becomes unfit.

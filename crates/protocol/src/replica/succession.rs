@@ -23,11 +23,12 @@ pub struct Succession {
     handing_over_since: Time,
     /// The member that should be leading instead, and when it may.
     heir: Option<(MachineId, Time)>,
+    was_fit: bool,
 }
 
 impl Succession {
     pub fn new(now: Time) -> Succession {
-        Succession { elected_at: now, handing_over_since: now, heir: None }
+        Succession { elected_at: now, handing_over_since: now, heir: None, was_fit: true }
     }
 
     /// Whether the followers' pulses have had time to show the election.
@@ -69,6 +70,10 @@ impl Succession {
     fn heir_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {
         let listed = env.roster.members_of(core.state.group());
         let fit = (env.health.is_fit(env.now) || planted!(SickLeaderStays)) && listed.contains(&env.me);
+        if std::mem::replace(&mut self.was_fit, fit) && !fit {
+            // A wait that began while all was well must not keep a sick leader in place.
+            self.heir = None;
+        }
         let mut ahead = listed.iter().copied().take_while(|&member| !fit || member != env.me);
         let heir =
             ahead.find(|&member| can_succeed(member, core, env) && !(fit && is_too_busy(member, core, env)));
