@@ -45,4 +45,4 @@ counts as unsettled too.
 | Raft runs while a snapshot is installed | The planted bug `RaftDuringInstall`. In `rule6-snapshot-only-in-memory` a write is then acknowledged with one copy that would survive a crash |
 | A page is mended from the future | `disk-cure-from-the-future` fails with the break put in by hand. It sees the early mend, and no wrong answer, so the bug is not kept planted |
 | A vote in a reported term; a message for an earlier start is taken | Still only the [model](model-checks.md), whose flaws `VotesInReportedTerm` and `NoFence` are the nearest. We found no script in which either alone does harm: a candidate stands down when a peer restarts, and an unproven replica votes only for the newest log |
-| An unproven acknowledgment counts | Nothing tests it, not even the model. Such an entry is really on that disk, and we found no story in which counting it does harm |
+| An unproven acknowledgment counts | Only a unit test in `replica/rejoin.rs`, added later. Such an entry is really on that disk, and we found no story in which counting it does harm |

@@ -305,3 +305,66 @@ pub fn without_weight(mut message: RaftMessage) -> RaftMessage {
     }
     message
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use rightlink_tree::GroupId;
+
+    use super::*;
+    use crate::consensus::{Consensus, Payload, Saved};
+    use crate::persist::Log;
+    use crate::storage::LogSeq;
+    use crate::{Start, Time};
+
+    const LEADER: MachineId = MachineId(1);
+    const FOLLOWER: MachineId = MachineId(2);
+
+    /// Two of three voters. The third is down.
+    struct Pair([(MachineId, Consensus, Log); 2]);
+
+    impl Pair {
+        fn new() -> Pair {
+            let voters = vec![LEADER, FOLLOWER, MachineId(3)];
+            let saved = Saved::founded(Membership { voters, generation: 1, ..Membership::default() });
+            let member = |id| (id, Consensus::new(GroupId(1), id, saved.clone()), Log::new(LogSeq(0), 0));
+            Pair([member(LEADER), member(FOLLOWER)])
+        }
+
+        fn leader(&mut self) -> &mut Consensus {
+            &mut self.0[0].1
+        }
+
+        /// Syncs and delivers until all is quiet, passing what the follower says through `filter`.
+        fn exchange(&mut self, filter: fn(RaftMessage) -> RaftMessage) {
+            for side in (0..2).cycle().take(40) {
+                let ((from, consensus, log), mut sent) = (&mut self.0[side], Vec::new());
+                consensus.flush(log, |to, message| sent.push((*from, to, message)));
+                if let Some(batch) = log.seal(Time::ZERO, Start(0), Vec::new) {
+                    log.handle_logged(batch.seq);
+                    consensus.handle_logged(batch.seq);
+                }
+                let (other, consensus, _) = &mut self.0[1 - side];
+                for (from, _, message) in sent.into_iter().filter(|(_, to, _)| to == other) {
+                    consensus.step(from, if from == FOLLOWER { filter(message) } else { message });
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn an_unproven_replica_receives_the_log_and_commits_none_of_it() {
+        let mut pair = Pair::new();
+        pair.leader().campaign();
+        pair.exchange(|message| message);
+        let index = pair.leader().propose(Payload::Commands(Bytes::from_static(b"x"))).unwrap();
+
+        pair.exchange(without_weight);
+        assert_eq!(pair.0[1].1.last_synced().index, index);
+        assert!(pair.leader().committed() < index);
+
+        pair.leader().ping();
+        pair.exchange(|message| message);
+        assert_eq!(pair.leader().committed(), index);
+    }
+}
