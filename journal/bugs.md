@@ -355,3 +355,8 @@ The same run showed that the checker of histories was quadratic in scans over ex
 
 It had just planned to give the lead back to the roster's choice, once that member had been steady for 2 s. Its store then hung, and it
 kept that date, as the heir was the same. Found by simulator seed 90009. Fix: the plan is dropped when the leader becomes unfit.
+
+## Two machines never heard that the root had split
+
+Their digest of the wide facts was the same as everyone else's. It left out the levels, and in that small tree the new top two levels
+had the fences, versions and groups of the old two. Found by simulator seed 81590. Fix: the digest includes the tree's height.

@@ -61,7 +61,7 @@ Each was replaced by a check of the same promise, with the same limits.
 - A disk could be lost while a member that was down still took it for the only voter (3433), or while a leaving voter had yet to recover
   from its own loss (a seed with denser faults than the plan draws). Both are beyond the promise, and the group rightly refused.
 - A machine that was removed while it was down had to find that out, though its store was lost and every machine in its first roster
-  had left (92302). It runs on and serves nothing, so the operator now stops it. This one demands less than before.
+  had left (92302, 83138). It runs on and serves nothing, so the operator now stops it. This one demands less than before.
 
 ## Figures
 
@@ -70,8 +70,62 @@ first batch. Of the 5,000 before the last two fixes, three failed. The 1,200 aft
 every moment. That is too few to say that the rate has fallen below one in two thousand.
 
 A seed took about 0.17 s of a core on a heavily loaded 32-core machine, with overflow checks on and no link-time optimisation.
-With merges, repair and expiry it simulates 13 s, not 5, and takes 0.45 s. So 100,000 seeds need about half an hour on 24 cores,
-where we had aimed at ten minutes, and that run has not been made. The profile is flat.
+With merges, repair and expiry it simulates 13 s, not 5, and takes 0.45 s. Link-time optimisation brings that to about 0.35 s.
+The profile is flat, and the two slow seeds that we profiled were only large.
+
+## A hundred thousand seeds
+
+We wanted 100,000 with no violation, and have not got there: the one complete run had seven.
+
+| Commit | Seeds | Failed | Of those, the test was wrong |
+|---|---|--:|--:|
+| `6e28980` | 40000..44000 and 300000..340000 | 14 | 8 |
+| `ea041ea` | about 18,000, stopped early | 4 | 1 |
+| `b162d9f` | **0..100000** | **7** | 2 |
+
+None of the seven was a wrong answer, a lost write or a broken tree. A repair did not finish under load (7263, 40710), a put to a healthy
+leaf stalled for about a second (90009, 93522), two copies stayed stale (81590), and a removed machine had nobody to ask (83138, 92302).
+Each has a fix that came after that commit, and passes now. **No large run has been made on the code with those fixes.**
+
+That run took 23 minutes on three machines, 26 cores in all, with overflow checks on. It simulated 1,309,469 s, with 143,771,999
+operations and 4,882,233 faults. Six thousand of its seeds were run on two machines, and gave the same counts. It reached every moment,
+and crashed at every one. It ran as a hundred batches, and 15 of them by themselves missed `RunTakenBack`, so a batch of 1,000 fails for
+want of coverage about one time in seven.
+
+| Moment | Reached | Crashed at | Moment | Reached | Crashed at |
+|---|--:|--:|---|--:|--:|
+| SplitProposed | 12,148,820 | 2,126 | KeysExpired | 312,357 | 481 |
+| LeafSplit | 9,012,084 | 2,149 | RetryAbsorbed | 1,019,228 | 1,717 |
+| InteriorSplit | 4,701,397 | 1,832 | RetryAcrossMove | 67,818 | 503 |
+| RootSplit | 438,109 | 1,183 | SessionsForgotten | 2,451,593 | 742 |
+| PostSent | 20,140,459 | 2,191 | WriteTooOld | 534,319 | 1,241 |
+| PostTaken | 25,100,308 | 2,181 | WriteMissedLeaf | 1,083,057 | 1,298 |
+| PostDischarged | 27,306,628 | 2,077 | ReadMissedLeaf | 389,094 | 795 |
+| PostPassedRight | 6,179,401 | 830 | ReadByFollower | 3,168,694 | 956 |
+| Relinked | 11,805,633 | 1,948 | RightLinkFollowed | 1,672,773 | 739 |
+| SpotOffered | 1,915,700 | 1,382 | ForwardingFollowed | 8,513,435 | 1,853 |
+| HeavyEdgeOffered | 181,945 | 352 | SearchWentUp | 4,526,695 | 1,140 |
+| WarmRunOffered | 155,306 | 182 | SurveyFollowed | 1,062,405 | 385 |
+| ColdRunOffered | 1,190,519 | 807 | Elected | 3,963,216 | 2,251 |
+| InteriorOffered | 4,826,498 | 1,736 | HandingOver | 729,264 | 1,197 |
+| CutAhead | 970,426 | 1,050 | MembershipProposed | 3,408,437 | 865 |
+| LeadShed | 12,654 | 78 | CheckpointTaken | 42,504,100 | 2,519 |
+| OfferAccepted | 13,641,153 | 2,100 | ChunkReceived | 6,542,489 | 913 |
+| LetGoProposed | 12,297,715 | 2,035 | SnapshotInMemory | 3,265,897 | 1,812 |
+| LetGo | 12,415,148 | 2,103 | SnapshotInstalled | 3,104,238 | 1,692 |
+| ParcelSent | 12,873,185 | 2,185 | PageMended | 641,214 | 422 |
+| TakeOverProposed | 13,712,897 | 1,967 | ProvenByMark | 563,047 | 1,904 |
+| TakenOver | 13,412,594 | 2,049 | WordGiven | 2,725,537 | 1,815 |
+| HandoffConfirmed | 12,786,510 | 2,052 | ProvenByWord | 1,052,341 | 1,459 |
+| InteriorMoved | 7,511,509 | 1,651 | ProvenAfterLoss | 1,614,448 | 1,077 |
+| RootMoved | 589,658 | 1,155 | Vouched | 12,748 | 95 |
+| ParcelRepeated | 249,944 | 1,099 | ReplacementAsked | 82,673 | 185 |
+| NodesReturned | 7,921 | 108 | ReplicaDropped | 973,062 | 659 |
+| LeafMerged | 1,862,736 | 305 | GroupAbandoned | 2,228 | 31 |
+| InteriorMerged | 2,988,504 | 370 | Sealed | 104,703 | 252 |
+| MergeOutdated | 22,093 | 60 | GroupForgotten | 154,176 | 180 |
+| AdoptionAgreed | 988,693 | 268 | RunTakenBack | 194 | 3 |
+| LeavesExpired | 503,168 | 494 | RemovedGroupPassed | 201,468 | 122 |
 
 ## What it cannot show
 

@@ -87,7 +87,9 @@ impl Copies {
     pub fn wide_digest(&mut self) -> u64 {
         let digest = self.wide_digest.unwrap_or_else(|| {
             let levels = (0..=self.root_level().0).map(Level).filter(|&level| self.is_wide(level));
-            levels.fold(0, |digest: u64, level| digest.rotate_left(17) ^ self.digest(level, &Fences::all()))
+            // In a small tree, the two top levels can look just as they did before the root split.
+            let height = u64::from(self.root_level().0);
+            levels.fold(height, |digest, level| digest.rotate_left(17) ^ self.digest(level, &Fences::all()))
         });
         *self.wide_digest.insert(digest)
     }
