@@ -166,45 +166,75 @@ func (j *judge) linearize(key string, r *register) {
 
 // outage is a time throughout which these machines were down, and all others well.
 type outage struct {
-	start, end int64
-	down       []string
-	routes     []event // those of the two seconds before it
+	start, end    int64
+	down          []string
+	before, after []event // the routes found just before it, and just after
+	operations    []event
 }
 
 // grace is allowed for the machines to go down and for elections.
 const grace = 2e6
 
-func (j *judge) during(o *outage, e event) {
-	if e.kind == "route" && e.outcome == ok && o.start-2e6 < e.end && e.end < o.start && len(e.args) == 3 {
-		o.routes = append(o.routes, e)
+func (o *outage) hasMajority(list string) bool {
+	replicas := strings.Split(list, ",")
+	size := len(replicas)
+	return 2*len(slices.DeleteFunc(replicas, func(a string) bool { return slices.Contains(o.down, a) })) > size
+}
+
+func (o *outage) note(e event) {
+	if e.kind == "route" && e.outcome == ok && len(e.args) == 3 {
+		if o.start-grace < e.end && e.end < o.start {
+			o.before = append(o.before, e)
+		} else if o.end < e.end && e.end < o.end+2*grace {
+			o.after = append(o.after, e)
+		}
+	} else if e.kind != "route" && e.kind != "again" && o.start+grace <= e.start && e.end <= o.end {
+		o.operations = append(o.operations, e)
 	}
-	if e.kind == "route" || e.kind == "again" || e.start < o.start+grace || e.end > o.end {
-		return
-	}
-	// A reverse scan aims just below its upper bound.
-	holds := func(r event) bool { return r.args[0] <= e.args[0] && e.args[0] < r.args[1] }
-	if e.kind == "down" {
-		holds = func(r event) bool { return r.args[0] < e.args[1] && e.args[1] <= r.args[1] }
-	}
-	for i := len(o.routes) - 1; i >= 0; i-- {
-		if !holds(o.routes[i]) {
+}
+
+// during judges an outage by the last map before it. But a slice can move between that map and the outage. So if the
+// first map after it has the slice on the other side, it may be served or refused: one of the two, throughout. And
+// whatever the maps say, no answer may come from a group that has no majority.
+func (j *judge) during(o *outage) {
+	slices.Reverse(o.before)
+	moved := map[[2]int]bool{} // by its two routes, whether a slice is being served
+	for _, e := range o.operations {
+		if e.kind == "by" {
+			if j.counts["in outages, answers whose group was checked"]++; !o.hasMajority(e.args[1]) {
+				j.fail("served without a majority", e)
+			}
 			continue
 		}
-		replicas := strings.Split(o.routes[i].args[2], ",")
-		size := len(replicas)
-		up := len(slices.DeleteFunc(replicas, func(a string) bool { return slices.Contains(o.down, a) }))
-		healthy := 2*up > size
-		j.counts[fmt.Sprintf("in outages, majority %v: %s", healthy, e.outcome)]++
+		// A reverse scan aims just below its upper bound.
+		holds := func(r event) bool { return r.args[0] <= e.args[0] && e.args[0] < r.args[1] }
+		if e.kind == "down" {
+			holds = func(r event) bool { return r.args[0] < e.args[1] && e.args[1] <= r.args[1] }
+		}
+		was, is := slices.IndexFunc(o.before, holds), slices.IndexFunc(o.after, holds)
+		if was < 0 {
+			j.counts["in outages, holder not known"]++
+			continue
+		}
 		// A write with no id gives up at its first "Perhaps", such as a connection that had been dead a while.
 		gaveUp := e.kind == "put" && e.outcome == unknown && e.end-e.start < 4e6
-		if healthy && e.outcome != ok && !gaveUp {
-			j.fail("healthy range not served", e, o.routes[i])
-		} else if !healthy && e.outcome == ok {
-			j.fail("served without a majority", e.kind, e.start, e.args[:2], o.routes[i])
+		healthy := o.hasMajority(o.before[was].args[2])
+		if slice := [2]int{was, is}; is >= 0 && o.hasMajority(o.after[is].args[2]) != healthy && !gaveUp {
+			if _, known := moved[slice]; !known {
+				moved[slice] = e.outcome == ok
+			}
+			if moved[slice] != healthy {
+				j.counts["in outages, judged by the later map: "+e.outcome]++
+			}
+			healthy = moved[slice]
 		}
-		return
+		j.counts[fmt.Sprintf("in outages, majority %v: %s", healthy, e.outcome)]++
+		if healthy && e.outcome != ok && !gaveUp {
+			j.fail("healthy range not served", e, o.before[was])
+		} else if !healthy && e.outcome == ok {
+			j.fail("served without a majority", e.kind, e.start, e.args[:2], o.before[was])
+		}
 	}
-	j.counts["in outages, holder not known"]++
 }
 
 // check goes through the record twice: for the writes, and then for the reads.
@@ -228,7 +258,10 @@ func check(lines func(func(string)), outages []*outage) *judge {
 			j.counts["put "+e.outcome+", after several attempts"]++
 		}
 		for _, o := range outages {
-			j.during(o, e)
+			o.note(e)
+		}
+		if e.kind == "by" {
+			j.counts["by "+e.args[0]]++
 		}
 		if e.outcome == ok && e.kind == "get" {
 			j.read(e.args[0], e.args[1], e)
@@ -239,6 +272,9 @@ func check(lines func(func(string)), outages []*outage) *judge {
 			z.firstEnd = min(z.firstEnd, e.end)
 		}
 	})
+	for _, o := range outages {
+		j.during(o)
+	}
 	for key, r := range j.registers {
 		j.linearize(key, r)
 	}

@@ -9,6 +9,9 @@ import (
 func TestVerdicts(t *testing.T) {
 	const a, ab = "put 1 2 ok 1 a x;", "put 1 2 ok 1 a x;put 1 2 ok 1 b y;"
 	const routes = "route 1 2 ok 1 a b p,q,r;route 1 2 ok 1 b c q,r,s;"
+	const swapped = ";route 9000001 9000002 ok 1 a b q,r,s;route 9000001 9000002 ok 1 b c p,q,r"
+	const kept = ";route 9000001 9000002 ok 1 a b p,q,r;route 9000001 9000002 ok 1 b c q,r,s"
+	const served, denied = "get 5000000 5000001 ok 1 a -", "get 5000000 5000001 refused 1 a -"
 	for record, want := range map[string]string{
 		a + "get 3 4 ok 1 a x": "",
 		a + "get 1 4 ok 1 a -": "",
@@ -33,6 +36,14 @@ func TestVerdicts(t *testing.T) {
 		routes + "get 5000000 5000001 refused 1 a -":                  "",
 		routes + "get 5000000 5000001 ok 1 a -":                       "served without a majority",
 		routes + "get 5000000 5000001 refused 1 b -":                  "healthy range not served",
+
+		routes + served + swapped:                                             "",
+		routes + denied + swapped:                                             "",
+		routes + served + kept:                                                "served without a majority",
+		routes + denied + ";" + served + swapped:                              "served without a majority",
+		routes + served + ";" + denied + swapped:                              "healthy range not served",
+		routes + "get 5000000 5000001 refused 1 b -" + kept:                   "healthy range not served",
+		routes + served + ";by 5000000 5000001 ok 1 follower p,q,r" + swapped: "served without a majority",
 	} {
 		j := check(func(each func(string)) {
 			for _, line := range strings.Split(record, ";") {

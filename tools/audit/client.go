@@ -8,12 +8,15 @@ import (
 	"io"
 	"math/rand"
 	"net"
+	"slices"
+	"strings"
 	"time"
 )
 
 // Field numbers of Request and Response, and kinds of Failure.
 const (
 	reqID, reqGroup, reqWriteID, reqGet, reqScan, reqPut, reqDelete, reqLocate = 1, 2, 3, 4, 5, 6, 7, 9
+	reqAnyReplica, resForwards                                                 = 11, 3
 	resID, resStamp, resRoute, resValue, resPage, resFailure                   = 1, 2, 5, 8, 9, 12
 	invalid, unavailable, busy, overloaded, diskFull, forgotten                = 1, 2, 3, 4, 5, 6
 )
@@ -102,7 +105,9 @@ type client struct {
 	id       uint64
 	stamp    uint64
 	stamped  time.Time
-	route    message // the last one that any reply taught, so often wrong for the next key
+	route    message  // the last one that any reply taught, so often wrong for the next key
+	spread   message  // if set, the next call goes first to a follower on this route
+	servedBy []string // of the last success: "leader" or "follower", and the group's replicas
 }
 
 func (c *client) connect(addr string) (net.Conn, error) {
@@ -126,12 +131,18 @@ func (c *client) connect(addr string) (net.Conn, error) {
 func (c *client) call(body proto, repeatable bool) (reply message, outcome string, attempts int) {
 	outcome = refused
 	patience, said := c.patience, map[string]bool{}
-	order := rand.Perm(len(c.machines))
+	order, spread := rand.Perm(len(c.machines)), c.spread
+	c.spread, c.servedBy = message{}, nil
 	for i, deadline := 0, time.Now().Add(4*time.Second); time.Now().Before(deadline); i++ {
 		c.id++
 		addr, request := c.machines[order[i%len(order)]], proto{}.num(reqID, c.id)
-		if i == 0 && c.route.has(3) && rand.Intn(2) == 0 {
-			addr, request = c.route.str(3), request.num(reqGroup, c.route.nums[2])
+		role, named := "leader", message{}
+		followers := slices.DeleteFunc(slices.Clone(spread.strs[4]), func(a string) bool { return a == spread.str(3) })
+		if i == 0 && len(followers) > 0 {
+			role, named, addr = "follower", spread, followers[rand.Intn(len(followers))]
+			request = request.num(reqGroup, spread.nums[2]).num(reqAnyReplica, 1)
+		} else if i == 0 && c.route.has(3) && rand.Intn(2) == 0 {
+			named, addr, request = c.route, c.route.str(3), request.num(reqGroup, c.route.nums[2])
 		}
 		time.Sleep(time.Duration(min(5*i, 80)) * time.Millisecond)
 		conn, err := c.connect(addr)
@@ -152,8 +163,12 @@ func (c *client) call(body proto, repeatable bool) (reply message, outcome strin
 			}
 			if reply.has(resRoute) {
 				c.route = reply.sub(resRoute)
+				role, named = "leader", c.route
 			}
 			if !reply.has(resFailure) {
+				if named.has(4) && (reply.has(resRoute) || reply.nums[resForwards] == 0) {
+					c.servedBy = []string{role, strings.Join(named.strs[4], ",")}
+				}
 				return reply, ok, attempts
 			}
 			switch reply.sub(resFailure).nums[1] {

@@ -10,6 +10,7 @@ package main
 //	get         KEY VALUE
 //	up, down    FROM TO CURSOR [KEY VALUE]...   (one page of a scan)
 //	route       FROM TO REPLICA,...
+//	by          ROLE REPLICA,...   (who served the operation on the line before)
 
 import (
 	"bufio"
@@ -18,6 +19,7 @@ import (
 	"fmt"
 	"math/rand"
 	"net"
+	"sort"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,7 +37,8 @@ type recorder struct {
 
 	mu   sync.Mutex
 	out  *bufio.Writer
-	keys []string // every fresh key, from just before its first attempt
+	keys []string    // every fresh key, from just before its first attempt
+	maps [][]message // each surveyor's last whole set of routes
 }
 
 func (r *recorder) now() int64 { return r.began.UnixMicro() + time.Since(r.began).Microseconds() }
@@ -81,7 +84,27 @@ func (w *worker) do(kind string, body proto, repeatable bool, describe func(mess
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	fmt.Fprintln(w.out, kind, start, end, outcome, attempts, arguments)
+	if w.servedBy != nil && kind != "route" && kind != "again" {
+		fmt.Fprintln(w.out, "by", start, end, outcome, attempts, w.servedBy[0], w.servedBy[1])
+	}
 	return outcome
+}
+
+// aim sends half of all reads to a follower of the group that was last seen to hold the key, or what is just below it.
+func (w *worker) aim(key string, below bool) {
+	if rand.Intn(2) == 0 || len(key) < 4 {
+		return
+	}
+	w.mu.Lock()
+	routes := w.maps[min((int(binary.BigEndian.Uint32([]byte(key)))-w.first)/4, len(w.maps)-1)]
+	w.mu.Unlock()
+	past := sort.Search(len(routes), func(i int) bool {
+		from := routes[i].sub(1).str(1)
+		return from > key || below && from == key
+	})
+	if past > 0 {
+		w.spread = routes[past-1]
+	}
 }
 
 func (w *worker) writeID() proto {
@@ -123,6 +146,7 @@ func (w *worker) sendLateCopy() {
 }
 
 func (w *worker) get(key string) string {
+	w.aim(key, false)
 	return w.do("get", proto{}.str(reqGet, key), true, func(m message) []string {
 		if v := m.sub(resValue); v.has(1) {
 			return []string{show(key), v.str(1)}
@@ -139,6 +163,7 @@ func (w *worker) scan(from, to string, reverse bool, rows, pages int) bool {
 			kind, scan, bound = "down", scan.num(3, 1), &to
 		}
 		var page message
+		w.aim(*bound, reverse)
 		outcome := w.do(kind, proto{}.str(reqScan, string(scan)), true, func(m message) []string {
 			page = m.sub(resPage)
 			words := []string{show(from), show(to), nothing}
@@ -208,9 +233,12 @@ func (w *worker) step() {
 
 // survey records which machines hold each range, so that the checker knows whom an outage should hit.
 func (w *worker) survey(first, end int) {
+	var routes []message
+	outcome := refused
 	for from, more := w.key(first, 0, ""), true; more && !w.stop.Load(); {
-		w.do("route", proto{}.str(reqLocate, from), true, func(m message) []string {
+		outcome = w.do("route", proto{}.str(reqLocate, from), true, func(m message) []string {
 			route := m.sub(resRoute)
+			routes = append(routes, route)
 			at, to := from, route.sub(1).str(2)
 			if to == "" && route.has(1) && !m.has(resFailure) {
 				to = w.key(end, 0, "")
@@ -219,10 +247,16 @@ func (w *worker) survey(first, end int) {
 			return []string{show(at), show(max(at, to)), strings.Join(route.strs[4], ",")}
 		})
 	}
+	if outcome == ok && !w.stop.Load() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.maps[first/4] = routes
+	}
 }
 
 func (r *recorder) run(clients int, pause time.Duration) (readBack bool) {
 	var all sync.WaitGroup
+	r.maps = make([][]message, (r.depots+3)/4)
 	repeat := func(step func(), pause time.Duration) {
 		defer all.Done()
 		for !r.stop.Load() {
