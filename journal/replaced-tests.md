@@ -46,3 +46,31 @@ counts as unsettled too.
 | A page is mended from the future | `disk-cure-from-the-future` fails with the break put in by hand. It sees the early mend, and no wrong answer, so the bug is not kept planted |
 | A vote in a reported term; a message for an earlier start is taken | Still only the [model](model-checks.md), whose flaws `VotesInReportedTerm` and `NoFence` are the nearest. We found no script in which either alone does harm: a candidate stands down when a peer restarts, and an unproven replica votes only for the newest log |
 | An unproven acknowledgment counts | Only a unit test in `replica/rejoin.rs`, added later. Such an entry is really on that disk, and we found no story in which counting it does harm |
+
+## A second reading, of later changes
+
+### Weaker, and still so
+
+**A removed machine with nobody left to ask** (`3c96850`, seed 92302). The simulator demanded that every removed machine erases its
+data and exits. It now kills one whose roster names only machines that have left. Such a machine cannot learn its fate, but the test
+asked for just what the README and architecture.md promise, so it was the promise that was too wide. The replacement is not as
+strict. It kills the machine at the first look, in every wait and not only in that for drains, so nothing shows that it "runs on and
+serves nothing" from then on. And a roster that names nobody else also counts. To be strict about the rest, it should leave the
+machine running among the clients, and excuse only its leaving.
+
+### Wrong or slow, and replaced by one as strict
+
+**`history` drops misses that an earlier one implies** (`7fab770`). Exactly as strict. Say that a page missed a key, and began after every
+acknowledged put and every sighting of it had ended. Take any legal order of what is kept, and strike out the puts that nobody saw and
+nobody acknowledged. All other puts lie before that miss, so the key is absent from there on, and any miss that ends no earlier fits in.
+A later sighting prevents the dropping altogether. On 1,000,000 generated histories, 240,861 of them illegal, the old and the new checker
+agreed every time, and misses were dropped in 84,277 of the legal ones. With "began after" weakened to "ended after", 826 verdicts differ.
+
+| Test | Why it was wrong | Why nothing is lost |
+|---|---|---|
+| The watch remembers removed groups (`b162d9f`) | With all machines down it used an old roster, and took a restored disk's removed group for part of the tree | It ignores only groups that it ignored before, whenever a machine was up. Their numbers are never used again. One that is removed with a node still leaves a gap, and any answer from it is judged in the history |
+| No disk is lost while a machine that is down takes it for the only voter (`b162d9f`) | For all that the other knows, that disk alone had acknowledged writes, so it must refuse | No judgment changed, but fewer faults are drawn: also none where the promotion is in the other's log and not yet applied. Seeds that go beyond the promise still draw them. Seed 3433 no longer tells its story, and we know of no script that does |
+| The operator does not vouch for a disk that was restored or damaged (`3ed4c56`, recorded in `87715b9`) | The word was false, and the command warns of the loss | The same disks are injured, and a true word is still given and judged |
+| A leaving voter must recover before its mate is injured (`8dcda05`, recorded in `87715b9`) | That was two forgetful disks in one group | Settling demands more than before |
+
+`87715b9`, `e1465f6` and `4d3a9ed` only add seeds to the simulator.
