@@ -2,6 +2,7 @@
 
 The baseline is commit `cf68eff`, tag `baseline`: the first whole store, before any tuning. We hoped for 100,000 operations a second
 from it. It serves 150,000 from unpipelined clients and 500,000 from pipelined ones, but neither with a p99 of 10 ms.
+At 300,000 pipelined its p99 is 7 ms, the same as after tuning ([results.md](results.md), third sitting).
 
 ## Conditions
 
@@ -43,5 +44,5 @@ wrong answer. The warm-ups are what a new cluster does while every key is still 
 | Warm-up p99 | 5,014, 426, 5,014 | 33, 23, 34 |
 | Warm-up's failed requests | 15,976, 5,840, 14,607 | 0, 0, 0 |
 
-Tuning bought the tail more than the mean: p99 fell by a factor of two to four, and CPU by about an eighth. It cost about 200 MiB a
+At these rates, tuning bought the tail more than the mean: p99 fell by a factor of two to four, and CPU by about an eighth. It cost about 200 MiB a
 node. For unpipelined clients it also cost over 1 ms at the median, and a worse first two seconds. [results.md](results.md) has the other runs.

@@ -72,3 +72,61 @@ The README draws the worst of each.
 **3 nodes to 30 and back to 5**, all on the 8 cores, with two million records and 20,000 a second from 300 clients for 40 s. Starting 27 nodes took 3.4 s, and 12 s later all 30 had load.
 Draining 25, the first three among them, took 15 s. No request failed, and `check` found the tree sound. The slowest wait was 171 ms while it grew, and 777 ms
 in the first three seconds of the drain. The 2.7 s of [drain.md](drain.md) did not recur.
+
+## Third sitting (`e129d5b`)
+
+### Ten minutes
+
+9,000 unpipelined clients at 125,000 a second, since 150,000 had already missed a window. All were served: median 3.5, p99 14.2 (7.1 for reads), p99.9 33,
+longest stall 84, lag 0.3, and 35.1 µs of CPU each. Every window, as p99/p99.9, a minute to a row:
+
+```
+ 7.3/45   6.0/10   8.3/17   7.3/14   9.2/15   8.8/17
+10.0/19   9.2/16   9.8/17  14.1/53  13.0/29  15.6/25
+12.7/22  14.7/28  12.5/24  14.3/39  13.1/26  13.5/24
+13.9/26  13.2/33  13.0/26  15.0/35  14.0/24  15.5/25
+14.3/33  16.2/33  12.5/28  13.5/29  13.3/25  11.3/21
+14.0/31  11.3/28  14.7/30  14.9/36  16.2/32  15.4/34
+13.7/33  17.3/34  14.3/33  18.4/38  14.1/31  15.5/38
+14.8/38  16.2/38  17.8/46  16.4/39  22.7/43  18.4/38
+19.6/40  17.2/42  15.0/40  17.0/39  15.1/33  18.9/34
+17.2/36  18.3/36  13.8/39  16.3/34  16.1/31  15.6/30
+```
+
+So **short runs flatter us**, and we know of no rate at which the target's latency holds for ten minutes. Three things are unexplained:
+
+- p99 stepped up after 90 s, with about 440 MB inserted, and crept up from there.
+- The largest node's memory peaked at 2,046 MiB, with a cache of 1,024. We do not know whether it was still growing.
+- Each replica wrote 12,354 MB for 2,924 inserted: 4.2 times, against 3.2 in 30 s. It kept 2,962.
+
+### Again, with a generator that keeps up
+
+The generator lagged in several earlier pipelined runs, probably because it chose too few threads for this machine. With `--threads 6` or `8` it was at most 0.5 ms in all
+of these. Each served what was offered, with no failure.
+
+**One depot**, 64 connections, 100,000 records first, 2 s of warm-up and 4 s measured. Inserts and overwrites took turns. No search restarted from the root.
+
+| | p99 | p99 of lookups | Stall | CPU, µs | Warm |
+|---|---|---|---|---|---|
+| 300,000, inserts | 10.9, 8.4 | 6.4, 4.5 | 39, 15 | 19.4, 19.1 | 45, 7 |
+| 300,000, overwrites | 16.9, 27.4 | 11.8, 14.5 | 76, 107 | 20.2, 20.2 | 19, 20 |
+| 500,000, inserts | 17.7, 12.2 | 13.6, 8.1 | 33, 22 | 12.5, 11.1 | 18, 12 |
+| 500,000, overwrites | 60.9, 29.1 | 37.9, 21.3 | 171, 104 | 12.0, 12.0 | 41, 25 |
+
+With splits, the p99 of reads is 0.3 to 0.5 times what it is without. That meets the target for a poor reason: overwrites have a long tail of their own, which we
+have not explained. The first run of inserts at 500,000 had one election more than the seven that found a cluster, with nothing failing.
+
+**64 MiB of cache**, 680 to 910 MB of data, 300,000 pipelined for 20 s: median 3.7, p99 16.1 and 16.3 in the two windows, longest stall 35, 18.9 µs. Memory peaked at
+395 MiB, preload included. Each replica wrote 970 MB and kept 921. The system's own file cache was not limited, so few reads can have reached the disk.
+
+**The baseline at 300,000 pipelined**, in turn with this version, 2 s of warm-up and 4 s measured. At this rate its p99 is as good as ours, and its median better.
+
+| | Median | p99 | CPU, µs | MiB |
+|---|---|---|---|---|
+| Baseline | 2.2, 2.2, 2.4 | 6.8, 7.2, 7.2 | 19.6, 19.7, 19.7 | 162, 163, 168 |
+| `e129d5b` | 3.3, 3.2, 3.3 | 6.9, 7.0, 6.5 | 17.2, 16.9, 16.9 | 403, 375, 385 |
+
+## Not measured here
+
+Restarting a node that holds 5 GB; a silent cut and a hung disk; the p99 of ranges that a failed machine did not lead; bursts, late uploads, odd clocks, hot keys,
+long scans and random keys.
