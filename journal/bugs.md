@@ -360,3 +360,13 @@ kept that date, as the heir was the same. Found by simulator seed 90009. Fix: th
 
 Their digest of the wide facts was the same as everyone else's. It left out the levels, and in that small tree the new top two levels
 had the fences, versions and groups of the old two. Found by simulator seed 81590. Fix: the digest includes the tree's height.
+
+## An operator's word revived a replica that had been dropped
+
+- **Symptom.** Two replicas of one group held different nodes at the same index.
+- **Found by** simulator seed 26556, at `30f44f0`.
+- **Cause.** A machine dropped its replica of a group and was seated there again a moment later, with an empty one. The operator then vouched for
+  the machine's disk, truthfully, and that proved the empty replica too, with no report from anyone. We take it that a member which had missed the
+  removal was then elected with its vote; we confirmed only that the group was among those dropped and vouched for.
+- **Fix.** `vouch` passes over the groups that the machine has dropped since it started. One that was dropped before a restart cannot be told from
+  a wiped disk, and `status` shows it as having lost data.

@@ -82,7 +82,7 @@ impl Machine {
                 AdminReply::Done.into()
             }
             Ok(AdminRequest::Vouch) => {
-                self.replicas.iter_mut().for_each(|replica| replica.vouch());
+                self.replicas.vouch();
                 AdminReply::Done.into()
             }
             Ok(AdminRequest::Move(wish)) => match self.obstacle_to(&wish) {

@@ -132,6 +132,13 @@ impl Replicas {
         self.by_group.insert(group, Replica::new(replica, env));
     }
 
+    /// The operator speaks for the disk. A replica that was dropped and made again has forgotten its promises
+    /// all the same, and a member that missed its removal may still count it as a voter.
+    pub fn vouch(&mut self) {
+        let kept = self.by_group.iter_mut().filter(|(group, _)| !self.dropped.contains(group));
+        kept.for_each(|(_, replica)| replica.vouch());
+    }
+
     pub fn handle_pulse(&mut self, from: MachineId, standings: Vec<Standing>, env: &mut Env) {
         for standing in standings {
             if standing.is_summons() && !env.roster.has_removed_group(standing.group) {
