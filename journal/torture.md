@@ -22,6 +22,15 @@ damaged pages that were never mended (see `bugs.md`). After that fix those three
 four minutes each: 2.5 million answers, none wrong. On a history of 13,000 operations recorded this way, and 60 falsified
 copies of it, our checker and Porcupine gave the same verdicts (31 illegal).
 
+**An hour.** The first try, at `6e28980`, failed after 15 minutes: a large truncation was mended too slowly, and the checker then took too much
+memory (see `bugs.md`). After both fixes, at `7fab770`, we ran that seed and another for 30 minutes each, side by side, on a busy box. That is an hour of
+torture, but not one hour on one cluster.
+
+| Seed | Faults, of 15 kinds | Answered | Refused | Unknown | Records read back | Verdict |
+|---|---|---|---|---|---|---|
+| 20270101 | 423 | 11,451,294 | 476,245 | 50,751 | 2,047,410 | linearizable, tree sound |
+| 20270102 | 435 | 11,512,168 | 460,932 | 50,861 | 2,065,542 | linearizable, tree sound |
+
 **Limits.** A seed repeats the operations and the deck of faults, but not the timing. `kill -9` loses no unsynced write,
 so this is no test of a power cut. There is no slow, hung or full disk here. A run that is itself killed with SIGKILL
 leaves its nodes running.
