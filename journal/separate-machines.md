@@ -58,3 +58,4 @@ One slice changed sides as the second outage began. In seconds from the order to
 | `7b75a45` | the same machines | 20 | 793,952 | No violation. The judge's map was too slow to place 36,436 of the operations in outages, so we made it faster |
 | `7b75a45` | nine processes on one box | 54 | 298,014 | No violation |
 | `6ada96a` | nine processes on one box | 45 | 252,076 | Nothing lost or stale. Four flags, which were the judge's mistake: finding 1 of the verdicts |
+| `151c2f7` | the nine machines, for 100 s | 7, of which 4 were power cuts on all | 110,656 | No violation, and a sound tree. 80 refusals were judged by the later map; on each of their four slices, the doomed group had answered just before the kill |
