@@ -75,7 +75,9 @@ The profile is flat, and the two slow seeds that we profiled were only large.
 
 ## A hundred thousand seeds
 
-We wanted 100,000 with no violation, and have not got there: the one complete run had seven.
+We wanted 100,000 with no violation, and have not got there. The first complete run had seven. **The latest, of 0..100000 at `151c2f7`, had one, which
+is still open:** in seed 42977 a leaf that the simulator holds to be healthy was refused, for a group that had lost its majority. It is not diagnosed, and
+joins `failed-seeds.txt` with its fix. Between the two, 30,000 seeds at `30f44f0` found seed 26556 (see `bugs.md`).
 
 | Commit | Seeds | Failed | Of those, the test was wrong |
 |---|---|--:|--:|
