@@ -1,0 +1,80 @@
+//! A caller's name and role, and the one check that its requests pass.
+
+use std::fmt;
+
+use rightlink_wire::{Op, SessionId};
+use ring::digest;
+
+use crate::Role;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Identity {
+    /// It stays the same when a certificate is renewed. It is empty without TLS.
+    pub name: String,
+    pub role: Role,
+}
+
+/// Why an operation was not let in. It changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Denied(pub String);
+
+impl Identity {
+    /// Whoever reaches a machine that has no certificate.
+    pub fn anyone() -> Identity {
+        Identity { name: String::new(), role: Role::Admin }
+    }
+
+    /// Checks the operation against the role, and moves a write's id into a session that is this caller's own.
+    pub fn admit(&self, op: &mut Op) -> Result<(), Denied> {
+        if self.name.is_empty() {
+            return Ok(());
+        }
+        self.role.permits(op).map_err(|limit| Denied(format!("{self} {limit}")))?;
+        // A machine passes on the writes of its gateway's callers, which have been through here already.
+        if let Op::Write { id: Some(id), .. } = op
+            && self.role != Role::Machine
+        {
+            id.session = self.own_session(id.session);
+        }
+        Ok(())
+    }
+
+    /// Clients choose their sessions. One that could name another's could use up its write ids, and the
+    /// other's writes would then be acknowledged as repeats without being made.
+    fn own_session(&self, session: SessionId) -> SessionId {
+        let mut hash = digest::Context::new(&digest::SHA256);
+        hash.update(&session.0.to_be_bytes());
+        hash.update(self.name.as_bytes());
+        SessionId(u64::from_be_bytes(*hash.finish().as_ref().first_chunk().expect("a digest has 32 bytes")))
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "`{}` ({})", self.name, self.role)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_wire::{Stamp, Write, WriteId};
+
+    use super::*;
+
+    fn session_after_admission(name: &str, role: Role) -> SessionId {
+        let id = WriteId { session: SessionId(7), number: 1, stamp: Stamp(0), settled_below: 0 };
+        let mut op = Op::Write { id: Some(id), write: Write::Delete { key: "key".into() } };
+        Identity { name: name.into(), role }.admit(&mut op).unwrap();
+        let Op::Write { id: Some(id), .. } = op else { unreachable!() };
+        id.session
+    }
+
+    #[test]
+    fn a_session_is_the_same_for_one_name_and_differs_between_names() {
+        let of_admin = |name| session_after_admission(name, Role::Admin);
+        assert_eq!(of_admin("ann"), of_admin("ann"));
+        assert_ne!(of_admin("ann"), of_admin("bob"));
+        assert_eq!(session_after_admission("m1", Role::Machine), SessionId(7));
+    }
+}

@@ -1,0 +1,164 @@
+//! The roles, and what each may do.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::codec;
+use rightlink_wire::{Op, Scan, Write};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Anything, and it alone may speak as a peer or ask to join.
+    Machine,
+    /// Any key, and operators' requests.
+    Admin,
+    /// Reads any key and the cluster's state. Changes nothing.
+    Reader,
+    /// Reads and writes the keys of these depots.
+    Scanner(Depots),
+}
+
+impl Role {
+    /// The error says where the role ends, as the rest of a sentence about the caller.
+    pub fn permits(&self, op: &Op) -> Result<(), &'static str> {
+        use AdminRequest::{Copies, Join, Nodes, Roster, Status};
+        let require = |allowed: bool, limit| if allowed { Ok(()) } else { Err(limit) };
+        match (self, op) {
+            (Role::Machine, _) => Ok(()),
+            (Role::Admin, Op::Admin(request)) => {
+                require(!matches!(codec::decode(request), Ok(Join(_))), "may not join as a machine")
+            }
+            (Role::Admin, _) => Ok(()),
+
+            (Role::Reader, Op::Get { .. } | Op::Scan(_) | Op::Locate { .. }) => Ok(()),
+            (Role::Reader, Op::Admin(request)) => require(
+                matches!(codec::decode(request), Ok(Roster | Status | Nodes { .. } | Copies { .. })),
+                "may not operate the cluster",
+            ),
+            (Role::Reader, Op::Write { .. }) => Err("may not write"),
+
+            (Role::Scanner(_), Op::Admin(_)) => Err("may not inspect or operate the cluster"),
+            (
+                Role::Scanner(depots),
+                Op::Get { key }
+                | Op::Locate { key }
+                | Op::Write { write: Write::Put { key, .. } | Write::Delete { key }, .. },
+            ) => require(depots.run_around(key).is_some(), "may not use a key outside its depots"),
+            (
+                Role::Scanner(depots),
+                Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. },
+            ) => require(depots.cover(from, to.as_deref()), "may not use a range that leaves its depots"),
+        }
+    }
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Role::Machine => f.write_str("machine"),
+            Role::Admin => f.write_str("admin"),
+            Role::Reader => f.write_str("reader"),
+            Role::Scanner(depots) => write!(f, "scanner:{depots}"),
+        }
+    }
+}
+
+impl FromStr for Role {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Role, String> {
+        match (text, text.strip_prefix("scanner:")) {
+            ("machine", _) => Ok(Role::Machine),
+            ("admin", _) => Ok(Role::Admin),
+            ("reader", _) => Ok(Role::Reader),
+            (_, Some(depots)) => depots.parse().map(Role::Scanner),
+            _ => Err(format!("`{text}` is not a role: write machine, admin, reader or scanner:DEPOTS")),
+        }
+    }
+}
+
+/// Written as `3,17,40-49`. A key is in the depot that its first four bytes name.
+///
+/// The runs ascend and never touch, so a range of keys that is covered at all is covered by one of them.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Depots(Vec<RangeInclusive<u32>>);
+
+impl Depots {
+    fn run_around(&self, key: &[u8]) -> Option<&RangeInclusive<u32>> {
+        let depot = u32::from_be_bytes(*key.first_chunk()?);
+        self.0.iter().find(|run| run.contains(&depot))
+    }
+
+    fn cover(&self, from: &[u8], to: Option<&[u8]>) -> bool {
+        self.run_around(from).is_some_and(|run| match run.end().checked_add(1) {
+            Some(next) => to.is_some_and(|to| to <= &next.to_be_bytes()[..]),
+            None => true,
+        })
+    }
+}
+
+impl fmt::Display for Depots {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let show = |run: &RangeInclusive<u32>| match (run.start(), run.end()) {
+            (first, last) if first == last => first.to_string(),
+            (first, last) => format!("{first}-{last}"),
+        };
+        f.write_str(&self.0.iter().map(show).collect::<Vec<_>>().join(","))
+    }
+}
+
+impl FromStr for Depots {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Depots, String> {
+        let parse = |run: &str| {
+            let (first, last) = run.split_once('-').unwrap_or((run, run));
+            Some((first.parse::<u32>().ok()?, last.parse::<u32>().ok()?))
+                .filter(|(first, last)| first <= last)
+        };
+        let mut given: Vec<_> = (text.split(',').map(parse).collect::<Option<_>>())
+            .ok_or_else(|| format!("`{text}` is not a list of depots: write one such as 3,17,40-49"))?;
+        given.sort_unstable();
+        let mut runs: Vec<RangeInclusive<u32>> = Vec::new();
+        for (first, last) in given {
+            match runs.last_mut() {
+                Some(run) if first <= run.end().saturating_add(1) => {
+                    *run = *run.start()..=last.max(*run.end())
+                }
+                _ => runs.push(first..=last),
+            }
+        }
+        Ok(Depots(runs))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn key(depot: u32, rest: &[u8]) -> Vec<u8> {
+        [&depot.to_be_bytes(), rest].concat()
+    }
+
+    #[test]
+    fn depots_are_sorted_and_joined() {
+        assert_eq!("scanner:9,3,4-6,5".parse::<Role>().unwrap().to_string(), "scanner:3-6,9");
+        for bad in ["scanner:", "scanner:6-4", "scanner:1,", "scanner", "root"] {
+            assert!(bad.parse::<Role>().is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn a_range_must_not_leave_the_depots_by_one_key() {
+        let depots: Depots = "3,4,6,4294967295".parse().unwrap();
+        assert!(depots.cover(&key(3, b""), Some(&key(5, b""))));
+        assert!(!depots.cover(&key(3, b""), Some(&key(5, b"\0"))));
+        assert!(!depots.cover(&key(2, b"\xff"), Some(&key(4, b""))));
+        assert!(!depots.cover(&key(4, b""), Some(&key(6, b"x"))), "depot 5 lies between");
+        assert!(!depots.cover(&key(6, b""), None));
+        assert!(!depots.cover(b"", Some(&key(4, b""))));
+        assert!(depots.cover(&key(u32::MAX, b""), None));
+    }
+}
