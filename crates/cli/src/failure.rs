@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use rightlink_census::fleet::NoRoster;
 use rightlink_local::LocalError;
 
 pub type Result<T = ()> = std::result::Result<T, Failure>;
@@ -50,4 +51,18 @@ impl From<LocalError> for Failure {
         };
         exit.because(error)
     }
+}
+
+impl From<NoRoster> for Failure {
+    fn from(error: NoRoster) -> Failure {
+        match error {
+            NoRoster::NoAddress => Exit::BadInput.because(error),
+            NoRoster::NoCluster(_) => Exit::Refused.because(error),
+            NoRoster::Unanswered(error) => error.into(),
+        }
+    }
+}
+
+pub fn unexpected(address: &str) -> Failure {
+    Exit::Refused.because(format!("{address} gave an answer that does not fit. Is it another version?"))
 }

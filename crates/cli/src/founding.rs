@@ -3,15 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use rightlink_census::fleet::for_each;
+use rightlink_census::{Census, Fleet, diagnosis};
 use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::{Applicant, Roster, Settings};
 use rightlink_wire::Address;
 
-use crate::census::Census;
-use crate::diagnosis;
-use crate::failure::{Exit, Result};
-use crate::fleet::{Fleet, for_each, unexpected};
+use crate::failure::{Exit, Result, unexpected};
 use crate::output::note;
 
 /// Once every group serves, how much longer to wait for the replicas that are still catching up.
@@ -125,7 +124,7 @@ pub async fn until_serving(
                 let problems = diagnosis::problems(&census).join("\n");
                 return Err(Exit::Refused.because(format!("the cluster is not serving yet.\n{problems}")));
             }
-            Err(failure) if expired => return Err(failure),
+            Err(failure) if expired => return Err(failure.into()),
             _ => {}
         }
         pause(machines).await;

@@ -1,10 +1,7 @@
 //! The `rightlink` program. Each command is a module of [`commands`]; what several share is beside it.
 
-mod census;
 mod commands;
-mod diagnosis;
 mod failure;
-mod fleet;
 mod founding;
 mod memory;
 mod output;

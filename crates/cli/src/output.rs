@@ -4,6 +4,8 @@
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
 
+pub use rightlink_census::words::{count, list};
+
 use crate::failure::{Exit, Result};
 
 /// Whether anyone still reads stdout.
@@ -28,32 +30,6 @@ pub fn line(text: impl Display) -> Result {
 
 pub fn note(text: impl Display) {
     let _ = writeln!(io::stderr(), "{text}");
-}
-
-/// "1 leaf", "12,000 leaves".
-pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
-    let number = number.try_into().unwrap_or(u64::MAX);
-    let noun = match noun {
-        _ if number == 1 => noun.into(),
-        "leaf" => "leaves".into(),
-        "copy" => "copies".into(),
-        _ => format!("{noun}s"),
-    };
-    format!("{} {noun}", indicatif::HumanCount(number))
-}
-
-/// "a, b and c", cut short if there are many.
-pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
-    const SHOWN: usize = 8;
-    let mut items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
-    if items.len() > SHOWN + 1 {
-        let more = items.split_off(SHOWN).len();
-        items.push(format!("{more} more"));
-    }
-    match items.split_last() {
-        Some((last, rest)) if !rest.is_empty() => format!("{} and {last}", rest.join(", ")),
-        _ => items.concat(),
-    }
 }
 
 /// Lines of aligned columns.

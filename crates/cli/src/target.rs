@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
+use rightlink_census::Fleet;
 use rightlink_client::{Client, Options};
 use rightlink_wire::Address;
 
 use crate::failure::{Exit, Result};
-use crate::fleet::Fleet;
 
 const MAX_DURATION: Duration = Duration::from_secs(100 * 365 * 24 * 60 * 60);
 

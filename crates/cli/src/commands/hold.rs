@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
+use rightlink_census::Census;
 use rightlink_protocol::admin::{AdminRequest, Chore};
 
-use crate::census::Census;
 use crate::failure::{Exit, Result};
 use crate::output::{count, list, note};
 use crate::target::Target;

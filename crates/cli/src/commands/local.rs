@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use rightlink_census::Fleet;
+use rightlink_census::fleet::was_answered;
 use rightlink_local::{LocalCluster, LocalError, Settings};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_wire::Address;
 
 use crate::failure::{Exit, Result};
-use crate::fleet::{Fleet, was_answered};
 use crate::founding::{self, Shape};
 use crate::output::{self, count, note};
 

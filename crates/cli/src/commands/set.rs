@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
+use rightlink_census::{Census, Group};
 use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::roster::ROSTER_GROUP;
 
-use crate::census::{Census, Group};
 use crate::failure::{Exit, Result};
 use crate::output::note;
 use crate::target::{self, Target};

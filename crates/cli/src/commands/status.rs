@@ -1,13 +1,12 @@
 //! `rightlink status`
 
 use indicatif::{HumanBytes, HumanCount};
+use rightlink_census::{Census, Presence, diagnosis};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{MachineStatus, ReplicaStatus};
 use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
 use serde_json::{Value, json};
 
-use crate::census::{Census, Presence};
-use crate::diagnosis;
 use crate::failure::Result;
 use crate::output::{self, count};
 use crate::target::Target;

@@ -1,11 +1,10 @@
 //! `rightlink vouch`
 
+use rightlink_census::{Census, Fleet};
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_wire::Address;
 
-use crate::census::Census;
 use crate::failure::{Exit, Result};
-use crate::fleet::Fleet;
 use crate::founding;
 use crate::output::note;
 use crate::target::{self, Target};

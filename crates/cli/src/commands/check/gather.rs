@@ -2,15 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use rightlink_census::fleet::for_each;
+use rightlink_census::{Census, Fleet};
 use rightlink_check::{Copies, Evidence, Page, Replica};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Stage;
 use rightlink_tree::{GroupId, Key, Level};
 
-use crate::census::Census;
-use crate::failure::Result;
-use crate::fleet::{Fleet, for_each, unexpected};
+use crate::failure::{Result, unexpected};
 
 pub struct Gathered {
     pub evidence: Evidence,

@@ -6,13 +6,12 @@ mod verdict;
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
 
+use rightlink_census::{Census, Fleet};
 use rightlink_protocol::admin::{AdminRequest, Chore};
 use rightlink_wire::Address;
 
 use self::verdict::Verdict;
-use crate::census::Census;
 use crate::failure::{Exit, Result};
-use crate::fleet::Fleet;
 use crate::output;
 use crate::target::Target;
 

@@ -5,6 +5,7 @@ mod view;
 
 use std::time::{Duration, Instant};
 
+use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Options};
 use rightlink_local::{LocalCluster, Settings, lease_ports};
 use tokio::signal::unix::{SignalKind, signal};
@@ -12,9 +13,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::scanners::Scanners;
 use self::view::View;
 use super::{local, status};
-use crate::census::Census;
 use crate::failure::{Exit, Result};
-use crate::fleet::Fleet;
 use crate::output::{Reader, count, note};
 use crate::target;
 

@@ -5,12 +5,12 @@ use std::io::{IsTerminal, stdout};
 use std::time::{Duration, Instant};
 
 use indicatif::HumanCount;
+use rightlink_census::Census;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::Counters;
 use rightlink_wire::Address;
 
 use super::scanners::Sample;
-use crate::census::Census;
 use crate::commands::status;
 use crate::failure::Result;
 use crate::output::{self, Reader, count};

@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use indicatif::HumanBytes;
+use rightlink_census::Census;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::roster::REPLICAS;
 
-use crate::census::Census;
 use crate::commands::status::total;
 use crate::output::{count, list};
 

@@ -8,17 +8,16 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use indicatif::HumanBytes;
+use rightlink_census::{Census, Fleet, Group, diagnosis};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::roster::Stage;
 use rightlink_wire::Address;
 
-use crate::census::{Census, Group};
 use crate::failure::{Exit, Failure, Result};
-use crate::fleet::Fleet;
+use crate::founding;
 use crate::output::{count, list, note};
 use crate::target::{self, Target};
-use crate::{diagnosis, founding};
 
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
 const EXPLAIN_AFTER: Duration = Duration::from_secs(5);
@@ -131,7 +130,7 @@ async fn watch(fleet: &Fleet, leaving: &BTreeSet<MachineId>, patience: Duration)
         ))
     };
     loop {
-        let census = Census::take(fleet).await.map_err(|failure| give_up(&failure.message))?;
+        let census = Census::take(fleet).await.map_err(|failure| give_up(&failure.to_string()))?;
         let left = Remainder::of(&census, leaving);
         if left == Remainder::default() {
             return Ok(());

@@ -11,7 +11,7 @@ use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
 
 pub use self::repairs::{activities, obstacle};
 use crate::census::{Census, Group, Presence};
-use crate::output::{count, list};
+use crate::words::{count, list};
 
 /// In microseconds. Machines answer at different moments, so smaller differences mean nothing.
 const CLOCK_TOLERANCE: u64 = 60_000_000;

@@ -10,8 +10,7 @@ use rightlink_protocol::roster::{GroupEntry, ROSTER_GROUP, Roster, Stage};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
-use crate::failure::Result;
-use crate::fleet::Fleet;
+use crate::fleet::{Fleet, NoRoster};
 
 const ELECTION: Duration = Duration::from_millis(200);
 
@@ -37,7 +36,7 @@ pub struct Group<'a> {
 
 impl Census {
     /// Asks every machine at once, so a frozen one costs one short wait.
-    pub async fn take(fleet: &Fleet) -> Result<Census> {
+    pub async fn take(fleet: &Fleet) -> Result<Census, NoRoster> {
         let census = Census::by(fleet, fleet.any_roster().await?).await;
         let newest = census.up().max_by_key(|status| status.roster_edition);
         if let Some(status) = newest.filter(|status| status.roster_edition > census.roster.edition)
@@ -50,7 +49,7 @@ impl Census {
     }
 
     /// An ordinary election is over before anyone could read of it.
-    pub async fn take_past_elections(fleet: &Fleet) -> Result<Census> {
+    pub async fn take_past_elections(fleet: &Fleet) -> Result<Census, NoRoster> {
         let census = Census::take(fleet).await?;
         if !census.groups().iter().any(Group::is_electing) {
             return Ok(census);

@@ -9,7 +9,7 @@ use rightlink_protocol::roster::{Delay, ROSTER_GROUP, Stage};
 
 use super::addresses;
 use crate::census::{Census, Group};
-use crate::output::{count, list};
+use crate::words::{count, list};
 
 /// One line for each thing that is under way or put off.
 pub fn activities(census: &Census) -> Vec<String> {

@@ -8,13 +8,24 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_wire::Address;
 
-use crate::failure::{Exit, Failure, Result};
-
 /// Each takes a socket.
 const AT_ONCE: usize = 512;
 const SEEDS_AT_ONCE: usize = 16;
 
-pub type Reply = std::result::Result<AdminReply, Error>;
+pub type Reply = Result<AdminReply, Error>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum NoRoster {
+    #[error("no machine's address was given.")]
+    NoAddress,
+    #[error(
+        "{0} is in no cluster yet. If it belongs to one, bring up the machines that it is to join. Only for a \
+         new cluster, run `rightlink init`."
+    )]
+    NoCluster(Address),
+    #[error(transparent)]
+    Unanswered(#[from] Error),
+}
 
 pub struct Fleet {
     /// The machines that the user named.
@@ -50,17 +61,15 @@ impl Fleet {
     }
 
     /// The first roster to arrive, which may not be the newest.
-    pub async fn any_roster(&self) -> Result<Roster> {
+    pub async fn any_roster(&self) -> Result<Roster, NoRoster> {
         let ask = async |seed| (seed, self.ask(seed, AdminRequest::Roster).await);
         let mut replies =
             stream::iter(self.seeds.iter().map(|seed| &**seed)).map(ask).buffer_unordered(SEEDS_AT_ONCE);
-        let mut failure = Exit::BadInput.because("no machine's address was given.");
+        let mut failure = NoRoster::NoAddress;
         while let Some((seed, reply)) = replies.next().await {
             failure = match reply {
                 Ok(AdminReply::Roster(roster)) => return Ok(*roster),
-                Ok(_) => Exit::Refused.because(format!(
- "{seed} is in no cluster yet. If it belongs to one, bring up the machines that it is to join. \
-                     Only for a new cluster, run `rightlink init`.")),
+                Ok(_) => NoRoster::NoCluster(seed.into()),
                 Err(error) => error.into(),
             };
         }
@@ -84,8 +93,4 @@ pub async fn for_each<T, F: Future>(
 /// Whether a machine answered at all, be it only to say no.
 pub fn was_answered(reply: &Reply) -> bool {
     matches!(reply, Ok(_) | Err(Error::Refused { kind: Some(_), .. }))
-}
-
-pub fn unexpected(address: &str) -> Failure {
-    Exit::Refused.because(format!("{address} gave an answer that does not fit. Is it another version?"))
 }

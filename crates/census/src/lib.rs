@@ -1,0 +1,12 @@
+//! The state of a whole cluster, as the commands and the console see it.
+//!
+//! A [`Fleet`] asks every machine, a [`Census`] puts their answers together, and [`diagnosis`] says what is
+//! wrong.
+
+mod census;
+pub mod diagnosis;
+pub mod fleet;
+pub mod words;
+
+pub use census::{Census, Group, Presence};
+pub use fleet::Fleet;

@@ -1,0 +1,29 @@
+//! Numbers and lists as a person would write them.
+
+use std::fmt::Display;
+
+/// "1 leaf", "12,000 leaves".
+pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
+    let number = number.try_into().unwrap_or(u64::MAX);
+    let noun = match noun {
+        _ if number == 1 => noun.into(),
+        "leaf" => "leaves".into(),
+        "copy" => "copies".into(),
+        _ => format!("{noun}s"),
+    };
+    format!("{} {noun}", indicatif::HumanCount(number))
+}
+
+/// "a, b and c", cut short if there are many.
+pub fn list(items: impl IntoIterator<Item = impl Display>) -> String {
+    const SHOWN: usize = 8;
+    let mut items: Vec<_> = items.into_iter().map(|item| item.to_string()).collect();
+    if items.len() > SHOWN + 1 {
+        let more = items.split_off(SHOWN).len();
+        items.push(format!("{more} more"));
+    }
+    match items.split_last() {
+        Some((last, rest)) if !rest.is_empty() => format!("{} and {last}", rest.join(", ")),
+        _ => items.concat(),
+    }
+}
