@@ -368,5 +368,6 @@ had the fences, versions and groups of the old two. Found by simulator seed 8159
 - **Cause.** A machine dropped its replica of a group and was seated there again a moment later, with an empty one. The operator then vouched for
   the machine's disk, truthfully, and that proved the empty replica too, with no report from anyone. We take it that a member which had missed the
   removal was then elected with its vote; we confirmed only that the group was among those dropped and vouched for.
-- **Fix.** `vouch` passes over the groups that the machine has dropped since it started. One that was dropped before a restart cannot be told from
-  a wiped disk, and `status` shows it as having lost data.
+- **Fix.** At first `vouch` passed over the groups that the machine had dropped since it started, which left the hole open after a restart. Now it
+  passes over every replica that knows that it has lost data. Those need `vouch --accept-loss GROUPS`, which `status` offers only for groups that
+  cannot recover otherwise. `rule9-majority-forgot` shows that the plain word no longer revives one.

@@ -36,8 +36,11 @@ pub enum AdminRequest {
     },
     /// Suspends one kind of background work on this machine for so long. Zero resumes it.
     Hold(Chore, Duration),
-    /// The operator's word that this machine's disk has forgotten nothing, for its unproven groups.
+    /// The operator's word that this machine's disk has forgotten nothing, for its unproven groups. It does not
+    /// cover a replica that knows better.
     Vouch,
+    /// The operator's decision that this machine's replicas of these groups go on with whatever they still have.
+    AcceptLoss(Vec<GroupId>),
     /// Begins to move everything off a machine. The roster removes it when that is done.
     Drain(MachineId),
     CancelDrain(MachineId),

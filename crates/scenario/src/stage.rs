@@ -91,6 +91,11 @@ impl Stage {
                 let machines = self.cast.machines(&mut line, &mut self.world)?;
                 machines.into_iter().for_each(|id| self.world.tell(id, &AdminRequest::Vouch));
             }
+            "accept-loss" => {
+                let machines = self.cast.machines(&mut line, &mut self.world)?;
+                let word = AdminRequest::AcceptLoss(self.world.roster().groups.keys().copied().collect());
+                machines.into_iter().for_each(|id| self.world.tell(id, &word));
+            }
             "settle" => self.settle()?,
             "check" => seen = Some(self.check()?),
             verb => {

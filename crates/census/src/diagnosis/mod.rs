@@ -76,7 +76,7 @@ fn stranded_keys(group: &Group) -> String {
 
 /// An operator is asked only where waiting cannot help, and is told if the price is data.
 fn vouching(census: &Census, stopped: &[&Group]) -> Vec<String> {
-    let (mut intact, mut lossy) = (BTreeSet::new(), BTreeSet::new());
+    let (mut intact, mut lossy, mut lost) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
     for group in stopped.iter().filter(|group| group.sound_members() < group.majority()) {
         let stuck = |forgetful| -> Vec<MachineId> {
             let is_stuck = |proof: &ProofStatus| needs_operator(census, proof) == Some(forgetful);
@@ -89,19 +89,22 @@ fn vouching(census: &Census, stopped: &[&Group]) -> Vec<String> {
             intact.extend(trusty);
         } else if trusty.len() + forgetful.len() >= lacking {
             lossy.extend(trusty.into_iter().chain(forgetful));
+            lost.push(group.id.to_string());
         }
     }
-    let advise = |machines: BTreeSet<MachineId>, advice: &str| {
+    let advise = |machines: BTreeSet<MachineId>, flags: &str, advice: &str| {
         let names: Vec<_> = machines.into_iter().map(|machine| census.address(machine)).collect();
-        (!names.is_empty()).then(|| format!("{advice}: `rightlink vouch {}`", names.join(" ")))
+        (!names.is_empty()).then(|| format!("{advice}: `rightlink vouch {flags}{}`", names.join(" ")))
     };
     let intact = advise(
         intact,
+        "",
         "Some machines cannot prove that their disks forgot nothing while others are away. If those will not \
          return, and these disks were not wiped or restored, give your word",
     );
     let lossy = advise(
         lossy,
+        &format!("--accept-loss {} ", lost.join(",")),
         "Too many disks of one group have lost data, so acknowledged writes may be gone. If no better disk \
          can be brought back, accept the loss and serve what is left",
     );
@@ -252,7 +255,10 @@ mod tests {
     #[test]
     fn vouching_for_a_forgetful_disk_comes_with_a_warning() {
         let text = diagnose([PROVEN, awaiting_third(true), None], false);
-        assert!(text.contains("accept the loss") && text.contains("`rightlink vouch m2:1`"), "{text}");
+        assert!(
+            text.contains("accept the loss") && text.contains("`rightlink vouch --accept-loss 1 m2:1`"),
+            "{text}"
+        );
     }
 
     #[test]

@@ -2,6 +2,7 @@
 
 use rightlink_census::{Census, Fleet};
 use rightlink_protocol::admin::AdminRequest;
+use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
 use crate::failure::{Exit, Result};
@@ -14,6 +15,9 @@ pub struct Args {
     /// The machines, as `rightlink status` names them
     #[arg(required = true, value_name = "ADDR", value_parser = target::address)]
     machines: Vec<Address>,
+    /// Let these groups serve what is left to them, although acknowledged writes may be gone
+    #[arg(long, value_name = "GROUP,...", value_delimiter = ',')]
+    accept_loss: Vec<u32>,
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
@@ -22,8 +26,12 @@ pub async fn run(target: &Target, args: Args) -> Result {
     for address in fleet.seeds() {
         fleet.ask(address, AdminRequest::Status).await?;
     }
+    let word = match &args.accept_loss[..] {
+        [] => AdminRequest::Vouch,
+        groups => AdminRequest::AcceptLoss(groups.iter().copied().map(GroupId).collect()),
+    };
     for (done, address) in fleet.seeds().iter().enumerate() {
-        let outcome = fleet.ask(address, AdminRequest::Vouch).await;
+        let outcome = fleet.ask(address, word.clone()).await;
         outcome.map_err(|error| match done {
             0 => error.into(),
             _ => Exit::Unknown.because(format!("{}. Run the same command again.", error.reason())),

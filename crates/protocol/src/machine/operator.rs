@@ -85,6 +85,10 @@ impl Machine {
                 self.replicas.vouch();
                 AdminReply::Done.into()
             }
+            Ok(AdminRequest::AcceptLoss(groups)) => {
+                self.replicas.accept_loss(&groups);
+                AdminReply::Done.into()
+            }
             Ok(AdminRequest::Move(wish)) => match self.obstacle_to(&wish) {
                 Some(obstacle) => invalid(obstacle),
                 None => return self.search(Owner::Client(client, id), Ask::Move(wish)),

@@ -133,10 +133,15 @@ impl Replicas {
     }
 
     /// The operator speaks for the disk. A replica that was dropped and made again has forgotten its promises
-    /// all the same, and a member that missed its removal may still count it as a voter.
+    /// on a perfect disk, and a member that missed its removal may still count it as a voter. It cannot be told
+    /// from one that was wiped, so neither is covered.
     pub fn vouch(&mut self) {
-        let kept = self.by_group.iter_mut().filter(|(group, _)| !self.dropped.contains(group));
-        kept.for_each(|(_, replica)| replica.vouch());
+        self.iter_mut().filter(|replica| !replica.is_forgetful()).for_each(Replica::vouch);
+    }
+
+    pub fn accept_loss(&mut self, groups: &[GroupId]) {
+        let named = self.by_group.iter_mut().filter(|(group, _)| groups.contains(group));
+        named.for_each(|(_, replica)| replica.vouch());
     }
 
     pub fn handle_pulse(&mut self, from: MachineId, standings: Vec<Standing>, env: &mut Env) {

@@ -276,6 +276,10 @@ impl Replica {
     }
 
     /// The operator's word stands in for that of members who cannot give theirs.
+    pub fn is_forgetful(&self) -> bool {
+        self.proof.is_forgetful()
+    }
+
     pub fn vouch(&mut self) {
         self.proof.vouch();
     }
