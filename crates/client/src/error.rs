@@ -26,6 +26,7 @@ fn advice(kind: Option<FailureKind>) -> &'static str {
         Some(FailureKind::Unavailable) => "Ranges in other groups are not affected. See `rightlink status`.",
         Some(FailureKind::Overloaded) => "Send less at once, or add machines.",
         Some(FailureKind::DiskFull) => "Reads still work. Free some space, or add machines.",
+        Some(FailureKind::Denied) => "Use a certificate that allows this. See `rightlink cert`.",
         Some(_) => "Try again, and see `rightlink status` if this lasts.",
         None => "Check the addresses, and that the machines are running.",
     }

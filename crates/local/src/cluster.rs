@@ -192,6 +192,9 @@ impl LocalCluster {
             command.args(words).arg(&self.binary);
         }
         command.arg("node").arg("--dir").arg(self.data_dir(node)).args(["--listen", &self.address(node)]);
+        if node < self.hosts.len() {
+            command.arg("--insecure");
+        }
         if !sponsors.is_empty() {
             command.args(["--join", &sponsors.join(",")]);
         }

@@ -18,6 +18,13 @@ pub enum ServerError {
     )]
     NeedsAdvertise(String),
 
+    #[error(
+        "{0} can be reached from other machines, and without TLS whoever reaches it may read, change or erase \
+         everything. Nothing was changed. Add --tls DIR (see `rightlink cert`), or --insecure if you trust \
+         the whole network."
+    )]
+    Exposed(String),
+
     #[error("{0} is already in use. Nothing was changed. Stop what listens there, or choose another port.")]
     PortInUse(String),
 

@@ -32,6 +32,8 @@ pub struct Options {
     /// Empty if the machine shares its fate with no other.
     pub zone: String,
     pub cache_mb: usize,
+    /// Allows it to listen beyond loopback without TLS.
+    pub insecure: bool,
 }
 
 impl Options {
@@ -64,6 +66,9 @@ impl Server {
     /// With no `io_threads`, the thread that calls [`Server::serve`] serves the clients' sockets too.
     pub fn open(options: Options, io_threads: usize) -> Result<Server, ServerError> {
         let (listen, address) = own_addresses(&options)?;
+        if !listen.ip().to_canonical().is_loopback() && !options.insecure {
+            return Err(ServerError::Exposed(options.listen));
+        }
         options.join.iter().try_for_each(|seed| address::check("--join", seed))?;
         let seeds: Vec<_> =
             options.join.iter().map(|s| Address::from(&**s)).filter(|s| *s != address).collect();

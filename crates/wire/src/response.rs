@@ -72,8 +72,8 @@ pub struct Failure {
     pub range: Option<Fences>,
 }
 
-/// Each kind speaks only of the one attempt that it answers. All but the last two promise that this attempt
-/// changed nothing and never will.
+/// Each kind speaks only of the one attempt that it answers. All but `Forgotten` and `Unknown` promise that
+/// this attempt changed nothing and never will.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FailureKind {
     /// The request is malformed or too large. Sending it again will not help.
@@ -90,6 +90,8 @@ pub enum FailureKind {
     Forgotten,
     /// The write may have been applied, or may yet be. Sending it again with the same id is safe.
     Unknown,
+    /// The caller's role does not allow the request, or its identity is revoked.
+    Denied,
 }
 
 impl Outcome {

@@ -64,8 +64,16 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         version: Version(version),
         group: GroupId(group),
     });
-    let kind =
-        prop::sample::select(vec![Invalid, Unavailable, Busy, Overloaded, DiskFull, Forgotten, Unknown]);
+    let kind = prop::sample::select(vec![
+        Invalid,
+        Unavailable,
+        Busy,
+        Overloaded,
+        DiskFull,
+        Forgotten,
+        Unknown,
+        Denied,
+    ]);
     prop_oneof![
         Just(Outcome::Written),
         option::of(bytes()).prop_map(|cursor| Outcome::Cleared { cursor }),

@@ -26,11 +26,14 @@ pub struct Args {
     /// Memory for leaves, in MiB. The data may be many times larger
     #[arg(long, value_name = "M", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     cache_mb: u32,
+    /// Listen beyond loopback without TLS. Whoever can reach the port may then do anything
+    #[arg(long)]
+    insecure: bool,
 }
 
-pub fn run(Args { dir, listen, advertise, join, zone, cache_mb }: Args) -> Result {
+pub fn run(Args { dir, listen, advertise, join, zone, cache_mb, insecure }: Args) -> Result {
     let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
-    let options = Options { dir, listen, advertise, join, zone, cache_mb };
+    let options = Options { dir, listen, advertise, join, zone, cache_mb, insecure };
     if !options.is_small() {
         crate::memory::keep_warm(cache_mb << 20);
     }

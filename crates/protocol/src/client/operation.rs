@@ -135,7 +135,7 @@ impl<T> Operation<T> {
         // Another machine would only forward the request to the same overloaded leader.
         setbacks.rotate_from = (failure.kind != Overloaded).then_some(attempt.peer);
         match failure.kind {
-            Invalid | DiskFull | Forgotten => (setbacks.hopeless, pause) = (true, Duration::ZERO),
+            Invalid | DiskFull | Forgotten | Denied => (setbacks.hopeless, pause) = (true, Duration::ZERO),
             Overloaded => {
                 pause = backoff(OVERLOAD_PAUSE.0, OVERLOAD_PAUSE.1, setbacks.overloads, rng);
                 setbacks.overloads += 1;

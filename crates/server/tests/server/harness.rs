@@ -31,7 +31,15 @@ pub fn free_address() -> String {
 
 pub fn options(dir: &Path) -> Options {
     let (dir, listen) = (dir.to_owned(), free_address());
-    Options { dir, listen, advertise: None, join: Vec::new(), zone: String::new(), cache_mb: 8 }
+    Options {
+        dir,
+        listen,
+        advertise: None,
+        join: Vec::new(),
+        zone: String::new(),
+        cache_mb: 8,
+        insecure: false,
+    }
 }
 
 pub fn joining(dir: &Path, seed: &str) -> Options {

@@ -51,6 +51,16 @@ fn addresses_that_cannot_work_are_rejected() {
 }
 
 #[test]
+fn beyond_loopback_it_listens_without_tls_only_if_told_to() {
+    let parent = tempdir().unwrap();
+    let good = options(&parent.path().join("new"));
+    let (listen, advertise) = (good.listen.replace("127.0.0.1", "0.0.0.0"), Some(good.listen.clone()));
+    let exposed = Options { listen, advertise, ..good };
+    assert!(matches!(rejection(exposed.clone()), ServerError::Exposed(_)));
+    rightlink_server::Server::open(Options { insecure: true, ..exposed }, 0).unwrap();
+}
+
+#[test]
 fn a_directory_is_locked_while_a_node_runs_in_it() {
     let dir = tempdir().unwrap();
     let first = Node::start(options(dir.path()));

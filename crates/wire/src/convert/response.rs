@@ -87,6 +87,7 @@ fn kind_to_proto(kind: FailureKind) -> Kind {
         FailureKind::DiskFull => Kind::DiskFull,
         FailureKind::Forgotten => Kind::Forgotten,
         FailureKind::Unknown => Kind::Unknown,
+        FailureKind::Denied => Kind::Denied,
     }
 }
 
@@ -99,6 +100,7 @@ fn kind_from_proto(kind: Kind) -> FailureKind {
         Kind::DiskFull => FailureKind::DiskFull,
         Kind::Forgotten => FailureKind::Forgotten,
         Kind::Unknown => FailureKind::Unknown,
+        Kind::Denied => FailureKind::Denied,
     }
 }
 
