@@ -54,8 +54,8 @@ fn addresses_that_cannot_work_are_rejected() {
 fn beyond_loopback_it_listens_without_tls_only_if_told_to() {
     let parent = tempdir().unwrap();
     let good = options(&parent.path().join("new"));
-    let (listen, advertise) = (good.listen.replace("127.0.0.1", "0.0.0.0"), Some(good.listen.clone()));
-    let exposed = Options { listen, advertise, ..good };
+    let anywhere = TcpListener::bind("0.0.0.0:0").unwrap().local_addr().unwrap();
+    let exposed = Options { listen: anywhere.to_string(), advertise: Some(good.listen.clone()), ..good };
     assert!(matches!(rejection(exposed.clone()), ServerError::Exposed(_)));
     rightlink_server::Server::open(Options { insecure: true, ..exposed }, 0).unwrap();
 }
