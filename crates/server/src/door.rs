@@ -19,6 +19,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 use crate::mailbox::{EventLoop, Mailbox, Worker};
 use crate::notice::{Caller, Notice};
 use crate::stream::{Input, Stream};
+use crate::web::{self, Web};
 
 const LISTENER: Token = Token(0);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
@@ -46,6 +47,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 pub struct Rooms {
     pub clients: Vec<Mailbox<Stream>>,
     pub driver: Mailbox<Notice>,
+    pub web: Option<Web>,
 }
 
 pub struct Door {
@@ -131,6 +133,17 @@ impl Door {
 
     fn listen_to(&mut self, token: Token) {
         let Some((stream, _)) = self.strangers.get_mut(&token) else { return };
+        if let Some(web) = &self.rooms.web
+            && stream.peek().is_some_and(web::is_web)
+        {
+            let Some((mut stream, _)) = self.strangers.remove(&token) else { return };
+            if !self.files.has_room_for_client(stream.socket()) {
+                self.files.warn_once();
+            } else if stream.unwatch(&self.registry).is_ok() {
+                web.serve(stream.into_socket());
+            }
+            return;
+        }
         let Some(greeting) = read_hello(stream).transpose() else { return };
         let Some((mut stream, _)) = self.strangers.remove(&token) else { return };
         match greeting {

@@ -32,7 +32,9 @@ mod process;
 mod server;
 mod stream;
 mod waiting;
+mod web;
 
 pub use error::ServerError;
 pub use process::run;
 pub use server::{Options, Server, Stopper};
+pub use web::Web;

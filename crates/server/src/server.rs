@@ -18,7 +18,7 @@ use crate::join::{self, Joiner};
 use crate::mailbox::{EventLoop, Mailbox, Worker};
 use crate::notice::Notice;
 use crate::waiting::Waiting;
-use crate::{ServerError, address};
+use crate::{ServerError, Web, address};
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -34,6 +34,8 @@ pub struct Options {
     pub cache_mb: usize,
     /// Allows it to listen beyond loopback without TLS.
     pub insecure: bool,
+    /// Without it, the port serves only the native protocol.
+    pub web: Option<Web>,
 }
 
 impl Options {
@@ -156,7 +158,7 @@ fn start_threads(
     let events = EventLoop::new()?;
     let notices = events.mailbox();
     let clients = Clients::new(io_threads.min(MAX_ROOMS), &events)?;
-    let rooms = Rooms { clients: clients.entrances(), driver: notices.clone() };
+    let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web: options.web };
     let door = Door::open(listener, cluster.clone(), rooms)?;
     let cache_bytes = options.cache_mb.saturating_mul(1 << 20);
     Ok((Host { me, cache_bytes, cluster, events, notices, clients, directory }, door))

@@ -53,6 +53,18 @@ impl Stream {
         &self.socket
     }
 
+    /// For a connection that turns out not to speak in frames.
+    pub fn into_socket(self) -> TcpStream {
+        self.socket
+    }
+
+    /// The first byte to arrive, which stays in the socket. Of use only until a frame has been taken.
+    pub fn peek(&self) -> Option<u8> {
+        let mut first = [0];
+        let has_come = self.readable && self.input.is_empty() && self.socket.peek(&mut first).ok() == Some(1);
+        has_come.then_some(first[0])
+    }
+
     pub fn watch(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
     }

@@ -2,7 +2,8 @@
 
 use std::path::PathBuf;
 
-use rightlink_server::Options;
+use rightlink_gateway::Gateway;
+use rightlink_server::{Options, Web};
 
 use crate::failure::{Exit, Result};
 
@@ -33,10 +34,19 @@ pub struct Args {
 
 pub fn run(Args { dir, listen, advertise, join, zone, cache_mb, insecure }: Args) -> Result {
     let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
-    let options = Options { dir, listen, advertise, join, zone, cache_mb, insecure };
+    let mut options = Options { dir, listen, advertise, join, zone, cache_mb, insecure, web: None };
+    options.web = Some(gateway(&options));
     if !options.is_small() {
         crate::memory::keep_warm(cache_mb << 20);
     }
     rightlink_server::run(options)
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
+}
+
+fn gateway(options: &Options) -> Web {
+    let address = options.advertise.as_ref().unwrap_or(&options.listen).clone();
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    let threads = if options.is_small() { 1 } else { cores.div_ceil(2) };
+    let gateway = Gateway::new(rightlink_gateway::Options { address, threads });
+    Web::new(move |socket| gateway.serve(socket))
 }

@@ -35,8 +35,8 @@ fn to_json(census: &Census) -> Value {
         json!({
             "address": census.address(machine),
             "up": presence.status().is_some(),
-            "http": null,
-            "grpc": null,
+            "http": census.address(machine),
+            "grpc": census.address(machine),
             "records": sum(|replica| replica.records),
             "bytes": sum(|replica| replica.bytes),
             "zone": census.roster.machines[&machine].zone,

@@ -23,7 +23,7 @@ impl End {
         let address = listener.local_addr().unwrap().to_string().into();
         let events = EventLoop::new().unwrap();
         let notices = events.mailbox();
-        let rooms = Rooms { clients: Vec::new(), driver: notices.clone() };
+        let rooms = Rooms { clients: Vec::new(), driver: notices.clone(), web: None };
         let _door = Door::open(listener, Arc::default(), rooms).unwrap();
         let me = Me { cluster: ClusterId(1), machine: MachineId(id), address };
         let peers = Peers::new(Instant::now(), me, events.registry().unwrap(), notices.clone());

@@ -39,6 +39,7 @@ pub fn options(dir: &Path) -> Options {
         zone: String::new(),
         cache_mb: 8,
         insecure: false,
+        web: None,
     }
 }
 

@@ -1,0 +1,70 @@
+//! Starting the gateway, when its first connection comes.
+
+use std::error::Error;
+use std::net::TcpStream;
+use std::sync::Mutex;
+
+use axum::Router;
+use rightlink_client::Client;
+use tokio::runtime::{Builder, Runtime};
+
+use crate::{connection, grpc, http};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The address by which the cluster knows this machine.
+    pub address: String,
+    pub threads: usize,
+}
+
+pub struct Gateway {
+    options: Options,
+    running: Mutex<Option<Running>>,
+}
+
+struct Running {
+    runtime: Runtime,
+    router: Router,
+}
+
+/// What both halves of the router work with.
+#[derive(Clone)]
+pub(crate) struct Store {
+    pub client: Client,
+    /// This machine's.
+    pub address: String,
+}
+
+impl Gateway {
+    pub fn new(options: Options) -> Gateway {
+        Gateway { options, running: Mutex::new(None) }
+    }
+
+    /// Takes over a non-blocking socket from which nothing has been read, and returns without waiting for it.
+    pub fn serve(&self, socket: TcpStream) {
+        let mut running = self.running.lock().expect("a panic stops the process");
+        if running.is_none() {
+            let warn = |error: &_| tracing::warn!("cannot start serving gRPC and HTTP: {error}");
+            *running = Running::start(&self.options).inspect_err(warn).ok();
+        }
+        if let Some(Running { runtime, router }) = &*running {
+            runtime.spawn(connection::serve(socket, router.clone()));
+        }
+    }
+}
+
+impl Running {
+    fn start(options: &Options) -> Result<Running, Box<dyn Error>> {
+        let Options { address, threads } = options.clone();
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("gateway")
+            .enable_all()
+            .build()?;
+        // Given one address, a client dials nobody until its first call. So this does not wait on the door.
+        let client = runtime.block_on(Client::connect(&[&address], Default::default()))?;
+        let store = Store { client, address };
+        let router = runtime.block_on(async { grpc::routes(&store).merge(http::routes(&store)) });
+        Ok(Running { runtime, router })
+    }
+}

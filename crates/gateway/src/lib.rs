@@ -1,0 +1,17 @@
+//! Serves gRPC and HTTP on a machine's one port.
+//!
+//! ```text
+//!        web connections  ┌────────────────────┐                    native protocol
+//! door ─────────────────► │ router: grpc, http │ ──► Rust client ─────────────────► any machine
+//!                         └────────────────────┘
+//! ```
+//!
+//! To the store the gateway is only another client, so it can break none of the store's promises. It has no
+//! threads until its first connection comes: a machine that nobody calls in this way pays nothing for it.
+
+mod connection;
+mod gateway;
+mod grpc;
+mod http;
+
+pub use gateway::{Gateway, Options};
