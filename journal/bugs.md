@@ -371,3 +371,13 @@ had the fences, versions and groups of the old two. Found by simulator seed 8159
 - **Fix.** At first `vouch` passed over the groups that the machine had dropped since it started, which left the hole open after a restart. Now it
   passes over every replica that knows that it has lost data. Those need `vouch --accept-loss GROUPS`, which `status` offers only for groups that
   cannot recover otherwise. `rule9-majority-forgot` shows that the plain word no longer revives one.
+
+## A survey missed a leaf that was between two live groups
+
+- **Symptom.** For up to two seconds a healthy leaf was refused in the name of a dead group that it had left.
+- **Found by** simulator seed 42977, at `60f5a58`.
+- **Cause.** The receiver answered the survey 60 ms before it took the leaf over, and the giver had already let go. That nobody held it was
+  then remembered until the next survey, which can be a minute later.
+- **Fix.** An answer counts the group's handoffs, and a receiver is asked again until it has taken all that was given to it
+  (`rule5-survey-misses-a-move`). Thinking about stale answers showed a second way to the same refusal: the group that the survey named
+  passes the leaf on, and dies. That now sets off a new survey (`rule5-surveyed-group-dies`). Both scripts fail without their fix.

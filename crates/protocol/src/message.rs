@@ -1,6 +1,6 @@
 //! Everything that machines say to each other.
 
-use rightlink_tree::{Fact, Fences, GroupId, Level};
+use rightlink_tree::{Fact, GroupId};
 use rightlink_wire::{Op, Outcome, Stamp, Write};
 use serde::{Deserialize, Serialize};
 
@@ -10,7 +10,7 @@ use crate::ops::handoff::HandoffMessage;
 use crate::query::{Answer, Ask, Outlook, Ticket};
 use crate::replica::{ReplicaMessage, Standing};
 use crate::roster::{Amendment, Roster};
-use crate::routing::RelayMessage;
+use crate::routing::{Holdings, RelayMessage};
 use crate::{MachineId, Start};
 
 /// What one machine sends another at one time. It may be lost or overtaken, and see [`Envelope::may_repeat`].
@@ -52,7 +52,7 @@ pub(crate) enum Message {
     WhoLeads(GroupId),
     Outlook(GroupId, Outlook),
     Survey(GroupId),
-    Extents(GroupId, Vec<(Level, Fences)>),
+    Holdings(GroupId, Holdings),
     Relay(RelayMessage),
     Gossip(Gossip),
     WantRoster {
@@ -96,7 +96,7 @@ impl Message {
             }
             Message::Replica(_, ReplicaMessage::Snapshot(_) | ReplicaMessage::Mend(_))
             | Message::Handoff { message: HandoffMessage::Parcel(_), .. }
-            | Message::Extents(..)
+            | Message::Holdings(..)
             | Message::Amendment(_)
             | Message::Roster(_) => BULKY,
             _ => 0,

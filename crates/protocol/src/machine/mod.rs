@@ -30,7 +30,7 @@ use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::Recovery;
 use crate::query::{Answer, Ask, Asker, Outlook, Query};
 use crate::roster::Roster;
-use crate::routing::{Copies, Guide, Owner, RelayMessage, Relays, Searches, Survey};
+use crate::routing::{Copies, Guide, Holdings, Owner, RelayMessage, Relays, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, Recovered};
 use crate::{ClientId, Index, Limits, MachineId, Moments, Start, Term, Time};
 
@@ -221,11 +221,11 @@ impl Machine {
             Message::Outlook(group, outlook) => {
                 env.whereabouts.hear(group, from, outlook, env.now, &env.roster)
             }
-            Message::Survey(group) => match self.replicas.current_nodes(group, env) {
-                Ok(nodes) => env.send(from, Message::Extents(group, nodes.extents().collect())),
+            Message::Survey(group) => match self.replicas.current_state(group, env) {
+                Ok(state) => env.send(from, Message::Holdings(group, Holdings::of(state))),
                 Err(outlook) => env.send(from, Message::Outlook(group, outlook)),
             },
-            Message::Extents(group, extents) => self.survey.handle_extents(group, extents),
+            Message::Holdings(group, holdings) => self.survey.handle_holdings(group, holdings, &env.roster),
             Message::Relay(_) if env.is_held(Chore::Relays) => {}
             Message::Relay(message) => self.handle_relay(from, message),
             Message::Gossip(gossip) => {
@@ -251,8 +251,8 @@ impl Machine {
             }
             RelayMessage::Compare(parts) => Relays::handle_compare(from, parts, &self.copies, env),
             RelayMessage::Subscribe { group, fences, digest } => {
-                match self.replicas.current_nodes(group, env) {
-                    Ok(nodes) => self.relays.handle_subscribe(from, &fences, digest, nodes, env),
+                match self.replicas.current_state(group, env) {
+                    Ok(state) => self.relays.handle_subscribe(from, &fences, digest, &state.nodes, env),
                     Err(outlook) => env.send(from, Message::Outlook(group, outlook)),
                 }
             }

@@ -14,7 +14,7 @@ use crate::persist::recovery::RecoveredReplica;
 use crate::query::Outlook;
 use crate::replica::{Replica, Standing};
 use crate::roster::{FIRST_EDITION, ROSTER_GROUP, Roster};
-use crate::state::Nodes;
+use crate::state::GroupState;
 use crate::storage::DiskRequest;
 use crate::{MachineId, Moment};
 
@@ -79,10 +79,10 @@ impl Replicas {
         self.get(group).map_or(Outlook::NoMajority, |replica| replica.outlook(env))
     }
 
-    /// The group's nodes, if this machine leads it and has applied all that came before its term.
-    pub fn current_nodes(&self, group: GroupId, env: &Env) -> Result<&Nodes, Outlook> {
+    /// The group's state, if this machine leads it and has applied all that came before its term.
+    pub fn current_state(&self, group: GroupId, env: &Env) -> Result<&GroupState, Outlook> {
         match (self.outlook(group, env), self.get(group).map(Replica::core)) {
-            (Outlook::Leading, Some(core)) if core.is_current() => Ok(&core.state.nodes),
+            (Outlook::Leading, Some(core)) if core.is_current() => Ok(&core.state),
             (outlook, _) => Err(outlook),
         }
     }

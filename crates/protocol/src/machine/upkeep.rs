@@ -38,7 +38,7 @@ impl Upkeep {
     }
 
     pub fn name_edition(to: MachineId, start: Start, replicas: &Replicas, env: &mut Env) {
-        match replicas.current_nodes(ROSTER_GROUP, env) {
+        match replicas.current_state(ROSTER_GROUP, env) {
             Ok(_) => env.send(to, Message::Edition(start, env.roster.edition)),
             Err(outlook) => env.send(to, Message::Outlook(ROSTER_GROUP, outlook)),
         }

@@ -13,5 +13,5 @@ pub use copies::Copies;
 pub use relay::{RelayMessage, Relays};
 pub use search::Guide;
 pub use searches::{Finished, Owner, Searches};
-pub use survey::Survey;
+pub use survey::{Holdings, Survey};
 pub use whereabouts::{Target, Whereabouts};

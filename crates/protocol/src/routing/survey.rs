@@ -3,17 +3,23 @@
 //!
 //! One survey serves every search, and what it does not find is kept too. So clients that hammer a dead
 //! range are refused from memory, and cannot starve a healthy one.
+//!
+//! Groups answer at different times, so a run that is moving may be in no answer: its receiver did not have it
+//! yet, and its giver no longer did. Each answer therefore counts the group's handoffs, and a receiver is asked
+//! again until it has taken all that the others say they gave it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::{Fact, FactMap, Fences, GroupId, Level, Point, Version};
+use serde::{Deserialize, Serialize};
 
 use super::Target;
 use crate::Time;
 use crate::env::Env;
 use crate::message::Message;
-use crate::roster::ROSTER_GROUP;
+use crate::roster::{ROSTER_GROUP, Roster};
+use crate::state::{GroupState, HandoffNumber, Tally};
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// Searches wait this long for groups that have not answered. Late answers are still taken.
@@ -22,6 +28,19 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// repeated while it is in use, at ever longer intervals.
 const FIRST_LIFE: Duration = Duration::from_secs(2);
 const LONGEST_LIFE: Duration = Duration::from_secs(60);
+
+/// One group's answer.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holdings {
+    extents: Vec<(Level, Fences)>,
+    tally: Tally,
+}
+
+impl Holdings {
+    pub fn of(state: &GroupState) -> Holdings {
+        Holdings { extents: state.nodes.extents().collect(), tally: state.ledger.handoffs.tally().clone() }
+    }
+}
 
 pub enum Finding {
     Pending,
@@ -37,6 +56,10 @@ pub struct Survey {
     /// Versions here count the answers, so the latest wins.
     findings: BTreeMap<Level, FactMap>,
     answers: u64,
+    /// For each receiver and giver, the handoffs that the giver has reported, and that the receiver has.
+    given: BTreeMap<GroupId, BTreeMap<GroupId, HandoffNumber>>,
+    taken: BTreeMap<GroupId, BTreeMap<GroupId, HandoffNumber>>,
+    /// With those whose answer is known to be out of date.
     unanswered: BTreeSet<GroupId>,
     asked_at: Option<Time>,
     wait_until: Time,
@@ -46,18 +69,19 @@ pub struct Survey {
 
 impl Survey {
     pub fn find(&mut self, cause: Option<GroupId>, level: Level, point: Point<'_>, env: &mut Env) -> Finding {
-        if self.causes.insert(cause) {
+        let found = self.findings.get(&level).and_then(|findings| findings.covering(point)).cloned();
+        // A holder that has died may have passed the key on since it answered.
+        let dead_holder =
+            found.as_ref().map(|fact| fact.group).filter(|&at| env.leader_of(at) == Target::Down);
+        if self.causes.insert(cause) | dead_holder.is_some_and(|group| self.causes.insert(Some(group))) {
             (self.life, self.wait_until) = (FIRST_LIFE, env.now + PATIENCE);
             self.begin(env);
         } else if env.now >= self.stale_at {
             self.life = (self.life * 2).min(LONGEST_LIFE);
             self.begin(env);
         }
-        let found = self.findings.get(&level).and_then(|findings| findings.covering(point));
         match found.filter(|fact| !self.unanswered.contains(&fact.group) || env.now >= self.wait_until) {
-            Some(fact) if env.leader_of(fact.group) != Target::Down => {
-                Finding::HeldBy(Fact { version: Version(0), ..fact.clone() })
-            }
+            Some(fact) if dead_holder.is_none() => Finding::HeldBy(Fact { version: Version(0), ..fact }),
             _ if env.now < self.wait_until && self.awaits_any(env) => Finding::Pending,
             _ => Finding::Nobody,
         }
@@ -66,6 +90,7 @@ impl Survey {
     fn begin(&mut self, env: &mut Env) {
         env.counters.surveys += 1;
         self.unanswered = env.roster.groups.keys().copied().filter(|&group| group != ROSTER_GROUP).collect();
+        (self.given, self.taken) = Default::default();
         (self.stale_at, self.asked_at) = (env.now + self.life, None);
         self.tick(env);
     }
@@ -79,12 +104,12 @@ impl Survey {
         self.unanswered.iter().copied().find(|&group| env.leader_of(group) == Target::Down)
     }
 
-    pub fn handle_extents(&mut self, group: GroupId, extents: Vec<(Level, Fences)>) {
+    pub fn handle_holdings(&mut self, group: GroupId, holdings: Holdings, roster: &Roster) {
         if self.unanswered.remove(&group) {
             // If it dies again, that is a new cause.
             self.causes.remove(&Some(group));
             self.answers += 1;
-            for (level, fences) in extents {
+            for (level, fences) in holdings.extents {
                 self.findings.entry(level).or_default().merge(&Fact {
                     level,
                     fences,
@@ -92,7 +117,33 @@ impl Survey {
                     group,
                 });
             }
+            self.reconcile(group, holdings.tally, roster);
         }
+    }
+
+    /// Asks again whoever may since have got a run that no answer shows.
+    fn reconcile(&mut self, group: GroupId, tally: Tally, roster: &Roster) {
+        self.taken.insert(group, tally.taken);
+        for (receiver, number) in tally.given {
+            if roster.has_removed_group(receiver) {
+                // The giver is about to take back what never arrived.
+                self.unanswered.insert(group);
+            } else {
+                self.given.entry(receiver).or_default().insert(group, number);
+                self.unanswered.extend((!self.has_taken(receiver, group, number)).then_some(receiver));
+            }
+        }
+        // A receiver forgets the count of a giver that was removed.
+        let mut givers = self.given.get(&group).into_iter().flatten();
+        if givers.any(|(&giver, &number)| {
+            !roster.has_removed_group(giver) && !self.has_taken(group, giver, number)
+        }) {
+            self.unanswered.insert(group);
+        }
+    }
+
+    fn has_taken(&self, receiver: GroupId, giver: GroupId, number: HandoffNumber) -> bool {
+        self.taken.get(&receiver).and_then(|taken| taken.get(&giver)) >= Some(&number)
     }
 
     pub fn tick(&mut self, env: &mut Env) {
@@ -100,7 +151,10 @@ impl Survey {
             *self = Survey::default();
         }
         if self.asked_at.is_none_or(|at| env.now - at >= ASK_AGAIN) {
-            self.unanswered.retain(|&group| !env.roster.has_removed_group(group));
+            if self.unanswered.iter().any(|&group| env.roster.has_removed_group(group)) {
+                // It will never say to whom it gave its nodes.
+                return self.begin(env);
+            }
             for &group in &self.unanswered {
                 if self.asked_at.is_some() {
                     env.doubt_if_silent(group, ASK_AGAIN);

@@ -17,11 +17,17 @@ impl HandoffNumber {
     }
 }
 
+/// The latest handoff to each other group, and from it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub given: BTreeMap<GroupId, HandoffNumber>,
+    /// Kept while the giver exists, so that a late duplicate cannot revive a node that has since been passed on.
+    pub taken: BTreeMap<GroupId, HandoffNumber>,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Handoffs {
-    given: BTreeMap<GroupId, HandoffNumber>,
-    /// Kept while the giver exists, so that a late duplicate cannot revive a node that has since been passed on.
-    taken: BTreeMap<GroupId, HandoffNumber>,
+    tally: Tally,
     outgoing: Vec<Outgoing>,
     /// Oldest first.
     forwarding: VecDeque<Fact>,
@@ -41,7 +47,7 @@ pub struct Outgoing {
 
 impl Handoffs {
     pub fn give(&mut self, forwarding: Fact, facts_kept: usize) {
-        let number = self.given.entry(forwarding.group).or_default();
+        let number = self.tally.given.entry(forwarding.group).or_default();
         *number = number.next();
         self.outgoing.push(Outgoing { number: *number, forwarding: forwarding.clone() });
         self.forwarding.push_back(forwarding);
@@ -54,13 +60,17 @@ impl Handoffs {
     pub fn take(&mut self, giver: GroupId, number: HandoffNumber) -> bool {
         let is_next = !self.sealed && number == self.taken_from(giver).next();
         if is_next {
-            self.taken.insert(giver, number);
+            self.tally.taken.insert(giver, number);
         }
         is_next
     }
 
     pub fn taken_from(&self, giver: GroupId) -> HandoffNumber {
-        self.taken.get(&giver).copied().unwrap_or_default()
+        self.tally.taken.get(&giver).copied().unwrap_or_default()
+    }
+
+    pub fn tally(&self) -> &Tally {
+        &self.tally
     }
 
     pub fn outgoing(&self) -> &[Outgoing] {
@@ -75,13 +85,17 @@ impl Handoffs {
     /// The number up to which every handoff to `receiver` is known to have arrived.
     pub fn cleared(&self, receiver: GroupId) -> HandoffNumber {
         let first_open = self.outgoing.iter().find(|outgoing| outgoing.forwarding.group == receiver);
-        let given = self.given.get(&receiver).copied().unwrap_or_default();
+        let given = self.tally.given.get(&receiver).copied().unwrap_or_default();
         first_open.map_or(given, |outgoing| HandoffNumber(outgoing.number.0 - 1))
     }
 
     /// The givers that may not know yet of all that this group took from them.
     pub fn uncleared(&self, cleared: &BTreeMap<GroupId, HandoffNumber>) -> impl Iterator<Item = GroupId> {
-        self.taken.iter().filter(|(giver, taken)| cleared.get(giver) < Some(taken)).map(|(&giver, _)| giver)
+        self.tally
+            .taken
+            .iter()
+            .filter(|(giver, taken)| cleared.get(giver) < Some(taken))
+            .map(|(&giver, _)| giver)
     }
 
     pub fn seal(&mut self, cleared: &BTreeMap<GroupId, HandoffNumber>) {
@@ -93,13 +107,17 @@ impl Handoffs {
     }
 
     pub fn partners(&self) -> impl Iterator<Item = GroupId> {
-        self.given.keys().chain(self.taken.keys().filter(|group| !self.given.contains_key(group))).copied()
+        self.tally
+            .given
+            .keys()
+            .chain(self.tally.taken.keys().filter(|group| !self.tally.given.contains_key(group)))
+            .copied()
     }
 
     /// Drops the counters of a group that was removed, and returns the handoffs that it never took.
     pub fn forget(&mut self, gone: GroupId, edition: u64) -> Vec<Outgoing> {
-        self.given.remove(&gone);
-        self.taken.remove(&gone);
+        self.tally.given.remove(&gone);
+        self.tally.taken.remove(&gone);
         self.forgotten_in = self.forgotten_in.max(edition);
         self.confirm(|outgoing| outgoing.forwarding.group == gone)
     }
@@ -108,7 +126,7 @@ impl Handoffs {
     /// new, and its old receipts would fit a new handoff. Only a roster at least as new as the one that removed that
     /// group can tell it from one never heard from.
     pub fn can_judge(&self, other: GroupId, roster: &Roster) -> bool {
-        let is_partner = self.given.contains_key(&other) || self.taken.contains_key(&other);
+        let is_partner = self.tally.given.contains_key(&other) || self.tally.taken.contains_key(&other);
         !roster.has_removed_group(other) && (roster.edition >= self.forgotten_in || is_partner)
     }
 

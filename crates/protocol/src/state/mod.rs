@@ -14,7 +14,7 @@ use rightlink_tree::{GroupId, Header, Level};
 use serde::{Deserialize, Serialize};
 
 pub use export::Export;
-pub use handoffs::{HandoffNumber, Handoffs, Outgoing};
+pub use handoffs::{HandoffNumber, Handoffs, Outgoing, Tally};
 pub use leaf::{Leaf, LeafRow, Size};
 pub use node::{Body, Duties, Node, NodeImage};
 pub use nodes::{NodeKey, Nodes};
