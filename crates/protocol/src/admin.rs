@@ -10,6 +10,7 @@ use rightlink_wire::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::roster::{Applicant, Roster};
+use crate::traffic::Traffic;
 use crate::{Index, MachineId, Term, TimeOfDay, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -118,6 +119,7 @@ pub struct MachineStatus {
     pub handicap: f32,
     pub free_bytes: Option<u64>,
     pub counters: Counters,
+    pub traffic: Traffic,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -204,6 +206,9 @@ pub struct Counters {
     pub handoff_sessions: u64,
     /// Requests that waited here for a leaf which was on its way to another group.
     pub waits_for_handoff: u64,
+    /// Digests of other machines' copies that were compared with what this one has, and those that differed.
+    pub copies_compared: u64,
+    pub copies_stale: u64,
     pub relays_sent: u64,
     pub envelopes_sent: u64,
     pub elections_won: u64,

@@ -40,6 +40,7 @@ mod state;
 pub mod storage;
 mod throttle;
 mod time;
+pub mod traffic;
 
 pub use dated::TimeOfDay;
 pub use ids::{ClientId, ClusterId, Index, MachineId, Start, Term};

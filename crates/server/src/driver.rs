@@ -17,6 +17,7 @@ use crate::directory::Directory;
 use crate::identity::Identity;
 use crate::mailbox::{EventLoop, Mailbox};
 use crate::member::{Equipment, Member};
+use crate::meter::Readings;
 use crate::notice::Notice;
 use crate::pacer::Pacer;
 use crate::waiting::{self, Answer, Waiting};
@@ -43,6 +44,7 @@ pub struct Host {
     pub events: EventLoop,
     pub notices: Mailbox<Notice>,
     pub clients: Clients,
+    pub readings: Readings,
     pub directory: Directory,
 }
 
@@ -56,6 +58,7 @@ impl Host {
             data_folder: data_folder.map_err(ServerError::while_trying_to("create the data folder"))?,
             registry: self.events.registry().map_err(ServerError::while_trying_to("watch sockets"))?,
             driver: self.notices.clone(),
+            readings: self.readings.clone(),
         };
         Member::start(identity, equipment).map(Box::new)
     }

@@ -25,6 +25,7 @@ mod identity;
 mod join;
 mod mailbox;
 mod member;
+mod meter;
 mod notice;
 mod pacer;
 mod peers;

@@ -11,13 +11,14 @@ use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{
     ClientId, Config, Effect, Envelope, Machine, MachineId, Start, Time, TimeOfDay, codec,
 };
-use rightlink_wire::Request;
+use rightlink_wire::{Op, Request};
 
 use crate::ServerError;
 use crate::busy::BusyMeter;
 use crate::clients::Clients;
 use crate::identity::{Identity, Owner};
 use crate::mailbox::Mailbox;
+use crate::meter::Readings;
 use crate::notice::{Caller, Notice};
 use crate::peers::{Me, PeerEvent, Peers};
 
@@ -28,6 +29,7 @@ pub struct Equipment {
     pub data_folder: PathBuf,
     pub registry: Registry,
     pub driver: Mailbox<Notice>,
+    pub readings: Readings,
 }
 
 pub struct Member {
@@ -38,13 +40,14 @@ pub struct Member {
     /// The instant that the machine knows as [`Time::ZERO`].
     epoch: Instant,
     busy: BusyMeter,
+    readings: Readings,
     effects: Vec<Effect>,
 }
 
 impl Member {
     /// Blocks while the disk is read.
     pub fn start(identity: Identity, equipment: Equipment) -> Result<Member, ServerError> {
-        let Equipment { start, cache_bytes, data_folder, registry, driver } = equipment;
+        let Equipment { start, cache_bytes, data_folder, registry, driver, readings } = equipment;
         let mark_path = rightlink_disk::mark_path(identity.roster.cluster, identity.machine);
         let options = rightlink_disk::Options { mark_path, ..Default::default() };
         let to_driver = driver.clone();
@@ -70,6 +73,7 @@ impl Member {
             disk,
             epoch,
             busy: BusyMeter::new(epoch),
+            readings,
             effects: Vec::new(),
         })
     }
@@ -97,7 +101,12 @@ impl Member {
 
     pub fn handle_requests(&mut self, now: Instant, requests: impl Iterator<Item = (ClientId, Request)>) {
         let time = self.time(now);
-        requests.for_each(|(client, request)| self.machine.handle_request(time, client, request));
+        for (client, request) in requests {
+            if matches!(request.op, Op::Admin(_)) {
+                self.machine.note_traffic(self.readings.traffic(now));
+            }
+            self.machine.handle_request(time, client, request);
+        }
     }
 
     pub fn receive_from_peers(&mut self, now: Instant) {

@@ -16,6 +16,7 @@ use crate::door::{self, Door, Rooms};
 use crate::driver::{Driver, Host, Phase};
 use crate::join::{self, Joiner};
 use crate::mailbox::{EventLoop, Mailbox, Worker};
+use crate::meter::Readings;
 use crate::notice::Notice;
 use crate::waiting::Waiting;
 use crate::{ServerError, Web, address};
@@ -157,9 +158,10 @@ fn start_threads(
     });
     let events = EventLoop::new()?;
     let notices = events.mailbox();
-    let clients = Clients::new(io_threads.min(MAX_ROOMS), &events)?;
+    let readings = Readings::default();
+    let clients = Clients::new(io_threads.min(MAX_ROOMS), &events, &readings)?;
     let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web: options.web };
     let door = Door::open(listener, cluster.clone(), rooms)?;
     let cache_bytes = options.cache_mb.saturating_mul(1 << 20);
-    Ok((Host { me, cache_bytes, cluster, events, notices, clients, directory }, door))
+    Ok((Host { me, cache_bytes, cluster, events, notices, clients, readings, directory }, door))
 }

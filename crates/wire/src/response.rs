@@ -74,7 +74,7 @@ pub struct Failure {
 
 /// Each kind speaks only of the one attempt that it answers. All but `Forgotten` and `Unknown` promise that
 /// this attempt changed nothing and never will.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum FailureKind {
     /// The request is malformed or too large. Sending it again will not help.
     Invalid,

@@ -207,6 +207,7 @@ mod tests {
             time_of_day: Default::default(),
             free_bytes: None,
             counters: Default::default(),
+            traffic: Default::default(),
         }))
     }
 

@@ -32,6 +32,7 @@ use crate::query::{Answer, Ask, Asker, Outlook, Query};
 use crate::roster::Roster;
 use crate::routing::{Copies, Guide, Holdings, Owner, RelayMessage, Relays, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, Recovered};
+use crate::traffic::Traffic;
 use crate::{ClientId, Index, Limits, MachineId, Moments, Start, Term, Time};
 
 /// The beat of pulses, posts and all other background work.
@@ -71,6 +72,7 @@ pub struct Machine {
     upkeep: Upkeep,
     neighbours: Vec<MachineId>,
     inspections: Inspections,
+    traffic: Traffic,
     replies: Vec<(ClientId, Response)>,
     link_closed: bool,
     tick_at: Time,
@@ -121,6 +123,7 @@ impl Machine {
             upkeep: Upkeep::default(),
             neighbours: gossip::neighbours(&env.roster, me),
             inspections: Inspections::default(),
+            traffic: Traffic::default(),
             replies: Vec::new(),
             link_closed: false,
             tick_at: now,
@@ -307,6 +310,11 @@ impl Machine {
     /// How much room the disk has left. It is only reported to operators.
     pub fn note_free_bytes(&mut self, bytes: Option<u64>) {
         self.env.health.free_bytes = bytes;
+    }
+
+    /// What the driver has measured of its clients' requests. It too is only reported.
+    pub fn note_traffic(&mut self, traffic: Traffic) {
+        self.traffic = traffic;
     }
 
     /// Does the work that is due, appends the effects, and returns when it next wants to be polled.

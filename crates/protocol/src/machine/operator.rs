@@ -121,6 +121,7 @@ impl Machine {
             handicap: self.env.gauge.burden.handicap,
             free_bytes: self.env.health.free_bytes,
             counters: self.env.counters.clone(),
+            traffic: self.traffic.clone(),
         }
     }
 

@@ -82,7 +82,9 @@ impl Relays {
 
     /// A neighbour's gossip carried this digest of its wide facts.
     pub fn handle_digest(from: MachineId, digest: u64, copies: &mut Copies, env: &mut Env) {
+        env.counters.copies_compared += 1;
         if digest != copies.wide_digest() {
+            env.counters.copies_stale += 1;
             let parts = copies.wide_parts().into_iter().map(|(level, fences)| {
                 let digest = copies.digest(level, &fences);
                 (level, fences, digest)
@@ -117,7 +119,9 @@ impl Relays {
             });
             audience.high = high;
             audience.leases.insert(from, env.now + LEASE);
+            env.counters.copies_compared += 1;
             if let Some(children) = node.children().filter(|children| children.digest(fences) != digest) {
+                env.counters.copies_stale += 1;
                 spread(&children.within(fences).collect::<Vec<_>>(), &[from], env);
             }
         }

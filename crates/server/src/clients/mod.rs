@@ -15,6 +15,7 @@ use rightlink_protocol::ClientId;
 use rightlink_wire::{Request, Response};
 
 use crate::mailbox::{EventLoop, Mailbox, Worker};
+use crate::meter::Readings;
 use crate::pacer::Pacer;
 use crate::stream::Stream;
 use room::Room;
@@ -22,7 +23,7 @@ pub use room::{MAX_ROOMS, MAX_SLOTS};
 
 pub enum Clients {
     /// On the driver's own thread: no hop between threads, and one core at most.
-    Inline(Room),
+    Inline(Box<Room>),
     /// The mailbox is bounded by the rooms, which refuse requests while it is long.
     Threaded { requests: Mailbox<(ClientId, Request)>, threads: Vec<IoThread>, crowd: Arc<Crowd> },
 }
@@ -36,13 +37,14 @@ pub struct Crowd {
 }
 
 impl Clients {
-    pub fn new(io_threads: usize, driver: &EventLoop) -> io::Result<Clients> {
+    pub fn new(io_threads: usize, driver: &EventLoop, readings: &Readings) -> io::Result<Clients> {
         if io_threads == 0 {
-            return Room::new(0, driver).map(Clients::Inline);
+            return Room::new(0, driver, readings.clone()).map(|room| Clients::Inline(room.into()));
         }
         let (requests, crowd) = (driver.mailbox(), Arc::<Crowd>::default());
-        let threads = (0..io_threads)
-            .map(|number| IoThread::spawn((number, io_threads), requests.clone(), crowd.clone()));
+        let threads = (0..io_threads).map(|number| {
+            IoThread::spawn((number, io_threads), requests.clone(), crowd.clone(), readings.clone())
+        });
         Ok(Clients::Threaded { threads: threads.collect::<io::Result<_>>()?, requests, crowd })
     }
 
@@ -117,9 +119,10 @@ impl IoThread {
         (number, of): (usize, usize),
         to_driver: Mailbox<(ClientId, Request)>,
         crowd: Arc<Crowd>,
+        readings: Readings,
     ) -> io::Result<IoThread> {
         let events = EventLoop::new()?;
-        let mut room = Room::new(number, &events)?;
+        let mut room = Room::new(number, &events, readings)?;
         let (entrance, replies) = (room.entrance(), events.mailbox());
 
         let from_driver = replies.clone();

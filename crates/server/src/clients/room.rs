@@ -13,6 +13,7 @@ use slab::Slab;
 use super::connection::Connection;
 use super::gate::Gate;
 use crate::mailbox::{EventLoop, Mailbox};
+use crate::meter::{Meter, Readings};
 use crate::stream::Stream;
 
 const READ_BYTES: usize = 64 * 1024;
@@ -40,6 +41,7 @@ pub struct Room {
     seats: Slab<Seat>,
     last_serial: u64,
     gate: Gate,
+    meter: Meter,
     to_read: Vec<usize>,
     to_write: Vec<usize>,
     scratch: Vec<u8>,
@@ -53,7 +55,7 @@ struct Seat {
 }
 
 impl Room {
-    pub fn new(number: usize, events: &EventLoop) -> io::Result<Room> {
+    pub fn new(number: usize, events: &EventLoop, readings: Readings) -> io::Result<Room> {
         assert!(number < MAX_ROOMS);
         Ok(Room {
             number,
@@ -62,6 +64,7 @@ impl Room {
             seats: Slab::new(),
             last_serial: 0,
             gate: Gate::default(),
+            meter: Meter::new(readings, Instant::now()),
             to_read: Vec::new(),
             to_write: Vec::new(),
             scratch: vec![0; READ_BYTES],
@@ -93,6 +96,7 @@ impl Room {
     pub fn read(&mut self, requests: &mut VecDeque<(ClientId, Request)>, backlog: usize) {
         self.seat_arrivals();
         let now = Instant::now();
+        self.meter.tick(now);
         let full_at = requests.len() + self.gate.room(now, backlog);
         let mut slots = mem::take(&mut self.to_read);
         for &slot in &slots {
@@ -101,8 +105,10 @@ impl Room {
             let result = seat.connection.read(&mut self.scratch, |request| {
                 if requests.len() >= full_at && !matches!(request.op, Op::Admin(_)) {
                     self.gate.note_refusal(now);
+                    self.meter.note_failure(FailureKind::Overloaded);
                     return Some(overloaded(&request));
                 }
+                self.meter.note_request(now, seat.client, &request);
                 requests.push_back((seat.client, request));
                 None
             });
@@ -115,6 +121,7 @@ impl Room {
 
     /// The reply is dropped if the client has gone.
     pub fn reply(&mut self, client: ClientId, response: Response) {
+        self.meter.note_reply(client, &response);
         let slot = slot_of(client);
         if let Some(seat) = self.seats.get_mut(slot).filter(|seat| seat.client == client) {
             seat.connection.reply(response);

@@ -1,0 +1,99 @@
+//! What a machine's own clients have asked of it, and how they fared. The server measures this at its sockets,
+//! and the machine only passes it on to operators.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_wire::{FailureKind, Op};
+use serde::{Deserialize, Serialize};
+
+use crate::TimeOfDay;
+
+/// The upper bounds of the buckets of [`Latencies`]. One more bucket takes what is slower still.
+pub const LATENCY_BOUNDS_MICROS: [u64; 23] = [
+    100, 200, 300, 500, 700, 1_000, 2_000, 3_000, 5_000, 7_000, 10_000, 20_000, 30_000, 50_000, 70_000,
+    100_000, 200_000, 300_000, 500_000, 700_000, 1_000_000, 2_000_000, 5_000_000,
+];
+/// Likewise for the ages of a [`Place`].
+pub const AGE_BOUNDS_SECONDS: [u64; 6] = [1, 10, 60, 600, 3600, 86_400];
+/// Requests with more hops are counted as having so many.
+pub const MOST_HOPS: usize = 5;
+
+/// Failures are counted. The rest is estimated from a sample, which on a quiet machine is every request.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    /// Since the machine started, in the order of [`Kind::ALL`].
+    pub latencies: [Latencies; Kind::ALL.len()],
+    /// Since it started: requests by how many times it had to ask another machine for them.
+    pub hops: [u64; MOST_HOPS + 1],
+    pub failures: BTreeMap<FailureKind, u64>,
+    /// Requests in the last second.
+    pub heat: BTreeMap<Place, u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Lookup,
+    Scan,
+    Write,
+}
+
+/// From the reading of a request to the queueing of its reply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Latencies {
+    pub buckets: [u64; LATENCY_BOUNDS_MICROS.len() + 1],
+    pub total_micros: u64,
+}
+
+/// A part of the key space: the keys of one depot that are of about the same age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
+    pub depot: u32,
+    /// Which bucket of [`AGE_BOUNDS_SECONDS`].
+    pub age: u8,
+}
+
+impl Kind {
+    pub const ALL: [Kind; 3] = [Kind::Lookup, Kind::Scan, Kind::Write];
+
+    /// Operators' requests are no part of the traffic, or watching a machine would change what is seen.
+    pub fn of(op: &Op) -> Option<Kind> {
+        match op {
+            Op::Get { .. } => Some(Kind::Lookup),
+            Op::Scan(_) => Some(Kind::Scan),
+            Op::Write { .. } => Some(Kind::Write),
+            _ => None,
+        }
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Kind::Lookup => "lookup",
+            Kind::Scan => "scan",
+            Kind::Write => "write",
+        }
+    }
+}
+
+impl Latencies {
+    pub fn add(&mut self, latency: Duration, requests: u64) {
+        let micros = latency.as_micros() as u64;
+        self.buckets[LATENCY_BOUNDS_MICROS.partition_point(|&bound| bound < micros)] += requests;
+        self.total_micros += micros * requests;
+    }
+
+    pub fn requests(&self) -> u64 {
+        self.buckets.iter().sum()
+    }
+}
+
+impl Place {
+    /// Any bytes have a place: short keys and bounds are filled up with zeros, and the future has no age.
+    pub fn of(key: &[u8], now: TimeOfDay) -> Place {
+        let byte = |at: usize| key.get(at).copied().unwrap_or(0);
+        let depot = u32::from_be_bytes(std::array::from_fn(byte));
+        let micros = u64::from_be_bytes(std::array::from_fn(|at| byte(size_of_val(&depot) + at)));
+        let seconds = now.0.saturating_sub(micros) / 1_000_000;
+        Place { depot, age: AGE_BOUNDS_SECONDS.partition_point(|&bound| bound <= seconds) as u8 }
+    }
+}
