@@ -30,6 +30,13 @@ impl Exit {
     }
 }
 
+impl Failure {
+    /// Adds a line on what was changed, or what to do next.
+    pub fn and(self, line: &str) -> Failure {
+        Failure { message: format!("{}\n{line}", self.message), ..self }
+    }
+}
+
 impl From<rightlink_client::Error> for Failure {
     fn from(error: rightlink_client::Error) -> Failure {
         use rightlink_client::Error;

@@ -1,10 +1,13 @@
 //! The `rightlink` program. Each command is a module of [`commands`]; what several share is beside it.
 
+mod archive;
 mod commands;
+mod crew;
 mod failure;
 mod founding;
 mod memory;
 mod output;
+mod progress;
 mod record;
 mod target;
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rightlink_tree::{GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
+use rightlink_tree::{Fences, GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
 use serde::{Deserialize, Serialize};
 
 /// Where a machine listens, as `host:port`.
@@ -57,6 +57,13 @@ pub struct Scan {
 impl Scan {
     pub const MAX_ROWS: u32 = 10_000;
     pub const MAX_BYTES: u32 = 256 * 1024;
+
+    /// The first of the largest pages of these keys, in ascending order.
+    pub fn of(range: &Fences) -> Scan {
+        let (from, to) = (&range.low, range.high.key());
+        let (from, to) = (Bytes::copy_from_slice(from), to.map(|to| Bytes::copy_from_slice(to)));
+        Scan { from, to, reverse: false, max_rows: 0, max_bytes: 0 }
+    }
 
     /// Whether no key can lie between the bounds.
     pub fn is_empty(&self) -> bool {

@@ -1,5 +1,6 @@
 //! The commands. Their comments here are their help.
 
+mod backup;
 mod bench;
 mod check;
 mod delete;
@@ -14,6 +15,7 @@ mod local;
 mod locate;
 mod node;
 mod put;
+mod restore;
 mod scan;
 mod set;
 mod status;
@@ -58,6 +60,16 @@ pub enum Command {
     /// 256 MiB is imported as it is read. Of lines with the same key, the last wins.
     #[command(after_help = import::FORMATS)]
     Import(import::Args),
+    /// Copy every record into a directory, while the cluster serves
+    ///
+    /// The backup holds every record that was acknowledged before it began. Like a scan, it is no snapshot:
+    /// later writes may or may not show. If it is interrupted, the same command goes on from where it was.
+    Backup(backup::Args),
+    /// Fill a cluster of any size from a backup
+    ///
+    /// It first reads the whole backup, and changes nothing if any of it is damaged or missing, or if the cluster
+    /// holds other records. If it is interrupted, the same command writes the rest.
+    Restore(restore::Args),
     /// Remove a depot's records from before a time
     Expire(expire::Args),
     /// Show the path of the search for a key, and the machines that hold it
@@ -102,6 +114,8 @@ impl Command {
             Command::Delete(args) => block_on(delete::run(target, args)),
             Command::Scan(args) => block_on(scan::run(target, args)),
             Command::Import(args) => block_on(import::run(target, args)),
+            Command::Backup(args) => backup::run(target, args),
+            Command::Restore(args) => restore::run(target, args),
             Command::Expire(args) => block_on(expire::run(target, args)),
             Command::Locate(args) => block_on(locate::run(target, args)),
             Command::Status(args) => block_on(status::run(target, args)),
@@ -116,7 +130,7 @@ impl Command {
 }
 
 /// The command runs on this thread and the client's sockets on one other, so a command may block on its output.
-fn block_on(command: impl Future<Output = Result>) -> Result {
+fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
     let runtime =
         runtime.map_err(|error| Exit::Refused.because(format!("cannot start a thread: {error}")))?;

@@ -110,6 +110,10 @@ pub async fn put_all(client: &Client, records: &Records) {
     stream::iter(records).for_each_concurrent(64, put).await;
 }
 
+pub async fn all_records(cluster: &Cluster) -> Records {
+    scan(&cluster.client().await, ScanRange::default()).await
+}
+
 /// By a full scan in each direction, from a client that knows no routes.
 pub async fn assert_holds_exactly(cluster: &Cluster, expected: &Records) {
     for reverse in [false, true] {

@@ -8,7 +8,7 @@ mod raw;
 use std::time::{Duration, Instant};
 
 pub use cluster::Cluster;
-pub use load::{Load, Records, assert_holds_exactly, key, put_all, value_of};
+pub use load::{Load, Records, all_records, assert_holds_exactly, key, put_all, value_of};
 pub use program::{BINARY, Ran, rightlink, run};
 pub use raw::RawConnection;
 

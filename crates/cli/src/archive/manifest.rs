@@ -1,0 +1,65 @@
+//! What a backup says of itself.
+
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use rightlink_protocol::ClusterId;
+use rightlink_tree::{Fences, High, Key};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub origin: Origin,
+    /// In key order. `None` until the backup is finished.
+    pub parts: Option<Vec<Entry>>,
+}
+
+/// Every part repeats it, so that one from another backup is never taken for work already done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub cluster: ClusterId,
+    /// By the clock of the computer that ran the command, before it read anything.
+    pub began: SystemTime,
+    /// The cluster's setting at that time.
+    pub retention: Option<Duration>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Entry {
+    pub fences: Fences,
+    pub records: u64,
+    /// Of keys and values, before compression.
+    pub bytes: u64,
+    pub checksum: u128,
+}
+
+/// The keys that none of `parts` covers. They must be in key order.
+pub fn gaps(parts: &[Entry]) -> Vec<Fences> {
+    let (mut gaps, mut reached) = (Vec::new(), High::Key(Key::first()));
+    for Entry { fences, .. } in parts {
+        gaps.extend(reached.key().map(|low| Fences::new(low, Some(&fences.low))));
+        reached = reached.max(fences.high.clone());
+    }
+    gaps.extend(reached.key().map(|low| Fences::new(low, None)));
+    gaps.retain(|gap| !gap.is_empty());
+    gaps
+}
+
+impl fmt::Display for Origin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let began = humantime::format_rfc3339_seconds(self.began);
+        write!(f, "backup of cluster {} that began at {began}", self.cluster)
+    }
+}
+
+#[test]
+fn gaps_are_found_before_between_and_after() {
+    let fences = |low: &str, high: Option<&str>| Fences::new(low.as_bytes(), high.map(str::as_bytes));
+    let part = |low, high| Entry { fences: fences(low, high), records: 0, bytes: 0, checksum: 0 };
+    assert_eq!(gaps(&[]), [Fences::all()]);
+    assert_eq!(gaps(&[part("", Some("c")), part("c", None)]), []);
+    assert_eq!(
+        gaps(&[part("\0", Some("c")), part("c\0", Some("e"))]),
+        [fences("", Some("\0")), fences("c", Some("c\0")), fences("e", None)]
+    );
+}

@@ -1,0 +1,182 @@
+//! A backup's directory.
+//!
+//! | File | Holds |
+//! |---|---|
+//! | `manifest` | Which backup this is, and, once it is finished, the list of its parts |
+//! | `CHECKSUM.part` | All the records between two fences. The parts' fences tile the key space |
+//! | `*.partial` | A file that is still being written |
+//!
+//! A part says itself which keys it covers, so an interrupted backup needs no notes: what is left to do is the
+//! gaps between its parts.
+
+mod file;
+mod manifest;
+mod part;
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use self::file::Flaw;
+pub use self::manifest::{Entry, Manifest, Origin, gaps};
+pub use self::part::{PART_BYTES, Part};
+use crate::crew::Crew;
+use crate::failure::{Exit, Failure, Result};
+use crate::progress::Progress;
+
+const MANIFEST: &str = "manifest";
+const PART: &str = ".part";
+const PARTIAL: &str = ".partial";
+
+pub struct Archive {
+    dir: PathBuf,
+    /// The directory itself, for syncing it and for the writer's lock.
+    handle: File,
+}
+
+impl Archive {
+    /// Writes nothing, so the directory may be on read-only media.
+    pub fn open(dir: &Path) -> Result<Archive> {
+        let handle = File::open(dir).map_err(|error| unusable("open", dir, &error))?;
+        Ok(Archive { dir: dir.to_owned(), handle })
+    }
+
+    /// Makes the directory if need be, and keeps other writers out of it.
+    pub fn open_to_write(dir: &Path) -> Result<Archive> {
+        // Roles guard the records in the cluster. Here only the file system does.
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(dir);
+        made.map_err(|error| unusable("make", dir, &error))?;
+        let archive = Archive::open(dir)?;
+        // Some network file systems have no locks. A backup to one is still worth having.
+        if matches!(archive.handle.try_lock(), Err(fs::TryLockError::WouldBlock)) {
+            return Err(Exit::BadInput.because(format!("another backup is writing to {}.", dir.display())));
+        }
+        Ok(archive)
+    }
+
+    /// `None` if no backup was ever begun here.
+    pub fn manifest(&self) -> Result<Option<Manifest>> {
+        match self.read(MANIFEST) {
+            Ok((manifest, _)) => Ok(Some(manifest)),
+            Err(Flaw::Missing) => Ok(None),
+            Err(flaw) => Err(self.flawed(MANIFEST, &flaw)),
+        }
+    }
+
+    /// The manifest of a finished backup, whose parts leave no key out.
+    pub fn finished(&self) -> Result<(Origin, Vec<Entry>)> {
+        let dir = self.dir.display();
+        match self.manifest()? {
+            None => Err(Exit::BadInput.because(format!("{dir} holds no backup: its {MANIFEST} is missing."))),
+            Some(Manifest { parts: None, .. }) => Err(Exit::BadInput.because(format!(
+                "the backup in {dir} is incomplete. `rightlink backup {dir}` finishes it."
+            ))),
+            Some(Manifest { origin, parts: Some(parts) }) if gaps(&parts).is_empty() => Ok((origin, parts)),
+            Some(_) => Err(self.flawed(MANIFEST, &Flaw::Damaged)),
+        }
+    }
+
+    /// Whatever was written before it is durable first.
+    pub fn write_manifest(&self, manifest: &Manifest) -> Result {
+        let sync = || self.handle.sync_all().map_err(|error| unwritable(&self.dir, &error));
+        sync()?;
+        self.write(MANIFEST, &file::seal(manifest).0)?;
+        sync()
+    }
+
+    /// The part that the manifest lists, and no other: a sound file under the wrong name is a flaw too.
+    pub fn part(&self, checksum: u128) -> Result<Part> {
+        let name = part_name(checksum);
+        let part = self.read(&name).and_then(|(packed, found)| match found == checksum {
+            true => Part::unpack(packed).ok_or(Flaw::Damaged),
+            false => Err(Flaw::Swapped),
+        });
+        part.map_err(|flaw| self.flawed(&name, &flaw))
+    }
+
+    /// Reads every part, and returns what `look` made of each.
+    pub fn verify<T: Send>(
+        &self,
+        parts: &[Entry],
+        crew: &Crew,
+        look: impl Fn(&Part) -> T + Sync,
+    ) -> Result<Vec<T>> {
+        let progress = Progress::begin("Verifying the backup", parts.len() as u64);
+        crew.work_offline(parts, |entry| {
+            let seen = look(&self.part(entry.checksum)?);
+            progress.advance(1, entry.records);
+            Ok(seen)
+        })
+    }
+
+    pub fn write_part(&self, part: &Part) -> Result<Entry> {
+        let (bytes, checksum) = file::seal(&part.pack());
+        self.write(&part_name(checksum), &bytes)?;
+        Ok(part.entry(checksum))
+    }
+
+    pub fn remove_part(&self, checksum: u128) -> Result {
+        self.remove(&part_name(checksum))
+    }
+
+    /// The checksums that the files' names claim.
+    pub fn parts_present(&self) -> Result<Vec<u128>> {
+        let checksum = |name: &String| u128::from_str_radix(name.strip_suffix(PART)?, 16).ok();
+        Ok(self.names()?.iter().filter_map(checksum).collect())
+    }
+
+    pub fn remove_partial_files(&self) -> Result {
+        self.names()?.iter().filter(|name| name.ends_with(PARTIAL)).try_for_each(|name| self.remove(name))
+    }
+
+    /// Anything that stands in the way of a new backup.
+    pub fn occupant(&self) -> Result<Option<String>> {
+        let harmless = ["lost+found".to_owned(), format!("{MANIFEST}{PARTIAL}")];
+        Ok(self.names()?.into_iter().find(|name| !harmless.contains(name)))
+    }
+
+    fn names(&self) -> Result<Vec<String>> {
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        let names = fs::read_dir(&self.dir).and_then(|entries| entries.map(name).collect());
+        names.map_err(|error| unusable("list", &self.dir, &error))
+    }
+
+    fn read<T: serde::de::DeserializeOwned>(&self, name: &str) -> std::result::Result<(T, u128), Flaw> {
+        match fs::read(self.dir.join(name)) {
+            Ok(bytes) => file::unseal(&bytes),
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(Flaw::Missing),
+            Err(error) => Err(Flaw::Unreadable(error)),
+        }
+    }
+
+    /// A file gets its name only once it is whole and on the disk.
+    fn write(&self, name: &str, bytes: &[u8]) -> Result {
+        let (path, partial) = (self.dir.join(name), self.dir.join(format!("{name}{PARTIAL}")));
+        File::create(&partial)
+            .and_then(|mut file| file.write_all(bytes).and_then(|()| file.sync_all()))
+            .and_then(|()| fs::rename(&partial, &path))
+            .map_err(|error| unwritable(&path, &error))
+    }
+
+    fn remove(&self, name: &str) -> Result {
+        let path = self.dir.join(name);
+        fs::remove_file(&path).map_err(|error| unwritable(&path, &error))
+    }
+
+    fn flawed(&self, name: &str, flaw: &Flaw) -> Failure {
+        Exit::BadInput.because(format!("{} {flaw}.", self.dir.join(name).display()))
+    }
+}
+
+fn part_name(checksum: u128) -> String {
+    format!("{checksum:032x}{PART}")
+}
+
+fn unusable(action: &str, dir: &Path, error: &io::Error) -> Failure {
+    Exit::BadInput.because(format!("cannot {action} {}: {error}.", dir.display()))
+}
+
+fn unwritable(path: &Path, error: &io::Error) -> Failure {
+    Exit::Negative.because(format!("cannot write {}: {error}.", path.display()))
+}

@@ -1,0 +1,162 @@
+//! `rightlink backup`
+//!
+//! A backup is many scans, which between them cover every key. Each begins after the backup did, and so
+//! returns every record that was acknowledged before then. Nothing else is asked of the cluster.
+
+mod divide;
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use indicatif::HumanBytes;
+use rightlink_client::{Client, Scan};
+use rightlink_protocol::roster::Roster;
+use rightlink_tree::{Fences, High};
+
+use crate::archive::{Archive, Entry, Manifest, Origin, PART_BYTES, Part, gaps};
+use crate::crew::Crew;
+use crate::failure::{Exit, Result};
+use crate::output::{self, count, note};
+use crate::progress::Progress;
+use crate::target::Target;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A new or empty directory, or one with an unfinished backup
+    dir: PathBuf,
+    /// How many ranges to read at once. More is faster, and takes more from the cluster's clients
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
+    parallel: u16,
+    /// Only check that DIR holds a whole and sound backup. Exits with 1 if not. It needs no cluster
+    #[arg(long)]
+    verify: bool,
+}
+
+pub fn run(target: &Target, Args { dir, parallel, verify }: Args) -> Result {
+    let crew = Crew::new(target, parallel);
+    if verify {
+        return check(&Archive::open(&dir)?, &crew)
+            .map_err(|failure| Exit::Negative.because(failure.message));
+    }
+    let roster = super::block_on(async { target.fleet()?.any_roster().await })?;
+    let archive = Archive::open_to_write(&dir)?;
+    let origin = begin_or_resume(&archive, &roster)?;
+    let parts = fill(&archive, origin, &crew).map_err(|failure| {
+        failure.and("The backup is incomplete. Run the same command again, and it goes on from here.")
+    })?;
+    output::line(format!("Finished the {origin}. It holds {}.", contents(&parts)))
+}
+
+fn check(archive: &Archive, crew: &Crew) -> Result {
+    let (origin, parts) = archive.finished()?;
+    archive.verify(&parts, crew, |_| ())?;
+    output::line(format!("The {origin} is sound. It holds {}.", contents(&parts)))
+}
+
+fn begin_or_resume(archive: &Archive, roster: &Roster) -> Result<Origin> {
+    let occupant = match archive.manifest()? {
+        Some(Manifest { origin, parts: None }) if origin.cluster == roster.cluster => {
+            note(format!("Resuming the {origin}."));
+            return Ok(origin);
+        }
+        Some(Manifest { origin, parts: None }) => Some(format!("an unfinished {origin}, another cluster")),
+        // To call that success would tell a nightly job that it has tonight's records.
+        Some(Manifest { origin, .. }) => Some(format!("a finished {origin}")),
+        None => archive.occupant()?.map(|name| format!("`{name}`")),
+    };
+    if let Some(occupant) = occupant {
+        let problem =
+            format!("the directory already holds {occupant}. Nothing was changed. Choose an empty one.");
+        return Err(Exit::BadInput.because(problem));
+    }
+    let (cluster, retention) = (roster.cluster, roster.settings.retention);
+    let origin = Origin { cluster, began: SystemTime::now(), retention };
+    archive.write_manifest(&Manifest { origin, parts: None })?;
+    Ok(origin)
+}
+
+fn fill(archive: &Archive, origin: Origin, crew: &Crew) -> Result<Vec<Entry>> {
+    let mut parts = salvage(archive, origin, crew)?;
+    let ranges = divide::divide(gaps(&parts), crew)?;
+    let copier = Copier { archive, origin, crew, progress: Progress::begin("Copying", ranges.len() as u64) };
+    parts.extend(crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat());
+    parts.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));
+    assert!(gaps(&parts).is_empty(), "every gap was divided, and every piece of it copied");
+    archive.write_manifest(&Manifest { origin, parts: Some(parts.clone()) })?;
+    Ok(parts)
+}
+
+/// What earlier runs left that can be kept, in key order. Each file is read again rather than trusted.
+fn salvage(archive: &Archive, origin: Origin, crew: &Crew) -> Result<Vec<Entry>> {
+    archive.remove_partial_files()?;
+    let present = archive.parts_present()?;
+    if present.is_empty() {
+        return Ok(Vec::new());
+    }
+    let progress = Progress::begin("Checking earlier work", present.len() as u64);
+    let mut parts = crew.work_offline(&present, |&checksum| {
+        let part = archive.part(checksum).ok().filter(|part| part.origin == origin);
+        let entry = part.map(|part| part.entry(checksum));
+        progress.advance(1, entry.as_ref().map_or(0, |entry| entry.records));
+        entry.map_or_else(|| archive.remove_part(checksum).map(|()| None), |entry| Ok(Some(entry)))
+    })?;
+    parts.sort_by_key(|entry| entry.as_ref().map(|entry| entry.fences.low.clone()));
+    let mut kept: Vec<Entry> = Vec::new();
+    for entry in parts.into_iter().flatten() {
+        // A part that was once dropped and copied again can return, if a power cut undid its removal.
+        match kept.last() {
+            Some(last) if last.fences.overlaps(&entry.fences) => archive.remove_part(entry.checksum)?,
+            _ => kept.push(entry),
+        }
+    }
+    drop(progress);
+    note(format!("Kept {}.", contents(&kept)));
+    Ok(kept)
+}
+
+struct Copier<'a> {
+    archive: &'a Archive,
+    origin: Origin,
+    crew: &'a Crew<'a>,
+    progress: Progress,
+}
+
+impl Copier<'_> {
+    /// Makes as many parts as the range turns out to need.
+    async fn copy(&self, client: &Client, range: &Fences) -> Result<Vec<Entry>> {
+        let (mut entries, mut rest) = (Vec::new(), range.clone());
+        loop {
+            let part = self.read_part(client, &rest).await?;
+            entries.push(self.archive.write_part(&part)?);
+            match part.fences.high {
+                High::Key(reached) if range.contains(&reached) => rest.low = reached,
+                _ => break,
+            }
+        }
+        self.progress.advance(1, 0);
+        Ok(entries)
+    }
+
+    /// From the low end of the range. The part's high key is the scan's cursor, so nothing falls between parts.
+    async fn read_part(&self, client: &Client, range: &Fences) -> Result<Part> {
+        let mut scan = Scan::of(range);
+        let (mut part, mut bytes) = (Part { origin: self.origin, fences: range.clone(), pages: vec![] }, 0);
+        loop {
+            let page = self.crew.insist(async || client.scan_page(scan.clone()).await).await?;
+            self.progress.advance(0, page.rows.len() as u64);
+            bytes += page.rows.packed().len();
+            part.pages.extend(Some(page.rows).filter(|rows| !rows.is_empty()));
+            match page.cursor {
+                Some(cursor) if bytes < PART_BYTES => scan.resume(cursor),
+                Some(cursor) => return Ok(Part { fences: Fences::new(&range.low, Some(&cursor)), ..part }),
+                None => return Ok(part),
+            }
+        }
+    }
+}
+
+fn contents(parts: &[Entry]) -> String {
+    let records = count(parts.iter().map(|part| part.records).sum::<u64>(), "record");
+    let bytes = HumanBytes(parts.iter().map(|part| part.bytes).sum());
+    format!("{records} ({bytes}) in {}", count(parts.len(), "part"))
+}

@@ -1,0 +1,34 @@
+//! A part of a backup, laid beside what a cluster holds between the same fences.
+
+use rightlink_client::{Client, Scan};
+use rightlink_tree::Key;
+
+use crate::archive::Part;
+use crate::crew::Crew;
+use crate::failure::Result;
+
+#[derive(Default)]
+pub struct Difference<'a> {
+    /// The part's records whose keys the cluster does not have, in order.
+    pub lacking: Vec<(&'a [u8], &'a [u8])>,
+    /// The first of the cluster's keys that the part has not, or has with another value.
+    pub stranger: Option<Key>,
+}
+
+pub async fn compare<'a>(part: &'a Part, client: &Client, crew: &Crew<'_>) -> Result<Difference<'a>> {
+    let (mut saved, mut difference) = (part.records().peekable(), Difference::default());
+    let mut scan = Scan::of(&part.fences);
+    loop {
+        let page = crew.insist(async || client.scan_page(scan.clone()).await).await?;
+        for (key, value) in page.rows.iter() {
+            difference.lacking.extend(std::iter::from_fn(|| saved.next_if(|&(saved, _)| saved < key)));
+            if saved.next_if(|&(saved, _)| saved == key) != Some((key, value)) {
+                difference.stranger.get_or_insert_with(|| key.into());
+            }
+        }
+        let Some(cursor) = page.cursor else { break };
+        scan.resume(cursor);
+    }
+    difference.lacking.extend(saved);
+    Ok(difference)
+}

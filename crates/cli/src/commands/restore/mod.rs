@@ -1,0 +1,170 @@
+//! `rightlink restore`
+//!
+//! It keeps no notes of its progress. It compares each part with the cluster and writes what is lacking, so
+//! running it again is all that an interruption calls for.
+
+mod compare;
+
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rightlink_client::{Client, ScanKey, ScanRange};
+use rightlink_protocol::TimeOfDay;
+
+use self::compare::compare;
+use crate::archive::{Archive, Entry, Origin};
+use crate::crew::Crew;
+use crate::failure::{Exit, Failure, Result};
+use crate::output::{self, count, note};
+use crate::progress::Progress;
+use crate::target::Target;
+
+/// The writes that each worker has in flight, by number and by size.
+const WINDOW: usize = 512;
+const WINDOW_BYTES: usize = 1 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A directory that `rightlink backup` wrote. It is only read
+    dir: PathBuf,
+    /// Restore into a cluster that holds other records. They stay, and where both have a key, the cluster's wins
+    #[arg(long)]
+    merge: bool,
+    /// How many parts to write at once. More is faster, and takes more from the cluster's clients
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
+    parallel: u16,
+}
+
+pub fn run(target: &Target, Args { dir, merge, parallel }: Args) -> Result {
+    let unchanged = |failure: Failure| failure.and("Nothing was changed.");
+    let archive = Archive::open(&dir).map_err(unchanged)?;
+    let (origin, parts) = archive.finished().map_err(unchanged)?;
+    let retention = super::block_on(async { target.fleet()?.any_roster().await })?.settings.retention;
+    let crew = Crew::new(target, parallel);
+    let restore = Restore { archive, parts, crew, has_written: false.into() };
+
+    let expired = restore.verify(retention).map_err(unchanged)?;
+    if !merge && !restore.is_cluster_empty().map_err(unchanged)? {
+        restore.find_strangers().map_err(unchanged)?;
+    }
+    advise_on_retention(origin, retention, expired);
+    let written = restore.write().map_err(|failure| match restore.has_written.load(Relaxed) {
+        true => Exit::Unknown
+            .because(failure.message)
+            .and("Some records may have been restored. Run the same command again, and it writes the rest."),
+        false => unchanged(failure),
+    })?;
+    let present = restore.records() - written;
+    let present = if present > 0 {
+        format!(" The cluster had {} already.", count(present, "other"))
+    } else {
+        "".into()
+    };
+    output::line(format!("Restored {} from the {origin}.{present}", count(written, "record")))
+}
+
+struct Restore<'a> {
+    archive: Archive,
+    parts: Vec<Entry>,
+    crew: Crew<'a>,
+    has_written: AtomicBool,
+}
+
+impl Restore<'_> {
+    fn records(&self) -> u64 {
+        self.parts.iter().map(|part| part.records).sum()
+    }
+
+    /// Reads the whole backup. Returns how many of its records are too old for that retention.
+    fn verify(&self, retention: Option<Duration>) -> Result<usize> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let oldest = TimeOfDay(now.as_micros() as u64).earlier_by(retention.unwrap_or(Duration::MAX));
+        let expired = self.archive.verify(&self.parts, &self.crew, |part| {
+            part.records().filter(|(key, _)| TimeOfDay::of_key(key).is_some_and(|time| time < oldest)).count()
+        });
+        Ok(expired?.iter().sum())
+    }
+
+    fn is_cluster_empty(&self) -> Result<bool> {
+        let first_page = async |client: &Client, range: &ScanRange| {
+            self.crew.insist(async || client.scan(range.clone()).next_page().await.map_err(|e| e.error)).await
+        };
+        Ok(self.crew.work(&[ScanRange::default().limit(1)], first_page)? == [None])
+    }
+
+    /// A record that is not the backup's most likely means the wrong cluster.
+    fn find_strangers(&self) -> Result {
+        let progress = Progress::begin("Comparing with the cluster", self.records());
+        let inspect = async |client: &Client, entry: &Entry| {
+            let part = self.archive.part(entry.checksum)?;
+            if let Some(key) = compare(&part, client, &self.crew).await?.stranger {
+                return Err(Exit::BadInput.because(format!(
+                    "the cluster is not empty: it has a record at {} that the backup does not. Restore into an \
+                     empty cluster, or give --merge to add only the keys that this one lacks.",
+                    ScanKey::show(&key)
+                )));
+            }
+            progress.advance(entry.records, entry.records);
+            Ok(())
+        };
+        self.crew.work(&self.parts, inspect).map(drop)
+    }
+
+    /// Returns how many records it wrote.
+    fn write(&self) -> Result<u64> {
+        let progress = Progress::begin("Restoring", self.records());
+        let write_part = async |client: &Client, entry: &Entry| {
+            // Checked again, since hours may have passed.
+            let part = self.archive.part(entry.checksum)?;
+            let lacking = compare(&part, client, &self.crew).await?.lacking;
+            progress.advance(entry.records - lacking.len() as u64, 0);
+            self.put_all(&lacking, client, &progress).await?;
+            Ok(lacking.len() as u64)
+        };
+        Ok(self.crew.work(&self.parts, write_part)?.iter().sum())
+    }
+
+    /// In key order, so that they arrive as at an edge and leave their leaves nearly full.
+    async fn put_all(&self, records: &[(&[u8], &[u8])], client: &Client, progress: &Progress) -> Result {
+        let put = async |key: &[u8], value: &[u8]| {
+            let put = async || client.put(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)).await;
+            self.crew.insist(put).await.map(|()| key.len() + value.len())
+        };
+        let (mut window, mut bytes) = (FuturesUnordered::new(), 0);
+        for batch in records.chunks(WINDOW) {
+            self.has_written.store(true, Relaxed);
+            for &(key, value) in batch {
+                while window.len() >= WINDOW || bytes >= WINDOW_BYTES {
+                    bytes -= window.next().await.expect("the window is not empty")?;
+                }
+                bytes += key.len() + value.len();
+                window.push(put(key, value));
+            }
+            progress.advance(batch.len() as u64, batch.len() as u64);
+        }
+        while window.next().await.transpose()?.is_some() {}
+        Ok(())
+    }
+}
+
+/// Retention removes records for good, so a restore neither turns it on nor lets it work unmentioned.
+fn advise_on_retention(origin: Origin, retention: Option<Duration>, expired: usize) {
+    let show = humantime::format_duration;
+    match (retention, origin.retention) {
+        (Some(ours), _) if expired > 0 => note(format!(
+            "Warning: this cluster's retention is {}, and will remove {} as too old. To keep them, run \
+             `rightlink set retention off`, and restore again.",
+            show(ours),
+            count(expired, "restored record")
+        )),
+        (None, Some(theirs)) => note(format!(
+            "The cluster that was backed up had a retention of {}. This one's stays off until you set it.",
+            show(theirs)
+        )),
+        _ => {}
+    }
+}

@@ -1,0 +1,107 @@
+//! Long jobs that come in many independent pieces, shared among threads.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+use rand::seq::SliceRandom;
+use rightlink_client::{Client, Error};
+
+use crate::failure::{Exit, Failure, Result};
+use crate::output::note;
+use crate::target::Target;
+
+/// A job of hours should outlast a reboot of two machines, which one request need not.
+const TIMEOUTS_OF_PATIENCE: u32 = 12;
+const PAUSE: Duration = Duration::from_millis(500);
+
+/// Each worker has a thread and a client of its own, so it may block on a file between its requests.
+pub struct Crew<'a> {
+    target: &'a Target,
+    workers: usize,
+    /// When a worker last said that it was waiting. One of them is enough.
+    complained: Mutex<Option<Instant>>,
+}
+
+impl<'a> Crew<'a> {
+    pub fn new(target: &'a Target, workers: u16) -> Crew<'a> {
+        Crew { target, workers: workers.into(), complained: Mutex::default() }
+    }
+
+    /// Does every piece, and returns the results in no order. After a failure no further piece is begun.
+    pub fn work<P: Sync, T: Send>(
+        &self,
+        pieces: &[P],
+        work: impl AsyncFn(&Client, &P) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        self.share(pieces, |shift| {
+            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+            let runtime = runtime.map_err(|error| Exit::Refused.because(format!("cannot begin: {error}")))?;
+            let results = runtime.block_on(async {
+                let (client, mut results) = (self.target.client().await?, Vec::new());
+                for piece in shift {
+                    results.push(work(&client, piece).await?);
+                }
+                Ok(results)
+            });
+            // Dropping it would wait for a name lookup that has hung.
+            runtime.shutdown_background();
+            results
+        })
+    }
+
+    /// The same, for work that needs no cluster.
+    pub fn work_offline<P: Sync, T: Send>(
+        &self,
+        pieces: &[P],
+        work: impl Fn(&P) -> Result<T> + Sync,
+    ) -> Result<Vec<T>> {
+        self.share(pieces, |shift| shift.map(&work).collect())
+    }
+
+    fn share<P: Sync, T: Send>(
+        &self,
+        pieces: &[P],
+        worker: impl Fn(&mut dyn Iterator<Item = &P>) -> Result<Vec<T>> + Sync,
+    ) -> Result<Vec<T>> {
+        // Neighbouring keys tend to share a group. In order, all the workers would crowd onto one machine.
+        let mut pieces: Vec<&P> = pieces.iter().collect();
+        pieces.shuffle(&mut rand::rng());
+        let (taken, failure) = (AtomicUsize::new(0), OnceLock::<Failure>::new());
+        let next = || pieces.get(taken.fetch_add(1, Relaxed)).copied().filter(|_| failure.get().is_none());
+        let run = || worker(&mut std::iter::from_fn(next)).map_err(|error| failure.set(error));
+        let results = std::thread::scope(|scope| {
+            let threads: Vec<_> = (0..self.workers.min(pieces.len())).map(|_| scope.spawn(run)).collect();
+            let results = threads.into_iter().flat_map(|thread| thread.join().expect("a worker panicked"));
+            results.flatten().collect()
+        });
+        failure.into_inner().map_or(Ok(results), Err)
+    }
+
+    /// Repeats a request that is safe to repeat, through an outage that is longer than its timeout.
+    pub async fn insist<T>(&self, request: impl AsyncFn() -> std::result::Result<T, Error>) -> Result<T> {
+        let deadline = Instant::now() + self.target.timeout * TIMEOUTS_OF_PATIENCE;
+        loop {
+            match request().await {
+                Err(error) if !matches!(error, Error::Invalid { .. }) && Instant::now() < deadline => {
+                    self.complain(&error);
+                    tokio::time::sleep(PAUSE).await;
+                }
+                // What the client says of changes is true of one request, and not of the job.
+                Err(error) => {
+                    let message = format!("{}.", error.reason());
+                    return Err(Failure { message, ..error.into() });
+                }
+                Ok(answer) => return Ok(answer),
+            }
+        }
+    }
+
+    fn complain(&self, error: &Error) {
+        let mut complained = self.complained.lock().expect("nothing panics while it holds the lock");
+        if complained.is_none_or(|at| at.elapsed() > 20 * PAUSE) {
+            *complained = Some(Instant::now());
+            note(format!("Waiting: {}.", error.reason()));
+        }
+    }
+}

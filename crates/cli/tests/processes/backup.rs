@@ -1,0 +1,283 @@
+//! Backups and restores, under load, through failures, and with damaged files.
+
+use std::fs;
+use std::io::{Read, Seek};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Stdio};
+
+use bytes::Bytes;
+use rightlink_client::ScanKey;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::{NamedTempFile, TempDir};
+
+use crate::support::*;
+
+/// So that a few thousand records make a deep tree and a hundred parts.
+const SMALL_NODES: &str = "--leaf-records 8 --fanout 8";
+
+/// A command that runs while the test does something else to it.
+struct Job {
+    child: Child,
+    stderr: NamedTempFile,
+}
+
+impl Job {
+    fn start(cluster: &Cluster, words: &str) -> Job {
+        let stderr = NamedTempFile::new().unwrap();
+        let child = cluster.command(words).stdout(Stdio::null()).stderr(stderr.reopen().unwrap()).spawn();
+        Job { child: child.unwrap(), stderr }
+    }
+
+    fn signal(&self, signal: Signal) {
+        kill_process(Pid::from_child(&self.child), signal).unwrap();
+    }
+
+    fn said(&mut self) -> String {
+        let mut said = String::new();
+        self.stderr.rewind().and_then(|()| self.stderr.read_to_string(&mut said)).unwrap();
+        said
+    }
+
+    #[track_caller]
+    fn succeeds(mut self) {
+        assert!(self.child.wait().unwrap().success(), "{}", self.said());
+    }
+}
+
+/// Kills it as `kill -9` does.
+impl Drop for Job {
+    fn drop(&mut self) {
+        let _ = self.child.kill().and_then(|()| self.child.wait());
+    }
+}
+
+fn parts_in(dir: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(dir).into_iter().flatten().map(|entry| entry.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == "part")).collect()
+}
+
+fn scans(count: u32) -> Records {
+    (0..count).map(|n| key(1 + n % 8)).map(|key| (key.clone(), value_of(&key))).collect()
+}
+
+/// The ends of the key space, neighbours that differ in a zero byte, and the largest sizes.
+fn odd_records() -> Records {
+    let keys: [&[u8]; 8] = [b"", b"\0", b"\0\0", b"a", b"a\0", b"\n\xff/", &[0xff; 1023], &[0xff; 1024]];
+    let values: [&[u8]; 3] = [b"", &[0; 65_536], b"\xff\xfe\n"];
+    let pair = |(key, value): (&&[u8], &&[u8])| (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
+    keys.iter().zip(values.iter().cycle()).map(pair).collect()
+}
+
+async fn backup_of(records: &Records) -> TempDir {
+    let (cluster, dir) = (Cluster::up(1, SMALL_NODES), TempDir::new().unwrap());
+    put_all(&cluster.client().await, records).await;
+    cluster.run(&format!("backup {}", dir.path().display())).succeeds();
+    dir
+}
+
+/// A backup that is frozen with some of its parts written. One that outruns the test is begun afresh.
+async fn backup_caught_midway(cluster: &Cluster, dir: &Path) -> Job {
+    eventually("a backup was caught midway", async || {
+        let _ = fs::remove_dir_all(dir);
+        let job = Job::start(cluster, &format!("backup {} --parallel 2", dir.display()));
+        let began = std::time::Instant::now();
+        while parts_in(dir).len() < 10 && began.elapsed() < PATIENCE {
+            std::thread::yield_now();
+        }
+        job.signal(Signal::STOP);
+        (parts_in(dir).len() < 50).then_some(job)
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_under_load_outlasts_failures_and_its_own_death_and_fills_a_smaller_cluster() {
+    let (source, scratch) = (Cluster::up(5, SMALL_NODES), TempDir::new().unwrap());
+    let (dir, path) = (scratch.path().join("nightly"), format!("{}/nightly", scratch.path().display()));
+    let mut promised = odd_records();
+    put_all(&source.client().await, &promised).await;
+    let load = Load::start(&source, 32, 8).await;
+    until("edges have moved", || source.counter("handoffs") >= 8).await;
+    load.advance(8_000).await;
+    promised.extend(load.finish().await);
+
+    let load = Load::start(&source, 32, 8).await;
+    let job = backup_caught_midway(&source, &dir).await;
+    source.run(&format!("backup {path}")).fails(2, "another backup is writing");
+    drop(job);
+    rightlink(&format!("backup --verify {path}")).fails(1, "is incomplete");
+    source.run(&format!("restore {path}")).fails(2, "is incomplete");
+    let earlier = parts_in(&dir);
+    fs::write(&earlier[0], b"rot").unwrap();
+
+    // The fences by which the first run cut its parts are stale by now.
+    load.advance(1_000).await;
+    let mut job = Job::start(&source, &format!("backup {path} --parallel 2"));
+    until("it resumed", || job.said().contains("Kept")).await;
+    for node in 0..3 {
+        source.local.kill(&[node]).unwrap();
+        load.advance(100).await;
+        source.local_command("up").succeeds();
+    }
+    job.succeeds();
+    assert!(earlier[1..].iter().all(|part| part.exists()), "finished work was done again");
+    source.run(&format!("backup {path}")).fails(2, "already holds a finished backup");
+    let meanwhile = load.finish().await;
+    drop(source);
+
+    let target = Cluster::up(3, "");
+    target.run(&format!("restore {path}")).succeeds();
+    let mut restored = all_records(&target).await;
+    assert_eq!(target.check()["records"], restored.len());
+    restored.retain(|key, value| meanwhile.get(key) != Some(value));
+    assert!(restored == promised, "{} were promised, and {} restored", promised.len(), restored.len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_waits_for_a_group_without_a_majority_and_never_skips_it() {
+    let (cluster, scratch) = (Cluster::up(3, SMALL_NODES), TempDir::new().unwrap());
+    let (dir, path) = (scratch.path(), scratch.path().display());
+    put_all(&cluster.client().await, &scans(8_000)).await;
+    let mut job = backup_caught_midway(&cluster, dir).await;
+    cluster.local.kill(&[0, 1]).unwrap();
+    job.signal(Signal::CONT);
+    until("it says that it waits", || job.said().contains("Waiting")).await;
+
+    let other = TempDir::new().unwrap();
+    let impatient = cluster.run(&format!("backup {} --timeout 300ms", other.path().display()));
+    assert_eq!(impatient.code, Some(3), "{impatient:#?}");
+    assert_eq!(rightlink(&format!("backup --verify {}", other.path().display())).code, Some(1));
+
+    cluster.local_command("up").succeeds();
+    job.succeeds();
+    assert!(rightlink(&format!("backup --verify {path}")).succeeds().contains("8,000 records"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_range_that_is_larger_than_a_part_is_cut_with_nothing_lost_at_the_cut() {
+    let (cluster, dir) = (Cluster::up(1, "--fanout 1024"), TempDir::new().unwrap());
+    let large = |key: Bytes| (key.clone(), Bytes::from(value_of(&key).repeat(1_000)));
+    let records: Records = scans(500).into_keys().map(large).collect();
+    put_all(&cluster.client().await, &records).await;
+    cluster.run(&format!("backup {}", dir.path().display())).succeeds();
+    assert_eq!((cluster.check()["depth"].as_u64(), parts_in(dir.path()).len()), (Some(2), 2));
+    cluster.run("delete --from 0").succeeds();
+    cluster.run(&format!("restore {}", dir.path().display())).succeeds();
+    assert_holds_exactly(&cluster, &records).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_that_is_killed_can_be_run_again_while_machines_fail() {
+    let records = scans(10_000);
+    let backup = backup_of(&records).await;
+    let cluster = Cluster::up(5, "--leaf-records 64");
+    let (client, restore) = (cluster.client().await, format!("restore {}", backup.path().display()));
+    let some_of = async |range| client.scan(range).next_page().await.unwrap();
+    eventually("a restore was killed midway", async || {
+        client.clear(Bytes::new(), None).await.unwrap();
+        let job = Job::start(&cluster, &format!("{restore} --parallel 1"));
+        eventually("it wrote something", async || some_of(Default::default()).await).await;
+        drop(job);
+        (all_records(&cluster).await.len() < records.len() / 2).then_some(())
+    })
+    .await;
+
+    let mut job = Job::start(&cluster, &format!("{restore} --parallel 2"));
+    until("it is writing", || job.said().contains("Restoring")).await;
+    for node in 0..3 {
+        cluster.local.kill(&[node]).unwrap();
+        cluster.local_command("up").succeeds();
+    }
+    job.succeeds();
+    assert_holds_exactly(&cluster, &records).await;
+    assert!(cluster.run(&restore).succeeds().contains("Restored 0 records"));
+    cluster.check();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flawed_backup_is_rejected_before_anything_is_written() {
+    let records = scans(1_000);
+    let (backup, twin) = (backup_of(&records).await, backup_of(&records).await);
+    let (cluster, path) = (Cluster::up(1, ""), backup.path().display());
+    let (parts, manifest) = (parts_in(backup.path()), backup.path().join("manifest"));
+    let read = |file: &Path| fs::read(file).unwrap();
+    let flipped = |file: &Path| {
+        let mut bytes = read(file);
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        Some(bytes)
+    };
+    let flaws = [
+        (&parts[0], flipped(&parts[0]), "is damaged"),
+        (&parts[1], Some(read(&parts[1])[..40].to_vec()), "is damaged"),
+        (&parts[2], Some(Vec::new()), "is damaged"),
+        (&parts[3], None, "is missing"),
+        (&parts[4], Some(read(&parts[5])), "was swapped"),
+        (&parts[6], Some(read(&parts_in(twin.path())[0])), "was swapped"),
+        (&manifest, flipped(&manifest), "is damaged"),
+        (&manifest, Some(read(&twin.path().join("manifest"))), "is missing"),
+        (&manifest, None, "holds no backup"),
+    ];
+    for (file, contents, complaint) in flaws {
+        let sound = read(file);
+        contents.map_or_else(|| fs::remove_file(file), |contents| fs::write(file, contents)).unwrap();
+        rightlink(&format!("backup --verify {path}")).fails(1, complaint);
+        cluster.run(&format!("restore {path}")).fails(2, complaint).fails(2, "Nothing was changed");
+        assert_eq!(cluster.counter("writes"), 0);
+        fs::write(file, sound).unwrap();
+    }
+    cluster.run(&format!("restore {path}")).succeeds();
+    assert_holds_exactly(&cluster, &records).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_with_other_records_is_only_merged_into_and_keeps_its_own() {
+    let mut records = scans(1_000);
+    let backup = backup_of(&records).await;
+    let (cluster, restore) = (Cluster::up(1, ""), format!("restore {}", backup.path().display()));
+    let client = cluster.client().await;
+    let (saved, unsaved) = (records.keys().nth(500).unwrap().clone(), key(3));
+    for key in [&saved, &unsaved] {
+        client.put(key.clone(), "newer").await.unwrap();
+        cluster.run(&restore).fails(2, &ScanKey::show(key)).fails(2, "--merge");
+        client.delete(key.clone()).await.unwrap();
+        assert_holds_exactly(&cluster, &Records::new()).await;
+    }
+    let newer = Records::from([(saved, "newer".into()), (unsaved, "newer".into())]);
+    put_all(&client, &newer).await;
+    assert!(cluster.run(&format!("{restore} --merge")).succeeds().contains("Restored 999 records"));
+    records.extend(newer);
+    assert_holds_exactly(&cluster, &records).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_speaks_of_retention_and_leaves_the_setting_alone() {
+    let (cluster, scratch) = (Cluster::up(1, ""), TempDir::new().unwrap());
+    let path = scratch.path().display();
+    cluster.run("put 17/2001-01-01T00:00:00Z/old kept").succeeds();
+    cluster.run("put 17/2901-01-01T00:00:00Z/new kept").succeeds();
+    cluster.run("set retention 99years").succeeds();
+    cluster.run(&format!("backup {path}")).succeeds();
+
+    cluster.run("set retention 1h").succeeds();
+    let said = cluster.run(&format!("restore {path}")).stderr;
+    assert!(said.contains("will remove 1 restored record as too old"), "{said}");
+    until("it expired", || cluster.run("scan").succeeds().lines().count() == 1).await;
+    cluster.run("set retention off").succeeds();
+    let said = cluster.run(&format!("restore {path}")).stderr;
+    assert!(said.contains("had a retention of 99years"), "{said}");
+    assert_eq!(cluster.run("get 17/2001-01-01T00:00:00Z/old").succeeds().trim(), "kept");
+}
+
+#[tokio::test]
+async fn a_backup_leaves_a_directory_that_is_not_its_own_alone() {
+    let (cluster, scratch) = (Cluster::up(1, SMALL_NODES), TempDir::new().unwrap());
+    let (dir, backup) = (scratch.path(), format!("backup {}", scratch.path().display()));
+    fs::write(dir.join("thesis.partial"), "years of work").unwrap();
+    cluster.run(&backup).fails(2, "thesis.partial");
+    assert_eq!(fs::read_dir(dir).unwrap().count(), 1);
+
+    put_all(&cluster.client().await, &scans(8_000)).await;
+    drop((backup_caught_midway(&cluster, dir).await, cluster));
+    Cluster::up(1, "").run(&backup).fails(2, "another cluster");
+}
