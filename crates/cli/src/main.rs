@@ -5,6 +5,7 @@ mod commands;
 mod crew;
 mod failure;
 mod founding;
+mod level;
 mod memory;
 mod output;
 mod progress;

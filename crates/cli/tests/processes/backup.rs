@@ -68,9 +68,15 @@ fn odd_records() -> Records {
     keys.iter().zip(values.iter().cycle()).map(pair).collect()
 }
 
+/// A backup has a part for each node on level 1, and those split only as the posts arrive.
+async fn fill(cluster: &Cluster, records: &Records) {
+    put_all(&cluster.client().await, records).await;
+    cluster.converged().await;
+}
+
 async fn backup_of(records: &Records) -> TempDir {
     let (cluster, dir) = (Cluster::up(1, SMALL_NODES), TempDir::new().unwrap());
-    put_all(&cluster.client().await, records).await;
+    fill(&cluster, records).await;
     cluster.run(&format!("backup {}", dir.path().display())).succeeds();
     dir
 }
@@ -137,7 +143,7 @@ async fn a_backup_under_load_outlasts_failures_and_its_own_death_and_fills_a_sma
 async fn a_backup_waits_for_a_group_without_a_majority_and_never_skips_it() {
     let (cluster, scratch) = (Cluster::up(3, SMALL_NODES), TempDir::new().unwrap());
     let (dir, path) = (scratch.path(), scratch.path().display());
-    put_all(&cluster.client().await, &scans(8_000)).await;
+    fill(&cluster, &scans(8_000)).await;
     let mut job = backup_caught_midway(&cluster, dir).await;
     cluster.local.kill(&[0, 1]).unwrap();
     job.signal(Signal::CONT);
@@ -158,7 +164,7 @@ async fn a_range_that_is_larger_than_a_part_is_cut_with_nothing_lost_at_the_cut(
     let (cluster, dir) = (Cluster::up(1, "--fanout 1024"), TempDir::new().unwrap());
     let large = |key: Bytes| (key.clone(), Bytes::from(value_of(&key).repeat(1_000)));
     let records: Records = scans(500).into_keys().map(large).collect();
-    put_all(&cluster.client().await, &records).await;
+    fill(&cluster, &records).await;
     cluster.run(&format!("backup {}", dir.path().display())).succeeds();
     assert_eq!((cluster.check()["depth"].as_u64(), parts_in(dir.path()).len()), (Some(2), 2));
     cluster.run("delete --from 0").succeeds();
@@ -277,7 +283,7 @@ async fn a_backup_leaves_a_directory_that_is_not_its_own_alone() {
     cluster.run(&backup).fails(2, "thesis.partial");
     assert_eq!(fs::read_dir(dir).unwrap().count(), 1);
 
-    put_all(&cluster.client().await, &scans(8_000)).await;
+    fill(&cluster, &scans(8_000)).await;
     drop((backup_caught_midway(&cluster, dir).await, cluster));
     Cluster::up(1, "").run(&backup).fails(2, "another cluster");
 }

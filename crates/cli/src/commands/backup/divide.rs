@@ -1,41 +1,49 @@
 //! Cutting the key space into ranges of about equal size, without knowing what the keys look like.
 //!
-//! The tree has already done it: a node on level 1 has up to 512 leaves of 32 KiB below it. Its fences come from
-//! copies that may be stale. That makes some ranges uneven, but they always tile what they were cut from.
+//! The tree has already done it: a node on level 1 has up to 512 leaves of 32 KiB below it, and the few nodes on
+//! level 2 list them all. These are only hints. Whatever the cuts, the pieces tile what they were cut from.
 
-use bytes::Bytes;
-use rightlink_client::Client;
-use rightlink_tree::{Fact, Fences, Key, Level};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use crate::crew::Crew;
-use crate::failure::Result;
+use rightlink_census::fleet::for_each;
+use rightlink_census::{Census, Fleet, Group};
+use rightlink_protocol::admin::ContentsReport;
+use rightlink_tree::{Fences, Key, Level};
 
-/// A level at a time from the root down, so that no worker has more than one node's children to walk along.
-pub fn divide(mut ranges: Vec<Fences>, crew: &Crew) -> Result<Vec<Fences>> {
-    let path = crew.work(&[Key::first()], async |client, key| path_to(key, client, crew).await)?.concat();
-    let root = path.iter().map(|fact| fact.level.0).max().unwrap_or(0);
-    for level in (1..root).rev().map(Level) {
-        ranges = crew.work(&ranges, async |client, range| cut(range, level, client, crew).await)?.concat();
-    }
-    Ok(ranges)
+use crate::level::read_level;
+
+const PARENTS: Level = Level(2);
+
+/// From the nodes' homes. A machine's copies can be so stale that they give no cuts at all.
+pub async fn cuts(fleet: &Fleet, census: &Census) -> BTreeSet<Key> {
+    let groups = census.tree_groups();
+    for_each(groups, |group| cuts_of(group, fleet, census)).await.into_iter().flatten().collect()
 }
 
-/// At the high key of each node on that level.
-async fn cut(range: &Fences, level: Level, client: &Client, crew: &Crew<'_>) -> Result<Vec<Fences>> {
-    let (mut pieces, mut rest) = (Vec::new(), range.clone());
-    loop {
-        let path = path_to(&rest.low, client, crew).await?;
-        let node = path.iter().rfind(|fact| fact.level >= level && fact.fences.contains(&rest.low));
-        let Some(high) = node.and_then(|fact| fact.fences.high.key()).filter(|high| rest.contains(high))
-        else {
-            pieces.push(rest);
-            return Ok(pieces);
+async fn cuts_of(mut group: Group<'_>, fleet: &Fleet, census: &Census) -> Vec<Key> {
+    group.replicas.sort_by_key(|(_, replica)| Reverse(replica.applied));
+    for (machine, _) in group.replicas {
+        let Ok(pages) = read_level(fleet, &census.address(machine), group.id, PARENTS).await else {
+            continue;
         };
-        pieces.push(Fences::new(&rest.low, Some(high)));
-        rest.low = high.clone();
+        let children = pages.into_iter().flat_map(|page| page.nodes).flat_map(|node| match node.contents {
+            ContentsReport::Interior { children } => children,
+            _ => Vec::new(),
+        });
+        return children.map(|child| child.fences.low).collect();
     }
+    Vec::new()
 }
 
-async fn path_to(key: &[u8], client: &Client, crew: &Crew<'_>) -> Result<Vec<Fact>> {
-    Ok(crew.insist(async || client.locate(Bytes::copy_from_slice(key)).await).await?.path)
+pub fn divide(ranges: Vec<Fences>, cuts: &BTreeSet<Key>) -> Vec<Fences> {
+    let mut pieces = Vec::new();
+    for mut rest in ranges {
+        let high = rest.high.clone();
+        for cut in cuts.range(Key::after(&rest.low)..).take_while(|cut| high.is_above(cut)) {
+            pieces.push(Fences::new(&std::mem::replace(&mut rest.low, cut.clone()), Some(cut)));
+        }
+        pieces.push(rest);
+    }
+    pieces
 }

@@ -5,13 +5,15 @@
 
 mod divide;
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
 use indicatif::HumanBytes;
+use rightlink_census::Census;
 use rightlink_client::{Client, Scan};
 use rightlink_protocol::roster::Roster;
-use rightlink_tree::{Fences, High};
+use rightlink_tree::{Fences, High, Key};
 
 use crate::archive::{Archive, Entry, Manifest, Origin, PART_BYTES, Part, gaps};
 use crate::crew::Crew;
@@ -38,10 +40,14 @@ pub fn run(target: &Target, Args { dir, parallel, verify }: Args) -> Result {
         return check(&Archive::open(&dir)?, &crew)
             .map_err(|failure| Exit::Negative.because(failure.message));
     }
-    let roster = super::block_on(async { target.fleet()?.any_roster().await })?;
+    let (cuts, census) = super::block_on(async {
+        let fleet = target.fleet()?;
+        let census = Census::take(&fleet).await?;
+        Ok((divide::cuts(&fleet, &census).await, census))
+    })?;
     let archive = Archive::open_to_write(&dir)?;
-    let origin = begin_or_resume(&archive, &roster)?;
-    let parts = fill(&archive, origin, &crew).map_err(|failure| {
+    let origin = begin_or_resume(&archive, &census.roster)?;
+    let parts = fill(&archive, origin, &cuts, &crew).map_err(|failure| {
         failure.and("The backup is incomplete. Run the same command again, and it goes on from here.")
     })?;
     output::line(format!("Finished the {origin}. It holds {}.", contents(&parts)))
@@ -75,9 +81,9 @@ fn begin_or_resume(archive: &Archive, roster: &Roster) -> Result<Origin> {
     Ok(origin)
 }
 
-fn fill(archive: &Archive, origin: Origin, crew: &Crew) -> Result<Vec<Entry>> {
+fn fill(archive: &Archive, origin: Origin, cuts: &BTreeSet<Key>, crew: &Crew) -> Result<Vec<Entry>> {
     let mut parts = salvage(archive, origin, crew)?;
-    let ranges = divide::divide(gaps(&parts), crew)?;
+    let ranges = divide::divide(gaps(&parts), cuts);
     let copier = Copier { archive, origin, crew, progress: Progress::begin("Copying", ranges.len() as u64) };
     parts.extend(crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat());
     parts.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));

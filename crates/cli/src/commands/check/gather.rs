@@ -4,13 +4,14 @@ use std::collections::BTreeSet;
 
 use rightlink_census::fleet::for_each;
 use rightlink_census::{Census, Fleet};
-use rightlink_check::{Copies, Evidence, Page, Replica};
+use rightlink_check::{Copies, Evidence, Replica};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Stage;
 use rightlink_tree::{GroupId, Key, Level};
 
 use crate::failure::{Result, unexpected};
+use crate::level::read_level;
 
 pub struct Gathered {
     pub evidence: Evidence,
@@ -66,15 +67,7 @@ impl Reader<'_> {
 
     async fn level(&self, mut replica: Replica, level: Level) -> Result<Replica> {
         let address = self.census.address(replica.machine);
-        let mut cursor = Some(Key::first());
-        while let Some(from) = cursor {
-            let request = AdminRequest::Nodes { group: replica.group, level, from };
-            let AdminReply::Nodes { applied, nodes, next } = self.fleet.ask(&address, request).await? else {
-                return Err(unexpected(&address));
-            };
-            replica.pages.push(Page { applied, nodes });
-            cursor = next;
-        }
+        replica.pages.extend(read_level(self.fleet, &address, replica.group, level).await?);
         Ok(replica)
     }
 
