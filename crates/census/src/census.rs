@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_client::{Error, FailureKind};
-use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, ReplicaStatus};
+use rightlink_protocol::admin::{
+    AdminReply, AdminRequest, Counters, MachineStatus, ProofStatus, ReplicaStatus,
+};
 use rightlink_protocol::roster::{GroupEntry, ROSTER_GROUP, Roster, Stage};
+use rightlink_protocol::{MachineId, TimeOfDay};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
@@ -75,7 +77,18 @@ impl Census {
     }
 
     pub fn is_up(&self, machine: MachineId) -> bool {
-        self.machines.get(&machine).and_then(Presence::status).is_some()
+        self.status(machine).is_some()
+    }
+
+    pub fn status(&self, machine: MachineId) -> Option<&MachineStatus> {
+        self.machines.get(&machine)?.status()
+    }
+
+    /// By the median of the machines' clocks.
+    pub fn time_of_day(&self) -> Option<TimeOfDay> {
+        let mut readings: Vec<_> = self.up().map(|status| status.time_of_day).collect();
+        readings.sort_unstable();
+        readings.get(readings.len() / 2).copied()
     }
 
     /// A machine that is newer than this roster goes by its number.
@@ -136,14 +149,38 @@ impl Census {
     /// Each counter by name, summed over the machines that are up.
     pub fn counters(&self) -> BTreeMap<String, u64> {
         let mut sums = BTreeMap::new();
-        for status in self.up() {
-            let serde_json::Value::Object(counters) = serde_json::json!(status.counters) else { continue };
-            for (name, value) in counters {
-                *sums.entry(name).or_default() += value.as_u64().unwrap_or(0);
-            }
+        for (name, count) in self.up().flat_map(|status| counters_by_name(&status.counters)) {
+            *sums.entry(name).or_default() += count;
         }
         sums
     }
+
+    /// How many nodes the tree has on each level, from the leaves up.
+    pub fn nodes_by_level(&self) -> Vec<u64> {
+        let mut levels = Vec::new();
+        for replica in self.tree_groups().iter().filter_map(Group::freshest) {
+            levels.resize(levels.len().max(replica.nodes.len()), 0);
+            levels.iter_mut().zip(&replica.nodes).for_each(|(sum, nodes)| *sum += nodes);
+        }
+        levels
+    }
+}
+
+pub fn counters_by_name(counters: &Counters) -> impl Iterator<Item = (String, u64)> + use<> {
+    let serde_json::Value::Object(fields) = serde_json::json!(counters) else {
+        unreachable!("it is a struct")
+    };
+    fields.into_iter().filter_map(|(name, value)| Some((name, value.as_u64()?)))
+}
+
+/// Sums over a machine's replicas of the tree.
+pub fn total(status: &MachineStatus, of: impl Fn(&ReplicaStatus) -> u64) -> u64 {
+    status.replicas.iter().filter(|replica| replica.group != ROSTER_GROUP).map(of).sum()
+}
+
+/// Whether a machine's replica takes itself to count toward a majority.
+pub fn is_sound(machine: MachineId, replica: &ReplicaStatus) -> bool {
+    replica.voters.contains(&machine) && replica.proof == ProofStatus::Proven
 }
 
 impl Presence {
@@ -183,12 +220,8 @@ impl<'a> Group<'a> {
 
     /// The voters that count toward a majority now.
     pub fn sound_members(&self) -> usize {
-        let is_sound = |(machine, replica): &&(MachineId, &ReplicaStatus)| {
-            self.voters().contains(machine)
-                && replica.voters.contains(machine)
-                && replica.proof == ProofStatus::Proven
-        };
-        self.replicas.iter().filter(is_sound).count()
+        let voters = self.replicas.iter().filter(|(machine, _)| self.voters().contains(machine));
+        voters.filter(|&&(machine, replica)| is_sound(machine, replica)).count()
     }
 
     pub fn is_electing(&self) -> bool {

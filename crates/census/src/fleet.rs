@@ -52,24 +52,25 @@ impl Fleet {
         admin(address, request, self.timeout / 4).await
     }
 
-    pub async fn probe_all(
+    pub fn probe_all<'a>(
         &self,
-        addresses: impl IntoIterator<Item = &Address>,
+        addresses: impl IntoIterator<Item = &'a Address>,
         request: &AdminRequest,
-    ) -> Vec<Reply> {
-        for_each(addresses, |address| self.probe(address, request.clone())).await
+    ) -> impl Future<Output = Vec<Reply>> {
+        // Owned, since the compiler cannot tell that a stream of borrowed ones may move between threads.
+        let addresses: Vec<Address> = addresses.into_iter().cloned().collect();
+        for_each(addresses, move |address| async move { self.probe(&address, request.clone()).await })
     }
 
     /// The first roster to arrive, which may not be the newest.
     pub async fn any_roster(&self) -> Result<Roster, NoRoster> {
-        let ask = async |seed| (seed, self.ask(seed, AdminRequest::Roster).await);
-        let mut replies =
-            stream::iter(self.seeds.iter().map(|seed| &**seed)).map(ask).buffer_unordered(SEEDS_AT_ONCE);
+        let ask = |seed: Address| async move { (seed.clone(), self.ask(&seed, AdminRequest::Roster).await) };
+        let mut replies = stream::iter(self.seeds.clone()).map(ask).buffer_unordered(SEEDS_AT_ONCE);
         let mut failure = NoRoster::NoAddress;
         while let Some((seed, reply)) = replies.next().await {
             failure = match reply {
                 Ok(AdminReply::Roster(roster)) => return Ok(*roster),
-                Ok(_) => NoRoster::NoCluster(seed.into()),
+                Ok(_) => NoRoster::NoCluster(seed),
                 Err(error) => error.into(),
             };
         }

@@ -6,7 +6,8 @@
 mod census;
 pub mod diagnosis;
 pub mod fleet;
+pub mod path;
 pub mod words;
 
-pub use census::{Census, Group, Presence};
+pub use census::{Census, Group, Presence, counters_by_name, is_sound, total};
 pub use fleet::Fleet;

@@ -155,7 +155,7 @@ pub struct RepairStatus {
     pub silences: Vec<(MachineId, Duration)>,
     /// How much it has fetched of a copy that is under way.
     pub fetched_bytes: u64,
-    /// If it sees no majority: how many runs of keys the group holds, and the first few.
+    /// If it sees no majority: how many runs of keys the group holds, and the first of them.
     pub stranded_runs: u64,
     pub stranded: Vec<Fences>,
 }

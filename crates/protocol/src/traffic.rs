@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rightlink_tree::Point;
 use rightlink_wire::{FailureKind, Op};
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,12 @@ pub struct Place {
     pub age: u8,
 }
 
+impl Traffic {
+    pub fn requests_a_second(&self) -> u64 {
+        self.heat.values().sum()
+    }
+}
+
 impl Kind {
     pub const ALL: [Kind; 3] = [Kind::Lookup, Kind::Scan, Kind::Write];
 
@@ -88,8 +95,19 @@ impl Latencies {
 }
 
 impl Place {
+    pub fn of(point: Point<'_>, now: TimeOfDay) -> Place {
+        match point {
+            // "The latest of depot 17" lies just below the bound 18.
+            Point::Below(key) if key.len() <= size_of::<u32>() => {
+                Place { depot: Place::of_key(key, now).depot.saturating_sub(1), age: 0 }
+            }
+            Point::At(key) | Point::Below(key) => Place::of_key(key, now),
+            Point::End => Place { depot: u32::MAX, age: 0 },
+        }
+    }
+
     /// Any bytes have a place: short keys and bounds are filled up with zeros, and the future has no age.
-    pub fn of(key: &[u8], now: TimeOfDay) -> Place {
+    fn of_key(key: &[u8], now: TimeOfDay) -> Place {
         let byte = |at: usize| key.get(at).copied().unwrap_or(0);
         let depot = u32::from_be_bytes(std::array::from_fn(byte));
         let micros = u64::from_be_bytes(std::array::from_fn(|at| byte(size_of_val(&depot) + at)));

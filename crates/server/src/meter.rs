@@ -10,7 +10,6 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_protocol::traffic::{Kind, MOST_HOPS, Place, Traffic};
 use rightlink_protocol::{ClientId, TimeOfDay};
-use rightlink_tree::Point;
 use rightlink_wire::{FailureKind, Outcome, Request, Response};
 
 const WINDOW: Duration = Duration::from_secs(1);
@@ -126,7 +125,7 @@ impl Meter {
             self.timed.insert(hash, Timed { kind, arrived: now, zeros: self.zeros });
         }
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let place = place_of(point, TimeOfDay(since_1970.as_micros() as u64));
+        let place = Place::of(point, TimeOfDay(since_1970.as_micros() as u64));
         let mut totals = self.readings.lock();
         totals.forget_old(now);
         totals.recent.push_back((now, place, 1 << self.zeros));
@@ -159,18 +158,6 @@ fn hash(client: ClientId, id: u64) -> u64 {
     const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
     let product = u128::from(client.0.wrapping_mul(ODD) ^ id) * u128::from(ODD);
     product as u64 ^ (product >> 64) as u64
-}
-
-fn place_of(point: Point<'_>, now: TimeOfDay) -> Place {
-    match point {
-        Point::At(key) => Place::of(key, now),
-        // "The latest of depot 17" is a scan backwards from the bound 18.
-        Point::Below(key) if key.len() <= size_of::<u32>() => {
-            Place { depot: Place::of(key, now).depot.saturating_sub(1), age: 0 }
-        }
-        Point::Below(key) => Place::of(key, now),
-        Point::End => Place { depot: u32::MAX, age: 0 },
-    }
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ use crate::words::{count, list};
 
 /// In microseconds. Machines answer at different moments, so smaller differences mean nothing.
 const CLOCK_TOLERANCE: u64 = 60_000_000;
+const RUNS_NAMED: usize = 8;
 
 /// The gravest first. A healthy cluster has none.
 pub fn problems(census: &Census) -> Vec<String> {
@@ -68,7 +69,7 @@ fn stranded_keys(group: &Group) -> String {
         return if group.id == ROSTER_GROUP { "" } else { " No replica is up to say which keys are its." }
             .into();
     };
-    let mut runs: Vec<_> = known.stranded.iter().map(ScanKey::show_range).collect();
+    let mut runs: Vec<_> = known.stranded.iter().take(RUNS_NAMED).map(ScanKey::show_range).collect();
     let more = known.stranded_runs - runs.len() as u64;
     runs.extend((more > 0).then(|| count(more, "more range")));
     if runs.is_empty() { String::new() } else { format!(" Its keys: {}.", list(runs)) }
@@ -151,9 +152,7 @@ fn disk_trouble(census: &Census, status: &MachineStatus) -> impl Iterator<Item =
 
 /// Clocks matter only to retention.
 fn wrong_clocks(census: &Census) -> Option<String> {
-    let mut readings: Vec<u64> = census.up().map(|status| status.time_of_day.0).collect();
-    readings.sort_unstable();
-    let median = *census.roster.settings.retention.and(readings.get(readings.len() / 2))?;
+    let median = census.roster.settings.retention.and(census.time_of_day())?.0;
     let wrong = census.up().filter(|status| status.time_of_day.0.abs_diff(median) > CLOCK_TOLERANCE);
     let wrong: Vec<_> = wrong.map(|status| status.machine).collect();
     (!wrong.is_empty()).then(|| {

@@ -1,9 +1,9 @@
 //! `rightlink locate`
 
 use bytes::Bytes;
+use rightlink_census::path::to_json;
 use rightlink_client::{Location, ScanKey};
 use rightlink_tree::Fact;
-use serde_json::{Value, json};
 
 use crate::failure::Result;
 use crate::output::{self, list};
@@ -22,20 +22,6 @@ pub struct Args {
 pub async fn run(target: &Target, args: Args) -> Result {
     let location = target.client().await?.locate(args.key).await?;
     if args.json { output::line(to_json(&location)) } else { output::line(to_text(&location)) }
-}
-
-fn to_json(Location { path, route }: &Location) -> Value {
-    let step = |fact: &Fact| {
-        json!({
-            "level": fact.level,
-            "low": (!fact.fences.low.is_empty()).then(|| ScanKey::show(&fact.fences.low)),
-            "high": fact.fences.high.key().map(|high| ScanKey::show(high)),
-            "version": fact.version,
-            "group": fact.group,
-        })
-    };
-    let path: Vec<_> = path.iter().map(step).collect();
-    json!({ "group": route.group, "leader": route.leader, "replicas": route.replicas, "path": path })
 }
 
 fn to_text(Location { path, route }: &Location) -> String {

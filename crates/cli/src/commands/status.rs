@@ -1,10 +1,10 @@
 //! `rightlink status`
 
 use indicatif::{HumanBytes, HumanCount};
-use rightlink_census::{Census, Presence, diagnosis};
+use rightlink_census::{Census, Presence, diagnosis, total};
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{MachineStatus, ReplicaStatus};
-use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
+use rightlink_protocol::admin::ReplicaStatus;
+use rightlink_protocol::roster::Stage;
 use serde_json::{Value, json};
 
 use crate::failure::Result;
@@ -21,11 +21,6 @@ pub struct Args {
 pub async fn run(target: &Target, args: Args) -> Result {
     let census = Census::take_past_elections(&target.fleet()?).await?;
     if args.json { output::line(to_json(&census)) } else { output::line(to_text(&census)) }
-}
-
-/// Sums over a machine's replicas of the tree.
-pub fn total(status: &MachineStatus, of: impl Fn(&ReplicaStatus) -> u64) -> u64 {
-    status.replicas.iter().filter(|replica| replica.group != ROSTER_GROUP).map(of).sum()
 }
 
 fn to_json(census: &Census) -> Value {

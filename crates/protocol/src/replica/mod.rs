@@ -450,7 +450,7 @@ impl Replica {
     }
 
     fn repair_status(&self, env: &Env) -> RepairStatus {
-        const RUNS_SHOWN: usize = 8;
+        const RUNS_SHOWN: usize = 256;
         let is_stranded = self.outlook(env) == Outlook::NoMajority;
         let extents =
             self.core.state.nodes.extents().take_while(|&(level, _)| is_stranded && level == Level::LEAF);

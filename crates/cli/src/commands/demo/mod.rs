@@ -12,7 +12,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use self::scanners::Scanners;
 use self::view::View;
-use super::{local, status};
+use super::local;
 use crate::failure::{Exit, Result};
 use crate::output::{Reader, count, note};
 use crate::target;
@@ -117,7 +117,7 @@ fn make_trouble(cluster: &LocalCluster, census: &Census, frame: u64) -> Result<O
     if frame % CRASH_PERIOD == CRASH_PERIOD - OUTAGE
         && is_healthy
         && let Some(busiest) =
-            census.up().max_by_key(|machine| status::total(machine, |replica| replica.load))
+            census.up().max_by_key(|machine| rightlink_census::total(machine, |replica| replica.load))
         && let Some(node) = cluster.node_at(&census.address(busiest.machine))
     {
         cluster.kill(&[node])?;

@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use indicatif::HumanBytes;
-use rightlink_census::Census;
+use rightlink_census::{Census, total};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::roster::REPLICAS;
 
-use crate::commands::status::total;
 use crate::output::{count, list};
 
 /// Data takes more room on disk than its own size, and is never spread quite evenly.

@@ -1,0 +1,58 @@
+//! The console: a page that is built into the program, and the two questions that it asks.
+
+mod lookout;
+mod picture;
+mod rates;
+
+use std::sync::Arc;
+
+use axum::extract::{Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::get;
+use axum::{Extension, Json, Router};
+use rightlink_access::Identity;
+use rightlink_client::ScanKey;
+use rightlink_wire::Op;
+use serde::Deserialize;
+use serde_json::Value;
+
+use self::lookout::Lookout;
+use super::Problem;
+use crate::gateway::Store;
+
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+const PAGE: [(&str, &str, &str); 9] = [
+    ("/", "text/html; charset=utf-8", include_str!("page/index.html")),
+    ("/console/icon.svg", "image/svg+xml", include_str!("page/icon.svg")),
+    ("/console/style.css", "text/css; charset=utf-8", include_str!("page/style.css")),
+    ("/console/main.js", SCRIPT, include_str!("page/main.js")),
+    ("/console/show.js", SCRIPT, include_str!("page/show.js")),
+    ("/console/figures.js", SCRIPT, include_str!("page/figures.js")),
+    ("/console/fleet.js", SCRIPT, include_str!("page/fleet.js")),
+    ("/console/heat.js", SCRIPT, include_str!("page/heat.js")),
+    ("/console/path.js", SCRIPT, include_str!("page/path.js")),
+];
+
+pub fn routes(store: &Store) -> Router<Store> {
+    let lookout = Lookout::start(store);
+    let picture = async move || lookout.next().await.map(|json| ([(CONTENT_TYPE, "application/json")], json));
+    let router = Router::new().route("/console/picture", get(picture)).route("/console/path", get(path));
+    PAGE.into_iter().fold(router, |router, (path, kind, text)| {
+        router.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
+    })
+}
+
+#[derive(Deserialize)]
+struct Sought {
+    key: String,
+}
+
+async fn path(
+    State(store): State<Store>,
+    Extension(caller): Extension<Arc<Identity>>,
+    Query(sought): Query<Sought>,
+) -> Result<Json<Value>, Problem> {
+    let key = ScanKey::parse_bound(&sought.key)?;
+    caller.admit(&mut Op::Locate { key: key.clone() })?;
+    Ok(Json(rightlink_census::path::to_json(&store.client.locate(key).await?)))
+}

@@ -1,0 +1,172 @@
+//! `/metrics`: this machine's figures, for Prometheus. Nothing is kept for it between scrapes.
+
+use std::fmt;
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::registry::Registry;
+use rightlink_census::{counters_by_name, is_sound};
+use rightlink_protocol::admin::ReplicaStatus;
+use rightlink_protocol::roster::Stage;
+use rightlink_protocol::traffic::{Kind, LATENCY_BOUNDS_MICROS, MOST_HOPS, Traffic};
+use rightlink_wire::FailureKind;
+
+use super::{Member, Problem};
+use crate::gateway::Store;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const MICROS_A_SECOND: f64 = 1e6;
+/// The encoder writes this bound as `+Inf`.
+const UNBOUNDED: f64 = f64::MAX;
+
+/// All are listed from the start, since Prometheus cannot see the first rise of a series that was absent.
+const FAILURES: [(FailureKind, &str); 8] = [
+    (FailureKind::Invalid, "invalid"),
+    (FailureKind::Unavailable, "unavailable"),
+    (FailureKind::Busy, "busy"),
+    (FailureKind::Overloaded, "overloaded"),
+    (FailureKind::DiskFull, "disk_full"),
+    (FailureKind::Forgotten, "forgotten"),
+    (FailureKind::Unknown, "unknown"),
+    (FailureKind::Denied, "denied"),
+];
+
+pub async fn serve(State(store): State<Store>) -> Result<impl IntoResponse, Problem> {
+    let mut registry = Registry::with_prefix("rightlink");
+    registry.register_collector(Box::new(Scrape(Member::ask(&store).await?)));
+    let mut page = String::new();
+    text::encode(&mut page, &registry).expect("a string takes any text");
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], page))
+}
+
+#[derive(Debug)]
+struct Scrape(Option<Member>);
+
+impl Collector for Scrape {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let mut page = Page(encoder);
+        let is_ready = self.0.as_ref().is_some_and(|member| member.unreadiness().is_none());
+        page.gauge("ready", "Whether /readyz succeeds", is_ready.into())?;
+        let Some(member) = &self.0 else { return Ok(()) };
+        page.machine(member)?;
+        page.replicas(member)?;
+        page.traffic(&member.status.traffic)?;
+        counters_by_name(&member.status.counters).try_for_each(|(name, count)| {
+            let help = format!("This machine's count of {}", name.replace('_', " "));
+            page.0
+                .encode_descriptor(&name, &help, None, MetricType::Counter)?
+                .encode_counter::<NoLabelSet, _, u64>(&count, None)
+        })
+    }
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn gauge(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+        self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    fn machine(&mut self, Member { status, roster }: &Member) -> fmt::Result {
+        let identity = [
+            ("cluster", roster.cluster.to_string()),
+            ("machine", status.machine.to_string()),
+            ("version", env!("CARGO_PKG_VERSION").into()),
+        ];
+        self.0
+            .encode_descriptor("machine", "Which machine this is", None, MetricType::Info)?
+            .encode_info(&identity)?;
+        let groups = roster.groups.values().filter(|entry| entry.stage != Stage::Unborn).count();
+        self.gauge("cluster_groups", "Groups in the roster, its own included", groups as f64)?;
+        self.gauge("cluster_machines", "Machines in the roster", roster.machines.len() as f64)?;
+        self.gauge(
+            "busy_ratio",
+            "The share of the last second in which its thread had work",
+            status.busy.into(),
+        )?;
+        self.gauge("cache_bytes", "Leaves in memory", status.cache_bytes as f64)?;
+        self.gauge(
+            "disk_full",
+            "Whether it has stopped taking writes for want of space",
+            status.disk_full.into(),
+        )?;
+        if let Some(bytes) = status.free_bytes {
+            self.gauge("disk_free_bytes", "Room on the data directory's disk", bytes as f64)?;
+        }
+        self.gauge(
+            "time_seconds",
+            "Its time of day, since 1970",
+            status.time_of_day.0 as f64 / MICROS_A_SECOND,
+        )?;
+        self.gauge(
+            "tree_depth",
+            "Levels of the tree, as far as it has heard",
+            f64::from(status.root_level.0) + 1.0,
+        )
+    }
+
+    fn replicas(&mut self, member: &Member) -> fmt::Result {
+        let mut gauge = |name: &str, help, of: &dyn Fn(&ReplicaStatus) -> u64| {
+            let name = format!("replica_{name}");
+            let mut family = self.0.encode_descriptor(&name, help, None, MetricType::Gauge)?;
+            member.replicas().try_for_each(|replica| {
+                family.encode_family(&[("group", replica.group.to_string())])?.encode_gauge(&of(replica))
+            })
+        };
+        gauge("serving", "Whether it leads its group and has a majority", &|r| r.serving.into())?;
+        gauge("sound", "Whether it counts toward a majority", &|r| {
+            is_sound(member.status.machine, r).into()
+        })?;
+        gauge("voters", "The voters of its group", &|r| r.voters.len() as u64)?;
+        gauge("silent_members", "Members of its group that it does not hear", &|r| {
+            r.repair.silences.len() as u64
+        })?;
+        gauge("records", "Records that it holds", &|r| r.records)?;
+        gauge("bytes", "The size of those records", &|r| r.bytes)?;
+        gauge("unposted_nodes", "Nodes that have split or moved, and whose parent is yet to hear", &|r| {
+            r.unposted
+        })?;
+        gauge("damaged_pages", "Pages that await repair from a peer", &|r| r.damaged_pages)
+    }
+
+    fn traffic(&mut self, traffic: &Traffic) -> fmt::Result {
+        let help = "From reading a request to queueing its reply, estimated from a sample";
+        let mut family =
+            self.0.encode_descriptor("request_duration_seconds", help, None, MetricType::Histogram)?;
+        for (kind, latencies) in Kind::ALL.iter().zip(&traffic.latencies) {
+            let bounds = LATENCY_BOUNDS_MICROS.map(|micros| micros as f64 / MICROS_A_SECOND);
+            family.encode_family(&[("kind", kind.name())])?.encode_histogram::<NoLabelSet>(
+                latencies.total_micros as f64 / MICROS_A_SECOND,
+                latencies.requests(),
+                &buckets(bounds, &latencies.buckets),
+                None,
+            )?;
+        }
+
+        let help = "How often the machine had to ask another for a request, estimated from a sample";
+        let all_hops: u64 = (0..).zip(traffic.hops).map(|(hops, requests)| hops * requests).sum();
+        self.0
+            .encode_descriptor("request_hops", help, None, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(
+                all_hops as f64,
+                traffic.hops.iter().sum(),
+                &buckets((0..MOST_HOPS).map(|hops| hops as f64), &traffic.hops),
+                None,
+            )?;
+
+        let help = "Replies that were failures. Clients try again after most";
+        let mut family = self.0.encode_descriptor("request_failures", help, None, MetricType::Counter)?;
+        FAILURES.iter().try_for_each(|(kind, name)| {
+            let count = traffic.failures.get(kind).unwrap_or(&0);
+            family.encode_family(&[("reason", *name)])?.encode_counter::<NoLabelSet, _, u64>(count, None)
+        })
+    }
+}
+
+fn buckets(bounds: impl IntoIterator<Item = f64>, counts: &[u64]) -> Vec<(f64, u64)> {
+    bounds.into_iter().chain([UNBOUNDED]).zip(counts.iter().copied()).collect()
+}

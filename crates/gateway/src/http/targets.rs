@@ -1,0 +1,16 @@
+//! `/targets`: the roster, as Prometheus discovers services. A machine that is down stays listed, and so raises
+//! an alert. One that is drained goes, and raises none.
+
+use axum::Json;
+use axum::extract::State;
+use rightlink_protocol::roster::MachineEntry;
+use serde_json::{Value, json};
+
+use super::{Member, Problem};
+use crate::gateway::Store;
+
+pub async fn serve(State(store): State<Store>) -> Result<Json<Value>, Problem> {
+    let target =
+        |entry: &MachineEntry| json!({ "targets": [entry.address], "labels": { "zone": entry.zone } });
+    Ok(Json(Member::require(&store).await?.roster.machines.values().map(target).collect()))
+}
