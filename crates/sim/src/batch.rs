@@ -15,7 +15,7 @@ use crate::{Violation, seed};
 pub const ENOUGH_FOR_COVERAGE: u64 = 1000;
 
 /// A crash must have come at each step of a split, of a handoff and of a snapshot.
-const CRASH_POINTS: EnumSet<Moment> = enum_set!(
+pub(crate) const CRASH_POINTS: EnumSet<Moment> = enum_set!(
     Moment::SplitProposed
         | Moment::LeafSplit
         | Moment::InteriorSplit

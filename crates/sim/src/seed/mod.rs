@@ -6,6 +6,7 @@ mod outage;
 mod plan;
 mod plot;
 mod probe;
+mod rarity;
 mod turnover;
 mod upkeep;
 mod workload;
@@ -85,8 +86,8 @@ fn epilogue(plan: &Plan, world: &mut World, workload: &mut Workload, rng: &mut R
         2 if rng.u8(..4) == 0 => {
             return Plot::cast(world, workload, rng)?.map_or(Ok(()), Plot::make_both_holders_forget);
         }
-        3 => return turnover::stage(plan, world, workload, rng),
-        _ => return Ok(()),
+        2 => rarity::stage(world, workload, rng)?,
+        _ => return turnover::stage(plan, world, workload, rng),
     }
     demand_progress(world, workload, rng)
 }
