@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::ProofStatus;
+use rightlink_protocol::client::Error;
+use rightlink_protocol::roster::FIRST_GROUP;
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Injury, Setup, World};
 use rightlink_wire::{Op, Write};
@@ -75,6 +78,48 @@ fn a_group_recovers_from_a_power_cut_that_leaves_its_newest_entry_with_a_learner
         }
         world.run_for(Duration::from_millis(100))?;
         cut_power(&mut world)?;
+    }
+    Ok(())
+}
+
+/// For all that the second machine knows, the lost disk alone had acknowledged writes. Seeds do not draw this fault,
+/// since they demand that the cluster recovers.
+#[test]
+fn a_group_refuses_if_the_disk_is_lost_that_its_other_member_takes_for_the_only_voter()
+-> Result<(), Violation> {
+    let injuries = [Injury::Wipe, Injury::DamageStore];
+    for (seed, injury) in (0..10).zip(injuries.into_iter().cycle()) {
+        let mut world = World::new(Setup { seed, machines: 1, ..Setup::default() });
+        world.await_groups()?;
+        let (first, key) = (MachineId(1), Bytes::from("parcel"));
+        let client = world.add_client(ClientKind::Simple(first));
+        let put = Op::Write { id: None, write: Write::Put { key: key.clone(), value: "scanned".into() } };
+        world.call(client, put.clone(), SECOND)?.result.expect("the put is served");
+        let second = join(&mut world)?;
+        let replica = |world: &World, id| {
+            let replicas = world.machine(id).map(|up| up.status().replicas).unwrap_or_default();
+            replicas.into_iter().find(|replica| replica.group == FIRST_GROUP)
+        };
+        let voters = |world: &World, id| replica(world, id).map(|replica| replica.voters).unwrap_or_default();
+        assert!(world.run_until(10 * SECOND, |world| voters(world, first).contains(&second))?);
+        assert_eq!(voters(&world, second), [first], "seed {seed}");
+        world.inject(Fault::Crash(second, Crash::Kill))?;
+        world.inject(Fault::Crash(first, Crash::Kill))?;
+        world.inject(Fault::Injure(first, injury))?;
+        world.heal();
+
+        assert!(
+            !world.run_until(20 * SECOND, |world| world.leader_of(FIRST_GROUP).is_some())?,
+            "seed {seed}"
+        );
+        for (via, op) in [(first, Op::Get { key: key.clone() }), (second, Op::Get { key }), (second, put)] {
+            let client = world.add_client(ClientKind::Simple(via));
+            let result = world.call(client, op, 5 * SECOND)?.result;
+            assert!(matches!(result, Err(Error::Refused(_))), "seed {seed}: {result:?}");
+        }
+        let proof = replica(&world, first).map(|replica| replica.proof);
+        assert_eq!(proof, Some(ProofStatus::MajorityForgot { forgetful: true }), "seed {seed}");
+        world.check_history()?;
     }
     Ok(())
 }
