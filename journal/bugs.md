@@ -381,3 +381,8 @@ had the fences, versions and groups of the old two. Found by simulator seed 8159
 - **Fix.** An answer counts the group's handoffs, and a receiver is asked again until it has taken all that was given to it
   (`rule5-survey-misses-a-move`). Thinking about stale answers showed a second way to the same refusal: the group that the survey named
   passes the leaf on, and dies. That now sets off a new survey (`rule5-surveyed-group-dies`). Both scripts fail without their fix.
+
+## A removed machine that knew only machines that had left never heard of it
+
+It ran on for ever with its data, although `drain` says that it erases itself. Found by simulator seeds 83138 and 92302, and at first
+excused there. Fix: the roster keeps the address of a removed machine until it has said farewell, and calls it ([drain](drain.md)).

@@ -26,6 +26,26 @@ machine that knows no facts begins there.
 It learns from the roster that it is gone, erases its directory and exits with 0. One that was dead does so when it next runs: its
 gossip carries its address, since no roster has that any more. Started again, it joins under a new number.
 
+## A machine with nobody left to ask
+
+Asking is not enough. In seeds 83138 and 92302 a machine woke with a roster so old that all in it had left, and ran on for ever. We first
+called that impossible to mend, and excused it in the simulator. But only the machine has no address to try: the cluster has its address.
+
+| Option, none of them measured | Verdict |
+|---|---|
+| It also asks its `--join` addresses | Those are usually the first machines, which have left too, and a founder has none |
+| No removal until the machine has heard | A dead machine could never be drained |
+| Those that leave stay behind to point the way | They are drained so that they can be switched off |
+| **The roster keeps the address, and its leader calls there every five seconds** | Chosen |
+
+A machine that learns of its removal says farewell to its neighbours, who have the address struck out. So does a new machine at that address.
+A node with an empty directory used to join whoever called it as a peer, and such a call would have drawn it back in. It now joins a caller
+only if that one's roster lists it.
+
+Two cases remain, if besides every machine that it knew has left: a backup of a machine that has already said farewell, and a machine that
+256 others, also silent, have pushed off the list. After 30 s of hearing nobody, its log says to look for it in `rightlink status`, and if it is
+not there, to stop it and delete its directory.
+
 ## 3 machines to 30 and back to 5
 
 One run, on one shared 32-core box with a load average of 75 to 90. Two million records, 10,000 operations a second throughout, and

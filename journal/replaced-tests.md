@@ -49,7 +49,7 @@ counts as unsettled too.
 
 ## A second reading, of later changes
 
-### Weaker, and still so
+### Weaker, and since put back
 
 **A removed machine with nobody left to ask** (`3c96850`, seed 92302). The simulator demanded that every removed machine erases its
 data and exits. It now kills one whose roster names only machines that have left. Such a machine cannot learn its fate, but the test
@@ -57,6 +57,9 @@ asked for just what the README and architecture.md promise, so it was the promis
 strict. It kills the machine at the first look, in every wait and not only in that for drains, so nothing shows that it "runs on and
 serves nothing" from then on. And a roster that names nobody else also counts. To be strict about the rest, it should leave the
 machine running among the clients, and excuse only its leaving.
+
+*Since that reading* the [system was fixed](drain.md#a-machine-with-nobody-left-to-ask), and the commit's change to the simulator was reverted line
+for line, so no machine is excused. `sim/tests/old_rosters.rs` tells the story, and fails without the fix.
 
 ### Wrong or slow, and replaced by one as strict
 
@@ -69,7 +72,7 @@ agreed every time, and misses were dropped in 84,277 of the legal ones. With "be
 | Test | Why it was wrong | Why nothing is lost |
 |---|---|---|
 | The watch remembers removed groups (`b162d9f`) | With all machines down it used an old roster, and took a restored disk's removed group for part of the tree | It ignores only groups that it ignored before, whenever a machine was up. Their numbers are never used again. One that is removed with a node still leaves a gap, and any answer from it is judged in the history |
-| No disk is lost while a machine that is down takes it for the only voter (`b162d9f`) | For all that the other knows, that disk alone had acknowledged writes, so it must refuse | No judgment changed, but fewer faults are drawn: also none where the promotion is in the other's log and not yet applied. Seeds that go beyond the promise still draw them. Seed 3433 no longer tells its story, and we know of no script that does |
+| No disk is lost while a machine that is down takes it for the only voter (`b162d9f`) | For all that the other knows, that disk alone had acknowledged writes, so it must refuse | No judgment changed, but fewer faults are drawn: also none where the promotion is in the other's log and not yet applied. Seeds that go beyond the promise still draw them. Seed 3433 no longer tells its story. A test in `sim/tests/restarts.rs`, added since, does: it demands a refusal from both machines, and the reason in the first one's status |
 | The operator does not vouch for a disk that was restored or damaged (`3ed4c56`, recorded in `87715b9`) | The word was false, and the command warns of the loss | The same disks are injured, and a true word is still given and judged |
 | A leaving voter must recover before its mate is injured (`8dcda05`, recorded in `87715b9`) | That was two forgetful disks in one group | Settling demands more than before |
 

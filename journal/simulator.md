@@ -61,7 +61,7 @@ Each was replaced by a check of the same promise, with the same limits.
 - A disk could be lost while a member that was down still took it for the only voter (3433), or while a leaving voter had yet to recover
   from its own loss (a seed with denser faults than the plan draws). Both are beyond the promise, and the group rightly refused.
 - A machine that was removed while it was down had to find that out, though its store was lost and every machine in its first roster
-  had left (92302, 83138). It runs on and serves nothing, so the operator now stops it. This one demands less than before.
+  had left (92302, 83138). We excused that, and were wrong to: the [system could be fixed](drain.md#a-machine-with-nobody-left-to-ask), and the demand is back.
 
 ## Figures
 
@@ -75,9 +75,8 @@ The profile is flat, and the two slow seeds that we profiled were only large.
 
 ## A hundred thousand seeds
 
-We wanted 100,000 with no violation, and have not got there. The first complete run had seven. **The latest, of 0..100000 at `151c2f7`, had one, which
-is still open:** in seed 42977 a leaf that the simulator holds to be healthy was refused, for a group that had lost its majority. It is not diagnosed, and
-joins `failed-seeds.txt` with its fix. Between the two, 30,000 seeds at `30f44f0` found seed 26556 (see `bugs.md`).
+We wanted 100,000 with no violation, and have not got there. The first complete run had seven. **The latest, of 0..100000 at `151c2f7`, had one:**
+in seed 42977 a healthy leaf was refused, for a group that had lost its majority. It has since been fixed (see `bugs.md`). Between the two, 30,000 seeds at `30f44f0` found seed 26556 (see `bugs.md`).
 
 | Commit | Seeds | Failed | Of those, the test was wrong |
 |---|---|--:|--:|
@@ -91,8 +90,9 @@ Each has a fix that came after that commit, and passes now. **No large run has b
 
 That run took 23 minutes on three machines, 26 cores in all, with overflow checks on. It simulated 1,309,469 s, with 143,771,999
 operations and 4,882,233 faults. Six thousand of its seeds were run on two machines, and gave the same counts. It reached every moment,
-and crashed at every one. It ran as a hundred batches, and 15 of them by themselves missed `RunTakenBack`, so a batch of 1,000 fails for
-want of coverage about one time in seven.
+and crashed at every one. It ran as a hundred batches, and 15 of them by themselves missed `RunTakenBack`, so a batch of 1,000 failed for
+want of coverage about one time in seven. Seeds that used to end with no last act now stage the rarest moments (`seed/rarity.rs`). That only
+adds to their ends, so no seed lost a fault or a demand.
 
 | Moment | Reached | Crashed at | Moment | Reached | Crashed at |
 |---|--:|--:|---|--:|--:|

@@ -58,11 +58,12 @@ impl Gossiper {
 
     pub fn announce_roster(&mut self, neighbours: &[MachineId], env: &mut Env) {
         self.asked_for_roster = None;
-        for &neighbour in neighbours {
-            let gossip =
-                Gossip { roster_edition: env.roster.edition, address: None, digest: None, loads: Vec::new() };
-            env.send(neighbour, Message::Gossip(gossip));
-        }
+        neighbours.iter().for_each(|&neighbour| Gossiper::tell_edition(neighbour, env));
+    }
+
+    pub fn tell_edition(to: MachineId, env: &mut Env) {
+        let (roster_edition, address) = (env.roster.edition, env.roster.address_of(env.me).cloned());
+        env.send(to, Message::Gossip(Gossip { roster_edition, address, digest: None, loads: Vec::new() }));
     }
 
     pub fn send_roster(to: MachineId, since: u64, env: &mut Env) {

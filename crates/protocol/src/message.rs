@@ -63,6 +63,8 @@ pub(crate) enum Message {
     WhichEdition(Start),
     Edition(Start, u64),
     Roster(Box<Roster>),
+    /// The sender knows that it was removed.
+    Farewell,
 }
 
 impl Envelope {

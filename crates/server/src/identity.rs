@@ -8,7 +8,7 @@ use rightlink_wire::Address;
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"rightlnk";
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -102,8 +102,8 @@ mod tests {
 
     #[test]
     fn a_sound_file_of_another_format_is_not_damage() {
-        let mut file = [&MAGIC[..], &2u32.to_be_bytes()].concat();
+        let mut file = [&MAGIC[..], &(FORMAT + 1).to_be_bytes()].concat();
         file.extend(crc32fast::hash(&file).to_be_bytes());
-        assert_eq!(Identity::decode(&file), Err(Unreadable::Format(2)));
+        assert_eq!(Identity::decode(&file), Err(Unreadable::Format(FORMAT + 1)));
     }
 }

@@ -85,6 +85,13 @@ impl Joiner {
                 return Ok(Some(Notice::Failed(ServerError::OtherAddress { owner, address })));
             }
         }
+        // A cluster also calls the machines that it has removed, to tell them so. That is no invitation.
+        if !self.seeds.contains(address) {
+            let AdminReply::Roster(roster) = call.ask(&AdminRequest::Roster)? else { return Ok(None) };
+            if roster.machine_at(&self.applicant.address).is_none() {
+                return Ok(None);
+            }
+        }
         Ok(match call.ask(&AdminRequest::Join(self.applicant.clone()))? {
             AdminReply::Roster(roster) if roster.machine_at(&self.applicant.address).is_some() => {
                 Some(Notice::Admitted(roster))

@@ -22,6 +22,9 @@ use crate::meter::Readings;
 use crate::notice::{Caller, Notice};
 use crate::peers::{Me, PeerEvent, Peers};
 
+/// Longer than the cluster takes to call a machine that it has removed.
+const LONELY_AFTER: Duration = Duration::from_secs(30);
+
 /// What a member needs besides its identity.
 pub struct Equipment {
     pub start: Start,
@@ -39,6 +42,8 @@ pub struct Member {
     disk: Disk,
     /// The instant that the machine knows as [`Time::ZERO`].
     epoch: Instant,
+    /// When to warn, unless another machine has been heard by then.
+    lonely_at: Option<Instant>,
     busy: BusyMeter,
     readings: Readings,
     effects: Vec<Effect>,
@@ -66,12 +71,14 @@ impl Member {
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();
         let peers = Peers::new(epoch, Me { cluster, machine: id, address }, registry, driver);
+        let lonely_at = (machine.roster().machines.len() > 1).then_some(epoch + LONELY_AFTER);
         Ok(Member {
             owner: Owner { cluster, machine: id },
             machine,
             peers,
             disk,
             epoch,
+            lonely_at,
             busy: BusyMeter::new(epoch),
             readings,
             effects: Vec::new(),
@@ -114,7 +121,10 @@ impl Member {
         for event in self.peers.receive(now) {
             match event {
                 PeerEvent::Frame(peer, frame) => match codec::decode::<Envelope>(&frame) {
-                    Ok(envelope) if envelope.from == peer => self.machine.handle_envelope(time, envelope),
+                    Ok(envelope) if envelope.from == peer => {
+                        self.lonely_at = None;
+                        self.machine.handle_envelope(time, envelope);
+                    }
                     Ok(envelope) => {
                         tracing::warn!("dropped an envelope from {peer}, signed {}", envelope.from)
                     }
@@ -122,6 +132,12 @@ impl Member {
                 },
                 PeerEvent::LinkClosed(peer) => self.machine.handle_link_closed(time, peer),
             }
+        }
+        if self.lonely_at.take_if(|at| now >= *at).is_some() {
+            tracing::warn!(
+                "no other machine has been heard since this one started, and it will keep trying. If `rightlink status` \
+                 on the cluster lists it, look at the network. If not, it was drained: stop it and delete its directory"
+            );
         }
     }
 

@@ -101,3 +101,31 @@ fn wake_the_past(seed: u64, drained: MachineId) -> Result<(), Violation> {
     world.heal();
     world.await_groups()
 }
+
+#[test]
+fn a_machine_that_wakes_when_all_that_it_knew_have_left_learns_that_it_was_removed() -> Result<(), Violation>
+{
+    for seed in 0..5 {
+        let mut world = cluster(seed, 4)?;
+        let (founders, sleeper) = (world.machines(), MachineId(4));
+        world.inject(Fault::Crash(sleeper, Crash::Kill))?;
+        for _ in 0..3 {
+            world.inject(Fault::Join)?;
+            assert!(world.run_until(10 * SECOND, |world| !world.is_joining())?);
+        }
+        for &founder in founders.iter().rev() {
+            world.run_for(SECOND)?;
+            order(&mut world, AdminRequest::Drain(founder))?;
+            assert!(world.run_until(60 * SECOND, |world| world.roster().has_removed_machine(founder))?);
+        }
+        world.run_for(60 * SECOND)?;
+        // Those that were running have said farewell, and are called no more.
+        assert_eq!(world.roster().untold.keys().collect::<Vec<_>>(), [&sleeper], "seed {seed}");
+        assert_eq!(world.machines().len(), 4);
+
+        world.inject(Fault::Restart(sleeper))?;
+        world.await_drains()?;
+        assert!(world.run_until(SECOND, |world| world.roster().untold.is_empty())?, "seed {seed}");
+    }
+    Ok(())
+}

@@ -2,6 +2,7 @@
 //!
 //! [`Machine`] owns the parts and carries what they have for each other. It decides nothing itself.
 
+mod farewell;
 mod front;
 mod operator;
 mod replicas;
@@ -29,7 +30,7 @@ use crate::persist::Cache;
 use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::Recovery;
 use crate::query::{Answer, Ask, Asker, Outlook, Query};
-use crate::roster::Roster;
+use crate::roster::{Change, Roster};
 use crate::routing::{Copies, Guide, Holdings, Owner, RelayMessage, Relays, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, Recovered};
 use crate::traffic::Traffic;
@@ -218,6 +219,7 @@ impl Machine {
             Message::Answer { ticket, answer } => {
                 self.with_searches(|searches, guide| searches.handle_answer(from, ticket, answer, guide));
             }
+            Message::Farewell => env.petition(Change::Told(from)),
             Message::WhoLeads(group) => {
                 env.send(from, Message::Outlook(group, self.replicas.outlook(group, env)))
             }

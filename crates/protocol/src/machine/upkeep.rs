@@ -7,6 +7,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 
 use super::Machine;
+use super::farewell::{self, Herald};
 use super::replicas::Replicas;
 use crate::env::Env;
 use crate::message::Message;
@@ -22,6 +23,7 @@ pub struct Upkeep {
     /// The last edition that asked nothing of this machine.
     content_with: u64,
     unborn_since: BTreeMap<GroupId, Time>,
+    herald: Herald,
 }
 
 impl Upkeep {
@@ -30,6 +32,7 @@ impl Upkeep {
             self.due_at = env.now + REPEAT;
             self.speak_up(replicas, env);
             self.abandon_stillborn(replicas, env);
+            self.herald.tick(replicas, env);
             if env.confirmed_edition.is_none() && env.roster.settings.retention.is_some() {
                 env.doubt_if_silent(ROSTER_GROUP, 2 * REPEAT);
                 env.send_to_leader(ROSTER_GROUP, Message::WhichEdition(env.start));
@@ -107,6 +110,9 @@ impl Machine {
         env.whereabouts.forget_removed(&env.roster);
         self.neighbours = gossip::neighbours(&env.roster, env.me);
         self.gossiper.announce_roster(&self.neighbours, env);
+        if env.roster.has_removed_machine(env.me) {
+            farewell::bid(&self.neighbours, env);
+        }
         self.replicas.follow_roster(env);
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rightlink_tree::GroupId;
+use rightlink_wire::Address;
 use serde::{Deserialize, Serialize};
 
 use super::{GroupEntry, MachineEntry, Roster, Settings};
@@ -24,6 +25,7 @@ pub struct History {
 enum Subject {
     Machine(MachineId),
     Group(GroupId),
+    Untold(MachineId),
 }
 
 /// Turns any edition from `since` onwards into `edition`. An entry that is `None` was removed.
@@ -37,6 +39,7 @@ pub struct Amendment {
     changes: Vec<(u64, Subject)>,
     machines: Vec<(MachineId, Option<MachineEntry>)>,
     groups: Vec<(GroupId, Option<GroupEntry>)>,
+    untold: Vec<(MachineId, Option<Address>)>,
 }
 
 impl History {
@@ -55,7 +58,8 @@ impl Roster {
         self.edition += 1;
         let machines = differences(&before.machines, &self.machines).map(Subject::Machine);
         let groups = differences(&before.groups, &self.groups).map(Subject::Group);
-        self.history.extend(machines.chain(groups).map(|subject| (self.edition, subject)));
+        let untold = differences(&before.untold, &self.untold).map(Subject::Untold);
+        self.history.extend(machines.chain(groups).chain(untold).map(|subject| (self.edition, subject)));
     }
 
     /// `None` if that edition is too old.
@@ -65,11 +69,12 @@ impl Roster {
         }
         let first = self.history.changes.partition_point(|&(edition, _)| edition <= since);
         let changes: Vec<_> = self.history.changes.range(first..).copied().collect();
-        let (mut machines, mut groups) = (Vec::new(), Vec::new());
+        let (mut machines, mut groups, mut untold) = (Vec::new(), Vec::new(), Vec::new());
         for subject in changes.iter().map(|&(_, subject)| subject).collect::<BTreeSet<_>>() {
             match subject {
                 Subject::Machine(id) => machines.push((id, self.machines.get(&id).cloned())),
                 Subject::Group(id) => groups.push((id, self.groups.get(&id).cloned())),
+                Subject::Untold(id) => untold.push((id, self.untold.get(&id).cloned())),
             }
         }
         let (settings, next) = (self.settings.clone(), (self.next_machine, self.next_group));
@@ -82,12 +87,14 @@ impl Roster {
             changes,
             machines,
             groups,
+            untold,
         })
     }
 
     /// Returns whether the amendment was news, and fitted this edition.
     pub(crate) fn amend(&mut self, amendment: Amendment) -> bool {
-        let Amendment { since, edition, settings, next, departed, changes, machines, groups } = amendment;
+        let Amendment { since, edition, settings, next, departed, changes, machines, groups, untold } =
+            amendment;
         if !(since..edition).contains(&self.edition) {
             return false;
         }
@@ -95,6 +102,7 @@ impl Roster {
         self.departed = departed;
         overwrite(&mut self.machines, machines);
         overwrite(&mut self.groups, groups);
+        overwrite(&mut self.untold, untold);
         (self.edition, self.settings, (self.next_machine, self.next_group)) = (edition, settings, next);
         true
     }

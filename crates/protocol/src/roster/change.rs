@@ -36,6 +36,8 @@ pub enum Change {
     Abandon(GroupId),
     /// From the group's leader: it holds nothing, and will take nothing again.
     Retired(GroupId),
+    /// From a neighbour of a removed machine, which has said farewell.
+    Told(MachineId),
 }
 
 impl Roster {
@@ -67,6 +69,7 @@ impl Roster {
             Change::Settled { group, edition } => self.settle(group, edition),
             Change::Abandon(group) => self.remove_group(group, Stage::Unborn),
             Change::Retired(group) => self.remove_group(group, Stage::Retiring),
+            Change::Told(machine) => drop(self.untold.remove(&machine)),
         }
         Ok(())
     }

@@ -12,6 +12,8 @@ use crate::MachineId;
 
 const MOST_MOVES: usize = 32;
 const DEPARTED_KEPT: usize = 8;
+/// A machine that never runs again never says farewell, so the oldest must be given up at some point.
+const UNTOLD_KEPT: usize = 256;
 
 pub fn begin(roster: &mut Roster, machine: MachineId) -> Result<(), String> {
     let left =
@@ -79,7 +81,11 @@ pub fn remove_vacant(roster: &mut Roster) {
     roster.machines.retain(|machine, entry| {
         let is_vacant = entry.draining && !needed.contains(machine);
         roster.departed.extend(is_vacant.then_some(entry.joined_as));
+        roster.untold.extend(is_vacant.then(|| (*machine, entry.address.clone())));
         !is_vacant
     });
     roster.departed.drain(..roster.departed.len().saturating_sub(DEPARTED_KEPT));
+    while roster.untold.len() > UNTOLD_KEPT {
+        roster.untold.pop_first();
+    }
 }

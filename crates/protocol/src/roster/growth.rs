@@ -26,6 +26,7 @@ pub fn admit(roster: &mut Roster, applicant: &Applicant) {
         let machine = roster.next_machine;
         roster.next_machine.0 += 1;
         roster.machines.insert(machine, MachineEntry::of(applicant));
+        roster.untold.retain(|_, address| *address != applicant.address);
         found_groups(roster, machine, applicant.start);
     }
 }

@@ -60,6 +60,8 @@ pub struct Roster {
     next_group: GroupId,
     /// How the last few machines to be removed had joined, so that a late copy of that request admits nobody.
     departed: Vec<Start>,
+    /// Removed machines that may not know it yet, and where to tell them.
+    pub untold: BTreeMap<MachineId, Address>,
     history: History,
 }
 
@@ -192,6 +194,7 @@ impl Roster {
             machines,
             groups,
             departed: Vec::new(),
+            untold: BTreeMap::new(),
             history: History::default(),
         }
     }

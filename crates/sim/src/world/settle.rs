@@ -6,11 +6,11 @@ use bytes::Bytes;
 use rightlink_check::{Copies, Evidence, Page, Replica, Report, verify};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ProofStatus, ReplicaStatus};
-use rightlink_protocol::roster::{Roster, Stage};
+use rightlink_protocol::roster::Stage;
 use rightlink_tree::{GroupId, Key, Level};
 use rightlink_wire::{Op, Outcome, Scan};
 
-use super::{ClientKind, Crash, Fault, World, trace};
+use super::{ClientKind, World, trace};
 use crate::{Broken, Violation};
 
 /// Far more than a recovery takes, so that missing it means being stuck.
@@ -58,7 +58,6 @@ impl World {
     ) -> Result<T, Violation> {
         let deadline = self.now + PATIENCE;
         loop {
-            self.stop_castaways()?;
             match look(self)? {
                 Ok(found) => return Ok(found),
                 Err(unsettled) if self.now >= deadline => {
@@ -72,25 +71,6 @@ impl World {
             }
             self.run_for(LOOK_EVERY)?;
         }
-    }
-
-    /// A machine that was removed while it was down finds that out by asking. If its disk is so old that everyone it
-    /// knows has left too, it has nobody to ask, and the operator who drained it must stop it.
-    fn stop_castaways(&mut self) -> Result<(), Violation> {
-        let roster = self.roster();
-        let is_castaway = |id, known: &Roster| {
-            roster.has_removed_machine(id)
-                && known
-                    .machines
-                    .keys()
-                    .all(|other| *other == id || self.hosts.get(other).is_none_or(|host| host.has_left))
-        };
-        let castaways = self.running().filter(|(id, machine)| is_castaway(*id, machine.roster()));
-        for id in castaways.map(|(id, _)| id).collect::<Vec<_>>() {
-            self.host(id).has_left = true;
-            self.inject(Fault::Crash(id, Crash::Kill))?;
-        }
-        Ok(())
     }
 
     fn statuses(&self) -> Vec<(MachineId, ReplicaStatus)> {
