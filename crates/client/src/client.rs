@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::client::Router;
 use rightlink_tree::Fact;
-use rightlink_wire::{Address, Op, Outcome, Page, Route, Scan, Write};
+use rightlink_wire::{Address, Op, Outcome, Page, Route, Scan, Stamp, Write, WriteId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
@@ -92,12 +92,12 @@ impl Client {
 
     /// Returns once the record is on two disks. However often it is retried inside, it applies at most once.
     pub async fn put(&self, key: impl Into<Bytes>, value: impl Into<Bytes>) -> Result<(), Error> {
-        self.write(Write::Put { key: key.into(), value: value.into() }).await
+        self.write(None, Write::Put { key: key.into(), value: value.into() }).await
     }
 
     /// Succeeds whether or not the key was there.
     pub async fn delete(&self, key: impl Into<Bytes>) -> Result<(), Error> {
-        self.write(Write::Delete { key: key.into() }).await
+        self.write(None, Write::Delete { key: key.into() }).await
     }
 
     /// Removes the keys in `[from, to)`, from left to right, in steps that each have the whole timeout.
@@ -118,7 +118,7 @@ impl Client {
         let (mut from, mut begun) = (from.into(), false);
         loop {
             let write = Write::Clear { from: from.clone(), to: to.clone() };
-            match self.call(Op::Write { id: None, write }).await.map(|(outcome, _)| outcome) {
+            match self.call(Op::Write { id: None, write }).await.map(|(outcome, ..)| outcome) {
                 Ok(Outcome::Cleared { cursor: None }) => return Ok(()),
                 Ok(Outcome::Cleared { cursor: Some(cursor) }) => {
                     reached(&cursor);
@@ -154,7 +154,7 @@ impl Client {
 
     pub async fn locate(&self, key: impl Into<Bytes>) -> Result<Location, Error> {
         match self.call(Op::Locate { key: key.into() }).await? {
-            (Outcome::Located { path }, Some(route)) => Ok(Location { path, route: *route }),
+            (Outcome::Located { path }, Some(route), _) => Ok(Location { path, route: *route }),
             _ => Err(mismatch(false)),
         }
     }
@@ -164,11 +164,20 @@ impl Client {
         crate::admin(address, request, self.timeout).await
     }
 
-    async fn write(&self, write: Write) -> Result<(), Error> {
-        match self.call(Op::Write { id: None, write }).await?.0 {
+    /// A put or a delete, for a program that passes on the writes of others. With the `id` that its author
+    /// gave it, the write applies at most once however many clients pass it on.
+    pub async fn write(&self, id: Option<WriteId>, write: Write) -> Result<(), Error> {
+        match self.call(Op::Write { id, write }).await?.0 {
             Outcome::Written => Ok(()),
             _ => Err(mismatch(true)),
         }
+    }
+
+    /// A recent stamp for such an id. Only the group of `key` need be up.
+    pub async fn stamp(&self, key: impl Into<Bytes>) -> Result<Stamp, Error> {
+        let (.., stamp) = self.call(Op::Locate { key: key.into() }).await?;
+        let kind = Some(rightlink_wire::FailureKind::Busy);
+        stamp.ok_or_else(|| Error::Refused { reason: "the machine is starting".into(), kind })
     }
 
     async fn call(&self, op: Op) -> Answer {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::future::BoxFuture;
 use rightlink_protocol::Time;
 use rightlink_protocol::client::{ConnectionId, Effect, Router};
-use rightlink_wire::{Address, Op, Outcome, Route};
+use rightlink_wire::{Address, Op, Outcome, Route, Stamp};
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 use tokio::time::{Instant, Sleep};
 
@@ -20,7 +20,7 @@ use crate::connection::Connection;
 
 const CALLS_PER_TURN: usize = 1024;
 
-pub type Answer = Result<(Outcome, Option<Box<Route>>), Error>;
+pub type Answer = Result<(Outcome, Option<Box<Route>>, Option<Stamp>), Error>;
 
 pub struct Call {
     pub op: Op,
@@ -89,7 +89,7 @@ impl Driver {
         let mut effects = std::mem::take(&mut self.effects);
         let wake = self.router.poll(now, &mut effects);
         again |= effects.iter().any(|effect| matches!(effect, Effect::Connect(..)));
-        effects.drain(..).for_each(|effect| self.carry_out(effect));
+        effects.drain(..).for_each(|effect| self.carry_out(now, effect));
         self.effects = effects;
 
         again |= self.on_each_link(cx, now, Driver::flush);
@@ -156,7 +156,7 @@ impl Driver {
         }
     }
 
-    fn carry_out(&mut self, effect: Effect<Caller>) {
+    fn carry_out(&mut self, now: Time, effect: Effect<Caller>) {
         match effect {
             Effect::Connect(id, address) => {
                 if self.links.len() <= id.index() {
@@ -179,7 +179,7 @@ impl Driver {
             }
             Effect::Done(caller, completion) => {
                 let answer = match completion.result {
-                    Ok(outcome) => Ok((outcome, completion.route)),
+                    Ok(outcome) => Ok((outcome, completion.route, self.router.stamp(now))),
                     Err(error) => Err(Error::from_routing(error, self.trouble.as_deref())),
                 };
                 // The caller may have lost interest.

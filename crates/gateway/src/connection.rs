@@ -14,7 +14,10 @@ pub async fn serve(socket: std::net::TcpStream, router: Router) {
     let Ok(socket) = TcpStream::from_std(socket) else { return };
     let router = router.layer(Extension(Arc::new(Identity::anyone())));
     let (socket, service) = (TokioIo::new(socket), TowerToHyperService::new(router));
-    if let Err(error) = Builder::new(TokioExecutor::new()).serve_connection(socket, service).await {
+    let mut builder = Builder::new(TokioExecutor::new());
+    // gRPC would hand the date to its callers, among the trailers of every failure.
+    builder.http2().auto_date_header(false);
+    if let Err(error) = builder.serve_connection(socket, service).await {
         tracing::debug!(error, "a web connection failed");
     }
 }

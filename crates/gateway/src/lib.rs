@@ -15,3 +15,4 @@ mod grpc;
 mod http;
 
 pub use gateway::{Gateway, Options};
+pub use grpc::proto;

@@ -1,10 +1,48 @@
-//! The store's operations, for callers in any language.
+//! The store's operations, for callers in any language: `proto/rightlink/store.proto`.
+//!
+//! The gateway keeps nothing about its callers. A write's id and a scan's cursor are theirs to hold, so any
+//! machine can carry on where a dead one stopped.
+
+mod batch;
+mod caller;
+mod failure;
+mod health;
+mod operation;
+mod scan;
+mod service;
 
 use axum::Router;
+use tonic::server::NamedService;
+use tonic_health::pb::health_server::HealthServer;
+use tonic_reflection::server::Builder;
 
 use crate::gateway::Store;
+use proto::store_server::StoreServer;
 
-pub fn routes(store: &Store) -> Router {
-    let _ = &store.client;
+pub mod proto {
+    tonic::include_proto!("rightlink.store.v1");
+}
+
+const SCHEMA: &[u8] = tonic::include_file_descriptor_set!("schema");
+
+pub(crate) fn routes(store: &Store) -> Router {
+    let reflection = || {
+        Builder::configure()
+            .register_encoded_file_descriptor_set(SCHEMA)
+            .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+    };
+    let (current, older) = (reflection().build_v1(), reflection().build_v1alpha());
+    let (current, older) = (current.expect("the schemas are sound"), older.expect("the schemas are sound"));
+    let (service, health) = (StoreServer::new(store.clone()), HealthServer::new(store.clone()));
+    // Not tonic's own router, which would also answer every path that is left for HTTP.
     Router::new()
+        .route_service(&methods_of(&service), service)
+        .route_service(&methods_of(&health), health)
+        .route_service(&methods_of(&current), current)
+        // Many tools still speak only this version.
+        .route_service(&methods_of(&older), older)
+}
+
+fn methods_of<S: NamedService>(_: &S) -> String {
+    format!("/{}/{{method}}", S::NAME)
 }

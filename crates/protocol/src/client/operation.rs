@@ -74,6 +74,8 @@ struct Setbacks {
 pub struct Operation<T> {
     pub tag: T,
     pub op: Op,
+    /// It is a write that came with an id, from a session that is not this client's.
+    pub has_foreign_id: bool,
     pub submitted: Time,
     pub deadline: Time,
     pub appointment: Option<Appointment>,
@@ -92,6 +94,7 @@ impl<T> Operation<T> {
     pub fn new(now: Time, op: Op, deadline: Time, tag: T) -> Operation<T> {
         Operation {
             tag,
+            has_foreign_id: matches!(op, Op::Write { id: Some(_), .. }),
             op,
             submitted: now,
             deadline,

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_tree::GroupId;
-use rightlink_wire::{Address, Failure, FailureKind, Op, Outcome, Request, Response, Route, SessionId};
+use rightlink_wire::{
+    Address, Failure, FailureKind, Op, Outcome, Request, Response, Route, SessionId, Stamp,
+};
 use slab::Slab;
 
 use super::agenda::{Agenda, Appointment, Event, Slot};
@@ -64,12 +66,19 @@ impl<T> Router<T> {
         self.operations.len()
     }
 
-    /// Begins an operation, which ends by `deadline` in an [`Effect::Done`] with this `tag`. A write must
-    /// come without an id. Operations that are in flight together may take effect in any order.
+    /// The greatest stamp that it has heard, if any came in the last minute.
+    pub fn stamp(&self, now: Time) -> Option<Stamp> {
+        self.session.stamp(now)
+    }
+
+    /// Begins an operation, which ends by `deadline` in an [`Effect::Done`] with this `tag`. Operations that
+    /// are in flight together may take effect in any order.
+    ///
+    /// A write that comes with an id is sent with it, untouched. *Refused* then speaks only of this router's
+    /// attempts, since whoever owns the id may have made others.
     pub fn submit(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
         let checked = match op {
             Op::Admin(_) => Err("an operator's request goes to one named machine, and is not routed".into()),
-            Op::Write { id: Some(_), .. } => Err("the write already has an id".into()),
             _ => op.validate(),
         };
         if let Err(reason) = checked {
@@ -284,7 +293,9 @@ impl<T> Router<T> {
 
     fn send(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>, any_replica: bool) {
         let operation = &mut self.operations[slot.0];
-        if let Op::Write { id, .. } = &mut operation.op {
+        if let Op::Write { id, .. } = &mut operation.op
+            && !operation.has_foreign_id
+        {
             self.session.identify(now, id);
         }
         let op = match &operation.op {
@@ -349,7 +360,9 @@ impl<T> Router<T> {
         for attempt in &operation.open {
             self.connections.forget(attempt.peer, attempt.request);
         }
-        if let Op::Write { id: Some(id), .. } = operation.op {
+        if let Op::Write { id: Some(id), .. } = operation.op
+            && !operation.has_foreign_id
+        {
             self.session.settle(id);
         }
         let completion =

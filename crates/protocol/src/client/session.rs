@@ -34,6 +34,10 @@ impl Session {
         now < self.stamp_expires
     }
 
+    pub fn stamp(&self, now: Time) -> Option<Stamp> {
+        self.has_stamp(now).then_some(self.stamp)
+    }
+
     /// Readies `id` for an attempt. It stays `None` if the write is new and there is no recent stamp.
     ///
     /// A write never changes its number or stamp: a group that has forgotten the first attempt would take

@@ -1,6 +1,6 @@
 //! Ids and stamps, and the line between refused and unknown.
 
-use rightlink_wire::{FailureKind, Op};
+use rightlink_wire::{FailureKind, Op, SessionId, Stamp, Write, WriteId};
 
 use super::world::*;
 
@@ -93,4 +93,19 @@ fn final_failures_are_not_retried() {
         assert!(!ended.is_ok() && world.sent.len() == 1);
         assert_eq!(ended.is_unknown(), kind == FailureKind::Forgotten);
     }
+}
+
+#[test]
+fn an_id_that_came_with_a_write_is_sent_untouched_and_settles_none_of_ours() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Serves(50);
+    let slow = world.submit(put("a"));
+    world.pass(0);
+    world.moods[0] = Mood::Serves(1);
+    let theirs = WriteId { session: SessionId(7), number: 2, stamp: Stamp(1), settled_below: 1 };
+    assert!(world.run(Op::Write { id: Some(theirs), write: Write::Delete { key: "b".into() } }).is_ok());
+    world.run(put("c"));
+    world.finish(slow);
+    let ids: Vec<_> = world.sent.iter().filter_map(write_id).collect();
+    assert_eq!((ids[0].number, ids[1], ids[2].settled_below), (2, theirs, 2));
 }

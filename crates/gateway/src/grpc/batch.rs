@@ -1,0 +1,44 @@
+//! Many operations in one call.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use futures_util::future::join_all;
+use tonic::Code;
+
+use super::caller::Caller;
+use super::operation;
+use super::proto::{BatchRequest, BatchResponse, Failure, OperationResult};
+
+const MAX_OPERATIONS: usize = 1000;
+/// gRPC libraries drop a response beyond 4 MiB, and with it the outcomes of the batch's writes.
+const MAX_FOUND_BYTES: usize = 3 << 20;
+
+pub async fn perform(caller: &Caller, request: BatchRequest) -> Result<BatchResponse, Failure> {
+    let count = request.operations.len();
+    if count > MAX_OPERATIONS {
+        return Err(Failure::invalid(format!(
+            "the batch has {count} operations, and the limit is {MAX_OPERATIONS}"
+        )));
+    }
+    let found_bytes = AtomicUsize::new(0);
+    let perform = async |operation| {
+        let value = caller.perform(operation::any(operation)?).await?;
+        value.map(|value| fit(value, &found_bytes)).transpose()
+    };
+    // All at once, so that those for a dead range hold up no others.
+    let results = join_all(request.operations.into_iter().map(perform)).await;
+    let results = results.into_iter().map(|result| match result {
+        Ok(value) => OperationResult { value, failure: None },
+        Err(failure) => OperationResult { value: None, failure: Some(failure) },
+    });
+    Ok(BatchResponse { results: results.collect() })
+}
+
+fn fit(value: Bytes, found_bytes: &AtomicUsize) -> Result<Bytes, Failure> {
+    if found_bytes.fetch_add(value.len(), Ordering::Relaxed) < MAX_FOUND_BYTES {
+        return Ok(value);
+    }
+    let message = "the batch's response is full. Ask for this key again.".into();
+    Err(Failure { code: Code::ResourceExhausted.into(), message, refused: true })
+}

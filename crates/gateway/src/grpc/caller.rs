@@ -1,0 +1,82 @@
+//! Who made a call and how long they will wait. The store is reached only through here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_access::Identity;
+use rightlink_client::Client;
+use rightlink_wire::{Op, Write};
+use tonic::Request;
+
+use super::proto::Failure;
+
+/// A call goes on after its caller has left, so one must not be able to ask for minutes.
+const MAX_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Caller {
+    identity: Arc<Identity>,
+    client: Client,
+}
+
+impl Caller {
+    pub fn of<T>(request: Request<T>, client: &Client) -> (Caller, T) {
+        let (metadata, mut extensions, message) = request.into_parts();
+        let identity = extensions.remove().expect("every connection names its caller");
+        let patience = metadata.get("grpc-timeout").and_then(|text| parse_timeout(text.to_str().ok()?));
+        let client = match patience {
+            // Give up a little before the caller does, so that it hears whether anything was changed.
+            Some(patience) => client.with_timeout((patience - patience / 10).min(MAX_TIMEOUT)),
+            None => client.clone(),
+        };
+        (Caller { identity, client }, message)
+    }
+
+    /// The client with which to do `op`, if the caller's role allows it.
+    pub fn admit(&self, op: &mut Op) -> Result<&Client, Failure> {
+        self.identity.admit(op)?;
+        Ok(&self.client)
+    }
+
+    /// Does a lookup, a put or a delete, and returns what a lookup found.
+    pub async fn perform(&self, mut op: Op) -> Result<Option<Bytes>, Failure> {
+        let client = self.admit(&mut op)?;
+        match op {
+            Op::Get { key } => Ok(client.get(key).await?),
+            Op::Write { id, write: write @ (Write::Put { .. } | Write::Delete { .. }) } => {
+                client.write(id, write).await?;
+                Ok(None)
+            }
+            _ => unreachable!("no request is read as {op:?}"),
+        }
+    }
+}
+
+/// gRPC writes a timeout as a number and a letter for its unit.
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let (number, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    unit.checked_mul(number.parse().ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timeout_is_a_number_and_a_unit() {
+        assert_eq!(parse_timeout("2500m"), Some(Duration::from_millis(2500)));
+        assert_eq!(parse_timeout("2M"), Some(Duration::from_secs(120)));
+        for bad in ["", "m", "5", "-5S", "5s", "5é", "99999999999H"] {
+            assert_eq!(parse_timeout(bad), None, "{bad}");
+        }
+    }
+}

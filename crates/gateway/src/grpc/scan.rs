@@ -1,0 +1,43 @@
+//! A scan as a stream of pages. The next is read only when HTTP/2's flow control has room for it.
+
+use futures_util::stream::{self, BoxStream, StreamExt};
+use rightlink_client::{Pages, ScanError, ScanRange};
+use rightlink_wire::{Op, Scan};
+use tonic::Status;
+use tonic::metadata::MetadataValue;
+
+use super::caller::Caller;
+use super::proto::{Failure, Row, ScanRequest, ScanResponse};
+
+const CURSOR: &str = "rightlink-cursor-bin";
+
+pub type Responses = BoxStream<'static, Result<ScanResponse, Status>>;
+
+pub async fn begin(caller: &Caller, request: ScanRequest) -> Result<Responses, Status> {
+    let ScanRequest { start: from, end: to, reverse, limit } = request;
+    let whole = Scan { from: from.clone(), to: to.clone(), reverse, max_rows: 0, max_bytes: 0 };
+    let client = caller.admit(&mut Op::Scan(whole))?;
+    let mut pages = client.scan(ScanRange { from, to, reverse, limit: (limit > 0).then_some(limit) });
+    // Most scans have one page. With it in hand, the headers, the rows and the trailers leave in one write.
+    let first = next_response(&mut pages).await?;
+    let rest = stream::try_unfold(pages, async |mut pages| {
+        Ok(next_response(&mut pages).await?.map(|response| (response, pages)))
+    });
+    Ok(stream::iter(first.map(Ok)).chain(rest).boxed())
+}
+
+async fn next_response(pages: &mut Pages) -> Result<Option<ScanResponse>, Status> {
+    let Some(rows) = pages.next_page().await.map_err(stopped)? else { return Ok(None) };
+    let bytes = rows.packed();
+    let rows =
+        rows.iter().map(|(key, value)| Row { key: bytes.slice_ref(key), value: bytes.slice_ref(value) });
+    Ok(Some(ScanResponse { rows: rows.collect(), cursor: pages.rest().and_then(ScanRange::cursor).cloned() }))
+}
+
+fn stopped(ScanError { error, rest }: ScanError) -> Status {
+    let mut status = Status::from(Failure::from(error));
+    if let Some(cursor) = rest.cursor() {
+        status.metadata_mut().insert_bin(CURSOR, MetadataValue::from_bytes(cursor));
+    }
+    status
+}

@@ -1,0 +1,51 @@
+//! The methods of `Store`.
+
+use rightlink_wire::Op;
+use tonic::{Request, Response, Status};
+
+use super::caller::Caller;
+use super::proto::*;
+use super::{batch, operation, scan};
+use crate::gateway::Store;
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl store_server::Store for Store {
+    type ScanStream = scan::Responses;
+
+    async fn get(&self, request: Request<GetRequest>) -> Reply<GetResponse> {
+        let (caller, get) = Caller::of(request, &self.client);
+        Ok(Response::new(GetResponse { value: caller.perform(operation::get(get)).await? }))
+    }
+
+    async fn put(&self, request: Request<PutRequest>) -> Reply<PutResponse> {
+        let (caller, put) = Caller::of(request, &self.client);
+        caller.perform(operation::put(put)?).await?;
+        Ok(Response::new(PutResponse {}))
+    }
+
+    async fn delete(&self, request: Request<DeleteRequest>) -> Reply<DeleteResponse> {
+        let (caller, delete) = Caller::of(request, &self.client);
+        caller.perform(operation::delete(delete)?).await?;
+        Ok(Response::new(DeleteResponse {}))
+    }
+
+    async fn scan(&self, request: Request<ScanRequest>) -> Reply<scan::Responses> {
+        let (caller, request) = Caller::of(request, &self.client);
+        scan::begin(&caller, request).await.map(Response::new)
+    }
+
+    async fn batch(&self, request: Request<BatchRequest>) -> Reply<BatchResponse> {
+        let (caller, request) = Caller::of(request, &self.client);
+        Ok(Response::new(batch::perform(&caller, request).await?))
+    }
+
+    async fn get_stamp(&self, request: Request<GetStampRequest>) -> Reply<GetStampResponse> {
+        let (caller, GetStampRequest { key }) = Caller::of(request, &self.client);
+        let client = caller.admit(&mut Op::Locate { key: key.clone() })?;
+        let stamp = client.stamp(key).await.map_err(Failure::from)?;
+        // Zero is what a caller sends who forgot the stamp.
+        Ok(Response::new(GetStampResponse { stamp: stamp.0.max(1) }))
+    }
+}
