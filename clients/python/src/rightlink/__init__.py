@@ -1,0 +1,18 @@
+"""The Python client of Rightlink.
+
+    from datetime import datetime, timezone
+    from rightlink import Client, Key
+
+    with Client("10.0.0.1:7400,10.0.0.2:7400") as client:
+        client.put(Key(17, datetime.now(timezone.utc), "1Z9"), b"belt 4")
+        for key, value in client.scan(Key(17), Key(18), reverse=True, limit=20):
+            print(key.time, key.parcel, value)
+"""
+
+from ._client import Client
+from ._errors import Denied, Error, Incomplete, Invalid, OutcomeUnknown, Refused
+from ._key import Key
+from ._machines import Tls
+from ._scan import Scan
+
+__all__ = ["Client", "Denied", "Error", "Incomplete", "Invalid", "Key", "OutcomeUnknown", "Refused", "Scan", "Tls"]

@@ -1,0 +1,57 @@
+"""Carrying out lookups, puts and deletes. One alone is a batch of one."""
+
+from collections.abc import Iterable, Iterator, Sequence
+
+import grpc
+
+from . import store_pb2 as pb
+from ._errors import Error
+from ._machines import Machine, Machines
+from ._setbacks import Setbacks, failure_of
+
+MAX_OPERATIONS = 1000
+MAX_BYTES = 1 << 20
+
+Outcome = bytes | None | Error
+
+
+def split(operations: Iterable[pb.Operation]) -> Iterator[list[pb.Operation]]:
+    """Into batches that a machine takes."""
+    batch: list[pb.Operation] = []
+    size = 0
+    for operation in operations:
+        if batch and (len(batch) == MAX_OPERATIONS or size + operation.ByteSize() > MAX_BYTES):
+            yield batch
+            batch, size = [], 0
+        batch.append(operation)
+        size += operation.ByteSize()
+    if batch:
+        yield batch
+
+
+def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) -> list[Outcome]:
+    """Writes must have their ids, since those that fail are sent again, to other machines."""
+    outcomes: list[Outcome] = [None] * len(batch)
+    pending = {place: Setbacks(writes=not operation.HasField("get")) for place, operation in enumerate(batch)}
+    for machine, patience in machines.attempts(deadline):
+        results = ask(machine, [batch[place] for place in pending], patience)
+        for (place, setbacks), result in zip(list(pending.items()), results, strict=True):
+            if not result.HasField("failure"):
+                outcomes[place] = result.value if result.HasField("value") else None
+                del pending[place]
+                continue
+            setbacks.note(result.failure)
+            if setbacks.is_hopeless:
+                outcomes[place] = pending.pop(place).error(machines.trouble)
+        if not pending:
+            break
+    for place, setbacks in pending.items():
+        outcomes[place] = setbacks.error(machines.trouble)
+    return outcomes
+
+
+def ask(machine: Machine, operations: list[pb.Operation], patience: float) -> Sequence[pb.OperationResult]:
+    try:
+        return machine.batch(pb.BatchRequest(operations=operations), patience).results
+    except grpc.RpcError as error:
+        return [pb.OperationResult(failure=failure_of(error, machine.address))] * len(operations)

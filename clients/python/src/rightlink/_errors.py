@@ -1,0 +1,35 @@
+"""Errors that say whether anything was changed."""
+
+from ._key import Key
+
+
+class Error(Exception):
+    """Any failure of an operation."""
+
+
+class Refused(Error):
+    """Nothing was changed, and nothing will be."""
+
+
+class Invalid(Refused):
+    """The request is at fault, and sending it again will not help."""
+
+
+class Denied(Refused):
+    """The client's certificate does not allow this."""
+
+
+class OutcomeUnknown(Error):
+    """The write may have been applied, or may yet be. A read never ends so."""
+
+
+class Incomplete(Error):
+    """Of many writes, those in `failures` failed, each in its own way. The others were made."""
+
+    def __init__(self, failures: dict[Key, Error]) -> None:
+        super().__init__(failures)
+        self.failures = failures
+
+    def __str__(self) -> str:
+        key, error = next(iter(self.failures.items()))
+        return f"{len(self.failures)} of the writes failed, and the others were made. The first was of {key}: {error}"

@@ -1,0 +1,80 @@
+"""The key of a parcel scan."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from datetime import datetime, timedelta, timezone
+
+EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+MICROSECOND = timedelta(microseconds=1)
+DEPOT_END, TIME_END = 4, 12
+
+
+class Key(bytes):
+    """A depot, a time and a parcel, as the very bytes that the store holds. So keys sort as their fields do.
+
+    The time is a datetime with a zone, or whole microseconds since 1970. `Key(17)` and `Key(17, noon)` are bounds
+    for scans: each lies just before the keys that begin so.
+    """
+
+    __slots__ = ()
+
+    def __new__(cls, depot: int, time: datetime | int | None = None, parcel: str | bytes = b"") -> Key:
+        if not 0 <= depot < 1 << 32:
+            raise ValueError(f"{depot} is not a depot: give a number from 0 to 4294967295")
+        if time is None and parcel:
+            raise ValueError("a key with a parcel needs a time")
+        when = b"" if time is None else micros_of(time).to_bytes(8, "big")
+        return cls.of(depot.to_bytes(4, "big") + when + (parcel.encode() if isinstance(parcel, str) else parcel))
+
+    @classmethod
+    def of(cls, stored: bytes) -> Key:
+        """The store takes any bytes for a key. Asking a short one for a field that it lacks is a ValueError."""
+        return bytes.__new__(cls, stored)
+
+    @property
+    def depot(self) -> int:
+        return self._number(0, DEPOT_END)
+
+    @property
+    def micros(self) -> int:
+        return self._number(DEPOT_END, TIME_END)
+
+    @property
+    def time(self) -> datetime:
+        return EPOCH + self.micros * MICROSECOND
+
+    @property
+    def parcel(self) -> str:
+        """Bytes that are not UTF-8 are shown as escapes. `key[12:]` has them as they are."""
+        return self[TIME_END:].decode(errors="backslashreplace")
+
+    def _number(self, start: int, end: int) -> int:
+        if len(self) < end:
+            raise ValueError(f"{bytes(self)!r} is too short to be a parcel scan's key")
+        return int.from_bytes(self[start:end], "big")
+
+    def __str__(self) -> str:
+        """DEPOT/TIME/PARCEL, as the `rightlink` program reads it."""
+        if len(self) < TIME_END:
+            return str(self.depot) if len(self) == DEPOT_END else repr(bytes(self))
+        try:
+            time = self.time.isoformat().replace("+00:00", "Z")
+        except OverflowError:  # A scanner's clock can be wrong by more than a datetime can say.
+            time = str(self.micros)
+        return f"{self.depot}/{time}/{self.parcel}".removesuffix("" if self.parcel else "/")
+
+    def __repr__(self) -> str:
+        return f"<Key {self}>"
+
+    def __reduce__(self) -> tuple[Callable[[bytes], Key], tuple[bytes]]:
+        return Key.of, (bytes(self),)
+
+
+def micros_of(time: datetime | int) -> int:
+    if isinstance(time, datetime) and time.utcoffset() is None:
+        raise ValueError(f"{time} has no time zone, so it would be another key in every depot")
+    micros = (time - EPOCH) // MICROSECOND if isinstance(time, datetime) else time
+    if not 0 <= micros < 1 << 64:
+        raise ValueError(f"{time} cannot be part of a key: times begin in 1970 and have 64 bits")
+    return micros

@@ -1,0 +1,63 @@
+"""One operation's failed attempts, and what follows from them: try again, or give up.
+
+The rule that matters: a write is refused only if every attempt was answered with a promise that it changed nothing.
+"""
+
+from __future__ import annotations
+
+import grpc
+from grpc import StatusCode
+
+from ._errors import Denied, Error, Invalid, OutcomeUnknown, Refused
+from .store_pb2 import Failure
+
+CODES = {code.value[0]: code for code in StatusCode}
+FINAL: dict[StatusCode, type[Refused]] = {
+    StatusCode.INVALID_ARGUMENT: Invalid,
+    StatusCode.PERMISSION_DENIED: Denied,
+    StatusCode.UNAUTHENTICATED: Denied,
+    # The machine has backed off and tried again already. More would only add to the load.
+    StatusCode.RESOURCE_EXHAUSTED: Refused,
+}
+# One machine's "unavailable" may only mean that it is cut off itself.
+OPINIONS = 2
+
+
+def failure_of(error: grpc.RpcError, address: str) -> Failure:
+    if error.code() == StatusCode.OUT_OF_RANGE:  # The request was too large even to be read.
+        reason = f"invalid: {error.details()}. Nothing was changed."
+        return Failure(code=StatusCode.INVALID_ARGUMENT.value[0], message=reason, refused=True)
+    trailers: dict[str, str | bytes] = {each.key: each.value for each in error.trailing_metadata() or ()}
+    outcome = trailers.get("rightlink-outcome")
+    message = error.details() if outcome else f"{address} did not answer ({error.details()})."
+    return Failure(code=error.code().value[0], message=message, refused=outcome == "refused")
+
+
+class Setbacks:
+    def __init__(self, *, writes: bool) -> None:
+        self._writes = writes
+        self._in_doubt = False
+        self._refusals = 0
+        self._cause: Failure | None = None
+
+    def note(self, failure: Failure) -> None:
+        self._in_doubt |= self._writes and not failure.refused
+        self._refusals += failure.refused
+        # What a machine said tells more than that another was silent.
+        if failure.refused or not self._refusals:
+            self._cause = failure
+
+    @property
+    def is_hopeless(self) -> bool:
+        is_final = self._cause is not None and self._cause.refused and CODES[self._cause.code] in FINAL
+        # A write in doubt goes on to its deadline: only a success can still tell what became of it.
+        return (is_final or self._refusals >= OPINIONS) and not self._in_doubt
+
+    def error(self, trouble: str) -> Error:
+        """What to tell the caller on giving up. `trouble` is why a machine last could not be asked."""
+        if self._cause is None:
+            return Refused(f"no machine could be reached: {trouble} Nothing was changed.")
+        if self._in_doubt:
+            last = self._cause.message.split(" Nothing was changed.")[0]
+            return OutcomeUnknown(f"the write may have been made, or may yet be, so read it back. Its attempt: {last}")
+        return FINAL.get(CODES[self._cause.code], Refused)(self._cause.message)

@@ -1,0 +1,36 @@
+"""A caller with gRPC and the schema, but without the package's help."""
+
+from collections.abc import Callable
+from typing import Any
+
+import grpc
+import pytest
+from cluster import PATIENCE_S
+
+from rightlink import store_pb2 as pb
+
+
+class Plain:
+    def __init__(self, channel: grpc.Channel) -> None:
+        self.channel = channel
+
+    def call(self, method: str, timeout: float = PATIENCE_S, **fields: Any) -> Any:
+        request, response = getattr(pb, f"{method}Request"), getattr(pb, f"{method}Response")
+        kind: Any = self.channel.unary_stream if method == "Scan" else self.channel.unary_unary
+        send = kind(f"/rightlink.store.v1.Store/{method}", request.SerializeToString, response.FromString)
+        return send(request(**fields), timeout)
+
+
+def plain(address: str) -> Plain:
+    # Otherwise the library widens its window to what the link could carry, which on loopback is a lot.
+    return Plain(grpc.insecure_channel(address, [("grpc.http2.bdp_probe", 0)]))
+
+
+def failure(call: Callable[[], object]) -> tuple[grpc.StatusCode, dict[str, Any]]:
+    """The status code and the trailers."""
+    with pytest.raises(grpc.RpcError) as raised:
+        call()
+    return raised.value.code(), {each.key: each.value for each in raised.value.trailing_metadata()}
+
+
+REFUSED = {"rightlink-outcome": "refused"}

@@ -1,0 +1,70 @@
+"""The package, on a cluster that is well."""
+
+import os
+from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
+
+import pytest
+from cluster import Cluster
+
+from rightlink import Client, Incomplete, Invalid, Key
+from rightlink._session import Session
+from rightlink.store_pb2 import WriteId
+
+
+def test_an_empty_value_is_not_a_missing_one(client: Client) -> None:
+    key = Key(1, 1, "P")
+    client.put(key, b"")
+    assert client.get(key) == b""
+    client.delete(key)
+    assert client.get(key) is None
+
+
+def test_python_and_the_program_mean_the_same_by_a_key(shared: Cluster, client: Client) -> None:
+    key = Key(2, datetime.now(timezone.utc), "1Z9é")
+    client.put(key, b"belt 4")
+    assert shared.run("get", key) == "belt 4\n"
+    shared.run("put", "2/1970-01-01T00:00:01Z/1ZA", "belt 2")
+    assert list(client.scan(Key(2), Key(3))) == [(Key(2, 1_000_000, "1ZA"), b"belt 2"), (key, b"belt 4")]
+
+
+@pytest.mark.parametrize("reverse", [False, True])
+def test_a_scan_crosses_pages_and_keeps_to_its_bounds_and_limit(client: Client, reverse: bool) -> None:
+    records = {Key(3, time, "P"): b"%400d" % time for time in range(3000)}
+    client.put_many(records)
+    expected = sorted(records.items(), reverse=reverse)[1:-1]
+    for limit in [None, 0, 1, 1500, 5000]:
+        assert list(client.scan(Key(3, 1), Key(3, 2999), reverse=reverse, limit=limit)) == expected[:limit]
+    assert list(client.scan(Key(3, 5), Key(3, 5), reverse=reverse)) == []
+
+
+def test_batches_larger_than_a_call_are_split(client: Client) -> None:
+    records = {Key(4, time, "P"): os.urandom(65_536) for time in range(100)}
+    client.put_many(records)
+    assert client.get_many([*records, Key(4, 100, "P")]) == [*records.values(), None]
+
+
+def test_what_is_too_large_is_invalid_and_spoils_nothing_else(client: Client) -> None:
+    for size in [65_537, 5 << 20]:
+        with pytest.raises(Invalid, match="limit.*Nothing was changed"):
+            client.put(Key(5, 1, "P"), bytes(size))
+    too_long = Key(5, 1, bytes(2000))
+    with pytest.raises(Incomplete) as raised:
+        client.put_many({too_long: b"", Key(5, 2, "P"): b"kept"})
+    assert {key: type(error) for key, error in raised.value.failures.items()} == {too_long: Invalid}
+    assert list(client.scan(Key(5), Key(6))) == [(Key(5, 2, "P"), b"kept")]
+
+
+def test_threads_share_a_client(client: Client) -> None:
+    keys = [Key(6, time, "P") for time in range(500)]
+    with ThreadPoolExecutor(16) as threads:
+        list(threads.map(client.put, keys, keys))
+    assert client.get_many(keys) == keys
+
+
+def test_a_forked_child_does_not_repeat_its_parents_ids(monkeypatch: pytest.MonkeyPatch) -> None:
+    session, parents, childs = Session(), WriteId(), WriteId()
+    with session.identify([parents], stamp=1):
+        monkeypatch.setattr(os, "getpid", lambda: 0)
+    with session.identify([childs], stamp=1):
+        assert childs.session != parents.session
