@@ -36,7 +36,7 @@ impl AdminConnection {
             Some(connection) => connection,
             None => {
                 check_address(address)?;
-                within(deadline, Connection::open(address))
+                within(deadline, Connection::open_for_admin(address))
                     .await
                     .map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?
             }

@@ -5,7 +5,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
-use rightlink_wire::{Hello, MAX_PEER_FRAME, Request, Response, VERSION, frame};
+use rightlink_wire::{Hello, MAX_PEER_FRAME, Request, Response, frame};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
@@ -26,6 +26,16 @@ pub struct Connection {
 impl Connection {
     /// Connects and exchanges Hellos. Sends no request, so a failure here has changed nothing.
     pub async fn open(address: &str) -> io::Result<Connection> {
+        Ok(Connection::greet(address).await?.0)
+    }
+
+    /// For operators' requests, which are in the machines' own format.
+    pub async fn open_for_admin(address: &str) -> io::Result<Connection> {
+        let (connection, hello) = Connection::greet(address).await?;
+        hello.check_format().map(|()| connection).map_err(io::Error::other)
+    }
+
+    async fn greet(address: &str) -> io::Result<(Connection, Hello)> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         let mut connection =
@@ -35,11 +45,9 @@ impl Connection {
         if let Some(error) = hello.error {
             return Err(io::Error::other(error));
         }
-        if hello.version != VERSION {
-            return Err(io::Error::other(format!("it speaks version {}, not {VERSION}", hello.version)));
-        }
+        hello.version().map_err(io::Error::other)?;
         connection.cluster = hello.cluster;
-        Ok(connection)
+        Ok((connection, hello))
     }
 
     /// Only buffers the request, so that all of a batch leave in one write.

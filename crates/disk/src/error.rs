@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use crate::seal::FORMAT;
+use rightlink_wire::FORMAT;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DiskError {
@@ -13,7 +13,7 @@ pub enum DiskError {
     )]
     Locked { dir: PathBuf },
     #[error(
-        "{} has format {found}, and this program reads format {FORMAT}. Nothing was changed. Run the release \
+        "{} has format {found}, and this release {FORMAT}. Nothing was changed. Run the release \
          that wrote it",
         path.display()
     )]

@@ -1,13 +1,12 @@
 //! The envelope of every small structure on disk: a checksum, the format, a length, and the value.
 
 use rightlink_protocol::codec;
+use rightlink_wire::FORMAT;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-/// The version of all the files' layouts. The envelope itself must never change.
-pub(crate) const FORMAT: u32 = 2;
-
+/// The format covers all the files' layouts. The envelope itself must never change.
 const HEADER_BYTES: usize = 16;
 
 #[derive(Debug, PartialEq)]
@@ -27,7 +26,7 @@ pub(crate) fn seal<T: Serialize>(value: &T) -> Vec<u8> {
     out.resize(HEADER_BYTES, 0);
     codec::encode_into(value, &mut out);
     let len = (out.len() - HEADER_BYTES) as u32;
-    out[8..12].copy_from_slice(&FORMAT.to_le_bytes());
+    out[8..12].copy_from_slice(&FORMAT.writes.to_le_bytes());
     out[12..16].copy_from_slice(&len.to_le_bytes());
     let sum = checksum(0, &out[8..]);
     out[..8].copy_from_slice(&sum.to_le_bytes());
@@ -37,7 +36,9 @@ pub(crate) fn seal<T: Serialize>(value: &T) -> Vec<u8> {
 /// Ignores whatever follows the envelope.
 pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
     match open_envelope(bytes).ok_or(Unreadable::Damaged)? {
-        (FORMAT, value) => codec::decode(value).map_err(|_| Unreadable::Damaged),
+        (format, value) if FORMAT.reads.contains(format) => {
+            codec::decode(value).map_err(|_| Unreadable::Damaged)
+        }
         (other, _) => Err(Unreadable::Format(other)),
     }
 }

@@ -1,6 +1,6 @@
 //! The encoding that machines use among themselves and on their disks.
 //!
-//! It carries no version of its own: connections agree on one when they open, and files state theirs.
+//! It carries no version of its own: greetings and files state theirs. `docs/formats.md` says how it may change.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -30,7 +30,8 @@ impl Call {
         let answer = call.exchange(|out| Hello::new(None).encode_frame(out))?;
         let hello = Hello::decode(answer).map_err(io::Error::other)?;
         call.cluster = hello.cluster.map(ClusterId);
-        hello.error.map_or(Ok(call), |reason| Err(io::Error::other(reason)))
+        hello.error.clone().map_or_else(|| hello.check_format(), Err).map_err(io::Error::other)?;
+        Ok(call)
     }
 
     pub fn ask(&mut self, request: &AdminRequest) -> io::Result<AdminReply> {

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use rightlink_protocol::ClusterId;
-use rightlink_wire::{Hello, VERSION};
+use rightlink_wire::{Hello, Versions};
 use rustix::process::{Resource, getrlimit};
 use socket2::{Domain, Socket, TcpKeepalive, Type};
 
@@ -154,10 +154,10 @@ impl Door {
     }
 
     fn admit(&mut self, mut stream: Stream, hello: Hello) {
-        if hello.version != VERSION {
-            let theirs = hello.version;
-            return refuse(stream, format!("this machine speaks protocol version {VERSION}, not {theirs}"));
-        }
+        let versions = match agree(&hello) {
+            Ok(versions) => versions,
+            Err(reason) => return refuse(stream, reason),
+        };
         let ours = self.cluster.get().copied();
         match (hello.peer, hello.cluster.map(ClusterId), ours) {
             (_, Some(theirs), Some(ours)) if theirs != ours => {
@@ -172,7 +172,8 @@ impl Door {
                 refuse(stream, "this machine has as many clients as it can hold; try another".to_owned());
             }
             (None, ..) => {
-                Hello::new(ours.map(|cluster| cluster.0)).encode_frame(stream.output());
+                Hello { versions, ..Hello::of_machine(ours.map(|cluster| cluster.0)) }
+                    .encode_frame(stream.output());
                 if stream.flush().is_ok() {
                     self.next_room = (self.next_room + 1) % self.rooms.clients.len();
                     self.rooms.clients[self.next_room].post(stream);
@@ -180,6 +181,14 @@ impl Door {
             }
         }
     }
+}
+
+/// The one version of the client protocol that is to be spoken, if the caller can be understood at all.
+fn agree(hello: &Hello) -> Result<Versions, String> {
+    if hello.peer.is_some() {
+        hello.check_format()?;
+    }
+    hello.version().map(|version| Versions { oldest: version, newest: version })
 }
 
 /// Whatever follows the greeting stays in the stream.

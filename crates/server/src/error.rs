@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use rightlink_disk::DiskError;
 use rightlink_protocol::ClusterId;
-use rightlink_wire::Address;
+use rightlink_wire::{Address, FORMAT};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServerError {
@@ -56,8 +56,8 @@ pub enum ServerError {
     OtherCluster { ours: ClusterId, theirs: ClusterId, via: Address },
 
     #[error(
-        "{path} has format {version}, which this program cannot read. Nothing was changed. Run the version \
-         of Rightlink that wrote it."
+        "{path} has format {version}, and this release {FORMAT}. Nothing was changed. Run the release that \
+         wrote it."
     )]
     UnknownFormat { path: PathBuf, version: u32 },
 

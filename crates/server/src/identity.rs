@@ -4,11 +4,10 @@
 
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{ClusterId, MachineId, codec};
-use rightlink_wire::Address;
+use rightlink_wire::{Address, FORMAT};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"rightlnk";
-const FORMAT: u32 = 2;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
@@ -43,7 +42,7 @@ impl Identity {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        let mut file = [&MAGIC[..], &FORMAT.to_be_bytes()].concat();
+        let mut file = [&MAGIC[..], &FORMAT.writes.to_be_bytes()].concat();
         codec::encode_into(self, &mut file);
         file.extend(crc32fast::hash(&file).to_be_bytes());
         file
@@ -57,7 +56,7 @@ impl Identity {
             .and_then(|(contents, _)| contents.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or(Unreadable::Damaged)?;
         match u32::from_be_bytes(*format) {
-            FORMAT => codec::decode(body).map_err(|_| Unreadable::Damaged),
+            format if FORMAT.reads.contains(format) => codec::decode(body).map_err(|_| Unreadable::Damaged),
             other => Err(Unreadable::Format(other)),
         }
     }
@@ -102,8 +101,10 @@ mod tests {
 
     #[test]
     fn a_sound_file_of_another_format_is_not_damage() {
-        let mut file = [&MAGIC[..], &(FORMAT + 1).to_be_bytes()].concat();
-        file.extend(crc32fast::hash(&file).to_be_bytes());
-        assert_eq!(Identity::decode(&file), Err(Unreadable::Format(FORMAT + 1)));
+        for format in [FORMAT.reads.oldest - 1, FORMAT.reads.newest + 1] {
+            let mut file = [&MAGIC[..], &format.to_be_bytes()].concat();
+            file.extend(crc32fast::hash(&file).to_be_bytes());
+            assert_eq!(Identity::decode(&file), Err(Unreadable::Format(format)));
+        }
     }
 }

@@ -2,14 +2,14 @@
 
 use bytes::Bytes;
 
-use crate::{Address, WireError, frame, proto};
-
-/// The version of the protocol that this build speaks.
-pub const VERSION: u32 = 1;
+use crate::{Address, FORMAT, Format, VERSIONS, Versions, WireError, frame, proto};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Hello {
-    pub version: u32,
+    /// Of the client protocol: those that the caller speaks, and in the answer the one to be spoken.
+    pub versions: Versions,
+    /// Only machines state theirs.
+    pub format: Option<Format>,
     /// The sender's cluster, unless it does not know yet or is in none.
     pub cluster: Option<u64>,
     /// Present between machines, whose later frames are envelopes instead of requests.
@@ -27,21 +27,58 @@ pub struct PeerHello {
 }
 
 impl Hello {
-    /// A client's greeting, or a machine's answer to one.
+    /// A client's greeting.
     pub fn new(cluster: Option<u64>) -> Hello {
-        Hello { version: VERSION, cluster, peer: None, error: None }
+        Hello { versions: VERSIONS, format: None, cluster, peer: None, error: None }
+    }
+
+    pub fn of_machine(cluster: Option<u64>) -> Hello {
+        Hello { format: Some(FORMAT), ..Hello::new(cluster) }
+    }
+
+    /// The version to speak with the sender. Both sides may read the error, so it says which is which.
+    pub fn version(&self) -> Result<u32, String> {
+        let theirs = self.versions;
+        VERSIONS.agree(theirs).ok_or_else(|| {
+            format!("the client protocol's version {theirs} was offered to a release that speaks {VERSIONS}")
+        })
+    }
+
+    /// Fails unless envelopes and operators' requests can pass between this release and the sender.
+    pub fn check_format(&self) -> Result<(), String> {
+        let theirs = match self.format {
+            Some(theirs) if FORMAT.suits(theirs) => return Ok(()),
+            Some(theirs) => theirs.to_string(),
+            None => "states no format".to_owned(),
+        };
+        Err(format!(
+            "a release that {theirs} cannot work with one that {FORMAT}: upgrade one release at a time"
+        ))
     }
 
     pub fn encode_frame(&self, out: &mut Vec<u8>) {
-        let Hello { version, cluster, peer, error } = self.clone();
+        let Hello { versions: Versions { oldest, newest: version }, format, cluster, peer, error } =
+            self.clone();
+        let oldest_version = Some(oldest).filter(|&oldest| oldest != version);
+        let format = format.map(|Format { writes, reads }| proto::Format {
+            writes,
+            reads_from: reads.oldest,
+            reads_to: reads.newest,
+        });
         let peer = peer.map(|p| proto::Peer { from: p.from, to: p.to, address: p.address.to_string() });
-        frame::write_message(out, &proto::Hello { version, cluster, peer, error });
+        frame::write_message(out, &proto::Hello { version, oldest_version, format, cluster, peer, error });
     }
 
     /// Takes any version, so that the caller can say which two differ.
     pub fn decode(payload: Bytes) -> Result<Hello, WireError> {
-        let proto::Hello { version, cluster, peer, error } = frame::read_message(payload)?;
+        let proto::Hello { version, oldest_version, format, cluster, peer, error } =
+            frame::read_message(payload)?;
+        let versions = Versions { oldest: oldest_version.unwrap_or(version), newest: version };
+        let format = format.map(|f| Format {
+            writes: f.writes,
+            reads: Versions { oldest: f.reads_from, newest: f.reads_to },
+        });
         let peer = peer.map(|p| PeerHello { from: p.from, to: p.to, address: p.address.into() });
-        Ok(Hello { version, cluster, peer, error })
+        Ok(Hello { versions, format, cluster, peer, error })
     }
 }

@@ -137,9 +137,11 @@ proptest! {
     }
 
     #[test]
-    fn hellos_survive(version: u32, cluster in option::of(number()), peer: Option<(u32, u32, String)>, error: Option<String>) {
+    fn hellos_survive(versions: (u32, u32), format: Option<(u32, (u32, u32))>, cluster in option::of(number()), peer: Option<(u32, u32, String)>, error: Option<String>) {
         let peer = peer.map(|(from, to, address)| PeerHello { from, to, address: address.into() });
-        let hello = Hello { version, cluster, peer, error };
+        let range = |(oldest, newest)| Versions { oldest, newest };
+        let format = format.map(|(writes, reads)| Format { writes, reads: range(reads) });
+        let hello = Hello { versions: range(versions), format, cluster, peer, error };
         prop_assert_eq!(Hello::decode(payload(|out| hello.encode_frame(out)))?, hello);
     }
 

@@ -134,7 +134,7 @@ fn a_write_that_is_never_answered_has_an_unknown_outcome() {
     let address = listener.local_addr().unwrap();
     let serve = |mut stream: std::net::TcpStream| -> std::io::Result<()> {
         let (mut inbox, mut out, mut is_greeted) = (bytes::BytesMut::new(), Vec::new(), false);
-        Hello::new(Some(1)).encode_frame(&mut out);
+        Hello::of_machine(Some(1)).encode_frame(&mut out);
         loop {
             stream.write_all(&std::mem::take(&mut out))?;
             let mut byte = [0];

@@ -14,3 +14,4 @@ mod growth;
 mod repair;
 mod split_storm;
 mod support;
+mod versions;

@@ -68,7 +68,7 @@ impl Machine {
                 if std::mem::replace(&mut greeted, true) {
                     self.answer(Request::decode(payload).unwrap(), &mut out)?;
                 } else {
-                    Hello::new(Some(self.cluster)).encode_frame(&mut out);
+                    Hello::of_machine(Some(self.cluster)).encode_frame(&mut out);
                 }
             }
             stream.write_all(&out).await.ok()?;

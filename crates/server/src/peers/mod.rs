@@ -53,7 +53,7 @@ pub struct Me {
 impl Me {
     fn hello_to(&self, peer: MachineId) -> Hello {
         let peer = PeerHello { from: self.machine.0, to: peer.0, address: self.address.clone() };
-        Hello { peer: Some(peer), ..Hello::new(Some(self.cluster.0)) }
+        Hello { peer: Some(peer), ..Hello::of_machine(Some(self.cluster.0)) }
     }
 }
 
@@ -107,7 +107,7 @@ impl Peers {
         }
     }
 
-    /// The door has checked the version and, if it knew ours by then, the cluster.
+    /// The door has checked the format and, if it knew ours by then, the cluster.
     pub fn handle_caller(&mut self, now: Instant, Caller { stream, cluster, hello }: Caller) {
         let (id, wanted) = (MachineId(hello.from), MachineId(hello.to));
         let Me { cluster: ours, machine, .. } = self.me;

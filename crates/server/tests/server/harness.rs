@@ -224,7 +224,7 @@ impl Wire {
 pub fn stand_in_member(roster: Box<Roster>) -> String {
     let address = free_address();
     let listener = TcpListener::bind(&address).unwrap();
-    let hello = Hello::new(Some(roster.cluster.0));
+    let hello = Hello::of_machine(Some(roster.cluster.0));
     let answer = Response::plain(1, Outcome::Admin(codec::encode(&AdminReply::Roster(roster)).into()));
     thread::spawn(move || {
         for mut wire in listener.incoming().flatten().map(Wire::from) {

@@ -4,4 +4,5 @@ mod clients;
 mod cluster;
 mod harness;
 mod startup;
+mod versions;
 mod waiting;

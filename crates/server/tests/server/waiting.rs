@@ -2,7 +2,7 @@
 
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_server::Options;
-use rightlink_wire::{FailureKind, Hello, PeerHello};
+use rightlink_wire::{FailureKind, Hello, PeerHello, Versions};
 use tempfile::tempdir;
 
 use crate::harness::*;
@@ -55,7 +55,7 @@ fn a_machine_with_no_seeds_joins_through_a_peer_that_calls_and_then_answers_it()
     let node = Node::start(options(dir.path()));
     let roster = new_roster(&node.applicants());
     let peer = PeerHello { from: 2, to: 1, address: stand_in_member(roster.clone()).into() };
-    let hello = Hello { peer: Some(peer), ..Hello::new(Some(roster.cluster.0)) };
+    let hello = Hello { peer: Some(peer), ..Hello::of_machine(Some(roster.cluster.0)) };
 
     let answer = Wire::open(node.address()).greet(hello);
     assert_eq!((answer.cluster, answer.error), (Some(roster.cluster.0), None));
@@ -69,11 +69,11 @@ fn a_member_turns_away_other_versions_other_clusters_and_calls_for_other_machine
     let cluster = node.found_alone().0;
     let call = |to| Some(PeerHello { from: 2, to, address: free_address().into() });
     for (hello, reason) in [
-        (Hello { version: 99, ..Hello::new(None) }, "version"),
+        (Hello { versions: Versions { oldest: 99, newest: 99 }, ..Hello::new(None) }, "version"),
         (Hello::new(Some(cluster ^ 1)), "in cluster"),
-        (Hello { peer: call(1), ..Hello::new(Some(cluster ^ 1)) }, "in cluster"),
-        (Hello { peer: call(1), ..Hello::new(None) }, "must name its cluster"),
-        (Hello { peer: call(3), ..Hello::new(Some(cluster)) }, "not m3"),
+        (Hello { peer: call(1), ..Hello::of_machine(Some(cluster ^ 1)) }, "in cluster"),
+        (Hello { peer: call(1), ..Hello::of_machine(None) }, "must name its cluster"),
+        (Hello { peer: call(3), ..Hello::of_machine(Some(cluster)) }, "not m3"),
     ] {
         let mut wire = Wire::open(node.address());
         let error = wire.greet(hello).error.unwrap();

@@ -12,6 +12,7 @@ use std::time::{Duration, SystemTime};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use indicatif::HumanCount;
 use rightlink_client::{Client, ScanKey, ScanRange};
 use rightlink_protocol::TimeOfDay;
 
@@ -58,11 +59,9 @@ pub fn run(target: &Target, Args { dir, merge, parallel }: Args) -> Result {
             .and("Some records may have been restored. Run the same command again, and it writes the rest."),
         false => unchanged(failure),
     })?;
-    let present = restore.records() - written;
-    let present = if present > 0 {
-        format!(" The cluster had {} already.", count(present, "other"))
-    } else {
-        "".into()
+    let present = match restore.records() - written {
+        0 => String::new(),
+        present => format!(" The cluster already had {} of its keys.", HumanCount(present)),
     };
     output::line(format!("Restored {} from the {origin}.{present}", count(written, "record")))
 }

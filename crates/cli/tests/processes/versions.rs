@@ -1,0 +1,37 @@
+//! The program among machines and files of other releases.
+
+use std::io::{Read, Write};
+use std::net::TcpListener;
+use std::sync::mpsc;
+
+use rightlink_wire::{FORMAT, Format, Hello, Versions};
+
+use crate::support::*;
+
+#[test]
+fn an_operators_request_is_not_sent_to_a_machine_that_would_misread_it() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (address, (sender, received)) = (listener.local_addr().unwrap(), mpsc::channel());
+    let later = FORMAT.reads.newest + 1;
+    std::thread::spawn(move || {
+        let format = Some(Format { writes: later, reads: Versions { oldest: later, newest: later } });
+        let (mut stream, mut bytes) = (listener.accept().unwrap().0, Vec::new());
+        Hello { format, ..Hello::new(Some(1)) }.encode_frame(&mut bytes);
+        stream.write_all(&std::mem::take(&mut bytes)).and_then(|()| stream.read_to_end(&mut bytes)).unwrap();
+        sender.send(bytes)
+    });
+    rightlink(&format!("set retention 1s --cluster {address} --timeout 60s"))
+        .fails(3, &format!("writes format {later}"));
+    let mut only_the_greeting = Vec::new();
+    Hello::new(None).encode_frame(&mut only_the_greeting);
+    assert_eq!(received.recv().unwrap(), only_the_greeting);
+}
+
+/// The files were written when format 1 was new, and are never to be made again.
+#[test]
+fn a_backup_of_the_first_format_is_still_restored() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("restore tests/backup-format-1").succeeds();
+    let scanned = cluster.run("scan").succeeds();
+    assert_eq!(scanned, "17/2027-01-01T08:00:00Z/1Z9\tbelt 4\n18/2027-01-01T08:00:05Z/1ZA\tbelt 2\n");
+}

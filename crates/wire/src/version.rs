@@ -1,0 +1,85 @@
+//! What a release can speak and read. `docs/formats.md` has the rule by which these numbers change.
+
+use std::fmt;
+
+/// The versions of the client protocol that this release speaks.
+pub const VERSIONS: Versions = Versions { oldest: 1, newest: 1 };
+
+/// All that machines encode for each other, for operators' tools and for their disks.
+pub const FORMAT: Format = Format { writes: 3, reads: Versions { oldest: 3, newest: 3 } };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Versions {
+    pub oldest: u32,
+    pub newest: u32,
+}
+
+/// A format cannot be agreed for each connection, as the client protocol is. What a leader encodes once is
+/// passed on and stored as it is, so a release writes one format, and reads those of the releases beside it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Format {
+    pub writes: u32,
+    pub reads: Versions,
+}
+
+impl Versions {
+    pub const fn contains(self, version: u32) -> bool {
+        self.oldest <= version && version <= self.newest
+    }
+
+    /// The newest that both speak.
+    pub fn agree(self, other: Versions) -> Option<u32> {
+        Some(self.newest.min(other.newest))
+            .filter(|&version| self.contains(version) && other.contains(version))
+    }
+}
+
+impl Format {
+    /// Whether each can read what the other writes.
+    pub const fn suits(self, other: Format) -> bool {
+        self.reads.contains(other.writes) && other.reads.contains(self.writes)
+    }
+}
+
+const _: () = assert!(FORMAT.suits(FORMAT));
+
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Versions { oldest, newest } if oldest == newest => write!(f, "{oldest}"),
+            Versions { oldest, newest } => write!(f, "{oldest} to {newest}"),
+        }
+    }
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "writes format {} and reads {}", self.writes, self.reads)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn versions(oldest: u32, newest: u32) -> Versions {
+        Versions { oldest, newest }
+    }
+
+    #[test]
+    fn the_newest_common_version_is_spoken() {
+        assert_eq!(versions(1, 3).agree(versions(2, 5)), Some(3));
+        assert_eq!(versions(1, 3).agree(versions(1, 1)), Some(1));
+        assert_eq!(versions(1, 3).agree(versions(4, 5)), None);
+        assert_eq!(versions(4, 5).agree(versions(1, 3)), None);
+    }
+
+    #[test]
+    fn a_new_format_takes_two_releases_and_neither_can_be_skipped() {
+        let before = Format { writes: 3, reads: versions(3, 3) };
+        let learns = Format { writes: 3, reads: versions(3, 4) };
+        let uses = Format { writes: 4, reads: versions(3, 4) };
+        assert!(before.suits(learns) && learns.suits(before) && learns.suits(uses) && uses.suits(learns));
+        assert!(!before.suits(uses) && !uses.suits(before));
+    }
+}
