@@ -1,10 +1,29 @@
 //! Who a caller is, and what it may do.
 //!
+//! ```text
+//! Authority ──issues──► Credentials ──► Session ──shown to the Guard──► Pass ──► Identity::admit
+//!                       (three files)   (TLS)                           (until revoked or expired)
+//! ```
+//!
 //! Every way into a machine passes each operation through [`Identity::admit`]. Without TLS, every caller is
-//! [`Identity::anyone`].
+//! [`Identity::anyone`]. `docs/security.md` says what this protects against, and what it does not.
 
+mod authority;
+mod certificate;
+mod credentials;
+mod error;
+mod guard;
 mod identity;
 mod role;
+mod session;
+#[cfg(test)]
+mod tests;
 
+pub use authority::Authority;
+pub use certificate::{Certificate, check_name};
+pub use credentials::Credentials;
+pub use error::AccessError;
+pub use guard::{Guard, Pass};
 pub use identity::{Denied, Identity};
 pub use role::{Depots, Role};
+pub use session::Session;

@@ -1,0 +1,146 @@
+//! A small certificate authority, which is a directory.
+//!
+//! `ca.pem` lists the certificates to trust, and `ca-key.pem` is the key of the first. Each identity gets a
+//! directory beside them, which [`Credentials`](crate::Credentials) reads.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose, SanType,
+};
+use time::OffsetDateTime;
+
+use crate::certificate::{ROLE_SCHEME, check_name};
+use crate::credentials::{CERTIFICATE_FILE, KEY_FILE, TRUSTED_FILE, read};
+use crate::{AccessError, Identity, Role};
+
+const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
+const AUTHORITY_LIFE: Duration = Duration::from_secs(20 * 365 * 24 * 60 * 60);
+/// Certificates are dated back by this much, so that a machine whose clock is slow takes them too.
+const CLOCK_ERROR: Duration = Duration::from_secs(24 * 60 * 60);
+const END_OF_CERTIFICATE: &str = "-----END CERTIFICATE-----\n";
+const PUBLIC: u32 = 0o644;
+const SECRET: u32 = 0o600;
+
+pub struct Authority {
+    dir: PathBuf,
+    trusted: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// How long an identity's certificate lasts, unless its issuer has another wish.
+    pub const USUAL_LIFE: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+
+    pub fn create(dir: &Path) -> Result<Authority, AccessError> {
+        if dir.join(AUTHORITY_KEY_FILE).exists() {
+            return Err(AccessError::BadRequest(format!("{} holds an authority already", dir.display())));
+        }
+        Authority::begin(dir, "")
+    }
+
+    pub fn open(dir: &Path) -> Result<Authority, AccessError> {
+        let (trusted_path, key_path) = (dir.join(TRUSTED_FILE), dir.join(AUTHORITY_KEY_FILE));
+        let key = KeyPair::from_pem(&read(&key_path)?).map_err(|e| AccessError::bad_file(&key_path, e))?;
+        let trusted = read(&trusted_path)?;
+        let issuer =
+            Issuer::from_ca_cert_pem(&trusted, key).map_err(|e| AccessError::bad_file(&trusted_path, e))?;
+        Ok(Authority { dir: dir.into(), trusted, issuer })
+    }
+
+    /// Signs with a new key from now on. What the old ones signed is still trusted.
+    pub fn rotate(self) -> Result<Authority, AccessError> {
+        Authority::begin(&self.dir, &self.trusted)?.spread_trust()
+    }
+
+    /// Stops trusting what any key but the newest signed.
+    pub fn retire_old_keys(self) -> Result<Authority, AccessError> {
+        let newest = self.trusted.split_inclusive(END_OF_CERTIFICATE).next().unwrap_or_default();
+        replace(&self.dir.join(TRUSTED_FILE), newest, PUBLIC)?;
+        Authority::open(&self.dir)?.spread_trust()
+    }
+
+    /// Writes the identity's directory, or renews it, and returns it. Only a machine has `hosts`.
+    pub fn issue(
+        &self,
+        identity: &Identity,
+        hosts: &[String],
+        life: Duration,
+    ) -> Result<PathBuf, AccessError> {
+        let Identity { name, role } = identity;
+        check_name(name).map_err(AccessError::BadRequest)?;
+        if (*role == Role::Machine) == hosts.is_empty() {
+            return Err(AccessError::BadRequest(
+                "a machine needs --host, and no other role may have it".into(),
+            ));
+        }
+        let bad = |error: rcgen::Error| AccessError::BadRequest(format!("no certificate was made: {error}"));
+        let mut params = blank(name, life);
+        params.subject_alt_names = CertificateParams::new(hosts).map_err(bad)?.subject_alt_names;
+        params.subject_alt_names.push(SanType::URI(format!("{ROLE_SCHEME}{role}").try_into().map_err(bad)?));
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        if *role == Role::Machine {
+            params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
+        }
+        let key = KeyPair::generate().map_err(bad)?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(bad)?;
+
+        let dir = self.dir.join(name);
+        replace(&dir.join(TRUSTED_FILE), &self.trusted, PUBLIC)?;
+        replace(&dir.join(KEY_FILE), &key.serialize_pem(), SECRET)?;
+        replace(&dir.join(CERTIFICATE_FILE), &certificate.pem(), PUBLIC)?;
+        Ok(dir)
+    }
+
+    fn begin(dir: &Path, also_trusted: &str) -> Result<Authority, AccessError> {
+        let key = KeyPair::generate().expect("the operating system has a source of randomness");
+        // Some libraries find an issuer by its name alone, so each key has its own.
+        let mark: String = key.public_key_raw()[1..5].iter().map(|byte| format!("{byte:02x}")).collect();
+        let mut params = blank(&format!("Rightlink authority {mark}"), AUTHORITY_LIFE);
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let certificate = params.self_signed(&key).expect("these parameters are sound");
+        replace(&dir.join(TRUSTED_FILE), &(certificate.pem() + also_trusted), PUBLIC)?;
+        replace(&dir.join(AUTHORITY_KEY_FILE), &key.serialize_pem(), SECRET)?;
+        Authority::open(dir)
+    }
+
+    /// Brings each identity's copy of `ca.pem` up to date.
+    fn spread_trust(self) -> Result<Authority, AccessError> {
+        let entries = fs::read_dir(&self.dir).map_err(|error| AccessError::bad_file(&self.dir, error))?;
+        for dir in entries.flatten().map(|entry| entry.path()) {
+            if dir.join(CERTIFICATE_FILE).exists() {
+                replace(&dir.join(TRUSTED_FILE), &self.trusted, PUBLIC)?;
+            }
+        }
+        Ok(self)
+    }
+}
+
+fn blank(name: &str, life: Duration) -> CertificateParams {
+    let (mut params, now) = (CertificateParams::default(), OffsetDateTime::now_utc());
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    (params.not_before, params.not_after) = (now - CLOCK_ERROR, now + life);
+    params
+}
+
+/// A running machine may be reading the file, so it changes in one step.
+fn replace(path: &Path, text: &str, mode: u32) -> Result<(), AccessError> {
+    let write = || -> io::Result<()> {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let draft = path.with_extension("new");
+        let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        fs::rename(draft, path)
+    };
+    write().map_err(|error| AccessError::Unwritten { path: path.into(), reason: error.to_string() })
+}

@@ -1,0 +1,207 @@
+//! One identity's certificate and key, and the authorities that it trusts. They follow their files.
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
+use std::{fmt, fs, io};
+
+use rustls::client::Resumption;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
+
+use crate::session::NATIVE_PROTOCOL;
+use crate::{AccessError, Certificate, Role, Session};
+
+pub(crate) const TRUSTED_FILE: &str = "ca.pem";
+pub(crate) const CERTIFICATE_FILE: &str = "cert.pem";
+pub(crate) const KEY_FILE: &str = "key.pem";
+const REREAD_AFTER: Duration = Duration::from_millis(500);
+
+/// Clones share what has been read.
+#[derive(Clone)]
+pub struct Credentials(Arc<Shared>);
+
+struct Shared {
+    dir: PathBuf,
+    /// For a machine, the address that its certificate must cover.
+    address: Option<String>,
+    current: Mutex<Arc<Edition>>,
+    read_at: Mutex<Instant>,
+}
+
+/// The three files as they were at one moment.
+pub(crate) struct Edition {
+    pub number: u64,
+    texts: [String; 3],
+    certificate: Certificate,
+    verifier: Arc<dyn ClientCertVerifier>,
+    client: Arc<ClientConfig>,
+    server: Arc<ServerConfig>,
+}
+
+impl Credentials {
+    /// `dir` holds `ca.pem`, `cert.pem` and `key.pem`.
+    pub fn load(dir: &Path) -> Result<Credentials, AccessError> {
+        Credentials::new(dir, None)
+    }
+
+    /// Takes only a certificate that others would accept from the machine at this address.
+    pub fn load_for_machine(dir: &Path, address: &str) -> Result<Credentials, AccessError> {
+        Credentials::new(dir, Some(address))
+    }
+
+    fn new(dir: &Path, address: Option<&str>) -> Result<Credentials, AccessError> {
+        let current = Mutex::new(Arc::new(Edition::parse(0, read_all(dir)?, dir, address)?));
+        let (dir, address, read_at) = (dir.into(), address.map(Into::into), Mutex::new(Instant::now()));
+        Ok(Credentials(Arc::new(Shared { dir, address, current, read_at })))
+    }
+
+    /// Reads the files again, unless that was just done. If they do not fit together, as happens while they
+    /// are replaced one by one, the earlier ones stay in use.
+    pub fn refresh(&self) -> Result<(), AccessError> {
+        let Shared { dir, address, current, read_at } = &*self.0;
+        let Some(mut read_at) = read_at.try_lock().ok().filter(|at| at.elapsed() >= REREAD_AFTER) else {
+            return Ok(());
+        };
+        *read_at = Instant::now();
+        let (texts, old) = (read_all(dir)?, self.current());
+        if texts != old.texts {
+            let new = Edition::parse(old.number + 1, texts, dir, address.as_deref())?;
+            *lock(current) = Arc::new(new);
+        }
+        Ok(())
+    }
+
+    /// Rises whenever other files come into use.
+    pub fn edition(&self) -> u64 {
+        self.current().number
+    }
+
+    pub fn certificate(&self) -> Certificate {
+        self.current().certificate.clone()
+    }
+
+    /// Begins a session with the machine at `address`, in the native protocol.
+    pub fn dial(&self, address: &str) -> io::Result<Session> {
+        let edition = self.current();
+        let connection = ClientConnection::new(edition.client.clone(), host_of(address)?);
+        Ok(Session::new(connection.map_err(io::Error::other)?.into(), edition.number))
+    }
+
+    /// Begins a session with a caller, who must show a certificate.
+    pub fn answer(&self) -> io::Result<Session> {
+        let edition = self.current();
+        let connection = ServerConnection::new(edition.server.clone());
+        Ok(Session::new(connection.map_err(io::Error::other)?.into(), edition.number))
+    }
+
+    pub fn server_config(&self) -> Arc<ServerConfig> {
+        self.current().server.clone()
+    }
+
+    pub(crate) fn current(&self) -> Arc<Edition> {
+        lock(&self.0.current).clone()
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Credentials").field(&self.0.dir).finish()
+    }
+}
+
+impl Edition {
+    fn parse(
+        number: u64,
+        texts: [String; 3],
+        dir: &Path,
+        address: Option<&str>,
+    ) -> Result<Edition, AccessError> {
+        let bad = |file, reason: &dyn ToString| AccessError::bad_file(&dir.join(file), reason.to_string());
+        let [trusted, chain, key] = &texts;
+        let provider = Arc::new(rustls::crypto::ring::default_provider());
+
+        let mut roots = RootCertStore::empty();
+        for root in certificates(trusted).map_err(|e| bad(TRUSTED_FILE, &e))? {
+            roots.add(root).map_err(|e| bad(TRUSTED_FILE, &e))?;
+        }
+        let roots = Arc::new(roots);
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+        let verifier = verifier.build().map_err(|e| bad(TRUSTED_FILE, &e))?;
+
+        let chain = certificates(chain).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
+        let certificate = check_own(&chain, &*verifier, address).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
+        let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(|e| bad(KEY_FILE, &e))?;
+
+        let mut client = (ClientConfig::builder_with_provider(provider.clone()))
+            .with_safe_default_protocol_versions()
+            .and_then(|b| {
+                b.with_root_certificates(roots).with_client_auth_cert(chain.clone(), key.clone_key())
+            })
+            .map_err(|e| bad(KEY_FILE, &e))?;
+        client.alpn_protocols = vec![NATIVE_PROTOCOL.into()];
+        let mut server = (ServerConfig::builder_with_provider(provider))
+            .with_safe_default_protocol_versions()
+            .and_then(|b| b.with_client_cert_verifier(verifier.clone()).with_single_cert(chain, key))
+            .map_err(|e| bad(KEY_FILE, &e))?;
+        server.alpn_protocols = vec![NATIVE_PROTOCOL.into(), b"h2".into(), b"http/1.1".into()];
+        // A resumed session would rest on a certificate that nobody has looked at again.
+        client.resumption = Resumption::disabled();
+        (server.session_storage, server.send_tls13_tickets) = (Arc::new(NoServerSessionStorage {}), 0);
+
+        Ok(Edition { number, texts, certificate, verifier, client: client.into(), server: server.into() })
+    }
+
+    pub fn trusts(&self, chain: &[CertificateDer<'_>]) -> bool {
+        verify(chain, &*self.verifier).is_ok()
+    }
+}
+
+/// Finds out now what the other side of every connection would.
+fn check_own(
+    chain: &[CertificateDer<'_>],
+    verifier: &dyn ClientCertVerifier,
+    address: Option<&str>,
+) -> Result<Certificate, String> {
+    verify(chain, verifier).map_err(|error| format!("it is not valid under {TRUSTED_FILE} ({error})"))?;
+    let certificate = Certificate::parse(&chain[0])?;
+    if let Some(address) = address {
+        if certificate.identity.role != Role::Machine {
+            return Err(format!("it is of {}, and a node needs a machine's", certificate.identity));
+        }
+        let host = host_of(address).map_err(|error| error.to_string())?;
+        ParsedCertificate::try_from(&chain[0])
+            .and_then(|parsed| rustls::client::verify_server_name(&parsed, &host))
+            .map_err(|_| format!("it was not issued for the host {}", host.to_str()))?;
+    }
+    Ok(certificate)
+}
+
+fn verify(chain: &[CertificateDer<'_>], verifier: &dyn ClientCertVerifier) -> Result<(), rustls::Error> {
+    let (own, intermediates) = chain.split_first().ok_or(rustls::Error::NoCertificatesPresented)?;
+    verifier.verify_client_cert(own, intermediates, UnixTime::now()).map(drop)
+}
+
+fn host_of(address: &str) -> io::Result<ServerName<'static>> {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
+    ServerName::try_from(host.to_owned()).map_err(io::Error::other)
+}
+
+fn certificates(text: &str) -> Result<Vec<CertificateDer<'static>>, rustls::pki_types::pem::Error> {
+    CertificateDer::pem_slice_iter(text.as_bytes()).collect()
+}
+
+fn read_all(dir: &Path) -> Result<[String; 3], AccessError> {
+    Ok([read(&dir.join(TRUSTED_FILE))?, read(&dir.join(CERTIFICATE_FILE))?, read(&dir.join(KEY_FILE))?])
+}
+
+pub(crate) fn read(path: &Path) -> Result<String, AccessError> {
+    fs::read_to_string(path).map_err(|error| AccessError::bad_file(path, error))
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,134 @@
+//! A machine's list of who is inside. A handshake judges a certificate once, but a connection may last for
+//! months, so each holds a [`Pass`] that can be taken away.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::time::SystemTime;
+
+use rightlink_wire::Op;
+use rustls::pki_types::CertificateDer;
+
+use crate::credentials::lock;
+use crate::{Certificate, Credentials, Denied, Identity, Role, Session};
+
+pub struct Guard {
+    credentials: Credentials,
+    list: Mutex<List>,
+    is_open: AtomicBool,
+}
+
+#[derive(Default)]
+struct List {
+    revoked: BTreeSet<String>,
+    passes: Vec<Weak<Pass>>,
+}
+
+pub struct Pass {
+    certificate: Certificate,
+    chain: Vec<CertificateDer<'static>>,
+    /// The latest edition of the credentials under which the chain was found good.
+    edition: AtomicU64,
+    /// Why it is no longer good.
+    void: OnceLock<Denied>,
+    hang_up: Mutex<Option<Box<dyn FnOnce() + Send>>>,
+}
+
+impl Guard {
+    /// Until [`Guard::open`] it lets in only machines, since it must hear from them who is revoked.
+    pub fn new(credentials: Credentials) -> Guard {
+        Guard { credentials, list: Mutex::default(), is_open: AtomicBool::new(false) }
+    }
+
+    pub fn open(&self) {
+        self.is_open.store(true, Relaxed);
+    }
+
+    pub fn credentials(&self) -> &Credentials {
+        &self.credentials
+    }
+
+    /// For the other side of a session whose handshake is over.
+    pub fn issue_pass(&self, session: &Session) -> Result<Arc<Pass>, Denied> {
+        let chain = session.connection.peer_certificates().unwrap_or_default().to_vec();
+        let own = chain.first().ok_or_else(|| Denied("no certificate was shown".into()))?;
+        let certificate = Certificate::parse(own).map_err(Denied)?;
+        let identity = &certificate.identity;
+
+        let mut list = lock(&self.list);
+        if list.revoked.contains(&identity.name) {
+            return Err(revoked(identity));
+        }
+        if identity.role != Role::Machine && !self.is_open.load(Relaxed) {
+            return Err(Denied("this machine is starting, and has yet to hear who is revoked".into()));
+        }
+        let (edition, void, hang_up) = (session.edition.into(), OnceLock::new(), Mutex::default());
+        let pass = Arc::new(Pass { certificate, chain, edition, void, hang_up });
+        list.passes.push(Arc::downgrade(&pass));
+        Ok(pass)
+    }
+
+    /// These names, and no others, are revoked from now on.
+    pub fn set_revoked(&self, names: &BTreeSet<String>) {
+        let mut list = lock(&self.list);
+        if list.revoked != *names {
+            list.revoked = names.clone();
+            drop(list);
+            let passes = self.passes().into_iter().filter(|pass| names.contains(&pass.identity().name));
+            passes.for_each(|pass| pass.make_void(revoked(pass.identity())));
+        }
+    }
+
+    /// Voids the passes whose certificates have expired, or whose authority is no longer trusted.
+    pub fn review(&self, now: SystemTime) {
+        let edition = self.credentials.current();
+        for pass in self.passes() {
+            let is_stale = pass.edition.swap(edition.number, Relaxed) != edition.number;
+            if pass.certificate.expires < now {
+                pass.make_void(Denied(format!("the certificate of {} has expired", pass.identity())));
+            } else if is_stale && !edition.trusts(&pass.chain) {
+                pass.make_void(Denied(format!("the authority of {} is no longer trusted", pass.identity())));
+            }
+        }
+    }
+
+    fn passes(&self) -> Vec<Arc<Pass>> {
+        let mut list = lock(&self.list);
+        list.passes.retain(|pass| pass.strong_count() > 0);
+        list.passes.iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
+impl Pass {
+    pub fn identity(&self) -> &Identity {
+        &self.certificate.identity
+    }
+
+    pub fn check(&self) -> Result<(), Denied> {
+        self.void.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// [`Identity::admit`], for as long as the pass is good.
+    pub fn admit(&self, op: &mut Op) -> Result<(), Denied> {
+        self.check()?;
+        self.identity().admit(op)
+    }
+
+    /// `hang_up` ends the connection. It is called on whichever thread voids the pass, or here if one has.
+    pub fn when_void(&self, hang_up: impl FnOnce() + Send + 'static) {
+        let mut place = lock(&self.hang_up);
+        if self.check().is_ok() { *place = Some(Box::new(hang_up)) } else { hang_up() }
+    }
+
+    fn make_void(&self, reason: Denied) {
+        tracing::debug!("closing a connection: {reason}");
+        let _ = self.void.set(reason);
+        if let Some(hang_up) = lock(&self.hang_up).take() {
+            hang_up();
+        }
+    }
+}
+
+fn revoked(identity: &Identity) -> Denied {
+    Denied(format!("{identity} is revoked"))
+}

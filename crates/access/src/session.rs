@@ -1,0 +1,104 @@
+//! TLS on one connection. Whoever has the socket keeps its own buffers and its own way of waiting, and only
+//! passes the bytes through here.
+
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+
+use bytes::BytesMut;
+use rustls::{Connection, InvalidMessage, ServerConnection};
+
+/// As it is named in the handshake.
+pub(crate) const NATIVE_PROTOCOL: &[u8] = b"rightlink";
+
+pub struct Session {
+    pub(crate) connection: Connection,
+    /// That of the [`Credentials`](crate::Credentials) by which the other side's certificate is judged.
+    pub(crate) edition: u64,
+    /// How much of the owner's outbox is encrypted already.
+    sealed: usize,
+}
+
+impl Session {
+    /// The first byte of a handshake.
+    pub const OPENING: u8 = 0x16;
+
+    pub(crate) fn new(mut connection: Connection, edition: u64) -> Session {
+        // The owner bounds its outbox, and all that is sealed goes straight back there.
+        connection.set_buffer_limit(None);
+        Session { connection, edition, sealed: 0 }
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.connection.is_handshaking()
+    }
+
+    /// Takes the handshake as far as the socket lets it go, and says whether it is over.
+    pub fn shake_hands(&mut self, socket: &mut (impl Read + Write)) -> io::Result<bool> {
+        while self.is_handshaking() {
+            match self.connection.complete_io(socket) {
+                Ok((0, 0)) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                Err(error) => return Err(error.downcast().map_or_else(|error| error, explain)),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Decrypts what has arrived, onto the end of `inbox`.
+    pub fn open(&mut self, mut arrived: &[u8], inbox: &mut BytesMut) -> io::Result<()> {
+        loop {
+            let mut reader = self.connection.reader();
+            while let Ok(plain @ [_, ..]) = reader.fill_buf() {
+                let len = plain.len();
+                inbox.extend_from_slice(plain);
+                reader.consume(len);
+            }
+            // It takes nothing once the other side has said goodbye.
+            if arrived.is_empty() || self.connection.read_tls(&mut arrived)? == 0 {
+                return Ok(());
+            }
+            self.connection.process_new_packets().map_err(explain)?;
+        }
+    }
+
+    /// Encrypts what was appended to `outbox` since the last call, and adds what TLS itself has to say.
+    pub fn seal(&mut self, outbox: &mut Vec<u8>) {
+        if outbox.len() > self.sealed {
+            self.connection.writer().write_all(&outbox[self.sealed..]).expect("its buffer has no limit");
+            outbox.truncate(self.sealed);
+        }
+        while self.connection.wants_write() {
+            self.connection.write_tls(outbox).expect("a Vec grows as needed");
+        }
+        self.sealed = outbox.len();
+    }
+
+    /// The owner has removed so many bytes from the front of its outbox.
+    pub fn note_sent(&mut self, bytes: usize) {
+        self.sealed -= bytes;
+    }
+
+    /// Whether the caller asked for the native protocol, rather than HTTP or gRPC.
+    pub fn is_native(&self) -> bool {
+        self.connection.alpn_protocol() == Some(NATIVE_PROTOCOL)
+    }
+
+    /// For a library that does its own reading and writing from here on. `None` on the side that dialled.
+    pub fn into_answered(self) -> Option<ServerConnection> {
+        match self.connection {
+            Connection::Server(connection) => Some(connection),
+            Connection::Client(_) => None,
+        }
+    }
+}
+
+fn explain(error: rustls::Error) -> io::Error {
+    use rustls::Error::{AlertReceived, InvalidCertificate};
+    let reason = match error {
+        rustls::Error::InvalidMessage(InvalidMessage::InvalidContentType) => "it does not speak TLS".into(),
+        AlertReceived(alert) => format!("it does not accept our certificate or our TLS ({alert:?})"),
+        InvalidCertificate(problem) => format!("its certificate cannot be trusted ({problem})"),
+        error => error.to_string(),
+    };
+    io::Error::new(ErrorKind::InvalidData, reason)
+}
