@@ -86,6 +86,10 @@ impl Credentials {
 
     /// Begins a session with the machine at `address`, in the native protocol.
     pub fn dial(&self, address: &str) -> io::Result<Session> {
+        // A machine has a thread for this, and reports what is wrong. A client makes do with the earlier files.
+        if self.0.address.is_none() {
+            let _ = self.refresh();
+        }
         let edition = self.current();
         let connection = ClientConnection::new(edition.client.clone(), host_of(address)?);
         Ok(Session::new(connection.map_err(io::Error::other)?.into(), edition.number))
@@ -122,6 +126,7 @@ impl Edition {
     ) -> Result<Edition, AccessError> {
         let bad = |file, reason: &dyn ToString| AccessError::bad_file(&dir.join(file), reason.to_string());
         let [trusted, chain, key] = &texts;
+        #[allow(deprecated, reason = "it lacks post-quantum key exchange, as docs/security.md says")]
         let provider = Arc::new(rustls::crypto::ring::default_provider());
 
         let mut roots = RootCertStore::empty();

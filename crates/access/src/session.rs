@@ -47,17 +47,22 @@ impl Session {
     /// Decrypts what has arrived, onto the end of `inbox`.
     pub fn open(&mut self, mut arrived: &[u8], inbox: &mut BytesMut) -> io::Result<()> {
         loop {
-            let mut reader = self.connection.reader();
-            while let Ok(plain @ [_, ..]) = reader.fill_buf() {
-                let len = plain.len();
-                inbox.extend_from_slice(plain);
-                reader.consume(len);
-            }
+            self.take_opened(inbox);
             // It takes nothing once the other side has said goodbye.
             if arrived.is_empty() || self.connection.read_tls(&mut arrived)? == 0 {
                 return Ok(());
             }
             self.connection.process_new_packets().map_err(explain)?;
+        }
+    }
+
+    /// Appends what is decrypted already, as the first words may be by the end of the handshake.
+    pub fn take_opened(&mut self, inbox: &mut BytesMut) {
+        let mut reader = self.connection.reader();
+        while let Ok(plain @ [_, ..]) = reader.fill_buf() {
+            let len = plain.len();
+            inbox.extend_from_slice(plain);
+            reader.consume(len);
         }
     }
 

@@ -8,6 +8,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use rightlink_access::Credentials;
 use rightlink_protocol::Time;
 use rightlink_protocol::client::{self, ConnectionId, Effect, Router};
 use rightlink_wire::{Address, Hello, Op, Request, Response};
@@ -46,7 +47,7 @@ struct Client {
 /// process may open, so an idle link is parked, and dials again unnoticed when it is next used.
 struct Link {
     id: ConnectionId,
-    address: SocketAddr,
+    address: Address,
     /// `None` while it is parked.
     socket: Option<SocketId>,
     awaits_hello: bool,
@@ -63,6 +64,7 @@ struct Owner {
 
 struct Dialer {
     sockets: Sockets<Owner>,
+    tls: Option<Credentials>,
     max_sockets: usize,
     no_parking_until: Time,
     resolved: HashMap<Address, SocketAddr>,
@@ -73,7 +75,12 @@ struct Dialer {
 }
 
 impl ClusterDriver {
-    pub fn new(cluster: &[String], timeout: Duration, share: Share) -> io::Result<ClusterDriver> {
+    pub fn new(
+        cluster: &[String],
+        timeout: Duration,
+        tls: Option<&Credentials>,
+        share: Share,
+    ) -> io::Result<ClusterDriver> {
         let machines: Vec<Address> = cluster.iter().map(|address| address.as_str().into()).collect();
         let client = |_| Client {
             router: Router::new(fastrand::u64(..), &machines),
@@ -83,6 +90,7 @@ impl ClusterDriver {
         };
         let dialer = Dialer {
             sockets: Sockets::new()?,
+            tls: tls.cloned(),
             // Each thread also has a poll and a timer.
             max_sockets: (connection_limit() / share.threads).saturating_sub(2),
             no_parking_until: Time::ZERO,
@@ -166,7 +174,7 @@ impl ClusterDriver {
     }
 
     fn connect(&mut self, now: Time, owner: Owner, address: &Address) -> io::Result<()> {
-        let (id, address) = (owner.connection, self.dialer.resolve(address)?);
+        let (id, address) = (owner.connection, address.clone());
         let links = &mut self.clients[owner.client].links;
         if links.len() <= id.index() {
             links.resize_with(id.index() + 1, || None);
@@ -187,7 +195,7 @@ impl ClusterDriver {
     fn dial(&mut self, now: Time, owner: Owner) -> io::Result<()> {
         self.park_beyond(self.dialer.max_sockets.saturating_sub(1), now);
         let Some(link) = self.clients[owner.client].link(owner.connection) else { return Ok(()) };
-        let socket = self.dialer.sockets.connect(link.address, owner)?;
+        let socket = self.dialer.connect(&link.address, owner)?;
         (link.socket, link.awaits_hello) = (Some(socket), true);
         Hello::new(self.dialer.cluster).encode_frame(self.dialer.sockets.outbox(socket));
         Ok(())
@@ -317,6 +325,14 @@ impl Client {
 }
 
 impl Dialer {
+    fn connect(&mut self, address: &Address, owner: Owner) -> io::Result<SocketId> {
+        let session = self.tls.as_ref().map(|tls| tls.dial(address)).transpose()?;
+        let resolved = self.resolve(address)?;
+        let socket = self.sockets.connect(resolved, owner)?;
+        session.into_iter().for_each(|session| self.sockets.secure(socket, session));
+        Ok(socket)
+    }
+
     /// Blocks, but only once for each name that resolves.
     fn resolve(&mut self, address: &Address) -> io::Result<SocketAddr> {
         if let Some(&resolved) = self.resolved.get(address) {

@@ -30,11 +30,16 @@ pub use run::{Share, run_with};
 /// Runs the workload on a Rightlink cluster, or merges saved runs. Progress goes to stderr.
 ///
 /// Wrong answers are no error here: see [`Report::wrong_answers`].
-pub fn run(cluster: &[String], timeout: Duration, args: Args) -> Result<Report, BenchError> {
+pub fn run(
+    cluster: &[String],
+    timeout: Duration,
+    tls: Option<&rightlink_access::Credentials>,
+    args: Args,
+) -> Result<Report, BenchError> {
     if !args.large.merge.is_empty() {
         return run::merge(&args);
     }
-    run_with(|share| ClusterDriver::new(cluster, timeout, share), timeout, &args)
+    run_with(|share| ClusterDriver::new(cluster, timeout, tls, share), timeout, &args)
 }
 
 #[derive(Debug, thiserror::Error)]

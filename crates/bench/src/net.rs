@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use bytes::{Bytes, BytesMut};
 use mio::net::TcpStream;
 use mio::{Events, Interest, Poll, Token};
+use rightlink_access::Session;
 use rightlink_wire::{MAX_PEER_FRAME, frame};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use slab::Slab;
@@ -44,6 +45,7 @@ pub struct Sockets<T> {
 
 struct Socket<T> {
     stream: TcpStream,
+    tls: Option<Box<Session>>,
     owner: T,
     unsent: Vec<u8>,
     partial_frame: Vec<u8>,
@@ -80,12 +82,18 @@ impl<T: Copy> Sockets<T> {
         self.adopt(TcpStream::connect(address)?, owner)
     }
 
+    /// For a socket on which nothing has been queued yet. What is queued next waits for the handshake.
+    pub fn secure(&mut self, id: SocketId, session: Session) {
+        self.sockets[id.0].tls = Some(Box::new(session));
+    }
+
     pub fn adopt(&mut self, mut stream: TcpStream, owner: T) -> io::Result<SocketId> {
         stream.set_nodelay(true)?;
         let id = self.sockets.vacant_key();
         self.poll.registry().register(&mut stream, Token(id), Interest::READABLE | Interest::WRITABLE)?;
         Ok(SocketId(self.sockets.insert(Socket {
             stream,
+            tls: None,
             owner,
             unsent: Vec::new(),
             partial_frame: Vec::new(),
@@ -134,12 +142,18 @@ impl<T: Copy> Sockets<T> {
 
 impl<T: Copy> Socket<T> {
     fn flush(&mut self) -> io::Result<()> {
+        if let Some(session) = &mut self.tls {
+            session.seal(&mut self.unsent);
+        }
         if self.unsent.is_empty() {
             return Ok(());
         }
         // After a short write the kernel's buffer is full, and it will tell us when there is room.
         match self.stream.write(&self.unsent) {
-            Ok(written) => drop(self.unsent.drain(..written)),
+            Ok(written) => {
+                self.unsent.drain(..written);
+                self.tls.iter_mut().for_each(|session| session.note_sent(written));
+            }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {}
             Err(error) => return Err(error),
         }
@@ -164,7 +178,10 @@ impl<T: Copy> Socket<T> {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 read => read?,
             };
-            inbox.extend_from_slice(&scratch[..read]);
+            match &mut self.tls {
+                Some(session) => session.open(&scratch[..read], inbox)?,
+                None => inbox.extend_from_slice(&scratch[..read]),
+            }
             while let Some(frame) = frame::split(inbox, MAX_PEER_FRAME).map_err(io::Error::other)? {
                 events.push((self.owner, Event::Frame(frame)));
             }

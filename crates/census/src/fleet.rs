@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use rightlink_client::{Error, admin};
+use rightlink_client::{Credentials, Error, admin};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_wire::Address;
@@ -31,11 +31,12 @@ pub struct Fleet {
     /// The machines that the user named.
     seeds: Vec<Address>,
     timeout: Duration,
+    tls: Option<Credentials>,
 }
 
 impl Fleet {
-    pub fn new(seeds: Vec<Address>, timeout: Duration) -> Fleet {
-        Fleet { seeds, timeout }
+    pub fn new(seeds: Vec<Address>, timeout: Duration, tls: Option<Credentials>) -> Fleet {
+        Fleet { seeds, timeout, tls }
     }
 
     pub fn seeds(&self) -> &[Address] {
@@ -43,13 +44,13 @@ impl Fleet {
     }
 
     pub async fn ask(&self, address: &str, request: AdminRequest) -> Reply {
-        admin(address, request, self.timeout).await
+        admin(address, request, self.timeout, self.tls.as_ref()).await
     }
 
     /// For a request that is answered from memory. It gives up early on a frozen machine, so that the command
     /// can still end within its timeout.
     pub async fn probe(&self, address: &str, request: AdminRequest) -> Reply {
-        admin(address, request, self.timeout / 4).await
+        admin(address, request, self.timeout / 4, self.tls.as_ref()).await
     }
 
     pub fn probe_all<'a>(

@@ -49,6 +49,12 @@ impl From<rightlink_client::Error> for Failure {
     }
 }
 
+impl From<rightlink_access::AccessError> for Failure {
+    fn from(error: rightlink_access::AccessError) -> Failure {
+        Exit::BadInput.because(error)
+    }
+}
+
 impl From<LocalError> for Failure {
     fn from(error: LocalError) -> Failure {
         let exit = match error {

@@ -1,9 +1,11 @@
 //! The options that say which cluster a command talks to.
 
+use std::ffi::OsString;
+use std::path::Path;
 use std::time::Duration;
 
 use rightlink_census::Fleet;
-use rightlink_client::{Client, Options};
+use rightlink_client::{Client, Credentials, Options};
 use rightlink_wire::Address;
 
 use crate::failure::{Exit, Result};
@@ -19,6 +21,9 @@ pub struct Target {
     /// How long to keep trying each request, such as 500ms or 1m
     #[arg(long, global = true, value_name = "DURATION", default_value = "5s", value_parser = duration)]
     pub timeout: Duration,
+    /// Who you are, in a cluster with TLS: a directory from `rightlink cert issue`
+    #[arg(long, global = true, env = "RIGHTLINK_TLS", value_name = "DIR", hide_env_values = true)]
+    tls: Option<OsString>,
 }
 
 impl Target {
@@ -33,13 +38,26 @@ impl Target {
         cluster.split(',').map(|text| address(text.trim()).map_err(|e| Exit::BadInput.because(e))).collect()
     }
 
+    pub fn tls_dir(&self) -> Option<&Path> {
+        self.tls.as_ref().filter(|dir| !dir.is_empty()).map(Path::new)
+    }
+
+    pub fn credentials(&self) -> Result<Option<Credentials>> {
+        Ok(self.tls_dir().map(Credentials::load).transpose()?)
+    }
+
     pub async fn client(&self) -> Result<Client> {
-        Ok(Client::connect(&self.addresses()?, Options { timeout: self.timeout, ..Options::default() })
-            .await?)
+        let options = Options { timeout: self.timeout, tls: self.credentials()?, ..Options::default() };
+        Ok(Client::connect(&self.addresses()?, options).await?)
     }
 
     pub fn fleet(&self) -> Result<Fleet> {
-        Ok(Fleet::new(self.addresses()?, self.timeout))
+        self.fleet_of(self.addresses()?)
+    }
+
+    /// Through other machines than those of `--cluster`.
+    pub fn fleet_of(&self, seeds: Vec<Address>) -> Result<Fleet> {
+        Ok(Fleet::new(seeds, self.timeout, self.credentials()?))
     }
 }
 

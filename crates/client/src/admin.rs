@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::codec;
 use rightlink_wire::{Op, Outcome, Request};
@@ -12,21 +13,27 @@ use crate::client::check_address;
 use crate::connection::Connection;
 
 /// Sends one request over a connection of its own. The machine need not be in a cluster yet.
-pub async fn admin(address: &str, request: AdminRequest, timeout: Duration) -> Result<AdminReply, Error> {
-    AdminConnection::new(address, timeout).call(request).await
+pub async fn admin(
+    address: &str,
+    request: AdminRequest,
+    timeout: Duration,
+    tls: Option<&Credentials>,
+) -> Result<AdminReply, Error> {
+    AdminConnection::new(address, timeout, tls).call(request).await
 }
 
 /// For a tool that asks one machine many things. It connects when first used, and again after a failure.
 pub struct AdminConnection {
     address: String,
     timeout: Duration,
+    tls: Option<Credentials>,
     connection: Option<Connection>,
 }
 
 impl AdminConnection {
     /// `timeout` is for each call.
-    pub fn new(address: &str, timeout: Duration) -> AdminConnection {
-        AdminConnection { address: address.into(), timeout, connection: None }
+    pub fn new(address: &str, timeout: Duration, tls: Option<&Credentials>) -> AdminConnection {
+        AdminConnection { address: address.into(), timeout, tls: tls.cloned(), connection: None }
     }
 
     pub async fn call(&mut self, request: AdminRequest) -> Result<AdminReply, Error> {
@@ -36,7 +43,7 @@ impl AdminConnection {
             Some(connection) => connection,
             None => {
                 check_address(address)?;
-                within(deadline, Connection::open_for_admin(address))
+                within(deadline, Connection::open_for_admin(address, self.tls.as_ref()))
                     .await
                     .map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?
             }

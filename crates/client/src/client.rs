@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::client::Router;
 use rightlink_tree::Fact;
@@ -29,11 +30,13 @@ pub struct Options {
     pub timeout: Duration,
     /// Calls beyond this many wait their turn.
     pub max_in_flight: usize,
+    /// For a cluster with TLS. Each new connection uses the files as they are by then.
+    pub tls: Option<Credentials>,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { timeout: Duration::from_secs(5), max_in_flight: 16 * 1024 }
+        Options { timeout: Duration::from_secs(5), max_in_flight: 16 * 1024, tls: None }
     }
 }
 
@@ -55,6 +58,7 @@ pub struct Client {
     calls: mpsc::UnboundedSender<Call>,
     permits: Arc<Semaphore>,
     timeout: Duration,
+    tls: Option<Credentials>,
 }
 
 impl Client {
@@ -68,12 +72,12 @@ impl Client {
             return Err(Error::Invalid { reason: "no machine's address was given".into() });
         }
         addresses.iter().try_for_each(|address| check_address(address))?;
-        let cluster = common_cluster(&addresses).await?;
+        let cluster = common_cluster(&addresses, options.tls.as_ref()).await?;
         let seed = getrandom::u64().expect("the operating system has a source of randomness");
         let (calls, inbox) = mpsc::unbounded_channel();
-        tokio::spawn(Driver::new(Router::new(seed, &addresses), inbox, cluster).run());
+        tokio::spawn(Driver::new(Router::new(seed, &addresses), inbox, cluster, options.tls.clone()).run());
         let permits = Arc::new(Semaphore::new(options.max_in_flight.clamp(1, Semaphore::MAX_PERMITS)));
-        Ok(Client { calls, permits, timeout: options.timeout.min(MAX_TIMEOUT) })
+        Ok(Client { calls, permits, timeout: options.timeout.min(MAX_TIMEOUT), tls: options.tls })
     }
 
     /// A clone whose calls have another timeout.
@@ -159,9 +163,9 @@ impl Client {
         }
     }
 
-    /// [`admin`](crate::admin()), with this client's timeout.
+    /// [`admin`](crate::admin()), with this client's timeout and certificate.
     pub async fn admin(&self, address: &str, request: AdminRequest) -> Result<AdminReply, Error> {
-        crate::admin(address, request, self.timeout).await
+        crate::admin(address, request, self.timeout, self.tls.as_ref()).await
     }
 
     /// A put or a delete, for a program that passes on the writes of others. With the `id` that its author
@@ -212,12 +216,12 @@ pub(crate) fn check_address(address: &str) -> Result<(), Error> {
 }
 
 /// The driver keeps to the first cluster that it meets. With a mixed list, which one would be a matter of luck.
-async fn common_cluster(addresses: &[Address]) -> Result<Option<u64>, Error> {
+async fn common_cluster(addresses: &[Address], tls: Option<&Credentials>) -> Result<Option<u64>, Error> {
     if addresses.len() == 1 {
         return Ok(None);
     }
     let mut greetings: FuturesUnordered<_> =
-        addresses.iter().take(GREETED_MACHINES).cloned().map(greet).collect();
+        addresses.iter().take(GREETED_MACHINES).map(|address| greet(address.clone(), tls)).collect();
     let (deadline, mut first) = (Instant::now() + GREETING_TIME, None);
     while let Ok(Some(greeting)) = timeout_at(deadline, greetings.next()).await {
         let Some((cluster, address)) = greeting else { continue };
@@ -231,7 +235,7 @@ async fn common_cluster(addresses: &[Address]) -> Result<Option<u64>, Error> {
     Ok(first.map(|(cluster, _)| cluster))
 }
 
-async fn greet(address: Address) -> Option<(u64, Address)> {
-    let cluster = Connection::open(&address).await.ok()?.cluster?;
+async fn greet(address: Address, tls: Option<&Credentials>) -> Option<(u64, Address)> {
+    let cluster = Connection::open(&address, tls).await.ok()?.cluster?;
     Some((cluster, address))
 }

@@ -5,6 +5,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
+use rightlink_access::{Credentials, Session};
 use rightlink_wire::{Hello, MAX_PEER_FRAME, Request, Response, frame};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
@@ -15,6 +16,8 @@ const MIN_READ_BYTES: usize = 4 * 1024;
 
 pub struct Connection {
     stream: TcpStream,
+    /// With what has been read and is still encrypted.
+    tls: Option<Box<(Session, BytesMut)>>,
     inbox: BytesMut,
     outbox: Vec<u8>,
     /// How much of the outbox the socket has taken.
@@ -25,21 +28,27 @@ pub struct Connection {
 
 impl Connection {
     /// Connects and exchanges Hellos. Sends no request, so a failure here has changed nothing.
-    pub async fn open(address: &str) -> io::Result<Connection> {
-        Ok(Connection::greet(address).await?.0)
+    pub async fn open(address: &str, tls: Option<&Credentials>) -> io::Result<Connection> {
+        Ok(Connection::greet(address, tls).await?.0)
     }
 
     /// For operators' requests, which are in the machines' own format.
-    pub async fn open_for_admin(address: &str) -> io::Result<Connection> {
-        let (connection, hello) = Connection::greet(address).await?;
+    pub async fn open_for_admin(address: &str, tls: Option<&Credentials>) -> io::Result<Connection> {
+        let (connection, hello) = Connection::greet(address, tls).await?;
         hello.check_format().map(|()| connection).map_err(io::Error::other)
     }
 
-    async fn greet(address: &str) -> io::Result<(Connection, Hello)> {
+    async fn greet(address: &str, tls: Option<&Credentials>) -> io::Result<(Connection, Hello)> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
+        let tls =
+            tls.map(|tls| tls.dial(address)).transpose()?.map(|session| Box::new((session, BytesMut::new())));
         let mut connection =
-            Connection { stream, inbox: BytesMut::new(), outbox: Vec::new(), flushed: 0, cluster: None };
+            Connection { stream, tls, inbox: BytesMut::new(), outbox: Vec::new(), flushed: 0, cluster: None };
+        while connection.tls.as_ref().is_some_and(|tls| tls.0.is_handshaking()) {
+            std::future::poll_fn(|cx| connection.poll_flush(cx)).await?;
+            std::future::poll_fn(|cx| connection.poll_read(cx)).await?;
+        }
         Hello::new(None).encode_frame(&mut connection.outbox);
         let hello = Hello::decode(connection.exchange().await?).map_err(io::Error::other)?;
         if let Some(error) = hello.error {
@@ -67,19 +76,28 @@ impl Connection {
     }
 
     pub fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        if let Some((session, _)) = self.tls.as_deref_mut() {
+            session.seal(&mut self.outbox);
+        }
         while self.flushed < self.outbox.len() {
             // A socket that never quite catches up must not make the outbox grow for ever.
             if self.flushed > self.outbox.len() / 2 {
-                self.outbox.drain(..std::mem::take(&mut self.flushed));
+                self.drop_flushed();
             }
             match ready!(Pin::new(&mut self.stream).poll_write(cx, &self.outbox[self.flushed..]))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 written => self.flushed += written,
             }
         }
-        self.outbox.clear();
-        self.flushed = 0;
+        self.drop_flushed();
         Poll::Ready(Ok(()))
+    }
+
+    fn drop_flushed(&mut self) {
+        if let Some((session, _)) = self.tls.as_deref_mut() {
+            session.note_sent(self.flushed);
+        }
+        self.outbox.drain(..std::mem::take(&mut self.flushed));
     }
 
     pub fn poll_response(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Response>> {
@@ -91,12 +109,22 @@ impl Connection {
             if let Some(payload) = frame::split(&mut self.inbox, MAX_PEER_FRAME).map_err(io::Error::other)? {
                 return Poll::Ready(Ok(payload));
             }
-            if self.inbox.capacity() - self.inbox.len() < MIN_READ_BYTES {
-                self.inbox.reserve(READ_BYTES);
-            }
-            if ready!(pin!(self.stream.read_buf(&mut self.inbox)).poll(cx))? == 0 {
-                return Poll::Ready(Err(io::Error::other("it closed the connection")));
-            }
+            ready!(self.poll_read(cx))?;
         }
+    }
+
+    fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let buffer = self.tls.as_deref_mut().map_or(&mut self.inbox, |(_, encrypted)| encrypted);
+        if buffer.capacity() - buffer.len() < MIN_READ_BYTES {
+            buffer.reserve(READ_BYTES);
+        }
+        if ready!(pin!(self.stream.read_buf(buffer)).poll(cx))? == 0 {
+            return Poll::Ready(Err(io::Error::other("it closed the connection")));
+        }
+        if let Some((session, encrypted)) = self.tls.as_deref_mut() {
+            session.open(encrypted, &mut self.inbox)?;
+            encrypted.clear();
+        }
+        Poll::Ready(Ok(()))
     }
 }

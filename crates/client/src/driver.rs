@@ -9,6 +9,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures_util::future::BoxFuture;
+use rightlink_access::Credentials;
 use rightlink_protocol::Time;
 use rightlink_protocol::client::{ConnectionId, Effect, Router};
 use rightlink_wire::{Address, Op, Outcome, Route, Stamp};
@@ -51,6 +52,7 @@ pub struct Driver {
     /// By [`ConnectionId::index`].
     links: Vec<Option<Link>>,
     cluster: Option<u64>,
+    tls: Option<Credentials>,
     /// Why a connection last failed, for the error of a call that nobody answered.
     trouble: Option<String>,
     epoch: Instant,
@@ -60,11 +62,16 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(router: Router<Caller>, calls: mpsc::UnboundedReceiver<Call>, cluster: Option<u64>) -> Driver {
+    pub fn new(
+        router: Router<Caller>,
+        calls: mpsc::UnboundedReceiver<Call>,
+        cluster: Option<u64>,
+        tls: Option<Credentials>,
+    ) -> Driver {
         let epoch = Instant::now();
         let alarm = Box::pin(tokio::time::sleep_until(epoch));
         let (links, batch, effects) = Default::default();
-        Driver { router, calls, links, cluster, trouble: None, epoch, alarm, batch, effects }
+        Driver { router, calls, links, cluster, tls, trouble: None, epoch, alarm, batch, effects }
     }
 
     /// Ends when the last handle is dropped.
@@ -162,8 +169,9 @@ impl Driver {
                 if self.links.len() <= id.index() {
                     self.links.resize_with(id.index() + 1, || None);
                 }
-                let target = address.clone();
-                let socket = Socket::Opening(Box::pin(async move { Connection::open(&target).await }));
+                let (target, tls) = (address.clone(), self.tls.clone());
+                let socket =
+                    Socket::Opening(Box::pin(async move { Connection::open(&target, tls.as_ref()).await }));
                 self.links[id.index()] = Some(Link { id, address, socket });
             }
             Effect::Send(id, request) => match &mut self.links[id.index()] {

@@ -28,7 +28,7 @@ fn advice(kind: Option<FailureKind>) -> &'static str {
         Some(FailureKind::DiskFull) => "Reads still work. Free some space, or add machines.",
         Some(FailureKind::Denied) => "Use a certificate that allows this. See `rightlink cert`.",
         Some(_) => "Try again, and see `rightlink status` if this lasts.",
-        None => "Check the addresses, and that the machines are running.",
+        None => "Check the addresses, any certificate, and that the machines are running.",
     }
 }
 

@@ -41,6 +41,7 @@ mod scan_key;
 pub use admin::{AdminConnection, admin};
 pub use client::{Client, Location, Options};
 pub use error::Error;
+pub use rightlink_access::Credentials;
 pub use rightlink_tree::Rows;
 pub use rightlink_wire::{FailureKind, Page, Route, Scan};
 pub use scan::{Pages, ScanError, ScanRange};

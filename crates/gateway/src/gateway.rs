@@ -1,11 +1,12 @@
 //! Starting the gateway, when its first connection comes.
 
 use std::error::Error;
-use std::net::TcpStream;
 use std::sync::Mutex;
 
 use axum::Router;
+use rightlink_access::Credentials;
 use rightlink_client::Client;
+use rightlink_server::WebCaller;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::{connection, grpc, http};
@@ -15,6 +16,8 @@ pub struct Options {
     /// The address by which the cluster knows this machine.
     pub address: String,
     pub threads: usize,
+    /// The machine's own. The store lets it do anything, so every route must check its caller's role.
+    pub tls: Option<Credentials>,
 }
 
 pub struct Gateway {
@@ -40,29 +43,32 @@ impl Gateway {
         Gateway { options, running: Mutex::new(None) }
     }
 
-    /// Takes over a non-blocking socket from which nothing has been read, and returns without waiting for it.
-    pub fn serve(&self, socket: TcpStream) {
+    /// Takes over a connection, and returns without waiting for it.
+    pub fn serve(&self, caller: WebCaller) {
         let mut running = self.running.lock().expect("a panic stops the process");
         if running.is_none() {
             let warn = |error: &_| tracing::warn!("cannot start serving gRPC and HTTP: {error}");
             *running = Running::start(&self.options).inspect_err(warn).ok();
         }
         if let Some(Running { runtime, router }) = &*running {
-            runtime.spawn(connection::serve(socket, router.clone()));
+            runtime.spawn(connection::serve(caller, self.options.tls.clone(), router.clone()));
         }
     }
 }
 
 impl Running {
     fn start(options: &Options) -> Result<Running, Box<dyn Error>> {
-        let Options { address, threads } = options.clone();
+        let Options { address, threads, tls } = options.clone();
         let runtime = Builder::new_multi_thread()
             .worker_threads(threads)
             .thread_name("gateway")
             .enable_all()
             .build()?;
         // Given one address, a client dials nobody until its first call. So this does not wait on the door.
-        let client = runtime.block_on(Client::connect(&[&address], Default::default()))?;
+        let client = runtime.block_on(Client::connect(
+            &[&address],
+            rightlink_client::Options { tls, ..Default::default() },
+        ))?;
         let store = Store { client, address };
         let router = runtime.block_on(async { grpc::routes(&store).merge(http::routes(&store)) });
         Ok(Running { runtime, router })

@@ -11,11 +11,14 @@ use std::sync::{Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rightlink_access::{Authority, Identity, Role};
 use serde::{Deserialize, Serialize};
 
 use crate::{LocalError, Signal, ports, process};
 
 const SETTINGS_FILE: &str = "local.json";
+const CERTIFICATES_DIR: &str = "certs";
+const ADMIN: &str = "admin";
 /// Each node is told of this many others, so that it can join with an empty disk even if some are down.
 const SPONSORS: usize = 4;
 const SPAWNING_THREADS: usize = 8;
@@ -31,6 +34,9 @@ pub struct Settings {
     pub leaf_records: Option<u32>,
     pub fanout: Option<u32>,
     pub cache_mb: Option<u64>,
+    /// With TLS, under an authority of its own.
+    #[serde(default)]
+    pub secure: bool,
 }
 
 /// A place for one node other than the loopback interface, such as a network namespace.
@@ -56,6 +62,11 @@ impl LocalCluster {
     /// Makes the directory and records the settings. `binary` is the `rightlink` program. Starts nothing.
     pub fn create(dir: &Path, binary: &Path, settings: Settings) -> Result<LocalCluster, LocalError> {
         (0..settings.nodes).try_for_each(|node| settings.require_free_port(node))?;
+        let authority = dir.join(CERTIFICATES_DIR);
+        // It would be taken for ours, and deleted with the cluster.
+        if settings.secure && authority.exists() {
+            return Err(LocalError::io("create", &authority)(std::io::Error::from(ErrorKind::AlreadyExists)));
+        }
         fs::create_dir_all(dir).map_err(LocalError::io("create", dir))?;
         let path = dir.join(SETTINGS_FILE);
         let file = File::create_new(&path).map_err(|error| match error.kind() {
@@ -64,7 +75,12 @@ impl LocalCluster {
         })?;
         serde_json::to_writer_pretty(&file, &settings).map_err(LocalError::io("write", &path))?;
         file.sync_all().map_err(LocalError::io("sync", &path))?;
-        LocalCluster::open(dir, binary)
+        let cluster = LocalCluster::open(dir, binary)?;
+        if settings.secure {
+            let admin = Identity { name: ADMIN.into(), role: Role::Admin };
+            Authority::create(&cluster.authority_dir())?.issue(&admin, &[], Authority::USUAL_LIFE)?;
+        }
+        Ok(cluster)
     }
 
     pub fn open(dir: &Path, binary: &Path) -> Result<LocalCluster, LocalError> {
@@ -100,7 +116,31 @@ impl LocalCluster {
     }
 
     pub fn address(&self, node: usize) -> String {
-        self.settings.address(self.hosts.get(node).map_or(Ipv4Addr::LOCALHOST, |host| host.ip), node)
+        self.settings.address(self.ip(node), node)
+    }
+
+    fn ip(&self, node: usize) -> Ipv4Addr {
+        self.hosts.get(node).map_or(Ipv4Addr::LOCALHOST, |host| host.ip)
+    }
+
+    pub fn authority_dir(&self) -> PathBuf {
+        self.dir.join(CERTIFICATES_DIR)
+    }
+
+    /// The certificate that came with the cluster, if it is secure.
+    pub fn admin_dir(&self) -> Option<PathBuf> {
+        self.settings.secure.then(|| self.authority_dir().join(ADMIN))
+    }
+
+    /// Issues the node's certificate, unless it has one.
+    fn certify(&self, node: usize) -> Result<PathBuf, LocalError> {
+        let machine = Identity { name: format!("node-{node}"), role: Role::Machine };
+        let dir = self.authority_dir().join(&machine.name);
+        if !dir.exists() {
+            let hosts = [self.ip(node).to_string(), "localhost".into()];
+            Authority::open(&self.authority_dir())?.issue(&machine, &hosts, Authority::USUAL_LIFE)?;
+        }
+        Ok(dir)
     }
 
     pub fn addresses(&self) -> Vec<String> {
@@ -169,7 +209,7 @@ impl LocalCluster {
                 .open(&log_path)
                 .map_err(LocalError::io("open", &log_path))
         };
-        let mut command = self.command(node);
+        let mut command = self.command(node)?;
         // A group of its own keeps the node from the Ctrl-C that is meant for whoever started it.
         command.stdin(Stdio::null()).stdout(open_log()?).stderr(open_log()?).process_group(0);
         let mut child = command.spawn().map_err(LocalError::io("run", &self.binary))?;
@@ -182,7 +222,7 @@ impl LocalCluster {
         recorded.map_err(LocalError::io("write", &pid_path))
     }
 
-    fn command(&self, node: usize) -> Command {
+    fn command(&self, node: usize) -> Result<Command, LocalError> {
         let founders = self.settings.nodes;
         let others = (1..=founders).map(|step| (node + step) % founders).filter(|&other| other != node);
         let sponsors: Vec<_> = others.take(SPONSORS).map(|other| self.address(other)).collect();
@@ -192,7 +232,11 @@ impl LocalCluster {
             command.args(words).arg(&self.binary);
         }
         command.arg("node").arg("--dir").arg(self.data_dir(node)).args(["--listen", &self.address(node)]);
-        if node < self.hosts.len() {
+        // That would be the certificate of whoever starts the node.
+        command.env_remove("RIGHTLINK_TLS");
+        if self.settings.secure {
+            command.arg("--tls").arg(self.certify(node)?);
+        } else if node < self.hosts.len() {
             command.arg("--insecure");
         }
         if !sponsors.is_empty() {
@@ -201,7 +245,7 @@ impl LocalCluster {
         if let Some(megabytes) = self.settings.cache_mb {
             command.args(["--cache-mb", &megabytes.to_string()]);
         }
-        command
+        Ok(command)
     }
 
     /// Returns whether the node was running.
@@ -246,6 +290,9 @@ impl LocalCluster {
             remove(&self.data_dir(node), fs::remove_dir_all)?;
             remove(&self.log_path(node), fs::remove_file)?;
             remove(&self.pid_path(node), fs::remove_file)?;
+        }
+        if self.settings.secure {
+            remove(&self.authority_dir(), fs::remove_dir_all)?;
         }
         remove(&self.dir.join(SETTINGS_FILE), fs::remove_file)?;
         // This fails, as it should, if anything else is kept there.

@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 #[derive(Debug, thiserror::Error)]
 pub enum LocalError {
+    #[error(transparent)]
+    Certificates(#[from] rightlink_access::AccessError),
     #[error("{0} holds no local cluster. Make one with `rightlink local up --dir {0} --nodes 3`.")]
     NoCluster(PathBuf),
     #[error("{0} already holds a local cluster. Nothing was changed.")]

@@ -18,7 +18,14 @@ fn idle_node() -> PathBuf {
 }
 
 fn settings(ports: &PortLease) -> Settings {
-    Settings { nodes: 3, base_port: ports.base(), leaf_records: Some(8), fanout: None, cache_mb: None }
+    Settings {
+        nodes: 3,
+        base_port: ports.base(),
+        leaf_records: Some(8),
+        fanout: None,
+        cache_mb: None,
+        secure: false,
+    }
 }
 
 fn fixture() -> Fixture {

@@ -64,6 +64,9 @@ pub struct Move {
 pub enum Setting {
     RepairAfter(Duration),
     Retention(Option<Duration>),
+    /// An identity, by its name.
+    Revoke(String),
+    Reinstate(String),
 }
 
 /// Background work that no answer depends on.

@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use rightlink_access::{Credentials, Session};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::{ClusterId, codec};
 use rightlink_wire::{Hello, MAX_PEER_FRAME, Op, Outcome, Request, Response, frame};
@@ -16,17 +17,24 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Call {
     socket: TcpStream,
+    session: Option<Session>,
     input: BytesMut,
     /// The cluster that the other machine is in, if any.
     pub cluster: Option<ClusterId>,
 }
 
 impl Call {
-    pub fn open(address: &str) -> io::Result<Call> {
-        let socket = TcpStream::connect_timeout(&address::resolve(address)?, CONNECT_TIMEOUT)?;
+    pub fn open(address: &str, tls: Option<&Credentials>) -> io::Result<Call> {
+        let mut socket = TcpStream::connect_timeout(&address::resolve(address)?, CONNECT_TIMEOUT)?;
         socket.set_read_timeout(Some(ANSWER_TIMEOUT))?;
         socket.set_write_timeout(Some(ANSWER_TIMEOUT))?;
-        let mut call = Call { socket, input: BytesMut::new(), cluster: None };
+        let mut session = tls.map(|tls| tls.dial(address)).transpose()?;
+        if let Some(session) = &mut session
+            && !session.shake_hands(&mut socket)?
+        {
+            return Err(ErrorKind::TimedOut.into());
+        }
+        let mut call = Call { socket, session, input: BytesMut::new(), cluster: None };
         let answer = call.exchange(|out| Hello::new(None).encode_frame(out))?;
         let hello = Hello::decode(answer).map_err(io::Error::other)?;
         call.cluster = hello.cluster.map(ClusterId);
@@ -48,15 +56,20 @@ impl Call {
     fn exchange(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> io::Result<Bytes> {
         let mut out = Vec::new();
         encode(&mut out);
+        if let Some(session) = &mut self.session {
+            session.seal(&mut out);
+            session.note_sent(out.len());
+        }
         self.socket.write_all(&out)?;
         let mut chunk = [0; 4096];
         loop {
             if let Some(frame) = frame::split(&mut self.input, MAX_PEER_FRAME).map_err(io::Error::other)? {
                 return Ok(frame);
             }
-            match self.socket.read(&mut chunk)? {
-                0 => return Err(ErrorKind::UnexpectedEof.into()),
-                len => self.input.extend_from_slice(&chunk[..len]),
+            match (self.socket.read(&mut chunk)?, &mut self.session) {
+                (0, _) => return Err(ErrorKind::UnexpectedEof.into()),
+                (len, Some(session)) => session.open(&chunk[..len], &mut self.input)?,
+                (len, None) => self.input.extend_from_slice(&chunk[..len]),
             }
         }
     }

@@ -20,6 +20,7 @@ use crate::member::{Equipment, Member};
 use crate::meter::Readings;
 use crate::notice::Notice;
 use crate::pacer::Pacer;
+use crate::sentry::Sentry;
 use crate::waiting::{self, Answer, Waiting};
 use crate::{ServerError, peers};
 
@@ -46,6 +47,8 @@ pub struct Host {
     pub clients: Clients,
     pub readings: Readings,
     pub directory: Directory,
+    /// Only with TLS.
+    pub sentry: Option<Sentry>,
 }
 
 impl Host {
@@ -58,6 +61,7 @@ impl Host {
             data_folder: data_folder.map_err(ServerError::while_trying_to("create the data folder"))?,
             registry: self.events.registry().map_err(ServerError::while_trying_to("watch sockets"))?,
             driver: self.notices.clone(),
+            guard: self.sentry.as_ref().map(|sentry| sentry.guard.clone()),
             readings: self.readings.clone(),
         };
         Member::start(identity, equipment).map(Box::new)
@@ -177,6 +181,9 @@ impl Driver {
             (Notice::Resolved(peer, found), Phase::Member(member)) => {
                 member.handle_resolved(now, peer, found)
             }
+            (Notice::Dialled(peer, result), Phase::Member(member)) => {
+                member.handle_dialled(now, peer, result)
+            }
             (Notice::Caller(caller), Phase::Member(member)) => member.handle_caller(now, caller),
             (Notice::Caller(caller), Phase::Waiting(waiting)) => waiting.handle_caller(caller),
             (Notice::Admitted(roster), Phase::Waiting(_)) => {
@@ -185,7 +192,9 @@ impl Driver {
             }
             // The machine was made a founder while its request to join was on its way.
             (Notice::Admitted(_), Phase::Member(_)) => {}
-            (Notice::Disk(_) | Notice::Resolved(..), Phase::Waiting(_)) => unreachable!("only a member asks"),
+            (Notice::Disk(_) | Notice::Resolved(..) | Notice::Dialled(..), Phase::Waiting(_)) => {
+                unreachable!("only a member asks")
+            }
         }
         Ok(())
     }

@@ -1,10 +1,12 @@
 //! Asking other machines which cluster this one belongs in.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
+use rightlink_access::{Credentials, Guard};
 use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Applicant;
@@ -30,6 +32,7 @@ pub struct Joiner {
     pub owner: Option<Owner>,
     /// The machines that the operator named.
     pub seeds: Vec<Address>,
+    pub guard: Option<Arc<Guard>>,
     pub driver: Mailbox<Notice>,
 }
 
@@ -71,7 +74,7 @@ impl Joiner {
 
     /// `None` if that machine cannot settle the matter, perhaps because it is waiting too.
     fn apply_to(&self, address: &Address) -> io::Result<Option<Notice>> {
-        let mut call = Call::open(address)?;
+        let mut call = Call::open(address, self.guard.as_deref().map(Guard::credentials))?;
         // Asking to join changes the roster, so first make sure that the data we hold would belong there.
         if let Some(owner) = self.owner {
             let Some(theirs) = call.cluster else { return Ok(None) };
@@ -94,6 +97,8 @@ impl Joiner {
         }
         Ok(match call.ask(&AdminRequest::Join(self.applicant.clone()))? {
             AdminReply::Roster(roster) if roster.machine_at(&self.applicant.address).is_some() => {
+                // Now, or a revoked caller's requests would queue up while the machine starts.
+                self.guard.iter().for_each(|guard| guard.set_revoked(&roster.settings.revoked));
                 Some(Notice::Admitted(roster))
             }
             _ => None,
@@ -104,11 +109,13 @@ impl Joiner {
 /// On a restart, fails if some of the seeds are in another cluster and none is in ours.
 ///
 /// This only catches an operator's slip. Safety does not rest on it, since every link checks the cluster.
-pub fn check_seeds(ours: ClusterId, seeds: &[Address]) -> Result<(), ServerError> {
+pub fn check_seeds(ours: ClusterId, seeds: &[Address], tls: Option<&Credentials>) -> Result<(), ServerError> {
     let (sender, answers) = mpsc::channel();
     for seed in seeds {
-        let (seed, sender) = (seed.clone(), sender.clone());
-        let ask = move || Call::open(&seed).ok()?.cluster.map(|cluster| sender.send((seed, cluster)).is_ok());
+        let (seed, sender, tls) = (seed.clone(), sender.clone(), tls.cloned());
+        let ask = move || {
+            Call::open(&seed, tls.as_ref()).ok()?.cluster.map(|cluster| sender.send((seed, cluster)).is_ok())
+        };
         // Without a thread, this seed is as good as down.
         let _ = thread::Builder::new().name("check-seed".to_owned()).spawn(ask);
     }

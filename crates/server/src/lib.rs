@@ -30,12 +30,14 @@ mod notice;
 mod pacer;
 mod peers;
 mod process;
+mod sentry;
 mod server;
 mod stream;
 mod waiting;
 mod web;
 
+pub use door::Share;
 pub use error::ServerError;
 pub use process::run;
 pub use server::{Options, Server, Stopper};
-pub use web::Web;
+pub use web::{Web, WebCaller};

@@ -1,11 +1,14 @@
 //! A machine that is in a cluster: the protocol's state machine, joined up with its disk and its peers.
 
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use mio::Registry;
 use mio::event::Event;
+use rightlink_access::Guard;
 use rightlink_disk::Disk;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{
@@ -20,7 +23,9 @@ use crate::identity::{Identity, Owner};
 use crate::mailbox::Mailbox;
 use crate::meter::Readings;
 use crate::notice::{Caller, Notice};
-use crate::peers::{Me, PeerEvent, Peers};
+use crate::peers::{Dialler, Me, PeerEvent, Peers};
+use crate::sentry::Revocations;
+use crate::stream::Stream;
 
 /// Longer than the cluster takes to call a machine that it has removed.
 const LONELY_AFTER: Duration = Duration::from_secs(30);
@@ -32,6 +37,7 @@ pub struct Equipment {
     pub data_folder: PathBuf,
     pub registry: Registry,
     pub driver: Mailbox<Notice>,
+    pub guard: Option<Arc<Guard>>,
     pub readings: Readings,
 }
 
@@ -45,6 +51,7 @@ pub struct Member {
     /// When to warn, unless another machine has been heard by then.
     lonely_at: Option<Instant>,
     busy: BusyMeter,
+    revocations: Option<Revocations>,
     readings: Readings,
     effects: Vec<Effect>,
 }
@@ -52,7 +59,7 @@ pub struct Member {
 impl Member {
     /// Blocks while the disk is read.
     pub fn start(identity: Identity, equipment: Equipment) -> Result<Member, ServerError> {
-        let Equipment { start, cache_bytes, data_folder, registry, driver, readings } = equipment;
+        let Equipment { start, cache_bytes, data_folder, registry, driver, guard, readings } = equipment;
         let mark_path = rightlink_disk::mark_path(identity.roster.cluster, identity.machine);
         let options = rightlink_disk::Options { mark_path, ..Default::default() };
         let to_driver = driver.clone();
@@ -66,12 +73,15 @@ impl Member {
         let Identity { machine: id, address, roster } = identity;
         let cluster = roster.cluster;
         let config = Config { me: id, start, roster, cache_bytes, limits: Default::default() };
-        let machine = Machine::new(Time::ZERO, config, recovered);
+        let mut machine = Machine::new(Time::ZERO, config, recovered);
         tracing::info!("{address} is running as {id} of cluster {cluster}");
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();
-        let peers = Peers::new(epoch, Me { cluster, machine: id, address }, registry, driver);
         let lonely_at = (machine.roster().machines.len() > 1).then_some(epoch + LONELY_AFTER);
+        let dialler = guard.clone().map(|guard| Dialler::start(guard, driver.clone())).transpose();
+        let dialler = dialler.map_err(ServerError::while_trying_to("start a thread"))?;
+        let peers = Peers::new(epoch, Me { cluster, machine: id, address }, registry, driver, dialler);
+        let revocations = guard.map(|guard| Revocations::new(epoch, guard, &mut machine));
         Ok(Member {
             owner: Owner { cluster, machine: id },
             machine,
@@ -80,6 +90,7 @@ impl Member {
             epoch,
             lonely_at,
             busy: BusyMeter::new(epoch),
+            revocations,
             readings,
             effects: Vec::new(),
         })
@@ -99,6 +110,10 @@ impl Member {
 
     pub fn handle_resolved(&mut self, now: Instant, peer: MachineId, found: Option<SocketAddr>) {
         self.peers.handle_resolved(now, peer, found);
+    }
+
+    pub fn handle_dialled(&mut self, now: Instant, peer: MachineId, result: io::Result<Stream>) {
+        self.peers.handle_dialled(now, peer, result);
     }
 
     pub fn handle_disk(&mut self, now: Instant, event: DiskEvent) {
@@ -161,6 +176,9 @@ impl Member {
             }
         }
         let peers_due = self.peers.flush(now);
+        if let Some(revocations) = &mut self.revocations {
+            revocations.follow(now, &self.machine);
+        }
         for effect in self.effects.drain(..) {
             if let Effect::Reply(client, response) = effect {
                 clients.reply(client, response);

@@ -1,5 +1,6 @@
 //! What other threads tell the driver, apart from clients' requests.
 
+use std::io;
 use std::net::SocketAddr;
 
 use rightlink_protocol::roster::Roster;
@@ -16,6 +17,8 @@ pub enum Notice {
     Caller(Caller),
     /// A peer's name was looked up, with or without success.
     Resolved(MachineId, Option<SocketAddr>),
+    /// A connection to a peer has come through its handshake, or has not.
+    Dialled(MachineId, io::Result<Stream>),
     /// A member of a cluster answered this waiting machine with a roster that lists it.
     Admitted(Box<Roster>),
     Failed(ServerError),

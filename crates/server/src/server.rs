@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use mio::net::TcpListener;
+use rightlink_access::Credentials;
 use rightlink_protocol::Start;
 use rightlink_protocol::roster::Applicant;
 use rightlink_wire::Address;
@@ -18,8 +19,12 @@ use crate::join::{self, Joiner};
 use crate::mailbox::{EventLoop, Mailbox, Worker};
 use crate::meter::Readings;
 use crate::notice::Notice;
+use crate::sentry::Sentry;
 use crate::waiting::Waiting;
 use crate::{ServerError, Web, address};
+
+/// Each does some thousands of handshakes a second.
+const HANDSHAKE_THREADS: usize = 2;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -33,6 +38,8 @@ pub struct Options {
     /// Empty if the machine shares its fate with no other.
     pub zone: String,
     pub cache_mb: usize,
+    /// With these, everyone who calls or is called must show a certificate.
+    pub tls: Option<Credentials>,
     /// Allows it to listen beyond loopback without TLS.
     pub insecure: bool,
     /// Without it, the port serves only the native protocol.
@@ -69,7 +76,7 @@ impl Server {
     /// With no `io_threads`, the thread that calls [`Server::serve`] serves the clients' sockets too.
     pub fn open(options: Options, io_threads: usize) -> Result<Server, ServerError> {
         let (listen, address) = own_addresses(&options)?;
-        if !listen.ip().to_canonical().is_loopback() && !options.insecure {
+        if !listen.ip().to_canonical().is_loopback() && options.tls.is_none() && !options.insecure {
             return Err(ServerError::Exposed(options.listen));
         }
         options.join.iter().try_for_each(|seed| address::check("--join", seed))?;
@@ -83,11 +90,12 @@ impl Server {
         let directory = Directory::lock(&options.dir)?;
         let contents = directory.inspect(&address)?;
 
+        let tls = options.tls.clone();
         let (host, door) = start_threads(options, address, directory, &contents, listener, io_threads)
             .map_err(ServerError::while_trying_to("start the server's threads"))?;
         // The door is open by now, so machines that restart together do not keep each other waiting here.
         if let Contents::Member(identity) = &contents {
-            join::check_seeds(identity.roster.cluster, &seeds)?;
+            join::check_seeds(identity.roster.cluster, &seeds, tls.as_ref())?;
         }
         Ok(Server { host, contents, seeds, door })
     }
@@ -104,7 +112,11 @@ impl Server {
     pub(crate) fn serve_then(self, clean_up: impl FnOnce(Driver)) -> Result<(), ServerError> {
         let Server { host, contents, seeds, door } = self;
         let wait = |owner| {
-            let joiner = Joiner { applicant: host.me.clone(), owner, seeds, driver: host.notices.clone() };
+            let guard = host.sentry.as_ref().map(|sentry| sentry.guard.clone());
+            // Outside a cluster there is nobody to hear from.
+            guard.iter().for_each(|guard| guard.open());
+            let joiner =
+                Joiner { applicant: host.me.clone(), owner, seeds, guard, driver: host.notices.clone() };
             Waiting::begin(joiner).map(Box::new).map_err(ServerError::while_trying_to("start a thread"))
         };
         let phase = match contents {
@@ -149,6 +161,7 @@ fn start_threads(
     listener: TcpListener,
     io_threads: usize,
 ) -> io::Result<(Host, Worker)> {
+    let handshake_threads = if options.is_small() { 1 } else { HANDSHAKE_THREADS };
     let start = Start(getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?);
     let me = Applicant { address, zone: options.zone, start };
     let cluster = Arc::new(match contents {
@@ -161,7 +174,9 @@ fn start_threads(
     let readings = Readings::default();
     let clients = Clients::new(io_threads.min(MAX_ROOMS), &events, &readings)?;
     let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web: options.web };
-    let door = Door::open(listener, cluster.clone(), rooms)?;
+    let sentry = options.tls.map(Sentry::start).transpose()?;
+    let tls = sentry.as_ref().map(|sentry| (&sentry.guard, handshake_threads));
+    let door = Door::open(listener, cluster.clone(), tls, rooms)?;
     let cache_bytes = options.cache_mb.saturating_mul(1 << 20);
-    Ok((Host { me, cache_bytes, cluster, events, notices, clients, readings, directory }, door))
+    Ok((Host { me, cache_bytes, cluster, events, notices, clients, readings, directory, sentry }, door))
 }

@@ -2,19 +2,28 @@
 
 use std::io::{self, ErrorKind, Read, Write};
 use std::mem;
+use std::net::Shutdown;
+use std::os::fd::AsRawFd;
+use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use mio::event::Event;
 use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Interest, Registry, Token};
+use rightlink_access::{Pass, Session};
 use rightlink_wire::{WireError, frame};
+
+use crate::door::Share;
 
 const MIN_OUTPUT_BYTES: usize = 4 * 1024;
 const MAX_OUTPUT_GUESS_BYTES: usize = 256 * 1024;
 
 /// While idle it holds no buffers, so that thousands of connections share the few that are in the cache.
 pub struct Stream {
-    socket: TcpStream,
+    transport: Transport,
+    /// Only a client has one.
+    share: Option<Share>,
     input: BytesMut,
     output: Vec<u8>,
     /// How much of `output` the kernel has taken.
@@ -27,6 +36,18 @@ pub struct Stream {
     hung_up: bool,
 }
 
+enum Transport {
+    Plain(TcpStream),
+    Secure(Box<Secure>),
+}
+
+struct Secure {
+    /// Shared with the pass, which shuts it down from another thread if it becomes void.
+    socket: Arc<TcpStream>,
+    session: Session,
+    pass: Arc<Pass>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Input {
     Open,
@@ -36,8 +57,28 @@ pub enum Input {
 
 impl Stream {
     pub fn new(socket: TcpStream) -> Stream {
+        Stream::over(Transport::Plain(socket))
+    }
+
+    /// For a session whose handshake is over.
+    pub fn secure(socket: TcpStream, mut session: Session, pass: Arc<Pass>) -> Stream {
+        let socket = Arc::new(socket);
+        let shared = Arc::downgrade(&socket);
+        pass.when_void(move || drop(shared.upgrade().map(|socket| socket.shutdown(Shutdown::Both))));
+        // More may have come with the end of the handshake, or since.
+        let mut input = BytesMut::new();
+        session.take_opened(&mut input);
         Stream {
-            socket,
+            input,
+            readable: true,
+            ..Stream::over(Transport::Secure(Box::new(Secure { socket, session, pass })))
+        }
+    }
+
+    fn over(transport: Transport) -> Stream {
+        Stream {
+            transport,
+            share: None,
             input: BytesMut::new(),
             output: Vec::new(),
             sent: 0,
@@ -50,28 +91,51 @@ impl Stream {
 
     /// For options and addresses.
     pub fn socket(&self) -> &TcpStream {
-        &self.socket
+        match &self.transport {
+            Transport::Plain(socket) => socket,
+            Transport::Secure(secure) => &secure.socket,
+        }
     }
 
-    /// For a connection that turns out not to speak in frames.
+    /// Who is at the other end, if there is TLS to tell.
+    pub fn pass(&self) -> Option<&Pass> {
+        match &self.transport {
+            Transport::Plain(_) => None,
+            Transport::Secure(secure) => Some(&secure.pass),
+        }
+    }
+
+    pub fn charge_to(&mut self, share: Share) {
+        self.share = Some(share);
+    }
+
+    /// For a connection whose first byte shows that it does not speak in plain frames.
     pub fn into_socket(self) -> TcpStream {
-        self.socket
+        let Transport::Plain(socket) = self.transport else {
+            unreachable!("only a plain stream is peeked at")
+        };
+        socket
     }
 
     /// The first byte to arrive, which stays in the socket. Of use only until a frame has been taken.
     pub fn peek(&self) -> Option<u8> {
+        let Transport::Plain(socket) = &self.transport else { return None };
         let mut first = [0];
-        let has_come = self.readable && self.input.is_empty() && self.socket.peek(&mut first).ok() == Some(1);
+        let has_come = self.readable && self.input.is_empty() && socket.peek(&mut first).ok() == Some(1);
         has_come.then_some(first[0])
     }
 
     pub fn watch(&mut self, registry: &Registry, token: Token) -> io::Result<()> {
-        registry.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+        registry.register(
+            &mut SourceFd(&self.socket().as_raw_fd()),
+            token,
+            Interest::READABLE | Interest::WRITABLE,
+        )
     }
 
     /// Needed only before it moves to another thread. Dropping it is enough to close it.
     pub fn unwatch(&mut self, registry: &Registry) -> io::Result<()> {
-        registry.deregister(&mut self.socket)
+        registry.deregister(&mut SourceFd(&self.socket().as_raw_fd()))
     }
 
     pub fn handle_event(&mut self, event: &Event) {
@@ -89,10 +153,16 @@ impl Stream {
         if !self.readable {
             return Ok(Input::Open);
         }
-        match self.socket.read(scratch) {
+        match self.socket().read(scratch) {
             Ok(0) => return Ok(Input::Ended),
             Ok(len) => {
-                self.input.extend_from_slice(&scratch[..len]);
+                match &mut self.transport {
+                    Transport::Plain(_) => self.input.extend_from_slice(&scratch[..len]),
+                    Transport::Secure(secure) => {
+                        secure.pass.check().map_err(io::Error::other)?;
+                        secure.session.open(&scratch[..len], &mut self.input)?;
+                    }
+                }
                 // A short read emptied the socket, which saves a second call to hear "would block". But
                 // an end of file that came with these bytes will not be announced again.
                 self.readable = len == scratch.len() || self.hung_up;
@@ -101,7 +171,7 @@ impl Stream {
             Err(error) if error.kind() == ErrorKind::Interrupted => {}
             Err(error) => return Err(error),
         }
-        Ok(Input::Open)
+        self.settle_share().map(|()| Input::Open)
     }
 
     pub fn next_frame(&mut self, max_len: usize) -> Result<Option<Bytes>, WireError> {
@@ -126,14 +196,18 @@ impl Stream {
 
     /// Writes as much as the kernel takes. If any is left, an event will say when to try again.
     pub fn flush(&mut self) -> io::Result<()> {
+        if let Transport::Secure(secure) = &mut self.transport {
+            secure.session.seal(&mut self.output);
+        }
         while self.writable && self.unsent_bytes() > 0 {
-            match self.socket.write(&self.output[self.sent..]) {
+            match self.socket().write(&self.output[self.sent..]) {
                 Ok(len) => self.sent += len,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 Err(error) => return Err(error),
             }
         }
+        let before = self.output.len();
         if self.sent > 0 && self.unsent_bytes() == 0 {
             self.last_output_bytes = mem::take(&mut self.sent);
             self.output = Vec::new();
@@ -141,6 +215,14 @@ impl Stream {
             // Only now, so that no more bytes are ever moved than were sent.
             self.output.drain(..mem::take(&mut self.sent));
         }
-        Ok(())
+        if let Transport::Secure(secure) = &mut self.transport {
+            secure.session.note_sent(before - self.output.len());
+        }
+        self.settle_share()
+    }
+
+    fn settle_share(&mut self) -> io::Result<()> {
+        let buffered = self.input.len() + self.output.len();
+        self.share.as_mut().map_or(Ok(()), |share| share.note_buffered(buffered))
     }
 }

@@ -4,18 +4,31 @@ use std::fmt;
 use std::net::TcpStream;
 use std::sync::Arc;
 
+use rightlink_access::{Pass, Session};
+
+use crate::door::Share;
+
+/// A connection that speaks HTTP or gRPC.
+pub struct WebCaller {
+    /// Non-blocking. Nothing has been read from it but the handshake.
+    pub socket: TcpStream,
+    pub tls: Option<(Session, Arc<Pass>)>,
+    /// To be kept for as long as the socket.
+    pub share: Share,
+}
+
 /// Who serves the connections that speak HTTP or gRPC.
 #[derive(Clone)]
-pub struct Web(Arc<dyn Fn(TcpStream) + Send + Sync>);
+pub struct Web(Arc<dyn Fn(WebCaller) + Send + Sync>);
 
 impl Web {
-    /// `serve` is given each such socket, non-blocking and unread. The door waits until it returns.
-    pub fn new(serve: impl Fn(TcpStream) + Send + Sync + 'static) -> Web {
+    /// The door waits until `serve` returns.
+    pub fn new(serve: impl Fn(WebCaller) + Send + Sync + 'static) -> Web {
         Web(Arc::new(serve))
     }
 
-    pub(crate) fn serve(&self, socket: mio::net::TcpStream) {
-        self.0(socket.into());
+    pub(crate) fn serve(&self, caller: WebCaller) {
+        self.0(caller);
     }
 }
 

@@ -41,7 +41,8 @@ impl Cluster {
         let dir = tempfile::Builder::new().prefix("rightlink-torture-").disable_cleanup(keep).tempdir()?;
         let ports = lease_ports(nodes as u16)?;
         let (leaf_records, fanout, cache_mb) = (Some(LEAF_RECORDS), Some(FANOUT), Some(CACHE_MB));
-        let settings = Settings { nodes, base_port: ports.base(), leaf_records, fanout, cache_mb };
+        let settings =
+            Settings { nodes, base_port: ports.base(), leaf_records, fanout, cache_mb, secure: false };
         let local = LocalCluster::create(dir.path(), &binary, settings)?.on_hosts(hosts);
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         Ok(Cluster { local, binary, roster: RefCell::new(None), runtime, keep, dir, _ports: ports })
@@ -86,7 +87,7 @@ impl Cluster {
 
     pub fn ask(&self, node: usize, request: AdminRequest) -> Result<AdminReply> {
         let address = self.local.address(node);
-        let reply = self.runtime.block_on(rightlink_client::admin(&address, request, ADMIN_TIMEOUT));
+        let reply = self.runtime.block_on(rightlink_client::admin(&address, request, ADMIN_TIMEOUT, None));
         reply.with_context(|| format!("node {node}"))
     }
 

@@ -10,14 +10,15 @@ pub fn run(target: &Target, args: Args) -> Result {
     let addresses = if args.large.merge.is_empty() { target.addresses()? } else { Vec::new() };
     let cluster: Vec<String> = addresses.iter().map(ToString::to_string).collect();
     let json = args.json;
-    let report = rightlink_bench::run(&cluster, target.timeout, args).map_err(|error| {
-        let exit = match error {
-            _ if error.is_bad_input() => Exit::BadInput,
-            BenchError::Preload { .. } => Exit::Unknown,
-            _ => Exit::Refused,
-        };
-        exit.because(error)
-    })?;
+    let report = rightlink_bench::run(&cluster, target.timeout, target.credentials()?.as_ref(), args)
+        .map_err(|error| {
+            let exit = match error {
+                _ if error.is_bad_input() => Exit::BadInput,
+                BenchError::Preload { .. } => Exit::Unknown,
+                _ => Exit::Refused,
+            };
+            exit.because(error)
+        })?;
     if json {
         output::line(serde_json::json!(report))?
     } else {

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use rightlink_census::Fleet;
 use rightlink_census::fleet::was_answered;
+use rightlink_client::Credentials;
 use rightlink_local::{LocalCluster, LocalError, Settings};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_wire::Address;
@@ -52,6 +53,9 @@ struct Wishes {
     /// Each node's memory for leaves, in MiB
     #[arg(long, value_name = "M", value_parser = clap::value_parser!(u64).range(1..=1 << 24))]
     cache_mb: Option<u64>,
+    /// Use TLS, under an authority of its own in D/certs. The line that is printed makes you its admin
+    #[arg(long)]
+    secure: bool,
     #[command(flatten)]
     shape: Shape,
 }
@@ -86,6 +90,7 @@ async fn up(
             leaf_records: None,
             fanout: None,
             cache_mb: None,
+            secure: false,
         };
         let local = LocalCluster::create(dir, &this_program()?, wishes.over(&usual))?;
         // Data that was there before the settings is not ours to delete.
@@ -119,6 +124,7 @@ impl Wishes {
             leaf_records: self.shape.leaf_records.or(settings.leaf_records),
             fanout: self.shape.fanout.or(settings.fanout),
             cache_mb: self.cache_mb.or(settings.cache_mb),
+            secure: self.secure || settings.secure,
         }
     }
 }
@@ -127,7 +133,7 @@ impl Wishes {
 pub async fn bring_up(local: &LocalCluster) -> Result {
     let nodes = local.nodes();
     let started = local.start(&nodes)?;
-    let fleet = Fleet::new(addresses(local, &nodes), TIMEOUT);
+    let fleet = fleet(local, &nodes)?;
     until_answering(local, &fleet, &started).await?;
 
     let replies = fleet.probe_all(fleet.seeds(), &AdminRequest::Roster).await;
@@ -146,7 +152,7 @@ pub async fn bring_up(local: &LocalCluster) -> Result {
 
 async fn start(local: &LocalCluster, node: usize) -> Result {
     let started = local.start(&[node])?;
-    until_answering(local, &Fleet::new(addresses(local, &started), TIMEOUT), &started).await?;
+    until_answering(local, &fleet(local, &started)?, &started).await?;
     let state = if started.is_empty() { "was already running" } else { "is running" };
     note(format!("Node {node} {state} on {}.", local.address(node)));
     Ok(())
@@ -173,6 +179,11 @@ async fn until_answering(local: &LocalCluster, fleet: &Fleet, nodes: &[usize]) -
     }
 }
 
+fn fleet(local: &LocalCluster, nodes: &[usize]) -> Result<Fleet> {
+    let admin = local.admin_dir().map(|dir| Credentials::load(&dir)).transpose()?;
+    Ok(Fleet::new(addresses(local, nodes), TIMEOUT, admin))
+}
+
 pub fn addresses(local: &LocalCluster, nodes: &[usize]) -> Vec<Address> {
     nodes.iter().map(|&node| local.address(node).into()).collect()
 }
@@ -182,5 +193,7 @@ fn announce(local: &LocalCluster) -> Result {
     const SEEDS: usize = 5;
     let addresses = local.addresses();
     note(format!("The cluster is serving on {}. To use it:", count(addresses.len(), "node")));
-    output::line(format!("export RIGHTLINK_CLUSTER={}", addresses[..addresses.len().min(SEEDS)].join(",")))
+    let quoted = |dir: PathBuf| format!(" RIGHTLINK_TLS='{}'", dir.to_string_lossy().replace('\'', r"'\''"));
+    let (seeds, tls) = (addresses[..addresses.len().min(SEEDS)].join(","), local.admin_dir().map(quoted));
+    output::line(format!("export RIGHTLINK_CLUSTER={seeds}{}", tls.unwrap_or_default()))
 }

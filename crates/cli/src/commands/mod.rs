@@ -2,6 +2,7 @@
 
 mod backup;
 mod bench;
+mod cert;
 mod check;
 mod delete;
 mod demo;
@@ -40,6 +41,9 @@ pub enum Command {
     /// The founders are the machines named by --cluster, and those that are asking to join them. Returns when
     /// every group serves.
     Init(init::Args),
+    /// Make an authority, issue certificates, and revoke them
+    #[command(after_help = cert::EXAMPLE)]
+    Cert(cert::Args),
     /// Store a record. Returns once it is on two disks
     Put(put::Args),
     /// Print a record's value. Exits with 1 if there is none
@@ -107,7 +111,8 @@ impl Command {
         match self {
             Command::Demo(args) => block_on(demo::run(args)),
             Command::Local(args) => block_on(local::run(args)),
-            Command::Node(args) => node::run(args),
+            Command::Node(args) => node::run(target, args),
+            Command::Cert(args) => block_on(cert::run(target, args)),
             Command::Init(args) => block_on(init::run(target, args)),
             Command::Put(args) => block_on(put::run(target, args)),
             Command::Get(args) => block_on(get::run(target, args)),

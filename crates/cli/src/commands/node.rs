@@ -2,10 +2,12 @@
 
 use std::path::PathBuf;
 
+use rightlink_access::Credentials;
 use rightlink_gateway::Gateway;
 use rightlink_server::{Options, Web};
 
 use crate::failure::{Exit, Result};
+use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,9 +34,12 @@ pub struct Args {
     insecure: bool,
 }
 
-pub fn run(Args { dir, listen, advertise, join, zone, cache_mb, insecure }: Args) -> Result {
+pub fn run(target: &Target, Args { dir, listen, advertise, join, zone, cache_mb, insecure }: Args) -> Result {
     let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
-    let mut options = Options { dir, listen, advertise, join, zone, cache_mb, insecure, web: None };
+    let mut options =
+        Options { dir, listen, advertise, join, zone, cache_mb, tls: None, insecure, web: None };
+    options.tls =
+        target.tls_dir().map(|dir| Credentials::load_for_machine(dir, address(&options))).transpose()?;
     options.web = Some(gateway(&options));
     if !options.is_small() {
         crate::memory::keep_warm(cache_mb << 20);
@@ -43,10 +48,14 @@ pub fn run(Args { dir, listen, advertise, join, zone, cache_mb, insecure }: Args
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
 }
 
+fn address(options: &Options) -> &str {
+    options.advertise.as_ref().unwrap_or(&options.listen)
+}
+
 fn gateway(options: &Options) -> Web {
-    let address = options.advertise.as_ref().unwrap_or(&options.listen).clone();
+    let (address, tls) = (address(options).into(), options.tls.clone());
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = if options.is_small() { 1 } else { cores.div_ceil(2) };
-    let gateway = Gateway::new(rightlink_gateway::Options { address, threads });
-    Web::new(move |socket| gateway.serve(socket))
+    let gateway = Gateway::new(rightlink_gateway::Options { address, threads, tls });
+    Web::new(move |caller| gateway.serve(caller))
 }

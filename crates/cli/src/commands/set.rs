@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rightlink_census::{Census, Group};
+use rightlink_census::{Census, Fleet, Group};
 use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::roster::ROSTER_GROUP;
 
@@ -47,14 +47,19 @@ pub async fn run(target: &Target, args: Args) -> Result {
         Change::RepairAfter { duration } => (Setting::RepairAfter(duration), "repair-after", Some(duration)),
         Change::Retention { duration } => (Setting::Retention(duration), "retention", duration),
     };
-    let fleet = target.fleet()?;
-    let census = Census::take(&fleet).await?;
+    change(&target.fleet()?, setting).await?;
+    let value = value.map_or("off".into(), |span| humantime::format_duration(span).to_string());
+    note(format!("{name} is now {value}."));
+    Ok(())
+}
+
+/// Returns the cluster as it was just before.
+pub async fn change(fleet: &Fleet, setting: Setting) -> Result<Census> {
+    let census = Census::take(fleet).await?;
     let leader = census.groups().iter().find(|group| group.id == ROSTER_GROUP).and_then(Group::leader);
     // During an election any machine will do, since it passes the request on.
     let machine = leader.or_else(|| census.up().next().map(|status| status.machine));
     let machine = machine.ok_or_else(|| Exit::Refused.because("no machine answers. Nothing was changed."))?;
     fleet.ask(&census.address(machine), AdminRequest::Set(setting)).await?;
-    let value = value.map_or("off".into(), |span| humantime::format_duration(span).to_string());
-    note(format!("{name} is now {value}."));
-    Ok(())
+    Ok(census)
 }

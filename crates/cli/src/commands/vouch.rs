@@ -21,7 +21,7 @@ pub struct Args {
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
-    let fleet = Fleet::new(args.machines, target.timeout);
+    let fleet = target.fleet_of(args.machines)?;
     // A mistyped address should be found before any machine has been vouched for.
     for address in fleet.seeds() {
         fleet.ask(address, AdminRequest::Status).await?;

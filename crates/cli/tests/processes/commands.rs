@@ -95,7 +95,7 @@ async fn a_cluster_is_founded_once_on_the_machines_that_wait() {
     cluster.run("put 1/1/P v --timeout 1s").fails(3, "rightlink init");
     let first = cluster.local.address(0);
     eventually("the others have asked to join the first", async || {
-        let reply = rightlink_client::admin(&first, AdminRequest::Roster, PATIENCE).await;
+        let reply = rightlink_client::admin(&first, AdminRequest::Roster, PATIENCE, None).await;
         matches!(reply, Ok(AdminReply::Waiting(all)) if all.len() == 3).then_some(())
     })
     .await;

@@ -116,7 +116,7 @@ async fn groups_whose_founder_never_came_are_given_up() {
     let cluster = Cluster::up(3, SMALL);
     let (address, start) = (cluster.local.address(3).into(), rightlink_protocol::Start(1));
     let join = AdminRequest::Join(Applicant { address, zone: String::new(), start });
-    rightlink_client::admin(&cluster.local.address(0), join, PATIENCE).await.unwrap();
+    rightlink_client::admin(&cluster.local.address(0), join, PATIENCE, None).await.unwrap();
     until("it has been given groups", || cluster.status()["groups"] == 8).await;
     assert_eq!(cluster.status()["groups_unavailable"], 0);
 

@@ -24,6 +24,7 @@ pub struct Upkeep {
     content_with: u64,
     unborn_since: BTreeMap<GroupId, Time>,
     herald: Herald,
+    wants_confirmation: bool,
 }
 
 impl Upkeep {
@@ -33,7 +34,8 @@ impl Upkeep {
             self.speak_up(replicas, env);
             self.abandon_stillborn(replicas, env);
             self.herald.tick(replicas, env);
-            if env.confirmed_edition.is_none() && env.roster.settings.retention.is_some() {
+            let is_wanted = self.wants_confirmation || env.roster.settings.retention.is_some();
+            if env.confirmed_edition.is_none() && is_wanted {
                 env.doubt_if_silent(ROSTER_GROUP, 2 * REPEAT);
                 env.send_to_leader(ROSTER_GROUP, Message::WhichEdition(env.start));
             }
@@ -83,6 +85,15 @@ impl Upkeep {
 }
 
 impl Machine {
+    /// Finds out whether the roster changed while this machine was down.
+    pub fn confirm_roster(&mut self) {
+        self.upkeep.wants_confirmation = true;
+    }
+
+    pub fn is_roster_confirmed(&self) -> bool {
+        self.env.is_roster_confirmed()
+    }
+
     pub(super) fn adopt_roster(&mut self, roster: Roster) {
         if roster.edition > self.env.roster.edition {
             self.edit_roster(|own| {

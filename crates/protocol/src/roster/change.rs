@@ -10,6 +10,9 @@ use super::{Applicant, Roster, Stage, drain, growth, repair};
 use crate::admin::{AdminReply, Setting};
 use crate::{MachineId, Start};
 
+/// Every amendment carries them all.
+const MAX_REVOKED_BYTES: usize = 64 * 1024;
+
 /// Each may be applied twice or late, so each is checked against the roster that it finds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
@@ -58,6 +61,8 @@ impl Roster {
             Change::Join(applicant) => growth::admit(self, &applicant),
             Change::Set(Setting::RepairAfter(span)) => self.settings.repair_after = span,
             Change::Set(Setting::Retention(span)) => self.settings.retention = span,
+            Change::Set(Setting::Revoke(name)) => self.revoke(name)?,
+            Change::Set(Setting::Reinstate(name)) => _ = self.settings.revoked.remove(&name),
             Change::Drain(machine) => drain::begin(self, machine)?,
             Change::CancelDrain(machine) => drain::cancel(self, machine),
             Change::Missing(machine) => repair::note_missing(self, machine),
@@ -71,6 +76,15 @@ impl Roster {
             Change::Retired(group) => self.remove_group(group, Stage::Retiring),
             Change::Told(machine) => drop(self.untold.remove(&machine)),
         }
+        Ok(())
+    }
+
+    fn revoke(&mut self, name: String) -> Result<(), String> {
+        let revoked = &mut self.settings.revoked;
+        if revoked.iter().chain([&name]).map(String::len).sum::<usize>() > MAX_REVOKED_BYTES {
+            return Err("too many names are revoked; reinstate those whose certificates have expired".into());
+        }
+        revoked.insert(name);
         Ok(())
     }
 

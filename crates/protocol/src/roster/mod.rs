@@ -24,7 +24,7 @@ mod seating;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::{GroupId, LeafLimits};
@@ -76,6 +76,8 @@ pub struct Settings {
     pub repair_after: Duration,
     /// How old the time in a key may get before its record is removed. `None` keeps all for ever.
     pub retention: Option<Duration>,
+    /// The names of identities that no machine lets in.
+    pub revoked: BTreeSet<String>,
 }
 
 impl Default for Settings {
@@ -86,6 +88,7 @@ impl Default for Settings {
             fanout: 512,
             repair_after: Duration::from_secs(300),
             retention: None,
+            revoked: BTreeSet::new(),
         }
     }
 }

@@ -77,7 +77,7 @@ impl Connection {
             };
             self.in_flight += 1;
             let answer = match frame.and_then(Request::decode) {
-                Ok(request) => take(request),
+                Ok(mut request) => self.deny(&mut request).or_else(|| take(request)),
                 Err(error) => Some(self.reject(error)),
             };
             if let Some(response) = answer {
@@ -85,6 +85,12 @@ impl Connection {
             }
         }
         Ok(())
+    }
+
+    /// Roles are checked here and nowhere later: what one machine forwards to another has passed this.
+    fn deny(&self, request: &mut Request) -> Option<Response> {
+        let denied = self.stream.pass()?.admit(&mut request.op).err()?;
+        Some(Response::plain(request.id, Outcome::failed(FailureKind::Denied, denied.0)))
     }
 
     fn reject(&mut self, error: WireError) -> Response {

@@ -5,11 +5,9 @@
 //! until it has the other's. No envelope is lost that way, and nobody is alarmed.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use mio::net::TcpStream;
 use rightlink_protocol::MachineId;
 use rightlink_wire::{Hello, MAX_PEER_FRAME, WireError, frame};
 use socket2::SockRef;
@@ -43,6 +41,16 @@ pub enum LinkError {
     Garbage(#[from] WireError),
 }
 
+impl LinkError {
+    /// Whether a machine that is down or cut off explains it. What TLS objects to comes as invalid data.
+    pub fn is_ordinary(&self) -> bool {
+        match self {
+            LinkError::Network(error) => error.kind() != ErrorKind::InvalidData,
+            other => matches!(other, LinkError::Closed),
+        }
+    }
+}
+
 pub struct Link {
     pub peer: MachineId,
     pub stream: Stream,
@@ -54,8 +62,8 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn dial(now: Instant, peer: MachineId, address: SocketAddr) -> io::Result<Link> {
-        Link::new(now, peer, Stream::new(TcpStream::connect(address)?), Stage::Connecting)
+    pub fn dialled(now: Instant, peer: MachineId, stream: Stream) -> io::Result<Link> {
+        Link::new(now, peer, stream, Stage::Connecting)
     }
 
     pub fn answer(now: Instant, me: &Me, peer: MachineId, mut stream: Stream) -> io::Result<Link> {

@@ -1,6 +1,7 @@
 //! Connections to other machines: made when there is something to send, and closed when there has long been
 //! nothing. They belong to the driver's thread, so a round of replication crosses no other.
 
+mod dialler;
 mod link;
 mod peer;
 #[cfg(test)]
@@ -14,6 +15,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::event::Event;
+use mio::net::TcpStream;
 use mio::{Registry, Token};
 use rightlink_protocol::{ClusterId, MachineId};
 use rightlink_wire::{Address, Hello, MAX_PEER_FRAME, PeerHello, frame};
@@ -21,7 +23,9 @@ use slab::Slab;
 
 use crate::mailbox::Mailbox;
 use crate::notice::{Caller, Notice};
+use crate::stream::Stream;
 use crate::{clients, door};
+pub use dialler::Dialler;
 use link::{GIVE_UP_AFTER, Link, LinkError, Stage};
 use peer::Peer;
 
@@ -68,6 +72,8 @@ pub struct Peers {
     me: Me,
     registry: Registry,
     driver: Mailbox<Notice>,
+    /// Only with TLS.
+    dialler: Option<Dialler>,
     peers: BTreeMap<MachineId, Peer>,
     links: Slab<Link>,
     /// Peers for which frames are queued, because they have no link.
@@ -80,11 +86,18 @@ pub struct Peers {
 }
 
 impl Peers {
-    pub fn new(now: Instant, me: Me, registry: Registry, driver: Mailbox<Notice>) -> Peers {
+    pub fn new(
+        now: Instant,
+        me: Me,
+        registry: Registry,
+        driver: Mailbox<Notice>,
+        dialler: Option<Dialler>,
+    ) -> Peers {
         Peers {
             me,
             registry,
             driver,
+            dialler,
             peers: BTreeMap::new(),
             links: Slab::new(),
             wanted: BTreeSet::new(),
@@ -132,6 +145,18 @@ impl Peers {
         }
     }
 
+    pub fn handle_dialled(&mut self, now: Instant, id: MachineId, result: io::Result<Stream>) {
+        let peer = self.peer(id);
+        peer.is_with_dialler = false;
+        // Its own call may have overtaken ours, which has not greeted and so can be dropped unnoticed.
+        if peer.links.is_empty() {
+            let link = result.and_then(|stream| Link::dialled(now, id, stream));
+            self.begin_link(now, id, link);
+            let slot = self.peer(id).dial;
+            self.to_read.extend(slot);
+        }
+    }
+
     /// Gives each link that has something to say one turn, and hands over what has happened.
     pub fn receive(&mut self, now: Instant) -> impl Iterator<Item = PeerEvent> {
         for slot in mem::take(&mut self.to_read) {
@@ -170,6 +195,11 @@ impl Peers {
         if now >= self.next_sweep_at {
             self.next_sweep_at = now + SWEEP_EVERY;
             self.close_idle_links(now);
+            // Links that rest on the old certificate would be cut when it expires, and that starts elections.
+            if self.dialler.as_mut().is_some_and(Dialler::has_new_credentials) {
+                let slots: Vec<_> = self.peers.values().flat_map(|peer| peer.links.clone()).collect();
+                slots.into_iter().for_each(|slot| self.part(now, slot));
+            }
         }
         while let Some(slot) = self.to_write.pop_first() {
             let result = self.links[slot].stream.flush();
@@ -197,11 +227,22 @@ impl Peers {
             peer.resolve(id, &self.driver);
             return None;
         };
-        match Link::dial(now, id, address).and_then(|link| self.add(link)) {
+        if let Some(dialler) = &self.dialler {
+            if !mem::replace(&mut peer.is_with_dialler, true) {
+                dialler.dial(id, peer.address.clone(), address);
+            }
+            return None;
+        }
+        let link = TcpStream::connect(address).and_then(|socket| Link::dialled(now, id, Stream::new(socket)));
+        self.begin_link(now, id, link);
+        Some(now + GIVE_UP_AFTER)
+    }
+
+    fn begin_link(&mut self, now: Instant, id: MachineId, link: io::Result<Link>) {
+        match link.and_then(|link| self.add(link)) {
             Ok(slot) => self.peer(id).dial = Some(slot),
             Err(error) => self.lose(now, id, error.into()),
         }
-        Some(now + GIVE_UP_AFTER)
     }
 
     fn read(&mut self, now: Instant, slot: usize) -> Result<(), LinkError> {
@@ -267,8 +308,7 @@ impl Peers {
             self.part(now, slot);
         }
         let peer = self.peers.get_mut(&id).expect("every link has its peer");
-        let is_ordinary = matches!(error, LinkError::Network(_) | LinkError::Closed);
-        if is_ordinary || mem::replace(&mut peer.is_complained_of, true) {
+        if error.is_ordinary() || mem::replace(&mut peer.is_complained_of, true) {
             tracing::debug!("no link to {id} at {}: {error}", peer.address);
         } else {
             tracing::warn!("no link to {id} at {}: {error}", peer.address);

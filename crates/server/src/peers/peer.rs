@@ -24,6 +24,7 @@ pub struct Peer {
     pub links: Vec<usize>,
     /// The slot of a dial that has not got through yet.
     pub dial: Option<usize>,
+    pub is_with_dialler: bool,
     /// Frames that wait for a link.
     pub queue: Vec<u8>,
     pub next_dial_at: Instant,
@@ -40,6 +41,7 @@ impl Peer {
             is_resolving: false,
             links: Vec::new(),
             dial: None,
+            is_with_dialler: false,
             queue: Vec::new(),
             next_dial_at: now,
             backoff: Duration::ZERO,

@@ -24,9 +24,9 @@ impl End {
         let events = EventLoop::new().unwrap();
         let notices = events.mailbox();
         let rooms = Rooms { clients: Vec::new(), driver: notices.clone(), web: None };
-        let _door = Door::open(listener, Arc::default(), rooms).unwrap();
+        let _door = Door::open(listener, Arc::default(), None, rooms).unwrap();
         let me = Me { cluster: ClusterId(1), machine: MachineId(id), address };
-        let peers = Peers::new(Instant::now(), me, events.registry().unwrap(), notices.clone());
+        let peers = Peers::new(Instant::now(), me, events.registry().unwrap(), notices.clone(), None);
         End {
             peers,
             events,

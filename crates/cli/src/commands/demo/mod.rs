@@ -40,6 +40,7 @@ pub async fn run(args: Args) -> Result {
     let ports = lease_ports(args.nodes)?;
     let dir = std::env::temp_dir().join(format!("rightlink-demo-{:08x}", rand::random::<u32>()));
     let settings = Settings {
+        secure: false,
         nodes: args.nodes.into(),
         base_port: ports.base(),
         // Small nodes, so that the tree is seen to grow within a minute.
@@ -86,7 +87,7 @@ async fn perform(cluster: &LocalCluster, args: &Args) -> Result {
     let addresses = local::addresses(cluster, &cluster.nodes());
     let scanners = Scanners::start(Client::connect(&addresses, Options::default()).await?, args.rate);
     let mut view = View::new(&addresses);
-    let fleet = Fleet::new(addresses, Options::default().timeout);
+    let fleet = Fleet::new(addresses, Options::default().timeout, None);
 
     let (start, mut wrong) = (Instant::now(), 0);
     let mut frames = tokio::time::interval_at((start + FRAME).into(), FRAME);

@@ -45,8 +45,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
     let leaving =
         args.machines.iter().map(|address| identify(&census, address)).collect::<Result<BTreeSet<_>>>()?;
     let staying = census.up().map(|status| status.machine).filter(|machine| !leaving.contains(machine));
-    let fleet =
-        Fleet::new(staying.take(SEEDS).map(|machine| census.address(machine)).collect(), target.timeout);
+    let fleet = target.fleet_of(staying.take(SEEDS).map(|machine| census.address(machine)).collect())?;
     let names = list(&args.machines);
     if args.cancel {
         ask(&fleet, &census, leaving.iter().copied().map(AdminRequest::CancelDrain)).await?;

@@ -1,0 +1,127 @@
+//! Connections that have not yet said who they are. All that is known of one is its address, so that is by
+//! what they share the room and take turns: a flood from one address gets in its own way first.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::net::IpAddr;
+use std::time::Instant;
+
+use mio::Token;
+
+pub struct Lobby<T> {
+    /// Tokens ascend, so the first is the oldest.
+    strangers: BTreeMap<Token, Entry<T>>,
+    sources: HashMap<IpAddr, Source>,
+    by_size: BTreeSet<(usize, IpAddr)>,
+    /// The sources that have someone in line, the next first.
+    turns: VecDeque<IpAddr>,
+}
+
+struct Entry<T> {
+    stranger: T,
+    source: IpAddr,
+    deadline: Instant,
+}
+
+#[derive(Default)]
+struct Source {
+    present: BTreeSet<Token>,
+    /// The oldest goes first, so that what was begun is finished before more is begun.
+    in_line: BTreeSet<Token>,
+    has_turn: bool,
+}
+
+impl<T> Lobby<T> {
+    pub fn new() -> Lobby<T> {
+        let (strangers, sources, by_size, turns) = Default::default();
+        Lobby { strangers, sources, by_size, turns }
+    }
+
+    pub fn len(&self) -> usize {
+        self.strangers.len()
+    }
+
+    pub fn insert(&mut self, token: Token, source: IpAddr, deadline: Instant, stranger: T) {
+        self.strangers.insert(token, Entry { stranger, source, deadline });
+        self.edit(source, |source| source.present.insert(token));
+    }
+
+    pub fn get_mut(&mut self, token: Token) -> Option<&mut T> {
+        self.strangers.get_mut(&token).map(|entry| &mut entry.stranger)
+    }
+
+    pub fn remove(&mut self, token: Token) -> Option<(T, IpAddr)> {
+        let Entry { stranger, source, .. } = self.strangers.remove(&token)?;
+        self.edit(source, |source| source.in_line.remove(&token) | source.present.remove(&token));
+        Some((stranger, source))
+    }
+
+    /// The oldest stranger, and when its time is up.
+    pub fn oldest(&self) -> Option<(Token, Instant)> {
+        self.strangers.first_key_value().map(|(&token, entry)| (token, entry.deadline))
+    }
+
+    /// Whom to turn out if there is no room: the oldest from the address that has the most.
+    pub fn least_welcome(&self) -> Option<Token> {
+        self.sources[&self.by_size.last()?.1].present.first().copied()
+    }
+
+    /// The stranger waits for work that is scarce.
+    pub fn line_up(&mut self, token: Token) {
+        let address = self.strangers[&token].source;
+        let had_turn = self.edit(address, |source| {
+            source.in_line.insert(token);
+            std::mem::replace(&mut source.has_turn, true)
+        });
+        if !had_turn {
+            self.turns.push_back(address);
+        }
+    }
+
+    /// One from each address in turn.
+    pub fn next_in_line(&mut self) -> Option<Token> {
+        loop {
+            let address = self.turns.pop_front()?;
+            let next = self.edit(address, |source| {
+                source.has_turn = !source.in_line.is_empty();
+                source.in_line.pop_first()
+            });
+            if next.is_some() {
+                self.turns.push_back(address);
+                return next;
+            }
+        }
+    }
+
+    fn edit<R>(&mut self, address: IpAddr, change: impl FnOnce(&mut Source) -> R) -> R {
+        let source = self.sources.entry(address).or_default();
+        self.by_size.remove(&(source.present.len(), address));
+        let result = change(source);
+        if !source.present.is_empty() {
+            self.by_size.insert((source.present.len(), address));
+        } else if !source.has_turn {
+            self.sources.remove(&address);
+        }
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_from_one_address_is_turned_out_first_and_served_no_faster() {
+        let (mut lobby, now) = (Lobby::new(), Instant::now());
+        let (honest, flood) = (IpAddr::from([10, 0, 0, 1]), IpAddr::from([10, 0, 0, 2]));
+        for number in 0..100 {
+            lobby.insert(Token(number), if number % 99 == 0 { honest } else { flood }, now, ());
+            lobby.line_up(Token(number));
+        }
+        assert_eq!(lobby.least_welcome(), Some(Token(1)));
+        lobby.remove(Token(1));
+        assert_eq!([(); 5].map(|()| lobby.next_in_line().unwrap().0), [0, 2, 99, 3, 4]);
+
+        (0..100).for_each(|number| _ = lobby.remove(Token(number)));
+        assert_eq!((lobby.next_in_line(), lobby.least_welcome(), lobby.sources.len()), (None, None, 0));
+    }
+}

@@ -1,0 +1,135 @@
+//! Judging a caller by its greeting and its certificate, and passing it to the thread that will serve it.
+
+use std::io::Write;
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
+
+use mio::net::TcpStream;
+use rightlink_access::{Pass, Role, Session};
+use rightlink_protocol::ClusterId;
+use rightlink_wire::{Hello, Versions};
+
+use super::quota::{Party, Quota, Share};
+use crate::mailbox::Mailbox;
+use crate::notice::{Caller, Notice};
+use crate::stream::Stream;
+use crate::web::{Web, WebCaller};
+
+const USE_HTTPS: &[u8] = b"HTTP/1.1 400 Bad Request\r\nConnection: close\r\n\r\n\
+    This machine requires TLS, and a certificate from `rightlink cert`.\n";
+
+/// Where greeted connections go.
+pub struct Rooms {
+    pub clients: Vec<Mailbox<Stream>>,
+    pub driver: Mailbox<Notice>,
+    pub web: Option<Web>,
+}
+
+pub struct Reception {
+    cluster: Arc<OnceLock<ClusterId>>,
+    requires_tls: bool,
+    rooms: Rooms,
+    next_room: usize,
+    pub quota: Quota,
+    has_warned: bool,
+}
+
+impl Reception {
+    pub fn new(cluster: Arc<OnceLock<ClusterId>>, requires_tls: bool, rooms: Rooms) -> Reception {
+        let quota = Quota::of_this_process();
+        Reception { cluster, requires_tls, rooms, next_room: 0, quota, has_warned: false }
+    }
+
+    pub fn admit(&mut self, stream: Stream, source: IpAddr, hello: Hello) {
+        if self.requires_tls && stream.pass().is_none() {
+            return refuse(stream, "this machine requires TLS: give --tls DIR".to_owned());
+        }
+        let client = stream.pass().map(Pass::identity).filter(|caller| caller.role != Role::Machine);
+        if let (Some(client), Some(_)) = (client, &hello.peer) {
+            let reason = format!("{client} may not speak as a machine");
+            return refuse(stream, reason);
+        }
+        let versions = match agree(&hello) {
+            Ok(versions) => versions,
+            Err(reason) => return refuse(stream, reason),
+        };
+        let ours = self.cluster.get().copied();
+        match (hello.peer, hello.cluster.map(ClusterId), ours) {
+            (_, Some(theirs), Some(ours)) if theirs != ours => {
+                refuse(stream, format!("this machine is in cluster {ours}, not {theirs}"));
+            }
+            (Some(hello), Some(cluster), _) => {
+                self.rooms.driver.post(Notice::Caller(Caller { stream, cluster, hello }));
+            }
+            (Some(_), None, _) => refuse(stream, "a machine must name its cluster".to_owned()),
+            (None, ..) => self.seat(stream, source, versions),
+        }
+    }
+
+    fn seat(&mut self, mut stream: Stream, source: IpAddr, versions: Versions) {
+        let Some(share) = self.share_for(stream.pass(), source) else {
+            let reason = "this machine holds as many of your connections as it has room for; try another";
+            return refuse(stream, reason.to_owned());
+        };
+        stream.charge_to(share);
+        Hello { versions, ..Hello::of_machine(self.cluster.get().map(|cluster| cluster.0)) }.encode_frame(stream.output());
+        if stream.flush().is_ok() {
+            self.next_room = (self.next_room + 1) % self.rooms.clients.len();
+            self.rooms.clients[self.next_room].post(stream);
+        }
+    }
+
+    pub fn admit_to_web(&mut self, mut socket: TcpStream, source: IpAddr, tls: Option<(Session, Arc<Pass>)>) {
+        if self.requires_tls && tls.is_none() {
+            // A courtesy, as in `refuse`.
+            let _ = socket.write(USE_HTTPS);
+        } else if let Some(share) = self.share_for(tls.as_ref().map(|(_, pass)| &**pass), source)
+            && let Some(web) = &self.rooms.web
+        {
+            web.serve(WebCaller { socket: socket.into(), tls, share });
+        }
+    }
+
+    fn share_for(&mut self, pass: Option<&Pass>, source: IpAddr) -> Option<Share> {
+        let party = pass.map_or(Party::At(source), |pass| Party::Named(pass.identity().name.clone()));
+        let share = self.quota.share_for(party.clone());
+        if share.is_none() && !std::mem::replace(&mut self.has_warned, true) {
+            tracing::warn!(
+                ?party,
+                "turning connections away: if they are wanted, raise the limit on open files"
+            );
+        }
+        share
+    }
+}
+
+/// The one version of the client protocol that is to be spoken, if the caller can be understood at all.
+fn agree(hello: &Hello) -> Result<Versions, String> {
+    if hello.peer.is_some() {
+        hello.check_format()?;
+    }
+    hello.version().map(|version| Versions { oldest: version, newest: version })
+}
+
+/// Answers a greeting with the reason, and closes.
+pub fn refuse(mut stream: Stream, reason: String) {
+    tracing::debug!(reason, "refused a connection");
+    refusal(reason).encode_frame(stream.output());
+    // The reason is a courtesy, and the other side may be gone.
+    let _ = stream.flush();
+}
+
+/// For a caller whose handshake succeeded, and who got no pass.
+pub fn refuse_within(mut session: Session, mut socket: TcpStream, reason: String) {
+    tracing::debug!(reason, "refused a certificate");
+    if session.is_native() {
+        let mut outbox = Vec::new();
+        refusal(reason).encode_frame(&mut outbox);
+        session.seal(&mut outbox);
+        let _ = socket.write(&outbox);
+    }
+}
+
+fn refusal(reason: String) -> Hello {
+    Hello { error: Some(reason), ..Hello::new(None) }
+}
