@@ -43,7 +43,7 @@ impl Recorder {
     }
 
     pub fn connect(&self, timeout: Duration, share: Share) -> io::Result<RecordingDriver> {
-        let inner = ClusterDriver::new(&self.addresses, timeout, share)?;
+        let inner = ClusterDriver::new(&self.addresses, timeout, None, share)?;
         let mut record = self.lock();
         let (number, first_client) = (record.drivers, record.clients);
         record.drivers += 1;

@@ -53,7 +53,7 @@ fn bench(store: Store, max_sockets: usize, words: &str) -> (Report, usize) {
     });
     // With so many threads to share with, a driver is left only `max_sockets`.
     let threads = connection_limit() / max_sockets;
-    let connect = |share| ClusterDriver::new(&cluster, TIMEOUT, Share { threads, ..share });
+    let connect = |share| ClusterDriver::new(&cluster, TIMEOUT, None, Share { threads, ..share });
     let args = Args::from_words(&format!("--rate 4000 --clients 40 --duration 500ms {words}")).unwrap();
     (run_with(connect, TIMEOUT, &args).unwrap(), accepted.load(Relaxed))
 }
@@ -90,6 +90,6 @@ fn a_wrong_answer_is_seen_through_the_network() {
 #[test]
 fn a_cluster_that_is_down_is_an_error_and_not_a_report() {
     let args = Args::from_words("--clients 1000").unwrap();
-    let outcome = rightlink_bench::run(&["127.0.0.1:1".into()], Duration::from_millis(100), args);
+    let outcome = rightlink_bench::run(&["127.0.0.1:1".into()], Duration::from_millis(100), None, args);
     assert!(matches!(outcome, Err(BenchError::Unreachable(_))), "{outcome:?}");
 }
