@@ -80,6 +80,10 @@ impl Client {
         Ok(Client { calls, permits, timeout: options.timeout.min(MAX_TIMEOUT), tls: options.tls })
     }
 
+    pub fn credentials(&self) -> Option<&Credentials> {
+        self.tls.as_ref()
+    }
+
     /// A clone whose calls have another timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { timeout: timeout.min(MAX_TIMEOUT), ..self.clone() }

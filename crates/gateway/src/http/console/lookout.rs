@@ -35,7 +35,8 @@ pub struct Lookout {
 
 impl Lookout {
     pub fn start(store: &Store) -> Lookout {
-        let fleet = Fleet::new(vec![store.address.as_str().into()], TIMEOUT);
+        let fleet =
+            Fleet::new(vec![store.address.as_str().into()], TIMEOUT, store.client.credentials().cloned());
         let (wanted, (sender, pictures)) = (Arc::new(Notify::new()), watch::channel(Ok(Bytes::new())));
         tokio::spawn(keep_watch(fleet, wanted.clone(), sender));
         Lookout { wanted, pictures }
