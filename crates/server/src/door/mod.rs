@@ -193,7 +193,7 @@ impl Door {
             }
             return self.lobby.line_up(token);
         }
-        let is_web = first_byte.is_some_and(web::is_web);
+        let is_web = self.reception.serves_web() && first_byte.is_some_and(web::is_web);
         let greeting = if is_web { None } else { read_hello(stream).transpose() };
         if (is_web || greeting.is_some())
             && let Some((Stranger::Awaited(mut stream), source)) = self.lobby.remove(token)

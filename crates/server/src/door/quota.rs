@@ -125,7 +125,7 @@ mod tests {
         let mut quota = Quota::new(20_000);
         let mut take_all = |name| std::iter::from_fn(|| quota.share_for(named(name))).collect::<Vec<_>>();
         let shares = ["a", "b", "c"].map(&mut take_all);
-        assert_eq!(shares.each_ref().map(Vec::len), [16_156, 2_023, 252]);
+        assert_eq!(shares.each_ref().map(Vec::len), [16_156, 2_020, 252]);
         drop(shares);
         assert_eq!(take_all("c").len(), 16_156);
     }

@@ -79,6 +79,10 @@ impl Reception {
         }
     }
 
+    pub fn serves_web(&self) -> bool {
+        self.rooms.web.is_some()
+    }
+
     pub fn admit_to_web(&mut self, mut socket: TcpStream, source: IpAddr, tls: Option<(Session, Arc<Pass>)>) {
         if self.requires_tls && tls.is_none() {
             // A courtesy, as in `refuse`.
