@@ -72,7 +72,8 @@ impl Reception {
             return refuse(stream, reason.to_owned());
         };
         stream.charge_to(share);
-        Hello { versions, ..Hello::of_machine(self.cluster.get().map(|cluster| cluster.0)) }.encode_frame(stream.output());
+        Hello { versions, ..Hello::of_machine(self.cluster.get().map(|cluster| cluster.0)) }
+            .encode_frame(stream.output());
         if stream.flush().is_ok() {
             self.next_room = (self.next_room + 1) % self.rooms.clients.len();
             self.rooms.clients[self.next_room].post(stream);
