@@ -10,11 +10,12 @@ mod memory;
 mod output;
 mod progress;
 mod record;
+mod settings;
 mod target;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const FILES_EXPECTED: u64 = 32 * 1024;
@@ -46,13 +47,7 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    let Cli { command, target } = Cli::parse();
-    // Many commands hold a socket to each of hundreds of machines. If the limit stays low, they say so then.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    grow_file_table();
-
-    match command.run(&target) {
+    match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => {
             output::note(failure.message);
@@ -61,9 +56,23 @@ fn main() -> ExitCode {
     }
 }
 
+fn run() -> failure::Result {
+    let matches = settings::parse(program())?;
+    let Cli { command, target } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    // Many commands hold a socket to each of hundreds of machines. If the limit stays low, they say so then.
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    grow_file_table();
+    command.run(&target)
+}
+
+fn program() -> clap::Command {
+    settings::extend(Cli::command())
+}
+
 #[test]
 fn the_command_line_is_consistent() {
-    <Cli as clap::CommandFactory>::command().debug_assert();
+    program().debug_assert();
 }
 
 /// The kernel doubles a process's table of files as it fills. Once there are threads, each doubling stops

@@ -232,8 +232,10 @@ impl LocalCluster {
             command.args(words).arg(&self.binary);
         }
         command.arg("node").arg("--dir").arg(self.data_dir(node)).args(["--listen", &self.address(node)]);
-        // That would be the certificate of whoever starts the node.
-        command.env_remove("RIGHTLINK_TLS");
+        // These are meant for whoever starts the node, or for a machine of a real cluster.
+        for variable in ["RIGHTLINK_TLS", "RIGHTLINK_CONFIG", "RIGHTLINK_ADVERTISE", "RIGHTLINK_JOIN"] {
+            command.env_remove(variable);
+        }
         if self.settings.secure {
             command.arg("--tls").arg(self.certify(node)?);
         } else if node < self.hosts.len() {

@@ -4,6 +4,7 @@ mod backup;
 mod bench;
 mod cert;
 mod check;
+mod completions;
 mod delete;
 mod demo;
 mod drain;
@@ -101,6 +102,9 @@ pub enum Command {
     Vouch(vouch::Args),
     /// Measure the standard workload, checking every answer. Exits with 1 on a wrong one
     Bench(Box<rightlink_bench::Args>),
+    /// Print a script that makes a shell complete commands and flags
+    #[command(after_help = "For this shell:\n  source <(rightlink completions bash)")]
+    Completions(completions::Args),
     /// Suspend one kind of background work on every machine
     #[command(hide = true)]
     Hold(hold::Args),
@@ -129,6 +133,7 @@ impl Command {
             Command::Drain(args) => block_on(drain::run(target, args)),
             Command::Vouch(args) => block_on(vouch::run(target, args)),
             Command::Bench(args) => bench::run(target, *args),
+            Command::Completions(args) => completions::run(args),
             Command::Hold(args) => block_on(hold::run(target, args)),
         }
     }

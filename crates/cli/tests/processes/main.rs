@@ -12,6 +12,7 @@ mod expiry;
 mod failures;
 mod growth;
 mod repair;
+mod settings;
 mod split_storm;
 mod support;
 mod versions;

@@ -1,0 +1,78 @@
+//! Where a node's settings come from: a flag, or else a variable, or else a TOML file.
+//!
+//! The flags are the one list of them. `--cache-mb` is `RIGHTLINK_CACHE_MB` and `cache-mb = ...` with no more said.
+
+use std::ffi::OsString;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use clap::parser::ValueSource;
+use clap::{Arg, ArgMatches, Command};
+use toml::Value;
+
+use crate::failure::{Exit, Result};
+use crate::output::{list, note};
+
+const NODE: &str = "node";
+const CONFIG: &str = "config";
+/// Every command has these flags, and they mean nothing to a node.
+const NOT_SETTINGS: [&str; 4] = [CONFIG, "help", "cluster", "timeout"];
+
+/// Gives `node` its variables and its `--config`.
+pub fn extend(program: Command) -> Command {
+    let config = Arg::new(CONFIG)
+        .long(CONFIG)
+        .value_name("FILE")
+        .value_parser(clap::value_parser!(PathBuf))
+        .help("A TOML file of these settings, named as the flags are. A flag or a variable overrides it");
+    let with_variable = |flag: Arg| {
+        let name = format!("RIGHTLINK_{}", flag.get_id().as_str().to_uppercase());
+        flag.env(name).hide_env_values(true)
+    };
+    program.mut_subcommand(NODE, |node| node.arg(config).mut_args(with_variable))
+}
+
+/// Exits if the command line is wrong or asks for help, as `clap` does.
+pub fn parse(mut program: Command) -> Result<ArgMatches> {
+    let mut words: Vec<OsString> = std::env::args_os().collect();
+    // What is required may yet be in the file.
+    let given = program.clone().ignore_errors(true).try_get_matches_from(&words).ok();
+    let node = given.as_ref().and_then(|given| given.subcommand_matches(NODE));
+    let Some((given, path)) = node.and_then(|node| Some((node, node.get_one::<PathBuf>(CONFIG)?))) else {
+        return Ok(program.get_matches_from(words));
+    };
+    program.build();
+    let flags = flags_in(path, program.find_subcommand(NODE).expect("it was matched"), given);
+    words.extend(flags.map_err(|problem| Exit::BadInput.because(format!("{}: {problem}", path.display())))?);
+    program.try_get_matches_from(words).map_err(|error| {
+        note(format!("With the settings of {}:", path.display()));
+        error.exit()
+    })
+}
+
+/// The file's settings as flags, but for those that were given already.
+fn flags_in(path: &Path, node: &Command, given: &ArgMatches) -> std::result::Result<Vec<OsString>, String> {
+    let text = fs::read_to_string(path).map_err(|error| error.to_string())?;
+    let table: toml::Table = text.parse().map_err(|error: toml::de::Error| error.to_string())?;
+    let settings = || node.get_arguments().filter(|flag| !NOT_SETTINGS.contains(&flag.get_id().as_str()));
+    let mut flags = Vec::new();
+    for (name, value) in &table {
+        let setting = settings().find(|flag| flag.get_long() == Some(name)).ok_or_else(|| {
+            format!("`{name}` is not a setting. They are {}.", list(settings().filter_map(Arg::get_long)))
+        })?;
+        if given.value_source(setting.get_id().as_str()) > Some(ValueSource::DefaultValue) {
+            continue;
+        }
+        let is_switch = !setting.get_action().takes_values();
+        for value in value.as_array().map_or(std::slice::from_ref(value), Vec::as_slice) {
+            flags.extend(match (value, is_switch) {
+                (Value::Boolean(on), true) => on.then(|| format!("--{name}")),
+                (_, true) => return Err(format!("`{name}` must be true or false.")),
+                (Value::String(text), false) => Some(format!("--{name}={text}")),
+                (Value::Integer(number), false) => Some(format!("--{name}={number}")),
+                (_, false) => return Err(format!("`{name}` cannot be a {}.", value.type_str())),
+            });
+        }
+    }
+    Ok(flags.into_iter().map(OsString::from).collect())
+}

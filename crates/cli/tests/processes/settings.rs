@@ -1,0 +1,66 @@
+//! A node's settings, from flags, variables and a file; and completions.
+
+use std::fs;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::support::*;
+
+/// Every address here is malformed, so the node stops at once, and its complaint shows which one it was given.
+fn node(file: &str, variables: &[(&str, &str)], flags: &[&str]) -> Ran {
+    let dir = TempDir::new().unwrap();
+    fs::write(dir.path().join("node.toml"), file).unwrap();
+    let mut command = Command::new(BINARY);
+    command.current_dir(dir.path()).env("RIGHTLINK_CONFIG", "node.toml").envs(variables.iter().copied());
+    run(command.arg("node").args(flags), "")
+}
+
+#[test]
+fn a_flag_overrides_a_variable_which_overrides_the_file() {
+    let (file, variable) = ("dir = 'd'\nlisten = 'from-file'", [("RIGHTLINK_LISTEN", "from-variable")]);
+    node(file, &[], &[]).fails(2, "`from-file`");
+    node(file, &variable, &[]).fails(2, "`from-variable`");
+    node(file, &variable, &["--listen", "from-flag"]).fails(2, "`from-flag`");
+
+    let file = "dir = 'd'\nlisten = '127.0.0.1:1'\njoin = ['127.0.0.1:2', 'second-in-list']";
+    node(file, &[], &[]).fails(2, "`second-in-list`");
+    node(file, &[], &["--join", "127.0.0.1:2,from-flag"]).fails(2, "`from-flag`");
+}
+
+#[test]
+fn a_switch_in_the_file_can_be_on_or_off() {
+    let file = |on| format!("dir = 'd'\nlisten = '192.0.2.1:7400'\ninsecure = {on}");
+    node(&file(false), &[], &[]).fails(2, "--insecure");
+    node(&file(true), &[("RIGHTLINK_INSECURE", "false")], &[]).fails(2, "--insecure");
+    // It got as far as trying to listen at an address that is reserved for examples.
+    node(&file(true), &[], &[]).fails(2, "cannot be used for --listen");
+}
+
+#[test]
+fn a_mistake_in_the_file_is_named_and_never_ignored() {
+    for (line, complaint) in [
+        ("cache_mb = 64", "`cache_mb` is not a setting"),
+        ("cache-mb = 0", "invalid value '0'"),
+        ("cache-mb = 1.5", "cannot be a float"),
+        ("insecure = 'no'", "must be true or false"),
+        ("zone = a", "line 3"),
+    ] {
+        node(&format!("dir = 'd'\nlisten = 'x'\n{line}"), &[], &[]).fails(2, complaint).fails(2, "node.toml");
+    }
+    node("dir = 'd'", &[], &[]).fails(2, "--listen");
+    node("", &[], &["--config", "absent.toml"]).fails(2, "absent.toml: No such file");
+}
+
+#[test]
+fn bash_completes_commands_and_flags() {
+    let complete = |words: &str| {
+        let script = format!(
+            "source <({BINARY} completions bash); COMP_WORDS=(rightlink {words}); COMP_CWORD=$((${{#COMP_WORDS[@]}} - 1))
+             _rightlink rightlink \"${{COMP_WORDS[-1]}}\" \"${{COMP_WORDS[-2]}}\"; echo \"${{COMPREPLY[@]}}\""
+        );
+        run(Command::new("bash").args(["-c", &script]), "").succeeds()
+    };
+    assert_eq!(complete("rest"), "restore\n");
+    assert_eq!(complete("node --conf"), "--config\n");
+}
