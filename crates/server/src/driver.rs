@@ -99,7 +99,7 @@ impl Driver {
             self.turn(None)?;
         }
         let Phase::Member(member) = &mut self.phase else { return Ok(()) };
-        tracing::info!("stopping");
+        tracing::info!(event = "stopping", "handing over its groups and stopping");
         member.retire(Instant::now());
         self.due = Some(Instant::now());
         self.run_for(HANDOVER_PATIENCE, |phase| matches!(phase, Phase::Member(m) if m.leads_any_group()))?;
@@ -118,6 +118,7 @@ impl Driver {
             .erase(member.close())
             .map_err(ServerError::while_trying_to("erase the data of a drained machine"))?;
         tracing::info!(
+            event = "drained",
             "this machine was drained and has left the cluster. Its data is erased. Start it with --join to add it again"
         );
         Ok(())

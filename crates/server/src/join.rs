@@ -55,7 +55,7 @@ impl Joiner {
                 match self.apply_to(address) {
                     Ok(Some(notice)) => return self.driver.post(notice),
                     Err(error) if last_complaint.elapsed() > COMPLAIN_EVERY => {
-                        tracing::warn!("cannot join through {address}, and will keep trying: {error}");
+                        tracing::warn!(event = "cannot_join", through = %address, %error, "cannot join, and will keep trying");
                         last_complaint = Instant::now();
                     }
                     Ok(None) | Err(_) => {}

@@ -16,6 +16,7 @@
 mod address;
 mod busy;
 mod call;
+mod chronicle;
 mod clients;
 mod directory;
 mod door;
@@ -38,6 +39,6 @@ mod web;
 
 pub use door::Share;
 pub use error::ServerError;
-pub use process::run;
+pub use process::{LogFormat, run};
 pub use server::{Options, Server, Stopper};
 pub use web::{Web, WebCaller};

@@ -18,6 +18,7 @@ use rightlink_wire::{Op, Request};
 
 use crate::ServerError;
 use crate::busy::BusyMeter;
+use crate::chronicle::Chronicle;
 use crate::clients::Clients;
 use crate::identity::{Identity, Owner};
 use crate::mailbox::Mailbox;
@@ -52,6 +53,7 @@ pub struct Member {
     lonely_at: Option<Instant>,
     busy: BusyMeter,
     revocations: Option<Revocations>,
+    chronicle: Chronicle,
     readings: Readings,
     effects: Vec<Effect>,
 }
@@ -67,14 +69,17 @@ impl Member {
             to_driver.post(event.map_or_else(|error| Notice::Failed(error.into()), Notice::Disk));
         })?;
         if recovered.damaged {
-            tracing::warn!("the disk has lost data that it had synced; the other replicas will restore it");
+            tracing::warn!(
+                event = "data_lost",
+                "the disk has lost data that it had synced; the other replicas will restore it"
+            );
         }
 
         let Identity { machine: id, address, roster } = identity;
         let cluster = roster.cluster;
         let config = Config { me: id, start, roster, cache_bytes, limits: Default::default() };
         let mut machine = Machine::new(Time::ZERO, config, recovered);
-        tracing::info!("{address} is running as {id} of cluster {cluster}");
+        tracing::info!(event = "running", %address, machine = %id, %cluster, "running in a cluster");
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();
         let lonely_at = (machine.roster().machines.len() > 1).then_some(epoch + LONELY_AFTER);
@@ -84,6 +89,7 @@ impl Member {
         let revocations = guard.map(|guard| Revocations::new(epoch, guard, &mut machine));
         Ok(Member {
             owner: Owner { cluster, machine: id },
+            chronicle: Chronicle::new(epoch, &machine),
             machine,
             peers,
             disk,
@@ -184,6 +190,7 @@ impl Member {
                 clients.reply(client, response);
             }
         }
+        self.chronicle.look(now, &self.machine);
         let machine_due = (due != Time::NEVER).then(|| self.epoch + Duration::from_micros(due.as_micros()));
         machine_due.into_iter().chain(peers_due).min()
     }

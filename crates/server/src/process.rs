@@ -10,12 +10,19 @@ use tracing::level_filters::LevelFilter;
 
 use crate::{Options, Server, ServerError};
 
+#[derive(Clone, Copy, Debug)]
+pub enum LogFormat {
+    Text,
+    /// One flat object on each line.
+    Json,
+}
+
 /// Runs a machine until SIGTERM or SIGINT, after which it hands over its groups and returns. The caller
 /// must then exit, since that is what closes the files and sockets.
 ///
 /// `RIGHTLINK_LOG` sets the level of the log, and `RIGHTLINK_IO_THREADS` how many threads serve clients.
-pub fn run(options: Options) -> Result<(), ServerError> {
-    log_to_stderr();
+pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
+    log_to_stderr(log);
     exit_on_panic();
     raise_file_limit();
     let cannot_listen = ServerError::while_trying_to("listen for signals");
@@ -43,11 +50,15 @@ fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
     text.parse().inspect_err(|_| eprintln!("ignoring {name}={text}, which is not a valid value")).ok()
 }
 
-fn log_to_stderr() {
+fn log_to_stderr(format: LogFormat) {
     let level = setting("RIGHTLINK_LOG").unwrap_or(LevelFilter::INFO);
     let logger = tracing_subscriber::fmt().with_writer(io::stderr).with_max_level(level).with_target(false);
     // A log that cannot be written must not stop the machine, and a caller's own logger is left in place.
-    let _ = logger.log_internal_errors(false).try_init();
+    let logger = logger.log_internal_errors(false);
+    let _ = match format {
+        LogFormat::Text => logger.try_init(),
+        LogFormat::Json => logger.json().flatten_event(true).try_init(),
+    };
 }
 
 /// A machine with a dead thread would go on looking alive to its peers. Stopping lets them take over.

@@ -37,8 +37,11 @@ pub enum Answer {
 impl Waiting {
     pub fn begin(joiner: Joiner) -> io::Result<Waiting> {
         match joiner.owner {
-            None => tracing::info!("{} is waiting to join a cluster or found one", joiner.applicant.address),
+            None => {
+                tracing::info!(event = "waiting", address = %joiner.applicant.address, "waiting to join a cluster or found one")
+            }
             Some(Owner { cluster, machine }) => tracing::warn!(
+                event = "identity_lost",
                 "the identity file of {machine} is missing or damaged; waiting to rejoin cluster {cluster}"
             ),
         }

@@ -28,7 +28,10 @@ use crate::target::Target;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Watch a local cluster under load, with machines failing. Ctrl-C removes it
+    /// Watch a local cluster under load, and kill its machines. Ctrl-C removes it
+    ///
+    /// Pressing k kills the busiest machine. Without a terminal, the demo does so by itself now and then. It reads
+    /// back every acknowledged record again and again, and exits with 1 if one was lost or an answer was wrong.
     Demo(demo::Args),
     /// Start or stop a cluster of processes on this machine
     Local(local::Args),

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use rightlink_access::Credentials;
 use rightlink_gateway::Gateway;
-use rightlink_server::{Options, Web};
+use rightlink_server::{LogFormat, Options, Web};
 
 use crate::failure::{Exit, Result};
 use crate::target::Target;
@@ -32,9 +32,15 @@ pub struct Args {
     /// Listen beyond loopback without TLS. Whoever can reach the port may then do anything
     #[arg(long)]
     insecure: bool,
+    /// Write the log as one JSON object a line
+    #[arg(long, env = "RIGHTLINK_LOG_JSON")]
+    log_json: bool,
 }
 
-pub fn run(target: &Target, Args { dir, listen, advertise, join, zone, cache_mb, insecure }: Args) -> Result {
+pub fn run(
+    target: &Target,
+    Args { dir, listen, advertise, join, zone, cache_mb, insecure, log_json }: Args,
+) -> Result {
     let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
     let mut options =
         Options { dir, listen, advertise, join, zone, cache_mb, tls: None, insecure, web: None };
@@ -44,7 +50,7 @@ pub fn run(target: &Target, Args { dir, listen, advertise, join, zone, cache_mb,
     if !options.is_small() {
         crate::memory::keep_warm(cache_mb << 20);
     }
-    rightlink_server::run(options)
+    rightlink_server::run(options, if log_json { LogFormat::Json } else { LogFormat::Text })
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
 }
 

@@ -93,7 +93,7 @@ fn to_text(census: &Census) -> String {
     format!("{summary}\n\n{}\n\n{verdict}{activities}", machine_table(census))
 }
 
-pub fn machine_table(census: &Census) -> String {
+fn machine_table(census: &Census) -> String {
     let header = ["ADDRESS", "STATE", "REPLICAS", "LEADS", "RECORDS", "DATA", "REQUESTS/S", "ZONE"];
     let mut rows = vec![header.map(String::from)];
     for (entry, presence) in census.roster.machines.values().zip(census.machines.values()) {

@@ -1,9 +1,8 @@
 //! Each command's output and exit code.
 
-use std::io::{BufRead, BufReader, Write};
-use std::process::{Command, Stdio};
+use std::io::Write;
+use std::process::Stdio;
 
-use rightlink_local::LocalCluster;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use serde_json::json;
 
@@ -163,23 +162,4 @@ fn bench_reports_the_standard_figures() {
     assert!(ran.code == Some(0) && ran.stderr.contains("measuring"), "{ran:?}");
     let report = ran.json();
     assert!(report["operations"].as_u64() > Some(0) && report["wrong_answers"] == 0, "{report}");
-}
-
-#[test]
-fn the_demo_works_without_a_terminal_and_cleans_up_on_ctrl_c() {
-    let temp = tempfile::tempdir().unwrap();
-    let mut command = Command::new(BINARY);
-    command.args(["demo", "--nodes", "3", "--rate", "500", "--duration", "2m"]).env("TMPDIR", temp.path());
-    let mut demo = command.stdout(Stdio::piped()).spawn().unwrap();
-    let mut output = BufReader::new(demo.stdout.take().unwrap()).lines();
-    let frame = output.next().unwrap().unwrap();
-    assert!(frame.contains("0 wrong") && !frame.contains('\x1b'), "{frame}");
-
-    let dir = std::fs::read_dir(temp.path()).unwrap().next().unwrap().unwrap().path();
-    let local = LocalCluster::open(&dir, BINARY.as_ref()).unwrap();
-    let pids: Vec<u32> = local.nodes().iter().map(|&node| local.pid(node).unwrap()).collect();
-    let pid = rustix::process::Pid::from_child(&demo);
-    rustix::process::kill_process(pid, rustix::process::Signal::INT).unwrap();
-    assert!(demo.wait().unwrap().success());
-    assert!(!dir.exists() && pids.iter().all(|pid| !std::fs::exists(format!("/proc/{pid}")).unwrap()));
 }

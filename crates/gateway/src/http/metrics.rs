@@ -20,8 +20,6 @@ use crate::gateway::Store;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const MICROS_A_SECOND: f64 = 1e6;
-/// The encoder writes this bound as `+Inf`.
-const UNBOUNDED: f64 = f64::MAX;
 
 /// All are listed from the start, since Prometheus cannot see the first rise of a series that was absent.
 const FAILURES: [(FailureKind, &str); 8] = [
@@ -78,8 +76,9 @@ impl Page<'_> {
             ("version", env!("CARGO_PKG_VERSION").into()),
         ];
         self.0
-            .encode_descriptor("machine", "Which machine this is", None, MetricType::Info)?
-            .encode_info(&identity)?;
+            .encode_descriptor("machine_info", "Which machine this is", None, MetricType::Gauge)?
+            .encode_family(&identity)?
+            .encode_gauge(&1_u64)?;
         let groups = roster.groups.values().filter(|entry| entry.stage != Stage::Unborn).count();
         self.gauge("cluster_groups", "Groups in the roster, its own included", groups as f64)?;
         self.gauge("cluster_machines", "Machines in the roster", roster.machines.len() as f64)?;
@@ -168,5 +167,5 @@ impl Page<'_> {
 }
 
 fn buckets(bounds: impl IntoIterator<Item = f64>, counts: &[u64]) -> Vec<(f64, u64)> {
-    bounds.into_iter().chain([UNBOUNDED]).zip(counts.iter().copied()).collect()
+    bounds.into_iter().chain([f64::INFINITY]).zip(counts.iter().copied()).collect()
 }

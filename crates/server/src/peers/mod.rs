@@ -311,7 +311,7 @@ impl Peers {
         if error.is_ordinary() || mem::replace(&mut peer.is_complained_of, true) {
             tracing::debug!("no link to {id} at {}: {error}", peer.address);
         } else {
-            tracing::warn!("no link to {id} at {}: {error}", peer.address);
+            tracing::warn!(event = "no_link", peer = %peer.address, %error, "no link to {id}");
         }
         peer.note_failure(now);
         if peer.socket_address.is_some() {

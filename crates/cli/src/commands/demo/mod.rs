@@ -1,26 +1,37 @@
 //! `rightlink demo`
 
+mod entrance;
+mod ledger;
+mod saboteur;
 mod scanners;
-mod view;
+mod screen;
+mod story;
+mod terminal;
 
-use std::time::{Duration, Instant};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
 
+use futures::StreamExt;
 use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Options};
 use rightlink_local::{LocalCluster, Settings, lease_ports};
 use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
+use self::entrance::Entrance;
+use self::ledger::Ledger;
+use self::saboteur::Saboteur;
 use self::scanners::Scanners;
-use self::view::View;
+use self::screen::Screen;
+use self::story::Story;
+use self::terminal::Key;
 use super::local;
 use crate::failure::{Exit, Result};
 use crate::output::{Reader, count, note};
 use crate::target;
 
 const FRAME: Duration = Duration::from_secs(1);
-/// In frames: a machine is killed this often, and is down for this long.
-const CRASH_PERIOD: u64 = 15;
-const OUTAGE: u64 = 6;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -37,7 +48,8 @@ pub struct Args {
 
 pub async fn run(args: Args) -> Result {
     let interrupted = interruption()?;
-    let ports = lease_ports(args.nodes)?;
+    // One more than the machines need, for the console.
+    let ports = lease_ports(args.nodes + 1)?;
     let dir = std::env::temp_dir().join(format!("rightlink-demo-{:08x}", rand::random::<u32>()));
     let settings = Settings {
         secure: false,
@@ -50,10 +62,12 @@ pub async fn run(args: Args) -> Result {
     };
     let cluster = Disposable(LocalCluster::create(&dir, &local::this_program()?, settings)?);
     note(format!("Starting {} in {}.", count(args.nodes, "machine"), dir.display()));
+    let mut story = Story::new();
     tokio::select! {
-        outcome = perform(&cluster.0, &args) => outcome,
-        () = interrupted => Ok(()),
+        outcome = perform(&cluster.0, &args, &mut story) => outcome?,
+        () = interrupted => {}
     }
+    story.conclude()
 }
 
 /// Removes the cluster however the demo ends.
@@ -62,7 +76,7 @@ struct Disposable(LocalCluster);
 impl Drop for Disposable {
     fn drop(&mut self) {
         match self.0.destroy() {
-            Ok(()) => note("\nThe demo's machines are stopped, and their data is removed."),
+            Ok(()) => note("The demo's machines are stopped, and their data is removed."),
             Err(error) => note(error),
         }
     }
@@ -82,47 +96,39 @@ fn interruption() -> Result<impl Future<Output = ()>> {
     })
 }
 
-async fn perform(cluster: &LocalCluster, args: &Args) -> Result {
+async fn perform(cluster: &LocalCluster, args: &Args, story: &mut Story) -> Result {
     local::bring_up(cluster).await?;
     let addresses = local::addresses(cluster, &cluster.nodes());
-    let scanners = Scanners::start(Client::connect(&addresses, Options::default()).await?, args.rate);
-    let mut view = View::new(&addresses);
+    let entrance = Entrance::open(&cluster.address(args.nodes.into()), addresses.clone()).await?;
+    let (client, ledger) = (Client::connect(&addresses, Options::default()).await?, Arc::<Ledger>::default());
+    let scanners = Scanners::start(&client, &ledger, args.rate);
+    let mut audits = pin!(ledger.audits(client));
+    let mut screen = Screen::open(&entrance.url, &addresses)?;
+    let mut saboteur = Saboteur::new(cluster, !screen.takes_keys());
     let fleet = Fleet::new(addresses, Options::default().timeout, None);
 
-    let (start, mut wrong) = (Instant::now(), 0);
-    let mut frames = tokio::time::interval_at((start + FRAME).into(), FRAME);
-    frames.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-    for frame in 1.. {
-        frames.tick().await;
-        let (census, sample) = (Census::take(&fleet).await?, scanners.take_sample());
-        wrong += sample.wrong;
-        if view.draw(&census, sample)? == Reader::Gone || start.elapsed() >= args.duration {
+    let end = Instant::now() + args.duration;
+    let mut frames = interval_at(Instant::now() + FRAME, FRAME);
+    frames.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut census = Census::take(&fleet).await?;
+    story.begin();
+    while Instant::now() < end {
+        tokio::select! {
+            _ = frames.tick() => {
+                census = Census::take(&fleet).await?;
+                story.advance(&census, scanners.take_sample());
+                saboteur.tick(&census, story)?;
+            }
+            Some(audit) = audits.next() => story.note_audit(audit),
+            key = screen.key_or_refresh() => match key {
+                Some(Key::Kill) => saboteur.kill_busiest(&census, story)?,
+                Some(Key::Quit) => break,
+                None => {}
+            }
+        }
+        if screen.draw(story, &census, &scanners.latest())? == Reader::Gone {
             break;
         }
-        if let Some(event) = make_trouble(cluster, &census, frame)? {
-            view.announce(event)?;
-        }
     }
-    match wrong {
-        0 => Ok(()),
-        _ => Err(Exit::Negative.because(format!("the cluster gave {}.", count(wrong, "wrong answer")))),
-    }
-}
-
-fn make_trouble(cluster: &LocalCluster, census: &Census, frame: u64) -> Result<Option<String>> {
-    if frame.is_multiple_of(CRASH_PERIOD) {
-        let restarted = cluster.start(&cluster.nodes())?;
-        return Ok(restarted.first().map(|&node| format!("restarted {}", cluster.address(node))));
-    }
-    let is_healthy = census.groups().iter().all(|group| !group.is_under_replicated());
-    if frame % CRASH_PERIOD == CRASH_PERIOD - OUTAGE
-        && is_healthy
-        && let Some(busiest) =
-            census.up().max_by_key(|machine| rightlink_census::total(machine, |replica| replica.load))
-        && let Some(node) = cluster.node_at(&census.address(busiest.machine))
-    {
-        cluster.kill(&[node])?;
-        return Ok(Some(format!("kill -9 {}, the busiest machine", cluster.address(node))));
-    }
-    Ok(None)
+    Ok(())
 }

@@ -10,6 +10,8 @@ use rightlink_client::{Client, Error, ScanKey, ScanRange};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior};
 
+use super::ledger::{Ledger, serial_of, value_of};
+
 const DEPOTS: u32 = 200;
 const OPERATIONS_PER_SCANNER: u32 = 20;
 const SCAN_ROWS: u64 = 20;
@@ -18,6 +20,7 @@ const MAX_SKEW_MICROS: u64 = 50_000;
 /// They stop when this is dropped.
 pub struct Scanners {
     sample: Arc<Mutex<Sample>>,
+    latest: Arc<Mutex<[Bytes; 2]>>,
     _tasks: JoinSet<()>,
 }
 
@@ -31,26 +34,36 @@ pub struct Sample {
 
 struct Scanner {
     client: Client,
+    ledger: Arc<Ledger>,
+    latest: Arc<Mutex<[Bytes; 2]>>,
     depot: u32,
     skew_micros: u64,
     last_acknowledged: Option<Bytes>,
 }
 
 impl Scanners {
-    pub fn start(client: Client, rate: u32) -> Scanners {
+    pub fn start(client: &Client, ledger: &Arc<Ledger>, rate: u32) -> Scanners {
         let popularity =
             WeightedIndex::new((1..=DEPOTS).map(|rank| 1.0 / f64::from(rank))).expect("positive");
         let (sample, mut tasks) = (Arc::<Mutex<Sample>>::default(), JoinSet::new());
+        let latest = Arc::<Mutex<_>>::default();
         for _ in 0..rate / OPERATIONS_PER_SCANNER {
             let scanner = Scanner {
                 client: client.clone(),
+                ledger: ledger.clone(),
+                latest: latest.clone(),
                 depot: 1 + popularity.sample(&mut rand::rng()) as u32,
                 skew_micros: rand::random_range(0..MAX_SKEW_MICROS),
                 last_acknowledged: None,
             };
             tasks.spawn(scanner.run(sample.clone()));
         }
-        Scanners { sample, _tasks: tasks }
+        Scanners { sample, latest, _tasks: tasks }
+    }
+
+    /// The keys that were acknowledged last. They are empty until there are any.
+    pub fn latest(&self) -> [Bytes; 2] {
+        self.latest.lock().expect("no scanner panics").clone()
     }
 
     pub fn take_sample(&self) -> Sample {
@@ -85,9 +98,11 @@ impl Scanner {
 
     async fn insert(&mut self) -> Result<(), Error> {
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-        let parcel = format!("1Z{:016X}", rand::random::<u64>());
-        let key = ScanKey::new(self.depot, now + self.skew_micros, parcel).encode();
+        let key = self.ledger.issue(self.depot, now + self.skew_micros);
         self.client.put(key.clone(), value_of(&key)).await?;
+        self.ledger.note_acknowledged(&key);
+        let mut latest = self.latest.lock().expect("no scanner panics");
+        *latest = [key.clone(), latest[0].clone()];
         self.last_acknowledged = Some(key);
         Ok(())
     }
@@ -97,14 +112,10 @@ impl Scanner {
         let mut pages = self.client.scan(ScanRange::between(first.clone(), depot_end).limit(SCAN_ROWS));
         let (mut keys, mut values_match) = (Vec::new(), true);
         while let Some(rows) = pages.next_page().await.map_err(|stopped| stopped.error)? {
-            values_match &= rows.iter().all(|(key, value)| value == value_of(key));
+            values_match &=
+                rows.iter().all(|(key, value)| value == value_of(key) || serial_of(key).is_none());
             keys.extend(rows.iter().map(|(key, _)| Bytes::copy_from_slice(key)));
         }
         Ok(values_match && keys.first() == Some(first) && keys.is_sorted_by(|a, b| a < b))
     }
-}
-
-/// Follows from the key, so that any scanner can check any row.
-fn value_of(key: &[u8]) -> Bytes {
-    format!("scanned as {}", ScanKey::show(key)).into()
 }

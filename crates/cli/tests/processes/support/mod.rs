@@ -1,6 +1,7 @@
 //! What the tests share.
 
 mod cluster;
+mod http;
 mod load;
 mod program;
 mod raw;
@@ -8,6 +9,7 @@ mod raw;
 use std::time::{Duration, Instant};
 
 pub use cluster::Cluster;
+pub use http::fetch;
 pub use load::{Load, Records, all_records, assert_holds_exactly, key, put_all, value_of};
 pub use program::{BINARY, Ran, rightlink, run};
 pub use raw::RawConnection;

@@ -12,7 +12,8 @@ const TILES = [
     id: "requests",
     title: "Requests a second",
     format: number,
-    read: ({ rates }) => rates && [sum(rates.kinds.map((kind) => kind.requests)), `${number(rates.failed)} failed or sent back`],
+    read: ({ rates }) =>
+      rates && [sum(rates.kinds.map((kind) => kind.requests)), `${number(rates.failed)} failed or sent back`],
   },
   {
     id: "p99",
@@ -28,7 +29,10 @@ const TILES = [
     title: "Splits a second",
     format: number,
     read: ({ rates, unposted }) =>
-      rates && [rates.counters.leaf_splits + rates.counters.interior_splits, `${number(unposted)} unknown to their parent`],
+      rates && [
+        rates.counters.leaf_splits + rates.counters.interior_splits,
+        `${number(unposted)} unknown to their parent`,
+      ],
   },
   {
     id: "stale",
@@ -42,7 +46,7 @@ const TILES = [
   },
   {
     id: "mean-hops",
-    title: "Hops a request",
+    title: "Extra hops a request",
     format: (mean) => mean.toFixed(3),
     read: ({ rates }) =>
       rates && [
@@ -58,7 +62,9 @@ const TILES = [
     // A group with no replica up cannot say what it holds.
     read: ({ ranges_refused, groups_stopped, rates }) => [
       Math.max(ranges_refused, groups_stopped),
-      groups_stopped ? `${count(groups_stopped, "group")}, ${number(rates?.refused ?? 0)} refusals a second` : "every key is served",
+      groups_stopped
+        ? `in ${count(groups_stopped, "group")}, ${number(rates?.refused ?? 0)} refusals/s`
+        : "every key is served",
     ],
   },
 ].map((tile) => ({ ...tile, past: [] }));
@@ -70,12 +76,12 @@ function sparkline(past) {
     made.append(...children);
     return made;
   };
-  const [top, left] = [peak(past), REMEMBERED - past.length];
-  const points = past.map((figure, i) => `${left + i},${97 - 80 * ratio(figure, top)}`).join(" ");
+  const [top, right] = [peak(past), Math.max(1, past.length - 1)];
+  const points = past.map((figure, i) => `${i},${97 - 80 * ratio(figure, top)}`).join(" ");
   return shape(
     "svg",
-    { viewBox: `0 0 ${REMEMBERED - 1} 100`, preserveAspectRatio: "none" },
-    shape("polygon", { points: `${left},100 ${points} ${REMEMBERED - 1},100` }),
+    { viewBox: `0 0 ${right} 100`, preserveAspectRatio: "none" },
+    shape("polygon", { points: `0,100 ${points} ${right},100` }),
     shape("polyline", { points }),
   );
 }
@@ -100,13 +106,20 @@ function drawLatency(kinds) {
     number(requests),
     ...[p50, p99, p999].map((micros) => (micros ? millis(micros) : UNKNOWN)),
   ];
-  fill("latency", [row("th", ["", "a second", "p50", "p99", "p99.9"]), ...kinds.map((kind) => row("td", cells(kind)))]);
+  fill("latency", [
+    row("th", ["", "a second", "p50", "p99", "p99.9"]),
+    ...kinds.map((kind) => row("td", cells(kind))),
+  ]);
 }
 
 function drawHops(requestsByHops) {
   const row = (requests, hops) => {
     const share = ratio(requests, sum(requestsByHops));
-    return [element("small", hops === requestsByHops.length - 1 ? `${hops}+` : hops), bar(share), element("span", percent(share))];
+    return [
+      element("small", hops === requestsByHops.length - 1 ? `${hops}+` : hops),
+      bar(share),
+      element("span", percent(share)),
+    ];
   };
   fill("hops", requestsByHops.flatMap(row));
 }

@@ -8,7 +8,14 @@ const MOST_ZONES = 12;
 const AREA = 100_000;
 const NAMED_SIDE = 30;
 const ROSTER_GROUP = 0;
-const TROUBLES = { down: "down", empty: "lost its disk", full: "disk full", draining: "draining", weak: "a replica short", stopped: "not serving" };
+const TROUBLES = {
+  down: "down",
+  empty: "lost its disk",
+  full: "disk full",
+  draining: "draining",
+  weak: "a replica short",
+  stopped: "not serving",
+};
 
 const panel = byId("machines").parentElement;
 panel.style.setProperty("--ramp", gradient);
@@ -18,7 +25,9 @@ let things = new Map();
 let pointer;
 
 function point() {
-  const thing = pointer && things.get(document.elementFromPoint(pointer.clientX, pointer.clientY)?.closest(".cell, .card"));
+  const thing =
+    pointer &&
+    things.get(document.elementFromPoint(pointer.clientX, pointer.clientY)?.closest(".cell, .card"));
   const kin = new Set(thing?.kin());
   panel.classList.toggle("pointing", Boolean(thing));
   things.forEach((other, shown) => shown.classList.toggle("kin", other === thing || kin.has(other.subject)));
@@ -32,9 +41,16 @@ const sideFor = (things) => Math.max(6, Math.min(NAMED_SIDE, Math.floor(Math.sqr
 
 function card(machine, load) {
   const { address, state, figures } = machine;
-  const headline = state === "up" ? [number(figures.requests), element("small", " a second")] : [TROUBLES[state]];
+  const headline =
+    state === "up" ? [number(figures.requests), element("small", " a second")] : [TROUBLES[state]];
   const note = figures ? count(figures.records, "record") : "no figures";
-  return element(`div.card.${state}`, element("code", address), element("b", ...headline), element("small", note), bar(load));
+  return element(
+    `div.card.${state}`,
+    element("code", address),
+    element("b", ...headline),
+    element("small", note),
+    bar(load),
+  );
 }
 
 function square({ state }, load, name) {
@@ -60,7 +76,9 @@ function drawMachines(machines, groups) {
       [address, zone && `zone ${zone}`, TROUBLES[state]].filter(Boolean).join(" · "),
       figures && `${count(figures.requests, "request")} a second, ${figures.busy_percent}% busy`,
       figures && `${count(figures.records, "record")}, ${megabytes(figures.bytes)}`,
-      `in groups ${kin().map((group) => group.id).join(", ")}`,
+      `in groups ${kin()
+        .map((group) => group.id)
+        .join(", ")}`,
     ];
     things.set(shown, { subject: machine, kin, lines });
     return shown;
@@ -70,25 +88,40 @@ function drawMachines(machines, groups) {
   if (machines.length <= MOST_CARDS) {
     byId("machines").replaceChildren(element("div.cards", ...machines.map(draw(card))));
   } else if (zones.length > 1 && zones.length <= MOST_ZONES) {
-    byId("machines").replaceChildren(...zones.map(([zone, some]) => element("div.zone", element("small", zone || "no zone"), block(some))));
+    byId("machines").replaceChildren(
+      ...zones.map(([zone, some]) => element("div.zone", element("small", zone || "no zone"), block(some))),
+    );
   } else {
     byId("machines").replaceChildren(block(zones.flatMap(([, some]) => some)));
   }
   const up = `${number(machines.filter((machine) => machine.figures).length)} of ${number(machines.length)} up`;
   const isTelling = machines.length > MOST_CARDS && requestsOf(busiest) > 0;
-  byId("machines-note").textContent = isTelling ? `${up} · the busiest is ${busiest.address}, with ${count(requestsOf(busiest), "request")} a second` : up;
+  byId("machines-note").textContent = isTelling
+    ? `${up} · the busiest is ${busiest.address}, with ${count(requestsOf(busiest), "request")} a second`
+    : up;
 }
 
 function drawGroups(groups, machines) {
   const [most, side] = [Math.max(1, peak(groups.map((group) => group.requests))), sideFor(groups)];
   const draw = (group) => {
     const { id, state, leader, members, requests, records } = group;
-    const shown = square(group, requests / most, side === NAMED_SIDE && (id === ROSTER_GROUP ? "R" : `${id}`));
+    const shown = square(
+      group,
+      requests / most,
+      side === NAMED_SIDE && (id === ROSTER_GROUP ? "R" : `${id}`),
+    );
     const kin = () => machines.filter((machine) => members.includes(machine.id));
     const lines = () => [
-      [id === ROSTER_GROUP ? "The roster's group" : `Group ${id}`, TROUBLES[state]].filter(Boolean).join(" · "),
-      id !== ROSTER_GROUP && records !== null && `${count(requests, "request")} a second, ${count(records, "record")}`,
-      ...kin().map((machine) => `${machine.address}  ${machine.id === leader ? "leads" : (TROUBLES[machine.state] ?? "")}`),
+      [id === ROSTER_GROUP ? "The roster's group" : `Group ${id}`, TROUBLES[state]]
+        .filter(Boolean)
+        .join(" · "),
+      id !== ROSTER_GROUP &&
+        records !== null &&
+        `${count(requests, "request")} a second, ${count(records, "record")}`,
+      ...kin().map(
+        (machine) =>
+          `${machine.address}  ${machine.id === leader ? "leads" : (TROUBLES[machine.state] ?? "")}`,
+      ),
     ];
     things.set(shown, { subject: group, kin, lines });
     return shown;

@@ -5,6 +5,7 @@ import { byId, colour, count, element, fill, number, peak, percent, sum, tip } f
 
 /** How much of the heat is still shown after a second. A cold place is sampled only now and then. */
 const FADE = 0.75;
+const UNTOUCHED = 0.05;
 const FORGOTTEN_AFTER_MS = 300_000;
 const MOST_DEPOTS = 8192;
 const RANGES_LISTED = 6;
@@ -19,7 +20,8 @@ let picture;
 let columns = [];
 let width;
 
-const span = (seconds) => (seconds < 60 ? `${seconds} s` : seconds < 3600 ? `${seconds / 60} min` : `${seconds / 3600} h`);
+const span = (seconds) =>
+  seconds < 60 ? `${seconds} s` : seconds < 3600 ? `${seconds / 60} min` : `${seconds / 3600} h`;
 const ageNames = () => [...picture.age_bounds.map((bound) => `under ${span(bound)}`), "older"];
 const nameOf = ({ first, last }) => (first === last ? `depot ${first}` : `depots ${first} to ${last}`);
 
@@ -52,17 +54,26 @@ function arrange(room) {
 // Within a depot, older keys come first.
 const isAtOrBefore = (a, b) => a.depot < b.depot || (a.depot === b.depot && a.age >= b.age);
 const isRefused = ({ first, last }, age) =>
-  picture.refused.some(({ ends: [low, high] }) => isAtOrBefore(low, { depot: last, age }) && isAtOrBefore({ depot: first, age }, high));
+  picture.refused.some(
+    ({ ends: [low, high] }) =>
+      isAtOrBefore(low, { depot: last, age }) && isAtOrBefore({ depot: first, age }, high),
+  );
 
 function paint() {
   const pen = canvas.getContext("2d");
   const theme = getComputedStyle(canvas);
   const [dim, inset, danger] = ["--dim", "--inset", "--danger"].map((name) => theme.getPropertyValue(name));
-  [canvas.width, canvas.height] = [canvas.clientWidth * devicePixelRatio, canvas.clientHeight * devicePixelRatio];
+  [canvas.width, canvas.height] = [
+    canvas.clientWidth * devicePixelRatio,
+    canvas.clientHeight * devicePixelRatio,
+  ];
   pen.scale(devicePixelRatio, devicePixelRatio);
   arrange(canvas.clientWidth - LEFT);
 
-  const [hottest, tallest] = [peak(columns.flatMap((column) => column.rates)), peak(columns.map((column) => column.total))];
+  const [hottest, tallest] = [
+    peak(columns.flatMap((column) => column.rates)),
+    peak(columns.map((column) => column.total)),
+  ];
   // Depots differ a thousandfold, so the colours go by the logarithm.
   const shade = (rate) => colour(Math.min(1, Math.log1p(rate) / Math.log1p(hottest)));
   const pixel = (x) => Math.round(x * devicePixelRatio) / devicePixelRatio;
@@ -72,7 +83,12 @@ function paint() {
     pen.fillRect(left, y, right - left - 1, height);
   };
   const label = (text, x, y, textAlign) => {
-    Object.assign(pen, { fillStyle: dim, font: `11px ${theme.fontFamily}`, textAlign, textBaseline: "middle" });
+    Object.assign(pen, {
+      fillStyle: dim,
+      font: `11px ${theme.fontFamily}`,
+      textAlign,
+      textBaseline: "middle",
+    });
     pen.fillText(text, x, y);
   };
 
@@ -86,9 +102,11 @@ function paint() {
     const height = Math.max(1, ((BARS - 6) * column.total) / tallest);
     box(shade(column.total), i, BARS - 4 - height, height);
     column.rates.forEach((rate, age) => {
-      box(isRefused(column, age) ? danger : rate < 0.05 ? inset : shade(rate), i, BARS + age * ROW, ROW - 1);
+      const [hot, cold] = isRefused(column, age) ? [danger, `${danger}55`] : [shade(rate), inset];
+      box(rate < UNTOUCHED ? cold : hot, i, BARS + age * ROW, ROW - 1);
     });
-    if (i % labelEvery === 0 && i + labelEvery / 2 <= columns.length) label(column.first, LEFT + i * width, axis, "left");
+    if (i % labelEvery === 0 && i + labelEvery / 2 <= columns.length)
+      label(column.first, LEFT + i * width, axis, "left");
   });
 }
 
@@ -98,9 +116,14 @@ function describe() {
   byId("heat-note").textContent = picture.heat.length
     ? `requests by depot and by the age of their key · the hottest is ${nameOf(hottest)}, with ${percent(hottest.total / all)}`
     : "no requests just now";
-  const listed = picture.refused.slice(0, RANGES_LISTED).map(({ group, keys }) => `refused in group ${group}: ${keys}`);
+  const listed = picture.refused
+    .slice(0, RANGES_LISTED)
+    .map(({ group, keys }) => `refused in group ${group}: ${keys}`);
   const more = picture.ranges_refused - listed.length;
-  fill("refused", [...listed, ...(more > 0 ? [`and ${count(more, "more range")}`] : [])].map((text) => element("li", text)));
+  fill(
+    "refused",
+    [...listed, ...(more > 0 ? [`and ${count(more, "more range")}`] : [])].map((text) => element("li", text)),
+  );
 }
 
 function under({ offsetX, offsetY }) {
@@ -110,11 +133,14 @@ function under({ offsetX, offsetY }) {
 
 canvas.onpointermove = (event) => {
   const [column, age] = under(event);
-  tip(event, column && [
-    `${nameOf(column)}: ${count(column.total, "request")} a second`,
-    `${number(column.rates[age])} to keys of this age (${ageNames()[age]})`,
-    isRefused(column, age) && "some of these keys are refused",
-  ]);
+  tip(
+    event,
+    column && [
+      `${nameOf(column)}: ${count(column.total, "request")} a second`,
+      `${number(column.rates[age])} to keys of this age (${ageNames()[age]})`,
+      isRefused(column, age) && "some of these keys are refused",
+    ],
+  );
 };
 canvas.onpointerleave = (event) => tip(event);
 canvas.onclick = (event) => {

@@ -9,6 +9,9 @@ import { ask, byId, count, element, fill, number } from "./show.js";
 const OTHERS_OFFERED = 3;
 const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 
+/** Advice has its commands between backticks. */
+const prose = (text) => text.split("`").map((part, i) => (i % 2 ? element("code", part) : part));
+
 function setVerdict(tone, text) {
   Object.assign(byId("verdict"), { className: tone, textContent: text });
   document.title = `${text} · Rightlink`;
@@ -24,15 +27,27 @@ function drawHeading({ cluster, records, nodes_by_level, period_ms, problems, ac
   if (groups_stopped > 0) setVerdict("danger", "Some keys are refused");
   else if (problems.length > 0) setVerdict("warning", "Serving, but needs attention");
   else setVerdict("good", "All is well");
-  fill("news", [...problems.map((text) => element("li.problem", text)), ...activities.map((text) => element("li", text))]);
+  // The keys of a stopped group are shown with the heat.
+  problems = problems.map((text) => text.split(" Its keys: ")[0]);
+  fill("news", [
+    ...problems.map((text) => element("li.problem", ...prose(text))),
+    ...activities.map((text) => element("li", ...prose(text))),
+  ]);
 }
 
 // What was last seen stays, dimmed. Every other machine serves the same console.
 function drawLoss(error, last) {
-  const others = (last?.machines ?? []).filter(({ state, address }) => state === "up" && address !== location.host);
-  const links = others.slice(0, OTHERS_OFFERED).map(({ address }) => Object.assign(element("a", address), { href: `//${address}/` }));
+  const others = (last?.machines ?? []).filter(
+    ({ state, address }) => state === "up" && address !== location.host,
+  );
+  const links = others
+    .slice(0, OTHERS_OFFERED)
+    .map(({ address }) => Object.assign(element("a", address), { href: `//${address}/` }));
   const reason = error.name === "Error" ? error.message : "This machine does not answer.";
-  fill("lost", [element("span", `${reason} Trying again.${links.length ? " Or ask another:" : ""}`), ...links]);
+  fill("lost", [
+    element("span", `${reason} Trying again.${links.length ? " Or ask another:" : ""}`),
+    ...links,
+  ]);
   setVerdict("danger", "Not live");
 }
 

@@ -22,7 +22,12 @@ function step({ level, low, high, version, group }, depth) {
 
 function home({ group, leader, replicas }) {
   const followers = replicas.filter((address) => address !== leader).join(" ");
-  return element("li.home", element("b", `Group ${group}`), line("led by ", leader), line("with ", followers || "no other"));
+  return element(
+    "li.home",
+    element("b", `Group ${group}`),
+    line("led by ", leader),
+    line("with ", followers || "no other"),
+  );
 }
 
 async function find() {

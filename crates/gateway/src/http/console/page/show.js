@@ -34,7 +34,13 @@ export const percent = (share) => `${(100 * share).toFixed(share > 0 && share < 
 export const millis = (micros) => `${(micros / 1000).toFixed(micros < 1000 ? 2 : micros < 10000 ? 1 : 0)} ms`;
 export const megabytes = (bytes) => `${number(bytes / 1e6)} MB`;
 
-const RAMP = [[29, 47, 76], [35, 96, 152], [44, 168, 178], [126, 226, 176], [240, 252, 214]];
+const RAMP = [
+  [29, 47, 76],
+  [35, 96, 152],
+  [44, 168, 178],
+  [126, 226, 176],
+  [240, 252, 214],
+];
 export const gradient = `linear-gradient(90deg, ${RAMP.map((stop) => `rgb(${stop})`)})`;
 
 /** The colour of a load from 0 to 1. */

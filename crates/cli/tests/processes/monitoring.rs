@@ -1,0 +1,230 @@
+//! What a cluster shows of itself over HTTP and in its logs. Two tests need Prometheus and Chromium installed.
+
+use std::fs::{self, File};
+use std::process::{Child, Command, Stdio};
+
+use rightlink_client::ScanKey;
+use rightlink_local::{Signal, lease_ports};
+use serde_json::Value;
+
+use crate::support::{BINARY, Cluster, Load, eventually, fetch, key, rightlink, run, until};
+
+const SHIPPED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
+
+/// Killed when the test ends.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+fn status_of(address: &str, path: &str) -> Option<u16> {
+    fetch(address, path).map(|(status, _)| status)
+}
+
+fn json(address: &str, path: &str) -> Option<Value> {
+    serde_json::from_str(&fetch(address, path)?.1).ok()
+}
+
+/// Over all the machines.
+fn metric(cluster: &Cluster, series: &str) -> f64 {
+    let of_one = |address: &String| {
+        let (_, page) = fetch(address, "/metrics").filter(|(status, _)| *status == 200)?;
+        page.lines().find_map(|line| line.strip_prefix(series)?.trim().parse::<f64>().ok())
+    };
+    cluster.local.addresses().iter().filter_map(of_one).sum()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_machine_is_live_from_its_start_and_ready_only_while_its_groups_serve() {
+    let cluster = Cluster::waiting(3);
+    let first = &cluster.local.address(0);
+    let becomes = async |live, ready| {
+        let health = || ["/livez", "/readyz"].map(|path| status_of(first, path));
+        until(&format!("they are {live} and {ready}"), || health() == [Some(live), Some(ready)]).await;
+    };
+    becomes(200, 503).await;
+    cluster.run("init").succeeds();
+    becomes(200, 200).await;
+    cluster.local.kill(&[1, 2]).unwrap();
+    becomes(200, 503).await;
+    assert!(fetch(first, "/metrics").unwrap().1.contains("\nrightlink_ready 0"));
+    cluster.local_command("up").succeeds();
+    becomes(200, 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn metrics_count_what_a_client_did() {
+    let cluster = Cluster::up(1, "--leaf-records 8");
+    let client = cluster.client().await;
+    for _ in 0..40 {
+        client.put(key(17), "belt 4").await.unwrap();
+    }
+    for _ in 0..25 {
+        client.get(key(17)).await.unwrap();
+    }
+    // A slow machine is asked twice.
+    let asked =
+        |kind| metric(&cluster, &format!("rightlink_request_duration_seconds_count{{kind=\"{kind}\"}}"));
+    until("all are counted", || asked("write") >= 40.0 && asked("lookup") >= 25.0).await;
+    assert_eq!(asked("scan"), 0.0);
+    until("splits are counted", || metric(&cluster, "rightlink_leaf_splits_total") >= 4.0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copies_are_found_stale_while_leaves_split_and_none_once_they_rest() {
+    let cluster = Cluster::up(5, "--leaf-records 8 --cache-mb 32");
+    let load = Load::start(&cluster, 8, 4).await;
+    until("a copy is stale", || metric(&cluster, "rightlink_copies_stale_total") > 0.0).await;
+    load.finish().await;
+    let picture = || json(&cluster.local.address(0), "/console/picture").unwrap_or_default();
+    until("copies are compared, and agree", || {
+        let counters = &picture()["rates"]["counters"];
+        counters["copies_compared"].as_f64() > Some(0.0) && counters["copies_stale"] == 0.0
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_console_shows_heat_and_paths_and_outlasts_a_frozen_machine() {
+    let cluster = Cluster::up(3, "");
+    let (client, first) = (cluster.client().await, &cluster.local.address(0));
+    let picture = || json(first, "/console/picture").unwrap_or_default();
+    eventually("old keys of depot 17 are hot, and nothing else is", async || {
+        client.get(ScanKey::new(17, 5, "1Z9").encode()).await.unwrap();
+        let heat = picture()["heat"].as_array()?.clone();
+        assert!(heat.iter().all(|place| place[0] == 17 && place[1] == 6), "{heat:?}");
+        heat.first().cloned()
+    })
+    .await;
+
+    let path = eventually("a key is found", async || json(first, "/console/path?key=17")).await;
+    assert_eq!(path["path"].as_array().unwrap().last().unwrap()["group"], path["group"]);
+    assert_eq!(status_of(first, "/console/path?key=belt"), Some(400));
+
+    cluster.local.signal(2, Signal::Pause);
+    until("the frozen machine is shown", || {
+        let picture = picture();
+        picture["machines"][2]["state"] == "down" && picture["groups"][1]["state"] == "weak"
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_json_log_tells_of_elections_in_fields() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), lease_ports(1).unwrap());
+    let (address, log) = (format!("127.0.0.1:{}", port.base()), dir.path().join("log"));
+    let mut node = Command::new(BINARY);
+    node.args(["node", "--log-json", "--listen", &address, "--dir"]).arg(dir.path().join("data"));
+    let _node = Running(node.stderr(File::create(&log).unwrap()).spawn().unwrap());
+    until("it listens", || status_of(&address, "/livez") == Some(200)).await;
+    rightlink(&format!("init --cluster {address} --timeout 60s")).succeeds();
+
+    let is_election = |line: &str| {
+        let entry: Value = serde_json::from_str(line).unwrap();
+        assert!(entry["timestamp"].is_string() && entry["level"].is_string(), "{line}");
+        entry["event"] == "leader" && entry["group"] == 1 && entry["leader"] == address
+    };
+    let whole_lines = || fs::read_to_string(&log).unwrap().rsplit_once('\n').unwrap().0.to_string();
+    until("an election is logged", || whole_lines().lines().any(is_election)).await;
+}
+
+/// With the shipped configuration and rules. Only the addresses and the intervals are changed.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs prometheus and promtool"]
+async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
+    let promtool = |words: &str| {
+        run(Command::new("promtool").current_dir(SHIPPED).args(words.split(' ')), "").succeeds()
+    };
+    promtool("check config prometheus.yml");
+    promtool("test rules alerts.test.yml");
+
+    let (cluster, port) = (Cluster::up(3, ""), lease_ports(1).unwrap());
+    let (first, address) = (&cluster.local.address(0), &format!("127.0.0.1:{}", port.base()));
+    let config = fs::read_to_string(format!("{SHIPPED}/prometheus.yml")).unwrap();
+    let config = config.replace("10.0.0.1:7400", first).replace("10.0.0.2:7400", &cluster.local.address(1));
+    let config = config.replace(": 10s", ": 2s").replace("- alerts.yml", &format!("- {SHIPPED}/alerts.yml"));
+    fs::write(cluster.dir().join("prometheus.yml"), config).unwrap();
+    let mut prometheus = Command::new("prometheus");
+    prometheus.args([
+        "--config.file=prometheus.yml",
+        "--storage.tsdb.path=tsdb",
+        "--web.listen-address",
+        address,
+    ]);
+    let _prometheus = Running(prometheus.current_dir(cluster.dir()).stderr(Stdio::null()).spawn().unwrap());
+    let query = |expression: &str| {
+        let escaped: String = expression.bytes().map(|byte| format!("%{byte:02x}")).collect();
+        let answer = json(address, &format!("/api/v1/query?query={escaped}")).unwrap_or_default();
+        answer["data"]["result"].as_array().cloned().unwrap_or_default()
+    };
+    let firing = |alert: &str| query(&format!("ALERTS{{alertname=~'Rightlink{alert}',alertstate='firing'}}"));
+
+    let load = Load::start(&cluster, 2, 2).await;
+    until("it scrapes three", || query("count(up == 1) == 3").len() == 1).await;
+    until("it has each kind's p99", || {
+        !query("rightlink:request_duration_seconds:p99{kind='write'} > 0").is_empty()
+    })
+    .await;
+    load.finish().await;
+    assert_eq!(firing("(MachineDown|RangeRefused|GroupSilent)"), Vec::<Value>::new());
+
+    cluster.local.kill(&[1, 2]).unwrap();
+    until("both are missed", || firing("MachineDown").len() == 2 && !firing("RangeRefused").is_empty()).await;
+    assert!(firing("MachineDown").iter().all(|alert| alert["metric"]["instance"] != *first));
+    cluster.local_command("up").succeeds();
+    until("the alerts end", || firing("(MachineDown|RangeRefused)").is_empty()).await;
+
+    // A rule that names a series which no machine has would never fire.
+    let rules = fs::read_to_string(format!("{SHIPPED}/alerts.yml")).unwrap();
+    for name in
+        rules.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| word.starts_with("rightlink_"))
+    {
+        assert!(!query(&format!("last_over_time({name}[10m])")).is_empty(), "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs chromium"]
+async fn a_browser_shows_a_busy_cluster_and_then_its_outage() {
+    let cluster = Cluster::up(3, "--leaf-records 8");
+    let shows = async |phrases: &[&str]| {
+        // The page pauses for 100 ms between pictures, and the browser's clock stops while it waits for one.
+        let mut browser = Command::new("chromium");
+        browser.args([
+            "--headless",
+            "--no-sandbox",
+            "--no-proxy-server",
+            "--virtual-time-budget=350",
+            "--dump-dom",
+        ]);
+        browser.arg("--disable-background-networking").arg("--enable-logging=stderr");
+        browser.arg(format!("--user-data-dir={}", cluster.dir().join("browser").display()));
+        browser.arg(format!("http://{}/#key=2/now", cluster.local.address(0)));
+        until(&format!("the page has {phrases:?}"), || {
+            let ran = run(&mut browser, "");
+            assert!(
+                !ran.stderr.contains("Uncaught") && !ran.stderr.contains("Content Security Policy"),
+                "{ran:#?}"
+            );
+            phrases.iter().all(|phrase| ran.stdout.contains(phrase))
+        })
+        .await;
+    };
+    let load = Load::start(&cluster, 2, 2).await;
+    shows(&[
+        "All is well",
+        "3 of 3 up",
+        "6 of 6 serving",
+        "the hottest is depot",
+        "the slowest kind",
+        ">Root<",
+        ">Leaf<",
+    ])
+    .await;
+    load.finish().await;
+    cluster.local.kill(&[1, 2]).unwrap();
+    shows(&["Some keys are refused", "1 of 3 up", "refused in group", "Bring back", "card down"]).await;
+}

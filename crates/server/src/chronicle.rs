@@ -1,0 +1,78 @@
+//! The log of what befalls a machine's replicas. The protocol writes no log of its own, so its status is compared
+//! with that of a moment ago. Nothing is logged for a request, and nothing that flaps can flood the log.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
+use rightlink_protocol::{Machine, MachineId};
+use tracing::{info, warn};
+
+const PERIOD: Duration = Duration::from_secs(1);
+
+pub struct Chronicle {
+    looked_at: Instant,
+    before: MachineStatus,
+}
+
+impl Chronicle {
+    pub fn new(now: Instant, machine: &Machine) -> Chronicle {
+        Chronicle { looked_at: now, before: machine.status() }
+    }
+
+    pub fn look(&mut self, now: Instant, machine: &Machine) {
+        if now.saturating_duration_since(self.looked_at) < PERIOD {
+            return;
+        }
+        let before = std::mem::replace(self, Chronicle::new(now, machine)).before;
+        let after = &self.before;
+        match (before.disk_full, after.disk_full) {
+            (false, true) => warn!(event = "disk_full", "the disk is full. Free some space"),
+            (true, false) => info!(event = "disk_freed", "the disk has room again"),
+            _ => {}
+        }
+        let name = |id: MachineId| machine.roster().address_of(id).map_or(id.to_string(), |a| a.to_string());
+        let mut gone: BTreeMap<_, _> =
+            before.replicas.iter().map(|replica| (replica.group, replica)).collect();
+        for replica in &after.replicas {
+            match gone.remove(&replica.group) {
+                Some(earlier) => note_changes(earlier, replica, name),
+                None => info!(event = "replica_added", group = replica.group.0, "holding a new replica"),
+            }
+        }
+        for group in gone.into_keys() {
+            info!(
+                event = "replica_dropped",
+                group = group.0,
+                "dropped a replica that its group no longer needs"
+            );
+        }
+    }
+}
+
+fn note_changes(before: &ReplicaStatus, after: &ReplicaStatus, name: impl Fn(MachineId) -> String) {
+    let (group, term) = (after.group.0, after.term.0);
+    match after.leader {
+        Some(leader) if (before.leader, before.term) != (after.leader, after.term) => {
+            info!(event = "leader", group, term, leader = name(leader), "the group has a new leader")
+        }
+        None if before.leader.is_some() => warn!(event = "no_leader", group, term, "the group has no leader"),
+        _ => {}
+    }
+    let is_silent =
+        |replica: &ReplicaStatus, member| replica.repair.silences.iter().any(|&(m, _)| m == member);
+    for &(member, _) in after.repair.silences.iter().filter(|&&(member, _)| !is_silent(before, member)) {
+        warn!(event = "member_silent", group, member = name(member), "a member of the group is silent");
+    }
+    if before.voters != after.voters && !before.voters.is_empty() {
+        let voters = after.voters.iter().map(|&voter| name(voter)).collect::<Vec<_>>().join(",");
+        info!(event = "voters", group, voters, "the group has changed its members");
+    }
+    if before.proof != ProofStatus::Proven && after.proof == ProofStatus::Proven {
+        info!(event = "replica_proven", group, "the replica counts toward a majority");
+    }
+    if after.damaged_pages > before.damaged_pages {
+        let pages = after.damaged_pages;
+        warn!(event = "pages_damaged", group, pages, "fetching damaged pages from a peer. Check the disk");
+    }
+}

@@ -1,0 +1,122 @@
+# Each story gives some series, a value a minute, and names all the alerts that fire at some moments.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: A machine dies, and is not replaced in time
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - { series: 'up{job="rightlink", instance="b"}', values: 1x4 0x30 }
+      - { series: 'rightlink_replica_sound{instance="a", group="1"}', values: 1x40 }
+      - { series: 'rightlink_replica_sound{instance="b", group="1"}', values: 1x4 stale }
+      - { series: 'rightlink_replica_voters{instance="a", group="1"}', values: 2x40 }
+    promql_expr_test:
+      - { expr: &firing 'count by (alertname) (ALERTS{alertstate="firing"})', eval_time: 4m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 21m
+        exp_samples:
+          - { labels: '{alertname="RightlinkMachineDown"}', value: 1 }
+          - { labels: '{alertname="RightlinkUnderReplicated"}', value: 1 }
+
+  - name: A member is cut off from its leader, though not from Prometheus
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - { series: 'rightlink_replica_serving{instance="a", group="1"}', values: 1x40 }
+      - { series: 'rightlink_replica_silent_members{instance="a", group="1"}', values: 0x4 1x30 }
+      - { series: 'rightlink_ready{instance="b"}', values: 1x4 0x30 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 9m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 21m
+        exp_samples:
+          - { labels: '{alertname="RightlinkMachineNotReady"}', value: 1 }
+          - { labels: '{alertname="RightlinkUnderReplicated"}', value: 1 }
+
+  - name: One group changes its leader, and then it and the roster lose their majorities
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - { series: 'rightlink_replica_serving{instance="a", group="1"}', values: 1x2 0x20 }
+      - { series: 'rightlink_replica_serving{instance="b", group="1"}', values: 0x2 1x2 0x20 }
+      - { series: 'rightlink_replica_serving{instance="a", group="0"}', values: 1x5 0x20 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 5m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 8m
+        exp_samples:
+          - { labels: '{alertname="RightlinkRangeRefused"}', value: 1 }
+          - { labels: '{alertname="RightlinkRosterStopped"}', value: 1 }
+
+  - name: All the replicas of a group vanish
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - { series: 'rightlink_cluster_groups{instance="a"}', values: 2x20 }
+      - { series: 'rightlink_replica_serving{instance="a", group="1"}', values: 1x20 }
+      - { series: 'rightlink_replica_serving{instance="b", group="2"}', values: 1x4 stale }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 4m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="RightlinkGroupSilent"}', value: 1 }
+
+  - name: Discovery loses every machine
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x4 stale }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 4m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="RightlinkUnwatched"}', value: 1 }
+
+  - name: A disk fills, and another is damaged
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - { series: 'rightlink_disk_free_bytes{instance="a"}', values: 9000x60 9000-200x45 }
+      - { series: 'rightlink_disk_full{instance="a"}', values: 0x99 1x20 }
+      - { series: 'rightlink_pages_damaged_total{instance="b"}', values: 0x99 1x20 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 60m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 105m
+        exp_samples:
+          - { labels: '{alertname="RightlinkDiskFilling"}', value: 1 }
+          - { labels: '{alertname="RightlinkDiskFull"}', value: 1 }
+          - { labels: '{alertname="RightlinkDamagedPages"}', value: 1 }
+
+  - name: Clients lose their routes, and swamp a machine
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - { series: 'rightlink_request_failures_total{reason="overloaded"}', values: 0x10 0+600x30 }
+      - { series: 'rightlink_request_failures_total{reason="busy"}', values: 0+600x40 }
+      - { series: 'rightlink_request_duration_seconds_bucket{kind="scan", le="0.01"}', values: 0+60000x10 600000x30 }
+      - { series: 'rightlink_request_duration_seconds_bucket{kind="scan", le="0.1"}', values: 0+60000x40 }
+      - { series: 'rightlink_request_duration_seconds_bucket{kind="scan", le="+Inf"}', values: 0+60000x40 }
+      - { series: 'rightlink_request_hops_sum', values: 0x10 0+60000x30 }
+      - { series: 'rightlink_request_hops_count', values: 0+60000x40 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{alertname="RightlinkOverloaded"}', value: 1 }
+          - { labels: '{alertname="RightlinkSlow"}', value: 1 }
+          - { labels: '{alertname="RightlinkManyHops"}', value: 1 }
+
+  - name: A clock stops
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - { series: 'rightlink_time_seconds{instance="a"}', values: 0+60x5 300x20 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 6m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="RightlinkClockOff"}', value: 1 }

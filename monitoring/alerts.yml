@@ -1,0 +1,96 @@
+# docs/monitoring.md says what to do about each alert. `promtool test rules alerts.test.yml` tests them.
+# "page" means that clients suffer or data is at risk. A "ticket" can wait for the morning.
+groups:
+  - name: rightlink
+    rules:
+      - record: rightlink:request_duration_seconds:p99
+        expr: histogram_quantile(0.99, sum by (job, kind, le) (rate(rightlink_request_duration_seconds_bucket[2m])))
+
+      - alert: RightlinkRangeRefused
+        expr: max by (job, group) (rightlink_replica_serving{group!="0"}) == 0
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "Group {{ $labels.group }} is not serving, so its keys are refused" }
+
+      - alert: RightlinkGroupSilent
+        expr: |
+          max by (job) (rightlink_cluster_groups)
+            - count by (job) (count by (job, group) (rightlink_replica_serving)) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No replica answers for {{ $value }} of the groups" }
+
+      - alert: RightlinkUnwatched
+        expr: absent(up{job=~"rightlink.*"} == 1)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Prometheus reaches no machine" }
+
+      - alert: RightlinkDiskFull
+        expr: rightlink_disk_full == 1
+        for: 15s
+        labels: { severity: page }
+        annotations: { summary: "The disk of {{ $labels.instance }} is full" }
+
+      - alert: RightlinkOverloaded
+        expr: sum by (job, instance) (rate(rightlink_request_failures_total{reason="overloaded"}[2m])) > 1
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is turning requests away" }
+
+      - alert: RightlinkUnderReplicated
+        expr: |
+          sum by (job, group) (rightlink_replica_sound) < max by (job, group) (rightlink_replica_voters)
+            or max by (job, group) (rightlink_replica_silent_members * rightlink_replica_serving) > 0
+        for: 15m
+        labels: { severity: page }
+        annotations: { summary: "Group {{ $labels.group }} is still a replica short" }
+
+      - alert: RightlinkMachineDown
+        expr: up{job=~"rightlink.*"} == 0
+        for: 30s
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} does not answer" }
+
+      - alert: RightlinkMachineNotReady
+        expr: rightlink_ready == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} runs, but does not do its part" }
+
+      - alert: RightlinkRosterStopped
+        expr: max by (job) (rightlink_replica_serving{group="0"}) == 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The roster's group is not serving, so no machine can be replaced" }
+
+      - alert: RightlinkDiskFilling
+        expr: predict_linear(rightlink_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "The disk of {{ $labels.instance }} will be full within six hours" }
+
+      - alert: RightlinkDamagedPages
+        expr: increase(rightlink_pages_damaged_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} has read damaged pages" }
+
+      - alert: RightlinkSlow
+        expr: rightlink:request_duration_seconds:p99 > 0.05
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The p99 of {{ $labels.kind }}s is above 50 ms" }
+
+      - alert: RightlinkManyHops
+        expr: |
+          sum by (job) (rate(rightlink_request_hops_sum[5m])) / sum by (job) (rate(rightlink_request_hops_count[5m])) > 0.5
+            and sum by (job) (rate(rightlink_request_hops_count[5m])) > 100
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Requests are often passed on between machines" }
+
+      - alert: RightlinkClockOff
+        expr: abs(rightlink_time_seconds - timestamp(rightlink_time_seconds)) > 60
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "The clock of {{ $labels.instance }} is more than a minute off" }
