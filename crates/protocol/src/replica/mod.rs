@@ -275,11 +275,11 @@ impl Replica {
         self.core.consensus.handle_logged(env.log.synced());
     }
 
-    /// The operator's word stands in for that of members who cannot give theirs.
     pub fn is_forgetful(&self) -> bool {
         self.proof.is_forgetful()
     }
 
+    /// The operator's word stands in for that of members who cannot give theirs.
     pub fn vouch(&mut self) {
         self.proof.vouch();
     }
