@@ -90,7 +90,7 @@ impl Message {
                 value.len()
             }
             Message::Answer { answer: Answer::Done { outcome: Outcome::Page(page), .. }, .. } => {
-                page.rows.packed().len()
+                page.rows.packed_len()
             }
             Message::Query { ask: Ask::Post(facts), .. }
             | Message::Relay(RelayMessage::Facts { facts, .. }) => {

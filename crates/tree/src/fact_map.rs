@@ -1,20 +1,20 @@
 //! The newest known fact for each key of one level.
 
-use std::collections::BTreeMap;
+use std::hash::{Hash, Hasher};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Fact, Fences, High, Key, Point};
+use crate::{Fact, Fences, High, Key, KeyMap, Point};
 
 /// Facts about one level, merged key by key: for each key, the higher version wins.
 ///
 /// That merge is commutative, associative and idempotent. So facts may be repeated, reordered, or lost and
 /// sent again, and all who have seen the same facts hold the same map. A fact that is partly superseded
 /// stays behind as the pieces that are left of it.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(from = "Vec<Fact>", into = "Vec<Fact>")]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(from = "Vec<Fact>")]
 pub struct FactMap {
-    by_low: BTreeMap<Key, Fact>,
+    by_low: KeyMap<Fact>,
 }
 
 impl FactMap {
@@ -48,24 +48,16 @@ impl FactMap {
         }
     }
 
-    /// Removes and returns what is known from `key` onwards.
-    pub fn split_off(&mut self, key: &[u8]) -> FactMap {
-        let right = Fences::new(key, None);
-        let taken = self.within(&right).collect();
-        self.forget(&right);
-        taken
-    }
-
     pub fn retain(&mut self, mut keep: impl FnMut(&Fact) -> bool) {
-        self.by_low.retain(|_, fact| keep(fact));
+        self.by_low.retain(|fact| keep(fact));
     }
 
     pub fn covering(&self, point: Point<'_>) -> Option<&Fact> {
-        point.floor_in(&self.by_low).map(|(_, fact)| fact).filter(|fact| fact.fences.covers(point))
+        self.by_low.floor(point).map(|(_, fact)| fact).filter(|fact| fact.fences.covers(point))
     }
 
     pub fn overlapping<'a>(&'a self, fences: &Fences) -> impl DoubleEndedIterator<Item = &'a Fact> + use<'a> {
-        fences.overlapping(&self.by_low, |fact| &fact.fences.high).map(|(_, fact)| fact)
+        self.by_low.overlapping(fences, |fact| &fact.fences.high).map(|(_, fact)| fact)
     }
 
     /// The facts that overlap `fences`, clipped to them.
@@ -134,6 +126,19 @@ impl Digest {
     }
 }
 
+impl Hash for FactMap {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.len().hash(state);
+        self.iter().for_each(|fact| fact.hash(state));
+    }
+}
+
+impl Serialize for FactMap {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.iter().collect::<Vec<_>>().serialize(serializer)
+    }
+}
+
 impl FromIterator<Fact> for FactMap {
     fn from_iter<I: IntoIterator<Item = Fact>>(facts: I) -> FactMap {
         let mut map = FactMap::default();
@@ -147,11 +152,5 @@ impl FromIterator<Fact> for FactMap {
 impl From<Vec<Fact>> for FactMap {
     fn from(facts: Vec<Fact>) -> FactMap {
         facts.into_iter().collect()
-    }
-}
-
-impl From<FactMap> for Vec<Fact> {
-    fn from(map: FactMap) -> Vec<Fact> {
-        map.by_low.into_values().collect()
     }
 }

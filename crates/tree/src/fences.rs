@@ -1,8 +1,6 @@
 //! Ranges of keys, and the points that searches aim at.
 
-use std::collections::BTreeMap;
 use std::fmt;
-use std::ops::Bound;
 
 use serde::{Deserialize, Serialize};
 
@@ -48,10 +46,6 @@ impl High {
             Point::End => true,
         }
     }
-
-    fn as_bound(&self) -> Bound<&Bytewise> {
-        self.key().map_or(Bound::Unbounded, |high| Bound::Excluded(Bytewise::of(high)))
-    }
 }
 
 /// The place in the key space that a search is looking for.
@@ -70,21 +64,13 @@ impl<'a> Point<'a> {
         bound.map_or(Point::End, Point::Below)
     }
 
-    /// In a map of ranges by low key, the last range that begins at or before this point.
-    pub fn floor_in<V>(self, ranges: &BTreeMap<Key, V>) -> Option<(&Key, &V)> {
-        ranges.range::<Bytewise, _>((Bound::Unbounded, self.upper_bound())).next_back()
-    }
-
-    /// Like [`Point::floor_in`], for a caller that changes what it finds.
-    pub fn floor_in_mut<V>(self, ranges: &mut BTreeMap<Key, V>) -> Option<(&Key, &mut V)> {
-        ranges.range_mut::<Bytewise, _>((Bound::Unbounded, self.upper_bound())).next_back()
-    }
-
-    fn upper_bound(self) -> Bound<&'a Bytewise> {
+    /// Whether a range that begins at `low` begins at or before this point.
+    #[inline]
+    pub fn has_reached(self, low: &[u8]) -> bool {
         match self {
-            Point::At(key) => Bound::Included(Bytewise::of(key)),
-            Point::Below(key) => Bound::Excluded(Bytewise::of(key)),
-            Point::End => Bound::Unbounded,
+            Point::At(key) => Bytewise::of(low) <= Bytewise::of(key),
+            Point::Below(key) => Bytewise::of(low) < Bytewise::of(key),
+            Point::End => true,
         }
     }
 }
@@ -115,12 +101,12 @@ impl Fences {
     }
 
     pub fn covers(&self, point: Point<'_>) -> bool {
-        let begun = match point {
-            Point::At(key) => Bytewise::of(&self.low) <= Bytewise::of(key),
-            Point::Below(key) => &self.low[..] < key,
-            Point::End => true,
-        };
-        begun && !self.is_beyond(point)
+        point.has_reached(&self.low) && !self.is_beyond(point)
+    }
+
+    /// The last point inside.
+    pub fn top(&self) -> Point<'_> {
+        Point::below(self.high.key().map(|high| &high[..]))
     }
 
     /// Whether `point` lies to the right of these fences, so that a search for it must move right.
@@ -148,21 +134,6 @@ impl Fences {
         let left = self.intersect(&Fences { low: Key::first(), high: High::Key(hole.low.clone()) });
         let right = hole.high.key().and_then(|low| self.intersect(&Fences::new(low, None)));
         left.into_iter().chain(right)
-    }
-
-    /// In a map of disjoint ranges by low key, those that overlap these fences, from left to right.
-    pub fn overlapping<'a, V>(
-        &self,
-        ranges: &'a BTreeMap<Key, V>,
-        high_of: impl Fn(&V) -> &High,
-    ) -> std::collections::btree_map::Range<'a, Key, V> {
-        if self.is_empty() {
-            return Default::default();
-        }
-        let straddling =
-            Point::At(&self.low).floor_in(ranges).filter(|(_, v)| high_of(v).is_above(&self.low));
-        let first = straddling.map_or(&self.low, |(low, _)| low);
-        ranges.range::<Bytewise, _>((Bound::Included(Bytewise::of(first)), self.high.as_bound()))
     }
 }
 

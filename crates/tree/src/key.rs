@@ -21,9 +21,10 @@ impl Key {
 
     /// The least key that sorts after `key`.
     pub fn after(key: &[u8]) -> Key {
-        let mut next = Key::from(key);
-        next.0.push(0);
-        next
+        let mut next = SmallVec::with_capacity(key.len() + 1);
+        next.extend_from_slice(key);
+        next.push(0);
+        Key(next)
     }
 
     /// The shortest key in `(left, right]`.
@@ -102,13 +103,6 @@ impl Bytewise {
     #[inline]
     pub fn of(bytes: &[u8]) -> &Bytewise {
         Bytewise::ref_cast(bytes)
-    }
-}
-
-impl Borrow<Bytewise> for Key {
-    #[inline]
-    fn borrow(&self) -> &Bytewise {
-        Bytewise::of(self)
     }
 }
 

@@ -1,12 +1,10 @@
 //! A set of keys, kept as its maximal ranges.
 
-use std::collections::BTreeMap;
-
-use crate::{Fences, High, Key, Point};
+use crate::{Fences, High, Key, KeyMap, Point};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct RangeSet {
-    by_low: BTreeMap<Key, High>,
+    by_low: KeyMap<High>,
 }
 
 impl RangeSet {
@@ -14,8 +12,8 @@ impl RangeSet {
         self.remove(fences);
         let after = fences.high.key().and_then(|high| self.by_low.remove(high));
         let high = after.unwrap_or_else(|| fences.high.clone());
-        match Point::Below(&fences.low).floor_in_mut(&mut self.by_low) {
-            Some((_, before)) if before.is(&fences.low) => *before = high,
+        match self.by_low.floor_mut(Point::Below(&fences.low)) {
+            Some(before) if before.is(&fences.low) => *before = high,
             _ => drop(self.by_low.insert(fences.low.clone(), high)),
         }
     }
@@ -23,16 +21,16 @@ impl RangeSet {
     pub fn remove(&mut self, fences: &Fences) {
         for range in self.overlapping(fences).collect::<Vec<_>>() {
             self.by_low.remove(&range.low);
-            self.by_low.extend(range.without(fences).map(|part| (part.low, part.high)));
+            range.without(fences).for_each(|part| drop(self.by_low.insert(part.low, part.high)));
         }
     }
 
     pub fn covering(&self, point: Point<'_>) -> Option<Fences> {
-        point.floor_in(&self.by_low).map(to_fences).filter(|range| range.covers(point))
+        self.by_low.floor(point).map(to_fences).filter(|range| range.covers(point))
     }
 
     pub fn covers(&self, point: Point<'_>) -> bool {
-        point.floor_in(&self.by_low).is_some_and(|(_, high)| !high.is_passed_by(point))
+        self.by_low.floor(point).is_some_and(|(_, high)| !high.is_passed_by(point))
     }
 
     pub fn encloses(&self, fences: &Fences) -> bool {
@@ -40,7 +38,7 @@ impl RangeSet {
     }
 
     pub fn overlapping<'a>(&'a self, fences: &Fences) -> impl Iterator<Item = Fences> + use<'a> {
-        fences.overlapping(&self.by_low, |high| high).map(to_fences)
+        self.by_low.overlapping(fences, |high| high).map(to_fences)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Fences> {

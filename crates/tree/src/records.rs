@@ -3,9 +3,10 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use prefetch_index::prefetch_index;
 use serde::{Deserialize, Serialize};
 
-use crate::hints::Hints;
+use crate::hints::{Hint, Prefix};
 use crate::key::Bytewise;
 use crate::{Fences, Record};
 
@@ -17,12 +18,19 @@ use crate::{Fences, Record};
 #[serde(try_from = "Bytes", into = "Bytes")]
 pub struct Records {
     packed: Vec<u8>,
-    sorted: Vec<u32>,
-    hints: Hints,
+    sorted: Vec<Slot>,
+    prefix: Prefix,
     /// Bytes of `packed` that belong to records since replaced or removed.
     garbage: usize,
     /// Whether a deletion was ever among them.
     had_deletion: bool,
+}
+
+/// Side by side, so that the fetch which ends a search also says where the record is.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Slot {
+    pub hint: Hint,
+    pub offset: u32,
 }
 
 impl Records {
@@ -45,7 +53,7 @@ impl Records {
                 return Err("records are out of order");
             }
             had_deletion |= record.value.is_none();
-            sorted.push(offset as u32);
+            sorted.push(Slot { hint: 0, offset: offset as u32 });
             offset += record.packed_len();
         }
         let mut records = Records { packed, sorted, had_deletion, ..Records::default() };
@@ -72,16 +80,13 @@ impl Records {
 
     /// The memory that they occupy.
     pub fn memory(&self) -> usize {
-        size_of::<Records>()
-            + self.packed.capacity()
-            + self.sorted.capacity() * size_of::<u32>()
-            + self.hints.memory()
+        size_of::<Records>() + self.packed.capacity() + self.sorted.capacity() * size_of::<Slot>()
     }
 
     /// The record at `position` in key order.
     #[inline]
     pub fn at(&self, position: usize) -> Record<'_> {
-        self.unpack(self.sorted[position])
+        self.unpack(self.sorted[position].offset)
     }
 
     pub fn get(&self, key: &[u8]) -> Option<Record<'_>> {
@@ -110,9 +115,9 @@ impl Records {
     /// Has the processor fetch these records all at once. A scan that copied them
     /// one by one would wait for memory once for each.
     pub fn warm(&self, positions: Range<usize>) {
-        let bytes = self.sorted[positions].iter().flat_map(|&offset| [offset, offset + 64]);
-        let sum = bytes.filter_map(|offset| self.packed.get(offset as usize)).fold(0, |sum, byte| sum ^ byte);
-        std::hint::black_box(sum);
+        let lines =
+            self.sorted[positions].iter().flat_map(|slot| [0, 64, 128].map(|line| slot.offset + line));
+        lines.for_each(|offset| prefetch_index(&self.packed, offset as usize));
     }
 
     pub fn within<'a>(
@@ -136,7 +141,7 @@ impl Records {
         self.had_deletion |= record.value.is_none();
         match found {
             Ok(position) => {
-                let replaced = std::mem::replace(&mut self.sorted[position], offset);
+                let replaced = std::mem::replace(&mut self.sorted[position].offset, offset);
                 self.discard(replaced);
             }
             Err(position) => self.index(position, offset, record.key),
@@ -147,8 +152,7 @@ impl Records {
     pub fn remove(&mut self, key: &[u8]) {
         if let Ok(position) = self.search(key) {
             let removed = self.sorted.remove(position);
-            self.hints.remove(position);
-            self.discard(removed);
+            self.discard(removed.offset);
         }
     }
 
@@ -163,7 +167,7 @@ impl Records {
 
     /// Adds a record whose key is above all the others, and says whether it was.
     pub fn push(&mut self, record: Record<'_>) -> bool {
-        let ascending = self.sorted.last().is_none_or(|&last| self.unpack(last).key < record.key);
+        let ascending = self.sorted.last().is_none_or(|last| self.unpack(last.offset).key < record.key);
         if ascending {
             let offset = self.packed.len() as u32;
             record.pack_into(&mut self.packed);
@@ -180,13 +184,14 @@ impl Records {
 
     /// Like [`Records::clip`], but the copy can grow to `bytes` without moving.
     pub fn clip_with_room(&self, fences: &Fences, bytes: usize) -> Records {
-        let inside = self.within(fences);
+        let inside = self.positions(&fences.low, fences.high.key().map(|high| &high[..]));
+        self.warm(inside.clone());
         let typical = self.bytes().div_ceil(self.len().max(1)).max(1);
         let bytes = bytes.max(inside.len() * typical);
         let mut clipped = Records::with_capacity(bytes / typical, bytes);
-        for record in inside {
-            clipped.sorted.push(clipped.packed.len() as u32);
-            record.pack_into(&mut clipped.packed);
+        for slot in &self.sorted[inside] {
+            clipped.sorted.push(Slot { hint: 0, offset: clipped.packed.len() as u32 });
+            clipped.packed.extend_from_slice(self.bytes_at(slot.offset));
         }
         clipped.had_deletion = self.had_deletion;
         clipped.choose_hints();
@@ -198,7 +203,7 @@ impl Records {
         let mut positions: Vec<usize> = (0..self.len()).collect();
         let older = self.len().saturating_sub(count.max(1));
         if !positions.is_empty() {
-            positions.select_nth_unstable_by_key(older, |&position| self.sorted[position]);
+            positions.select_nth_unstable_by_key(older, |&position| self.sorted[position].offset);
         }
         positions.split_off(older)
     }
@@ -212,19 +217,42 @@ impl Records {
         &self,
         positions: Range<usize>,
     ) -> impl DoubleEndedIterator<Item = Record<'_>> + ExactSizeIterator {
-        self.sorted[positions].iter().map(|&offset| self.unpack(offset))
+        self.sorted[positions].iter().map(|slot| self.unpack(slot.offset))
+    }
+
+    /// Appends these records to `out`, each in one copy.
+    pub(crate) fn pack_into(&self, positions: Range<usize>, out: &mut Vec<u8>) {
+        self.sorted[positions].iter().for_each(|slot| out.extend_from_slice(self.bytes_at(slot.offset)));
+    }
+
+    pub(crate) fn slots(&self) -> &[Slot] {
+        &self.sorted
+    }
+
+    pub(crate) fn packed(&self) -> &[u8] {
+        &self.packed
+    }
+
+    #[inline]
+    pub(crate) fn hint(&self, key: &[u8]) -> Hint {
+        self.prefix.hint(key)
     }
 
     fn search(&self, key: &[u8]) -> Result<usize, usize> {
-        let candidates = self.hints.candidates(key);
-        let compare = |&offset: &u32| Bytewise::of(self.unpack(offset).key).cmp(Bytewise::of(key));
-        let found = self.sorted[candidates.clone()].binary_search_by(compare);
-        found.map(|at| candidates.start + at).map_err(|at| candidates.start + at)
+        let hint = self.hint(key);
+        let start = self.sorted.partition_point(|slot| slot.hint < hint);
+        let rest = &self.sorted[start..];
+        // Mostly there is one tie or none, but all the keys of a scanner whose clock is stuck may have one hint.
+        let ties = match rest.iter().take(4).position(|slot| slot.hint != hint) {
+            Some(ties) => ties,
+            None => rest.partition_point(|slot| slot.hint == hint),
+        };
+        let compare = |slot: &Slot| Bytewise::of(self.unpack(slot.offset).key).cmp(Bytewise::of(key));
+        rest[..ties].binary_search_by(compare).map(|at| start + at).map_err(|at| start + at)
     }
 
     fn index(&mut self, position: usize, offset: u32, key: &[u8]) {
-        self.sorted.insert(position, offset);
-        self.hints.insert(position, key);
+        self.sorted.insert(position, Slot { hint: self.hint(key), offset });
         // What the keys have in common changes as they come. Looking again at 4, 16, 64… costs little in all.
         if self.len().is_power_of_two() && self.len().ilog2().is_multiple_of(2) {
             self.choose_hints();
@@ -232,12 +260,20 @@ impl Records {
     }
 
     fn choose_hints(&mut self) {
-        self.hints = Hints::new(self.len(), self.sorted.capacity(), |position| self.at(position).key);
+        self.prefix = Prefix::choose(self.len(), |position| self.at(position).key);
+        for position in 0..self.len() {
+            self.sorted[position].hint = self.hint(self.at(position).key);
+        }
     }
 
     #[inline]
     fn unpack(&self, offset: u32) -> Record<'_> {
         Record::unpack(&self.packed[offset as usize..]).expect("packed by this module")
+    }
+
+    #[inline]
+    fn bytes_at(&self, offset: u32) -> &[u8] {
+        &self.packed[offset as usize..][..self.unpack(offset).packed_len()]
     }
 
     fn discard(&mut self, offset: u32) {
@@ -259,7 +295,7 @@ impl Eq for Records {}
 impl From<Records> for Bytes {
     fn from(records: Records) -> Bytes {
         let mut packed = Vec::with_capacity(records.bytes());
-        records.iter().for_each(|record| record.pack_into(&mut packed));
+        records.pack_into(0..records.len(), &mut packed);
         packed.into()
     }
 }

@@ -1,7 +1,12 @@
 //! The packed form of records. Leaves and scan replies share it, so serving a scan is a copy of bytes.
 
+use std::ops::Range;
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use crate::Records;
 
 const HEADER_BYTES: usize = 6;
 const DELETED: u32 = u32::MAX;
@@ -41,21 +46,36 @@ impl<'a> Record<'a> {
     }
 }
 
-/// Packed records that all have values, as a scan returns them.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// Records that all have values, as a scan returns them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(try_from = "Bytes", into = "Bytes")]
 pub struct Rows {
-    packed: Bytes,
+    source: Source,
     len: usize,
 }
 
+#[derive(Clone, Debug)]
+enum Source {
+    Packed(Bytes),
+    /// The rows from this position on. A leaf that changes while it is lent is copied first.
+    Lent(Arc<Records>, usize),
+}
+
 impl Rows {
+    /// Rows that stay in their leaf for now, so that another thread can do the copying.
+    pub fn lent(leaf: Arc<Records>, positions: Range<usize>) -> Rows {
+        Rows { source: Source::Lent(leaf, positions.start), len: positions.len() }
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        let mut rest = &self.packed[..];
-        std::iter::from_fn(move || {
-            let record = Record::unpack(rest)?;
-            rest = &rest[record.packed_len()..];
-            Some((record.key, record.value?))
+        let mut offset = 0;
+        (0..self.len).map(move |row| {
+            let record = match &self.source {
+                Source::Packed(packed) => Record::unpack(&packed[offset..]).expect("rows are checked"),
+                Source::Lent(leaf, first) => leaf.at(first + row),
+            };
+            offset += record.packed_len();
+            (record.key, record.value.expect("a row is no deletion"))
         })
     }
 
@@ -67,10 +87,39 @@ impl Rows {
         self.len == 0
     }
 
-    pub fn packed(&self) -> &Bytes {
-        &self.packed
+    pub fn packed_len(&self) -> usize {
+        match &self.source {
+            Source::Packed(packed) => packed.len(),
+            Source::Lent(..) => self.iter().map(|(key, value)| HEADER_BYTES + key.len() + value.len()).sum(),
+        }
+    }
+
+    pub fn packed(&self) -> Bytes {
+        match &self.source {
+            Source::Packed(packed) => packed.clone(),
+            Source::Lent(leaf, first) => {
+                leaf.warm(*first..first + self.len);
+                let mut packed = Vec::with_capacity(self.packed_len());
+                leaf.pack_into(*first..first + self.len, &mut packed);
+                packed.into()
+            }
+        }
     }
 }
+
+impl Default for Rows {
+    fn default() -> Rows {
+        RowsBuilder::default().finish()
+    }
+}
+
+impl PartialEq for Rows {
+    fn eq(&self, other: &Rows) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl Eq for Rows {}
 
 impl TryFrom<Bytes> for Rows {
     type Error = &'static str;
@@ -82,13 +131,13 @@ impl TryFrom<Bytes> for Rows {
             rest = &rest[record.ok_or("a row is malformed")?.packed_len()..];
             len += 1;
         }
-        Ok(Rows { packed, len })
+        Ok(Rows { source: Source::Packed(packed), len })
     }
 }
 
 impl From<Rows> for Bytes {
     fn from(rows: Rows) -> Bytes {
-        rows.packed
+        rows.packed()
     }
 }
 
@@ -118,6 +167,6 @@ impl RowsBuilder {
     }
 
     pub fn finish(self) -> Rows {
-        Rows { packed: self.packed.into(), len: self.len }
+        Rows { source: Source::Packed(self.packed.into()), len: self.len }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use rightlink_tree::{
-    Fact, FactMap, Fences, GroupId, Key, Level, Link, Point, RangeSet, Record, Records, Version,
+    Fact, FactMap, Fences, GroupId, High, Key, KeyMap, Level, Link, Point, RangeSet, Record, Records, Version,
 };
 
 const KEYS: u8 = 16;
@@ -36,6 +36,12 @@ fn facts_and_a_delivery() -> impl Strategy<Value = (Vec<Fact>, Vec<Fact>)> {
         let delivery: Vec<Fact> = repeats.iter().map(|at| at.get(&facts)).chain(&facts).cloned().collect();
         (Just(facts), Just(delivery).prop_shuffle())
     })
+}
+
+/// Few enough to collide, and many of them alike in their first sixteen bytes or but for trailing zeros.
+fn key() -> impl Strategy<Value = Key> {
+    (0..3usize, vec(0..4u8, 0..5))
+        .prop_map(|(eights, tail)| Key::from(&[vec![1; 8 * eights], tail].concat()[..]))
 }
 
 fn key_by_key(map: &FactMap) -> Vec<Option<Link>> {
@@ -74,10 +80,36 @@ proptest! {
     }
 
     #[test]
+    fn a_key_map_agrees_with_the_standard_one(
+        changes in vec((key(), prop::bool::weighted(0.7)), 0..900),
+        bounds in vec((key(), prop::option::of(key())), 20),
+    ) {
+        // Each key is the range of itself alone.
+        let (mut map, mut model) = (KeyMap::default(), BTreeMap::new());
+        for (key, adds) in changes {
+            let high = High::Key(Key::after(&key));
+            if adds {
+                prop_assert_eq!(map.insert(key.clone(), high.clone()), model.insert(key, high));
+            } else {
+                prop_assert_eq!(map.remove(&key), model.remove(&key));
+            }
+        }
+        prop_assert!(map.len() == model.len() && map.iter().eq(&model));
+        for (low, high) in bounds {
+            prop_assert_eq!(map.floor(Point::At(&low)), model.iter().rfind(|(key, _)| **key <= low));
+            prop_assert_eq!(map.floor(Point::Below(&low)), model.iter().rfind(|(key, _)| **key < low));
+            let fences = Fences::new(&low, high.as_deref());
+            let inside = model.iter().filter(|(key, _)| fences.contains(key));
+            prop_assert!(map.overlapping(&fences, |high| high).rev().eq(inside.rev()));
+        }
+        prop_assert_eq!(map.floor(Point::End), model.last_key_value());
+    }
+
+    #[test]
     fn a_split_loses_no_fact(facts in facts(), cut in 1..KEYS) {
         let whole = FactMap::from(facts);
-        let mut left = whole.clone();
-        let right = left.split_off(&[cut]);
+        let part = |fences: Fences| whole.within(&fences).collect::<FactMap>();
+        let (left, right) = (part(Fences::new(&[], Some(&[cut]))), part(Fences::new(&[cut], None)));
         prop_assert!(left.iter().all(|fact| !fact.fences.high.is_above(&[cut])));
         prop_assert_eq!(key_by_key(&left.iter().chain(right.iter()).cloned().collect()), key_by_key(&whole));
     }

@@ -1,9 +1,8 @@
 //! What replies have taught the client about where keys live. All of it is a hint.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 
-use rightlink_tree::{Fences, GroupId, High, Key, Point};
+use rightlink_tree::{Fences, GroupId, High, Key, KeyMap, Point};
 use smallvec::SmallVec;
 
 use super::connections::Peer;
@@ -18,7 +17,7 @@ pub struct Members {
 /// Ranges name only their group, so the one reply that names a new leader corrects all of them.
 #[derive(Default)]
 pub struct Routes {
-    ranges: BTreeMap<Key, (High, GroupId)>,
+    ranges: KeyMap<(High, GroupId)>,
     groups: BTreeMap<GroupId, Members>,
     /// Eviction sweeps round the key space. A busy range that it hits costs one extra hop to learn again.
     last_evicted: Key,
@@ -26,13 +25,8 @@ pub struct Routes {
 
 impl Routes {
     pub fn find(&self, point: Point<'_>) -> Option<(GroupId, &Members)> {
-        let (_, (high, group)) = point.floor_in(&self.ranges)?;
-        let covers = match point {
-            Point::At(key) => high.is_above(key),
-            Point::Below(key) => high.is_above(key) || high.is(key),
-            Point::End => *high == High::End,
-        };
-        covers.then(|| (*group, &self.groups[group]))
+        let (_, (high, group)) = self.ranges.floor(point)?;
+        (!high.is_passed_by(point)).then(|| (*group, &self.groups[group]))
     }
 
     /// Routes carry no version, so the latest wins. A stale one is corrected by the next reply.
@@ -55,7 +49,7 @@ impl Routes {
     }
 
     fn cut_out(&mut self, hole: &Fences) {
-        let overlapping = hole.overlapping(&self.ranges, |(high, _)| high);
+        let overlapping = self.ranges.overlapping(hole, |(high, _)| high);
         let lows: SmallVec<[Key; 2]> = overlapping.map(|(low, _)| low.clone()).collect();
         for low in lows {
             let (high, group) = self.ranges.remove(&low).expect("it was just seen");
@@ -66,9 +60,10 @@ impl Routes {
     }
 
     fn evict(&mut self) {
-        let ahead = self.ranges.range::<Key, _>((Bound::Excluded(&self.last_evicted), Bound::Unbounded));
-        if let Some((low, _)) = ahead.chain(&self.ranges).next() {
-            self.last_evicted = low.clone();
+        let ahead = self.ranges.overlapping(&Fences::new(&self.last_evicted, None), |(high, _)| high);
+        let next = ahead.chain(self.ranges.iter()).next().map(|(low, _)| low.clone());
+        if let Some(low) = next {
+            self.last_evicted = low;
             self.ranges.remove(&self.last_evicted);
         }
     }

@@ -17,7 +17,7 @@ pub mod write;
 
 use std::collections::BTreeMap;
 
-use rightlink_tree::{Fact, Fences, GroupId, Key, Record};
+use rightlink_tree::{Fact, Fences, GroupId, Key, Record, Visit};
 use rightlink_wire::{Outcome, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
@@ -63,6 +63,12 @@ pub enum Command<'a> {
         gone: GroupId,
         edition: u64,
     },
+}
+
+impl<'a> Command<'a> {
+    pub fn visit(&self) -> Option<(&'a [u8], Visit)> {
+        if let Command::Write { key, .. } = self { Some((key, Visit::Write)) } else { None }
+    }
 }
 
 /// What applying a command came to.

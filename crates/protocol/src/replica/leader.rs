@@ -312,7 +312,7 @@ impl Leader {
         loop {
             self.rounds.begin(core, env);
             let Some(reads) = self.rounds.take_confirmed(core, env.me) else { break };
-            reads.into_iter().for_each(|query| self.read(query, core, env));
+            serve::each_read(reads, core, |query, core| self.read(query, core, env));
         }
     }
 

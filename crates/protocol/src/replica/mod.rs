@@ -19,7 +19,7 @@ mod watch;
 
 use std::borrow::Cow;
 
-use rightlink_tree::{GroupId, Level};
+use rightlink_tree::{GroupId, Level, VISITS};
 use serde::{Deserialize, Serialize};
 
 use self::election::Election;
@@ -37,6 +37,7 @@ use crate::consensus::{Ballot, Consensus, Kind, Payload, Position, RaftMessage};
 use crate::env::Env;
 use crate::load::Burden;
 use crate::message::Message;
+use crate::ops::Command;
 use crate::ops::handoff::HandoffMessage;
 use crate::persist::checkpoint::{Checkpoint, Checkpoints, Row};
 use crate::persist::recovery::RecoveredReplica;
@@ -387,12 +388,18 @@ impl Replica {
                 continue;
             };
             let waiters = self.leader.as_mut().map(|leader| leader.take_waiters(index));
-            let (mut commands, mut waiters) = (&commands[..], waiters.into_iter().flatten());
-            while !commands.is_empty() {
-                let command = codec::decode_next(&mut commands).expect("a leader encoded it");
-                let applied = ops::apply(command, index, &mut self.core.state, &env.limits);
-                if let (Some(leader), Some(waiter)) = (&mut self.leader, waiters.next()) {
-                    leader.handle_applied(waiter, applied, &self.core, env);
+            let (mut encoded, mut waiters) = (&commands[..], waiters.into_iter().flatten());
+            let mut commands = Vec::with_capacity(VISITS);
+            while !encoded.is_empty() {
+                while !encoded.is_empty() && commands.len() < VISITS {
+                    commands.push(codec::decode_next(&mut encoded).expect("a leader encoded it"));
+                }
+                self.core.state.nodes.prefetch(commands.iter().filter_map(Command::visit));
+                for command in commands.drain(..) {
+                    let applied = ops::apply(command, index, &mut self.core.state, &env.limits);
+                    if let (Some(leader), Some(waiter)) = (&mut self.leader, waiters.next()) {
+                        leader.handle_applied(waiter, applied, &self.core, env);
+                    }
                 }
             }
             let moments = self.core.state.nodes.take_moments();

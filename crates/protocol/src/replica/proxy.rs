@@ -78,12 +78,10 @@ impl Proxy {
             }
             let reads = self.begun.pop_front().expect("just seen").reads;
             self.waiting -= reads.len();
-            for query in reads {
-                if is_ready && leader.is_some() {
-                    read(query, core, env)
-                } else {
-                    env.answer(query, Answer::NotHere)
-                }
+            if is_ready && leader.is_some() {
+                serve::each_read(reads, core, |query, core| read(query, core, env));
+            } else {
+                reads.into_iter().for_each(|query| env.answer(query, Answer::NotHere));
             }
         }
         if !self.next.is_empty() && self.begun.len() < ROUNDS_IN_FLIGHT {

@@ -1,8 +1,9 @@
 //! How a leader answers: from its nodes if the key is here, and with the best lead that it has if not.
 
-use rightlink_tree::{Fact, Fences, Level, Point, Version};
+use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit};
 use rightlink_wire::{Op, Outcome, Write};
 
+use super::Core;
 use crate::env::Env;
 use crate::ops::Command;
 use crate::ops::read::{Miss, Reader};
@@ -24,6 +25,24 @@ pub fn command(query: &Query) -> Command<'_> {
         Ask::Relink(fact) => Command::Relink(fact.clone()),
         Ask::Roster(change) => Command::Roster(change.clone()),
         Ask::Op(_) | Ask::Adopt(_) | Ask::Descend(..) | Ask::Move(_) => unreachable!("it needs no log entry"),
+    }
+}
+
+/// Calls `read` on each of the reads, a few dozen at a time, with their leaves fetched side by side.
+pub fn each_read(reads: Vec<Query>, core: &mut Core, mut read: impl FnMut(Query, &mut Core)) {
+    let mut reads = reads.into_iter();
+    while reads.len() > 0 {
+        core.state.nodes.prefetch(reads.as_slice().iter().take(VISITS).filter_map(visit));
+        reads.by_ref().take(VISITS).for_each(|query| read(query, core));
+    }
+}
+
+fn visit(query: &Query) -> Option<(&[u8], Visit)> {
+    match &query.ask {
+        Ask::Op(Op::Get { key }) => Some((key, Visit::Read(1))),
+        Ask::Op(Op::Scan(scan)) if scan.reverse => Some((scan.to.as_ref()?, Visit::Read(1))),
+        Ask::Op(Op::Scan(scan)) => Some((&scan.from, Visit::Read(scan.max_rows.max(1) as usize))),
+        _ => None,
     }
 }
 

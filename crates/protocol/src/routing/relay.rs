@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::{Fact, Fences, GroupId, High, Key, Level, Point};
+use rightlink_tree::{Fact, Fences, GroupId, High, KeyMap, Level, Point};
 use serde::{Deserialize, Serialize};
 
 use super::Copies;
@@ -38,7 +38,7 @@ pub enum RelayMessage {
 pub struct Relays {
     wide_news: Vec<Fact>,
     /// By the low key of a level-1 node whose group this machine leads.
-    audiences: BTreeMap<Key, Audience>,
+    audiences: KeyMap<Audience>,
     relay_at: Time,
     renew_at: Time,
 }
@@ -62,7 +62,7 @@ impl Relays {
     pub fn announce(&mut self, fact: Fact, copies: &mut Copies) {
         if copies.is_wide(fact.level) {
             self.learn(&fact, copies);
-        } else if let Some((_, audience)) = Point::At(&fact.fences.low).floor_in_mut(&mut self.audiences)
+        } else if let Some(audience) = self.audiences.floor_mut(Point::At(&fact.fences.low))
             && audience.high.is_above(&fact.fences.low)
         {
             audience.news.push(fact);
@@ -112,11 +112,11 @@ impl Relays {
         let is_served = |node: &&Node| !node.leaving;
         for node in nodes.overlapping(Level::LEAF.above(), fences).filter(is_served) {
             let Fences { low, high } = node.fences().clone();
-            let audience = self.audiences.entry(low).or_insert(Audience {
-                high: High::End,
-                leases: BTreeMap::new(),
-                news: Vec::new(),
-            });
+            if self.audiences.get(&low).is_none() {
+                let nobody = Audience { high: High::End, leases: BTreeMap::new(), news: Vec::new() };
+                self.audiences.insert(low.clone(), nobody);
+            }
+            let audience = self.audiences.get_mut(&low).expect("just ensured");
             audience.high = high;
             audience.leases.insert(from, env.now + LEASE);
             env.counters.copies_compared += 1;
@@ -157,7 +157,7 @@ impl Relays {
         for &neighbour in neighbours {
             spread(&wide_news, &[neighbour], env);
         }
-        self.audiences.retain(|_, audience| {
+        self.audiences.retain(|audience| {
             audience.leases.retain(|_, until| env.now < *until);
             let subscribers: Vec<MachineId> = audience.leases.keys().copied().collect();
             spread(&std::mem::take(&mut audience.news), &subscribers, env);

@@ -1,9 +1,13 @@
 //! The nodes that one group is home to, and the indexes that say which of them need attention.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, RangeSet, Records};
+use rightlink_tree::{
+    Fact, Fences, GroupId, Key, KeyMap, LeafLimits, Level, Point, RangeSet, Records, VISITS, Visit, prefetch,
+    prefetch_visits,
+};
+use smallvec::SmallVec;
 
 use super::{Body, Leaf, Node, Size};
 use crate::persist::{Cache, Pages, Unread};
@@ -18,10 +22,11 @@ pub type NodeKey = (Level, Key);
 
 pub struct Nodes {
     group: GroupId,
-    levels: Vec<BTreeMap<Key, Slot>>,
+    levels: Vec<KeyMap<Box<Slot>>>,
     /// For each level, the keys that this group serves: maximal runs of nodes that are not leaving.
     extents: Vec<RangeSet>,
     index: Indexes,
+    edited_at: Index,
     /// Facts that copies should hear of: about interior nodes, and posted to them.
     news: Vec<Fact>,
     moments: Moments,
@@ -48,6 +53,11 @@ struct Indexes {
 #[derive(Clone, Copy, Default)]
 struct Entry {
     size: Size,
+    needs: Needs,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Needs {
     overfull: bool,
     sparse: bool,
     has_duties: bool,
@@ -69,6 +79,7 @@ impl Nodes {
             levels: Vec::new(),
             extents: Vec::new(),
             index,
+            edited_at: Index::default(),
             news: Vec::new(),
             moments: Moments::new(),
         }
@@ -90,7 +101,7 @@ impl Nodes {
 
     /// The last node that begins at or before `point`.
     pub fn nearest_left(&self, level: Level, point: Point<'_>) -> Option<&Node> {
-        point.floor_in(self.levels.get(level.index())?).map(|(_, slot)| &slot.node)
+        self.levels.get(level.index())?.floor(point).map(|(_, slot)| &slot.node)
     }
 
     pub fn get(&self, (level, low): &NodeKey) -> Option<&Node> {
@@ -103,12 +114,12 @@ impl Nodes {
         fences: &Fences,
     ) -> impl DoubleEndedIterator<Item = &'a Node> + use<'a> {
         let slots =
-            self.levels.get(level.index()).map(|nodes| fences.overlapping(nodes, |s| &s.node.fences().high));
-        slots.unwrap_or_default().map(|(_, slot)| &slot.node)
+            self.levels.get(level.index()).map(|nodes| nodes.overlapping(fences, |s| &s.node.fences().high));
+        slots.into_iter().flatten().map(|(_, slot)| &slot.node)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Node> {
-        self.levels.iter().flat_map(BTreeMap::values).map(|slot| &slot.node)
+        self.levels.iter().flat_map(KeyMap::values).map(|slot| &slot.node)
     }
 
     /// The run of neighbouring nodes around `point` that this group serves.
@@ -149,7 +160,7 @@ impl Nodes {
     pub fn insert(&mut self, node: Node) {
         let (level, low) = node.key();
         while self.levels.len() <= level.index() {
-            self.levels.push(BTreeMap::new());
+            self.levels.push(KeyMap::default());
             self.extents.push(RangeSet::default());
         }
         assert!(
@@ -166,11 +177,11 @@ impl Nodes {
         }
         self.index.update(&node, Entry::default(), self.index.entry(&node));
         self.index.unsaved.insert(node.key());
-        self.levels[level.index()].insert(low, Slot { node, unsaved: true });
+        self.levels[level.index()].insert(low, Box::new(Slot { node, unsaved: true }));
     }
 
     pub fn remove(&mut self, key: &NodeKey) -> Node {
-        let Slot { node, .. } = self.levels[key.0.index()].remove(&key.1).expect("the node is here");
+        let Slot { node, .. } = *self.levels[key.0.index()].remove(&key.1).expect("the node is here");
         self.extents[key.0.index()].remove(node.fences());
         self.index.update(&node, self.index.entry(&node), Entry::default());
         self.index.unsaved.insert(key.clone());
@@ -198,7 +209,7 @@ impl Nodes {
         change: impl FnOnce(&mut Node) -> R,
     ) -> Option<R> {
         let slot = covering_slot(&mut self.levels, level, point).filter(|slot| !slot.node.leaving)?;
-        slot.node.changed_at = at;
+        (slot.node.changed_at, self.edited_at) = (at, at);
         self.index.mark_unsaved(slot);
         Some(self.index.track(&mut slot.node, change))
     }
@@ -219,12 +230,38 @@ impl Nodes {
         cache: &mut Cache,
     ) -> Option<(&Node, Result<&Arc<Records>, Unread>)> {
         let node = &mut covering_slot(&mut self.levels, Level::LEAF, point)?.node;
-        let fetched = self.index.track(node, |node| leaf_of(node).fetch(pages).map(drop));
+        let mut fetch = |node: &mut Node| leaf_of(node).fetch(pages).map(drop);
+        // Only reading a leaf from disk can correct its size.
+        let is_in_memory = leaf_of(node).image().is_some();
+        let fetched = if is_in_memory { fetch(node) } else { self.index.track(node, fetch) };
         if let Some(memory) = leaf_of(node).offer_to_cache() {
             cache.admit(self.group, node.fences().low.clone(), memory);
         }
         let image = node.leaf().and_then(Leaf::image);
         Some((node, fetched.map(|()| image.expect("just fetched"))))
+    }
+
+    /// Readies the processor's cache for up to [`VISITS`] visits. Each loop only begins fetches for the next.
+    pub fn prefetch<'a>(&self, visits: impl Iterator<Item = (&'a [u8], Visit)>) {
+        let Some(leaves) = self.levels.first() else { return };
+        let found =
+            visits.filter_map(|(key, visit)| Some((&leaves.floor(Point::At(key))?.1.node, key, visit)));
+        let nodes: SmallVec<[_; VISITS]> = found
+            .inspect(|(node, ..)| {
+                prefetch(&node.header);
+                prefetch(&node.body);
+                prefetch(&node.leaving);
+            })
+            .collect();
+        let images =
+            nodes.iter().filter_map(|&(node, key, visit)| Some((&**node.leaf()?.image()?, key, visit)));
+        let images: SmallVec<[_; VISITS]> = images.inspect(|(image, ..)| prefetch(*image)).collect();
+        prefetch_visits(&images);
+    }
+
+    /// The latest log entry that changed a node in place.
+    pub fn edited_at(&self) -> Index {
+        self.edited_at
     }
 
     /// See [`Leaf::evict`].
@@ -268,12 +305,12 @@ impl Nodes {
 }
 
 fn covering_slot<'a>(
-    levels: &'a mut [BTreeMap<Key, Slot>],
+    levels: &'a mut [KeyMap<Box<Slot>>],
     level: Level,
     point: Point<'_>,
 ) -> Option<&'a mut Slot> {
-    let (_, slot) = point.floor_in_mut(levels.get_mut(level.index())?)?;
-    Some(slot).filter(|slot| !slot.node.fences().is_beyond(point))
+    let slot = levels.get_mut(level.index())?.floor_mut(point)?;
+    Some(&mut **slot).filter(|slot| !slot.node.fences().is_beyond(point))
 }
 
 fn leaf_of(node: &mut Node) -> &mut Leaf {
@@ -284,6 +321,7 @@ fn leaf_of(node: &mut Node) -> &mut Leaf {
 }
 
 impl Indexes {
+    #[inline(always)]
     fn entry(&self, node: &Node) -> Entry {
         if node.leaving {
             return Entry::default();
@@ -297,7 +335,7 @@ impl Indexes {
             Body::Leaf(_) => size.records == 0,
             Body::Interior(_) => node.distinct_children() <= (self.fanout / SPARSE_DIVISOR).max(1),
         } && !node.fences().low.is_empty();
-        Entry { size, overfull, sparse, has_duties: node.duties.any() }
+        Entry { size, needs: Needs { overfull, sparse, has_duties: node.duties.any() } }
     }
 
     fn track<R>(&mut self, node: &mut Node, change: impl FnOnce(&mut Node) -> R) -> R {
@@ -307,9 +345,16 @@ impl Indexes {
         result
     }
 
+    #[inline(always)]
     fn update(&mut self, node: &Node, before: Entry, after: Entry) {
         self.total.records = self.total.records + after.size.records - before.size.records;
         self.total.bytes = self.total.bytes + after.size.bytes - before.size.bytes;
+        if before.needs != after.needs {
+            self.reindex(node, before.needs, after.needs);
+        }
+    }
+
+    fn reindex(&mut self, node: &Node, before: Needs, after: Needs) {
         let sets = [
             (&mut self.overfull, before.overfull, after.overfull),
             (&mut self.sparse, before.sparse, after.sparse),

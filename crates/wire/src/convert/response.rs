@@ -43,7 +43,7 @@ fn outcome_to_proto(outcome: &Outcome) -> ProtoOutcome {
         Outcome::Cleared { cursor } => ProtoOutcome::Cleared(proto::Cleared { cursor: cursor.clone() }),
         Outcome::Value(value) => ProtoOutcome::Value(proto::Value { value: value.clone() }),
         Outcome::Page(Page { rows, cursor }) => {
-            ProtoOutcome::Page(proto::Page { rows: rows.packed().clone(), cursor: cursor.clone() })
+            ProtoOutcome::Page(proto::Page { rows: rows.packed(), cursor: cursor.clone() })
         }
         Outcome::Located { path } => {
             ProtoOutcome::Located(proto::Located { path: path.iter().map(fact_to_proto).collect() })

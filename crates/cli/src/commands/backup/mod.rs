@@ -150,7 +150,7 @@ impl Copier<'_> {
         loop {
             let page = self.crew.insist(async || client.scan_page(scan.clone()).await).await?;
             self.progress.advance(0, page.rows.len() as u64);
-            bytes += page.rows.packed().len();
+            bytes += page.rows.packed_len();
             part.pages.extend(Some(page.rows).filter(|rows| !rows.is_empty()));
             match page.cursor {
                 Some(cursor) if bytes < PART_BYTES => scan.resume(cursor),

@@ -104,7 +104,7 @@ impl Heat {
         let remembered = window * self.samples.first().map_or(1, |oldest| oldest.age.max(1));
         let edges = self.edges();
         let mut places = self.places(&edges);
-        places.retain(|(fences, _)| nodes.serves(Level::LEAF, top_of(fences)));
+        places.retain(|(fences, _)| nodes.serves(Level::LEAF, fences.top()));
         let sampled: f32 = places.iter().flat_map(|(_, hits)| hits).map(|hit| hit.weight).sum();
         // Just after an edge has arrived, the group's rate allows for it and the samples do not.
         let rate_a_request = (load.rate / sampled).min(OVERESTIMATE / remembered.as_secs_f32());
@@ -181,9 +181,4 @@ impl HeatMap {
         let inside = self.diffuse[first..].iter().take_while(|(place, _)| fences.contains(&place.low));
         inside.map(|(_, rate)| rate).sum()
     }
-}
-
-/// The last point inside `fences`.
-pub fn top_of(fences: &Fences) -> Point<'_> {
-    Point::below(fences.high.key().map(|key| &key[..]))
 }

@@ -12,7 +12,7 @@ mod runs;
 
 use rightlink_tree::{GroupId, Level, Point};
 
-use self::heat::{Heat, top_of};
+use self::heat::Heat;
 use self::interior::Follower;
 use self::plan::Planner;
 use super::Core;
@@ -134,7 +134,7 @@ impl Balancer {
     /// What was offered was counted as gone.
     fn take_back_refused(&mut self, nodes: &Nodes, env: &mut Env) {
         for (run, _, bid) in self.offered.drain(..).chain(self.preparing.drain(..)) {
-            if nodes.serves(run.level, top_of(&run.fences)) {
+            if nodes.serves(run.level, run.fences.top()) {
                 env.loads.shift(nodes.group(), bid.rate, 0.0);
             }
         }

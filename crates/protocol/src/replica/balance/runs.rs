@@ -5,7 +5,7 @@
 
 use rightlink_tree::{Fences, GroupId, Level, Point};
 
-use super::heat::{HeatMap, Spot, top_of};
+use super::heat::{HeatMap, Spot};
 use crate::state::{GroupState, Node, Nodes};
 
 /// Bounds the facts that one move has to post, when leaves are tiny.
@@ -26,7 +26,7 @@ pub struct Candidate {
 
 /// The keys that would take a spot's requests with them: what lies ahead if it advances, or else all of it.
 pub fn of_spot(spot: &Spot, max_bytes: usize, nodes: &Nodes) -> Option<Fences> {
-    let here = nodes.extent(Level::LEAF, top_of(&spot.fences))?.intersect(&spot.fences)?;
+    let here = nodes.extent(Level::LEAF, spot.fences.top())?.intersect(&spot.fences)?;
     match &spot.ahead {
         // If the cut is not here, the edge is about to leave by itself.
         Some(cut) => here.contains(cut).then(|| Fences { low: cut.clone(), high: here.high }),
@@ -78,7 +78,7 @@ impl Cutter<'_> {
         })?;
         let (is_first, is_last) = (fences.low == extent.low, fences.high == extent.high);
         let left = self.state.ledger.handoffs.forwarding(Level::LEAF, Point::Below(&fences.low));
-        let right = self.state.nodes.serving(Level::LEAF, top_of(&fences))?.header.right;
+        let right = self.state.nodes.serving(Level::LEAF, fences.top())?.header.right;
         let neighbour = right
             .filter(|_| is_last)
             .map(|link| link.group)

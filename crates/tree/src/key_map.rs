@@ -1,0 +1,206 @@
+//! A map from keys, in key order, that is quick to ask for the last key at or before a point.
+//!
+//! Every request asks that several times. The standard B-tree compares whole keys one after the other, and
+//! guesses a branch wrongly at each of its levels. Here there are two levels, and each is bisected on numbers
+//! that lie together, with no branch at all.
+
+use crate::{Fences, High, Key, Point};
+
+const CHUNK: usize = 64;
+
+/// A key's first 16 bytes. A greater key never has a lesser head, and few fences are longer than that.
+type Head = u128;
+
+#[derive(Clone, Debug)]
+pub struct KeyMap<V> {
+    /// The head of each chunk's first key.
+    heads: Vec<Head>,
+    chunks: Vec<Chunk<V>>,
+    len: usize,
+}
+
+/// Never empty.
+#[derive(Clone, Debug)]
+struct Chunk<V> {
+    heads: Vec<Head>,
+    entries: Vec<(Key, V)>,
+}
+
+/// A chunk, and a position in it.
+type Place = (usize, usize);
+
+impl<V> KeyMap<V> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    pub fn get(&self, key: &[u8]) -> Option<&V> {
+        self.find(key).map(|(chunk, at)| &self.chunks[chunk].entries[at].1)
+    }
+
+    pub fn get_mut(&mut self, key: &[u8]) -> Option<&mut V> {
+        self.find(key).map(|(chunk, at)| &mut self.chunks[chunk].entries[at].1)
+    }
+
+    /// The last entry whose key is at or before `point`.
+    #[inline]
+    pub fn floor(&self, point: Point<'_>) -> Option<(&Key, &V)> {
+        self.place_of_floor(point).map(|(chunk, at)| parts(&self.chunks[chunk].entries[at]))
+    }
+
+    #[inline]
+    pub fn floor_mut(&mut self, point: Point<'_>) -> Option<&mut V> {
+        self.place_of_floor(point).map(|(chunk, at)| &mut self.chunks[chunk].entries[at].1)
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&Key, &V)> {
+        self.chunks.iter().flat_map(|chunk| &chunk.entries).map(parts)
+    }
+
+    pub fn values(&self) -> impl DoubleEndedIterator<Item = &V> {
+        self.iter().map(|(_, value)| value)
+    }
+
+    /// In a map of disjoint ranges by low key, those that overlap `fences`, from left to right.
+    pub fn overlapping<'a>(
+        &'a self,
+        fences: &Fences,
+        high_of: fn(&V) -> &High,
+    ) -> impl DoubleEndedIterator<Item = (&'a Key, &'a V)> + use<'a, V> {
+        let start = self.place_of_floor(Point::At(&fences.low)).map_or((0, 0), |(chunk, at)| {
+            let straddles = high_of(&self.chunks[chunk].entries[at].1).is_above(&fences.low);
+            (chunk, at + usize::from(!straddles))
+        });
+        let last = self.place_of_floor(fences.top()).filter(|&last| start <= last && !fences.is_empty());
+        last.into_iter().flat_map(move |last| self.between(start, last)).map(parts)
+    }
+
+    pub fn insert(&mut self, key: Key, value: V) -> Option<V> {
+        if let Some(known) = self.get_mut(&key) {
+            return Some(std::mem::replace(known, value));
+        }
+        let (index, at) = self.place_of_floor(Point::At(&key)).map_or((0, 0), |(chunk, at)| (chunk, at + 1));
+        if self.chunks.is_empty() {
+            self.heads = vec![0];
+            self.chunks = vec![Chunk { heads: Vec::new(), entries: Vec::new() }];
+        }
+        let chunk = &mut self.chunks[index];
+        chunk.heads.insert(at, head_of(&key));
+        chunk.entries.insert(at, (key, value));
+        self.heads[index] = chunk.heads[0];
+        self.len += 1;
+        if chunk.heads.len() == CHUNK {
+            let right = Chunk {
+                heads: chunk.heads.split_off(CHUNK / 2),
+                entries: chunk.entries.split_off(CHUNK / 2),
+            };
+            chunk.shrink();
+            self.heads.insert(index + 1, right.heads[0]);
+            self.chunks.insert(index + 1, right);
+        }
+        None
+    }
+
+    pub fn remove(&mut self, key: &[u8]) -> Option<V> {
+        let (index, at) = self.find(key)?;
+        let chunk = &mut self.chunks[index];
+        chunk.heads.remove(at);
+        let (_, value) = chunk.entries.remove(at);
+        self.len -= 1;
+        if chunk.heads.len() < chunk.heads.capacity() / 4 {
+            chunk.shrink();
+        }
+        if let Some(&first) = chunk.heads.first() {
+            self.heads[index] = first;
+        } else {
+            self.heads.remove(index);
+            self.chunks.remove(index);
+        }
+        Some(value)
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(&mut V) -> bool) {
+        let entries = self.chunks.iter_mut().flat_map(|chunk| &mut chunk.entries);
+        let unwanted: Vec<Key> =
+            entries.filter_map(|(key, value)| (!keep(value)).then(|| key.clone())).collect();
+        unwanted.iter().for_each(|key| drop(self.remove(key)));
+    }
+
+    fn find(&self, key: &[u8]) -> Option<Place> {
+        self.place_of_floor(Point::At(key))
+            .filter(|&(chunk, at)| self.chunks[chunk].entries[at].0[..] == *key)
+    }
+
+    #[inline]
+    fn place_of_floor(&self, point: Point<'_>) -> Option<Place> {
+        let head = match point {
+            Point::At(key) | Point::Below(key) => head_of(key),
+            Point::End => Head::MAX,
+        };
+        let index = last_reached(&self.heads, head, |at| point.has_reached(&self.chunks[at].entries[0].0))?;
+        let chunk = &self.chunks[index];
+        Some((index, last_reached(&chunk.heads, head, |at| point.has_reached(&chunk.entries[at].0))?))
+    }
+
+    /// Both ends are included.
+    fn between(&self, first: Place, last: Place) -> impl DoubleEndedIterator<Item = &(Key, V)> {
+        (first.0..=last.0).flat_map(move |index| {
+            let entries = &self.chunks[index].entries;
+            let end = if index == last.0 { last.1 + 1 } else { entries.len() };
+            &entries[if index == first.0 { first.1 } else { 0 }..end]
+        })
+    }
+}
+
+/// The position of the last key that a point has reached. Only keys with the point's own head are looked at.
+#[inline]
+fn last_reached(heads: &[Head], head: Head, has_reached: impl Fn(usize) -> bool) -> Option<usize> {
+    let last = heads.partition_point(|&other| other <= head).checked_sub(1)?;
+    if heads[last] < head {
+        return Some(last);
+    }
+    let (mut reached, mut beyond) = (heads.partition_point(|&other| other < head), last + 1);
+    while reached < beyond {
+        let middle = reached.midpoint(beyond);
+        if has_reached(middle) { reached = middle + 1 } else { beyond = middle }
+    }
+    reached.checked_sub(1)
+}
+
+#[inline]
+fn head_of(key: &[u8]) -> Head {
+    Head::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; size_of::<Head>()];
+        padded[..key.len()].copy_from_slice(key);
+        padded
+    }))
+}
+
+fn parts<V>((key, value): &(Key, V)) -> (&Key, &V) {
+    (key, value)
+}
+
+impl<V> Chunk<V> {
+    fn shrink(&mut self) {
+        self.heads.shrink_to_fit();
+        self.entries.shrink_to_fit();
+    }
+}
+
+impl<V> Default for KeyMap<V> {
+    fn default() -> KeyMap<V> {
+        KeyMap { heads: Vec::new(), chunks: Vec::new(), len: 0 }
+    }
+}
+
+impl<V: PartialEq> PartialEq for KeyMap<V> {
+    fn eq(&self, other: &KeyMap<V>) -> bool {
+        self.iter().eq(other.iter())
+    }
+}
+
+impl<V: Eq> Eq for KeyMap<V> {}

@@ -1,0 +1,87 @@
+//! Waiting for memory once for a batch, rather than several times for each request.
+//!
+//! A visit to a leaf is a chain of fetches. Each needs the one before, and alone it takes as long as a dozen that
+//! are made together. Requests come in batches, so here they take each step side by side. The real work comes
+//! afterwards, and finds everything in the processor's cache. Nothing here affects an answer.
+
+use std::hint::select_unpredictable;
+
+use prefetch_index::prefetch_index;
+use smallvec::SmallVec;
+
+use crate::Records;
+use crate::hints::Hint;
+
+/// With more visits than this, the first ones' memory would be pushed out before it was used.
+pub const VISITS: usize = 32;
+
+/// A record's length is not known before it has arrived. These lines cover a small one, however it is aligned.
+const RECORD_LINES: [usize; 3] = [0, 64, 128];
+
+/// What a request is about to do in a leaf.
+#[derive(Clone, Copy)]
+pub enum Visit {
+    /// Reads so many rows from its key on.
+    Read(usize),
+    Write,
+}
+
+/// A binary search that is under way.
+struct Bisection<'a> {
+    leaf: &'a Records,
+    visit: Visit,
+    hint: Hint,
+    first: usize,
+    len: usize,
+}
+
+/// Asks for both ends of `value`.
+#[inline]
+pub fn prefetch<T>(value: &T) {
+    prefetch_index(std::slice::from_ref(value), 0);
+    prefetch_index(std::slice::from_ref(value), 1);
+}
+
+/// Asks for what these visits will touch, each at its key.
+pub fn prefetch_visits(visits: &[(&Records, &[u8], Visit)]) {
+    let mut searches: SmallVec<[_; VISITS]> = visits
+        .iter()
+        .filter(|(leaf, ..)| !leaf.is_empty())
+        .map(|&(leaf, key, visit)| Bisection { leaf, visit, hint: leaf.hint(key), first: 0, len: leaf.len() })
+        .collect();
+    let longest = searches.iter().map(|search| search.len).max().unwrap_or(0);
+    for _ in 0..longest.next_power_of_two().ilog2() {
+        searches.iter_mut().for_each(Bisection::step);
+    }
+    searches.iter().for_each(Bisection::finish);
+}
+
+impl Bisection<'_> {
+    /// The same steps as those of the search to come, so the same lines.
+    #[inline]
+    fn step(&mut self) {
+        let (middle, slots) = (self.first + self.len / 2, self.leaf.slots());
+        self.first = select_unpredictable(slots[middle].hint < self.hint, middle, self.first);
+        self.len -= self.len / 2;
+        prefetch_index(slots, self.first + self.len / 2);
+    }
+
+    #[inline]
+    fn finish(&self) {
+        let (slots, packed) = (self.leaf.slots(), self.leaf.packed());
+        let record =
+            |offset: usize| RECORD_LINES.iter().for_each(|line| prefetch_index(packed, offset + line));
+        let found = self.first + usize::from(slots[self.first].hint < self.hint);
+        match self.visit {
+            Visit::Read(rows) => {
+                slots.get(found).inspect(|slot| record(slot.offset as usize));
+                let last = slots.get(found + rows - 1).filter(|_| rows > 1);
+                last.inspect(|slot| prefetch_index(packed, slot.offset as usize));
+            }
+            Visit::Write => {
+                record(packed.len());
+                prefetch_index(slots, slots.len());
+            }
+        }
+    }
+}
