@@ -8,7 +8,7 @@ use crate::roster::Settings;
 
 /// A move must leave the receiver under less strain than the giver is under now, by this part of it.
 /// So each lowers the greater of two strains by a clear step, and none invites the move back.
-const GAIN: f32 = 0.15;
+const GAIN: f32 = 0.1;
 /// Rates are counts, and may be off by this many times their square root.
 const NOISE: f32 = 3.0;
 /// One machine's groups are kept within about this factor of each other, so that if it fails, its load does
