@@ -293,6 +293,7 @@ impl Leader {
             }
             self.serve_reads(core, env);
             self.splitter.poll(&mut core.state.nodes, &mut self.proposals, env);
+            self.balancer.poll(&core.state.nodes, &mut self.courier, env);
             self.courier.poll(&core.state, env);
             self.executor.poll(&mut core.state, &mut self.courier, env);
             self.proposals.flush(&mut core.consensus);

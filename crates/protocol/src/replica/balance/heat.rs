@@ -77,6 +77,11 @@ impl Heat {
         self.until_next == 0
     }
 
+    /// So far in this window.
+    pub fn requests(&self) -> u64 {
+        self.requests
+    }
+
     pub fn sample(&mut self, point: Point<'_>, leaf: &Fences, is_write: bool, rng: &mut fastrand::Rng) {
         let key = if let Point::At(key) = point { key.into() } else { leaf.low.clone() };
         self.samples.push(Sample { key, leaf: leaf.clone(), age: 0, is_write, weight: self.stride as f32 });

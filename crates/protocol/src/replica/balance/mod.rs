@@ -5,6 +5,7 @@
 //! a group that stays too busy or too full for all that hands over its lead, or copies runs of older leaves.
 
 mod ahead;
+mod deal;
 mod heat;
 mod interior;
 mod plan;
@@ -12,6 +13,7 @@ mod runs;
 
 use rightlink_tree::{GroupId, Level, Point};
 
+use self::deal::Dealer;
 use self::heat::Heat;
 use self::interior::Follower;
 use self::plan::Planner;
@@ -20,7 +22,7 @@ use crate::Time;
 use crate::admin::Chore;
 use crate::env::Env;
 use crate::load::{Bid, Load, Reason, Scale};
-use crate::ops::handoff::Run;
+use crate::ops::handoff::{Courier, Run};
 use crate::ops::{Command, Proposals};
 use crate::roster::ROSTER_GROUP;
 use crate::state::{GroupState, Nodes};
@@ -44,6 +46,7 @@ pub type Offer = (Run, GroupId, Bid);
 pub struct Balancer {
     window_began: Time,
     heat: Heat,
+    dealer: Dealer,
     follower: Follower,
     /// Chosen, and waiting for their cut or their pages.
     preparing: Vec<Offer>,
@@ -62,6 +65,7 @@ impl Balancer {
         Balancer {
             window_began: now,
             heat: Heat::new(),
+            dealer: Dealer::default(),
             follower: Follower::new(),
             preparing: Vec::new(),
             offered: Vec::new(),
@@ -79,6 +83,10 @@ impl Balancer {
         {
             self.heat.sample(point, leaf.fences(), is_write, &mut env.rng);
         }
+    }
+
+    pub fn poll(&mut self, nodes: &Nodes, courier: &mut Courier, env: &mut Env) {
+        self.dealer.poll(self.heat.requests(), nodes, courier, env);
     }
 
     /// Whether only another leader, or copying, can relieve this one. A new leader costs less.

@@ -1,0 +1,54 @@
+//! Dealing out a young tree that a flood has hit.
+//!
+//! A new cluster has every key in one group. Finding its edges takes a second, and a load that needs all the
+//! machines would queue for all that time. But the first few dozen leaves are themselves a sample of where keys
+//! land. So they are dealt out in even runs at once, and ordinary balancing corrects the rest.
+
+use rightlink_tree::{Fences, GroupId, Level, Point};
+
+use crate::admin::Chore;
+use crate::env::Env;
+use crate::ops::handoff::{Courier, Run};
+use crate::state::Nodes;
+
+/// One machine serves this many requests in a window with ease.
+const FLOOD: u64 = 4000;
+const MOST_RUNS: usize = 16;
+const FEWEST_LEAVES_A_RUN: usize = 3;
+
+#[derive(Default)]
+pub struct Dealer {
+    /// `None` until the deal. Then the runs whose receivers' leaders are still being looked for.
+    unoffered: Option<Vec<(Run, GroupId)>>,
+}
+
+impl Dealer {
+    /// `requests` have arrived in this window.
+    pub fn poll(&mut self, requests: u64, nodes: &Nodes, courier: &mut Courier, env: &mut Env) {
+        if self.unoffered.is_none() && requests >= FLOOD {
+            self.unoffered = deal(nodes, env);
+        }
+        if let Some(runs) = &mut self.unoffered {
+            runs.retain(|(run, to)| requests >= FLOOD && !courier.offer(run.clone(), *to, None, nodes, env));
+        }
+    }
+}
+
+/// `None` if it is too early to say.
+fn deal(nodes: &Nodes, env: &Env) -> Option<Vec<(Run, GroupId)>> {
+    let has_every_key = nodes.extent(Level::LEAF, Point::End) == Some(Fences::all());
+    if !has_every_key || env.is_held(Chore::Moves) || env.is_held(Chore::Balance) {
+        return Some(Vec::new());
+    }
+    let others = env.roster.groups.keys().copied().filter(|&group| group != nodes.group());
+    let receivers: Vec<_> = others.filter(|&group| env.roster.is_open(group)).take(MOST_RUNS - 1).collect();
+    let leaves: Vec<_> = nodes.overlapping(Level::LEAF, &Fences::all()).map(|leaf| leaf.fences()).collect();
+    let leaves_a_run =
+        Some(leaves.len() / (receivers.len() + 1)).filter(|&each| each >= FEWEST_LEAVES_A_RUN)?;
+    // The last run stays. If the keys only ascend, its edge is all the load, and a move would gain nothing.
+    let runs = leaves.chunks_exact(leaves_a_run).map(|run| Run {
+        level: Level::LEAF,
+        fences: Fences { low: run[0].low.clone(), high: run[leaves_a_run - 1].high.clone() },
+    });
+    Some(runs.zip(receivers).collect())
+}
