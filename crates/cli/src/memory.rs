@@ -28,10 +28,12 @@ const BESIDE_CACHE_BYTES: usize = 96 << 20;
 pub fn keep_warm(cache_bytes: usize) {
     // SAFETY: any value is valid for this option, and no other thread is setting options.
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, NEVER) };
+    // The first requests come sooner than the thread below would be ready for them.
+    let _ = warm_next_chunks::<4>();
     // A node works without this thread, only less evenly.
     let _ = thread::Builder::new().name("memory".into()).spawn(move || {
         let is_filling = || resident_bytes().is_some_and(|bytes| bytes < cache_bytes + BESIDE_CACHE_BYTES);
-        while is_filling() && warm_next_chunks().is_ok() {
+        while is_filling() && warm_next_chunks::<2>().is_ok() {
             thread::sleep(LOOK_EVERY);
         }
     });
@@ -43,8 +45,8 @@ fn resident_bytes() -> Option<usize> {
 }
 
 /// Asks the allocator where it would go next, and gives the room back at once so that it does go there.
-fn warm_next_chunks() -> rustix::io::Result<()> {
-    let probes = [(); 2].map(|()| Vec::<u8>::with_capacity(PROBE_BYTES));
+fn warm_next_chunks<const CHUNKS: usize>() -> rustix::io::Result<()> {
+    let probes = [(); CHUNKS].map(|()| Vec::<u8>::with_capacity(PROBE_BYTES));
     let starts = probes.each_ref().map(|probe| probe.as_ptr().addr().next_multiple_of(PAGE));
     drop(std::hint::black_box(probes));
     starts.into_iter().try_for_each(|start| {
