@@ -1,7 +1,8 @@
-//! The log's file, which is filled with zeros before it is used.
+//! The log's file, which is written round and round.
 //!
-//! A sync that follows a write over old bytes has no metadata to save. So it is quick, it does not queue
-//! behind a checkpoint in the file system's journal, and it needs no room on a full disk.
+//! A sync that follows a write over old bytes has no metadata to save. So it is quick, and it does not queue
+//! behind a checkpoint in the file system's journal. The first lap is a little slower. Its room is reserved ahead,
+//! so that a full disk cannot stop it halfway.
 
 use std::time::{Duration, Instant};
 
@@ -16,8 +17,7 @@ use crate::stamp::DiskId;
 
 const BLOCK_BYTES: usize = 4096;
 const MIN_BYTES: u64 = 256 << 10;
-/// Clients wait while the file grows, so it grows in small steps.
-const MAX_STEP_BYTES: u64 = 1 << 20;
+const MAX_STEP_BYTES: u64 = 4 << 20;
 const KEPT_BUFFER_BYTES: usize = 2 << 20;
 const SHRINK_PERIOD: Duration = Duration::from_secs(60);
 
@@ -100,7 +100,12 @@ impl LogFile {
 
     fn grow(&mut self, used: u64) -> Result<()> {
         let len = used.next_multiple_of(self.head.len.next_power_of_two().clamp(MIN_BYTES, MAX_STEP_BYTES));
-        self.write(Extent { offset: self.head.len, len: len - self.head.len }, |zeros| zeros.fill(0))?;
+        // Writing zeros would make the first lap as quick as the rest, but clients would wait for them.
+        if os::reserve(&self.file.file, len).is_ok() {
+            self.file.sync()?;
+        } else {
+            self.write(Extent { offset: self.head.len, len: len - self.head.len }, |zeros| zeros.fill(0))?;
+        }
         self.head.len = len;
         self.note.write(&self.head)
     }
