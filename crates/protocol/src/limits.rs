@@ -17,6 +17,8 @@ pub struct Limits {
     pub backlog_bytes: usize,
     /// Pages that no checkpoint is about to take are written once they come to this much.
     pub stage_bytes: usize,
+    /// A node that so many log entries have passed by is seldom at an edge, and may be saved ahead of its checkpoint.
+    pub quiet_entries: u64,
     pub snapshot_chunk_bytes: usize,
     /// A run is out of service while it moves, so runs are kept small and a large move is many of them.
     pub run_bytes: usize,
@@ -44,10 +46,11 @@ impl Default for Limits {
         Limits {
             tail_bytes: 8 << 20,
             entry_bytes: 256 << 10,
-            checkpoint_bytes: 16 << 20,
+            checkpoint_bytes: 64 << 20,
             checkpoint_interval: Duration::from_secs(5),
-            backlog_bytes: 64 << 20,
+            backlog_bytes: 256 << 20,
             stage_bytes: 1 << 20,
+            quiet_entries: 16,
             snapshot_chunk_bytes: 512 << 10,
             run_bytes: 2 << 20,
             forwarding_facts_kept: 512,

@@ -73,6 +73,8 @@ pub enum Moment {
     HandingOver,
     MembershipProposed,
     CheckpointTaken,
+    /// A quiet node was saved ahead of its checkpoint.
+    SavedEarly,
     ChunkReceived,
     SnapshotInMemory,
     SnapshotInstalled,

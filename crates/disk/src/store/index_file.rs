@@ -1,6 +1,6 @@
 //! `redb`'s way to its file, so that its writes wait for room and its errors are ours.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::{fmt, io};
 
@@ -8,6 +8,9 @@ use redb::{BackendError, StorageBackend};
 
 use crate::error::{DiskError, Result};
 use crate::file::DataFile;
+
+/// A commit scatters thousands of small writes, and the log would wait behind them all if they went at once.
+const WRITES_A_SYNC: usize = 32;
 
 #[derive(Clone)]
 pub(super) struct IndexFile(Arc<Shared>);
@@ -17,11 +20,13 @@ struct Shared {
     /// The first failure to write or sync. Any other error from `redb` means that the contents are bad.
     failure: Mutex<Option<DiskError>>,
     frozen: AtomicBool,
+    unsynced: AtomicUsize,
 }
 
 impl IndexFile {
     pub fn new(file: DataFile) -> IndexFile {
-        IndexFile(Arc::new(Shared { file, failure: Mutex::new(None), frozen: AtomicBool::new(false) }))
+        let (failure, frozen, unsynced) = Default::default();
+        IndexFile(Arc::new(Shared { file, failure, frozen, unsynced }))
     }
 
     pub fn take_failure(&self) -> Option<DiskError> {
@@ -57,11 +62,17 @@ impl StorageBackend for IndexFile {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
+        self.0.unsynced.store(0, Ordering::Relaxed);
         self.change(DataFile::sync)
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), BackendError> {
-        self.change(|file| file.write(offset, bytes))
+        self.change(|file| file.write(offset, bytes))?;
+        if self.0.unsynced.fetch_add(1, Ordering::Relaxed) >= WRITES_A_SYNC {
+            self.sync_data()
+        } else {
+            Ok(())
+        }
     }
 }
 

@@ -18,7 +18,7 @@ const MIN_HOLE_BYTES: u64 = 4096;
 /// Neighbours are written together, up to this size.
 const WRITE_BYTES: usize = 64 << 10;
 /// A sync of the log waits for whatever the device has been given before it. So it is given little at a time.
-const SYNC_BYTES: u64 = 512 << 10;
+const SYNC_BYTES: u64 = 256 << 10;
 /// With more free space than an eighth of the file and this, large holes go back to the file system.
 const SPARE_BYTES: u64 = 16 << 20;
 const LARGE_HOLE_BYTES: u64 = 256 << 10;

@@ -216,6 +216,7 @@ impl Replicas {
         if let Some(batch) = env.log.seal(env.now, env.start, proven) {
             request(DiskRequest::Append(batch));
         }
+        self.by_group.values_mut().for_each(|replica| replica.gather(&mut self.checkpoints, env));
         let changed_nodes = self.iter().map(|replica| replica.core().state.nodes.unsaved_count()).sum();
         if self.checkpoints.is_due(changed_nodes, self.iter().any(Replica::awaits_checkpoint), env) {
             request(self.checkpoints.take(env, |checkpoint, env| {

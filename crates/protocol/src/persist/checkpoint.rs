@@ -1,6 +1,12 @@
 //! Checkpoints: when to take one, and the rows that it consists of.
+//!
+//! Saving all that has changed at one moment would stop the machine for milliseconds, and then swamp its disk.
+//! So a checkpoint is gathered all the time: a node that has gone quiet has its page written and its row put
+//! aside. If it changes after all, a later row takes the place of that one. When the checkpoint is due, only
+//! the edges are left.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
@@ -15,7 +21,19 @@ use crate::storage::{DiskRequest, StoreWrite};
 use crate::{Moment, Start, Time, codec};
 
 /// Bounds the pause that taking a checkpoint causes, when leaves are tiny or writes are scattered.
-const CHANGED_NODES: usize = 4096;
+const CHANGED_NODES: usize = 16_384;
+/// A group with this many waiting to be saved is in as much of a hurry as if the checkpoint were due.
+const CROWDED: f32 = 2048.0;
+/// Bounds the memory of a checkpoint, likewise.
+const ROWS: usize = 32_768;
+/// For each group and poll, so that no request waits long behind them.
+const QUIET_NODES_A_POLL: usize = 16;
+/// Just after a checkpoint there is no hurry, and a node must have been quiet this many times as long.
+const LEISURE: f32 = 48.0;
+/// Once a checkpoint is this near, interior nodes are gathered too. They are large, and seldom stay quiet.
+const NEARLY_DUE: f32 = 0.9;
+/// A log that is this far behind is only filling the memory.
+const MAX_UNSYNCED_BYTES: usize = 32 << 20;
 /// Even an idle machine saves the cluster's clock. If a power cut set it back by more than a minute, the
 /// stamps that clients hold would be refused as lying in the future.
 const IDLE_INTERVAL: Duration = Duration::from_secs(20);
@@ -34,7 +52,7 @@ pub enum Row<'a> {
 /// The changes of one checkpoint, as they are gathered.
 #[derive(Default)]
 pub struct Checkpoint {
-    rows: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    rows: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
 }
 
 impl Checkpoint {
@@ -45,39 +63,51 @@ impl Checkpoint {
             Row::Group { group, .. } => group_key(*group),
             Row::Node { group, node } => node_key(*group, &node.key()),
         };
-        self.rows.push((key, Some(codec::encode(row))));
+        self.rows.insert(key, Some(codec::encode(row)));
     }
 
     /// Adds the nodes that changed, and returns the leaves that would gain from being written again.
     pub fn put_nodes(&mut self, nodes: &mut Nodes, env: &mut Env) -> Vec<NodeKey> {
         let (group, mut untidy) = (nodes.group(), Vec::new());
-        nodes.take_unsaved(|key, node| {
-            let Some(node) = node else { return self.rows.push((node_key(group, key), None)) };
-            let body = match &mut node.body {
-                Body::Interior(children) => Body::Interior(children.clone()),
-                Body::Leaf(leaf) => {
-                    let row = leaf.save(&mut env.pages);
-                    if let Some(memory) = leaf.offer_to_cache() {
-                        env.cache.admit(group, key.1.clone(), memory);
-                    }
-                    untidy.extend(leaf.is_untidy().then(|| key.clone()));
-                    Body::Leaf(row)
-                }
-            };
-            let Node { duties, leaving, changed_at, .. } = *node;
-            let (header, undated) = (node.header.clone(), node.undated.clone());
-            let node = Node { header, duties, leaving, changed_at, undated, body };
-            self.put(&Row::Node { group, node });
-        });
+        nodes.take_unsaved(|key, node| self.put_node(group, key, node, &mut untidy, env));
         untidy
+    }
+
+    fn put_node(
+        &mut self,
+        group: GroupId,
+        key: &NodeKey,
+        node: Option<&mut Node>,
+        untidy: &mut Vec<NodeKey>,
+        env: &mut Env,
+    ) {
+        let Some(node) = node else { return self.remove(node_key(group, key)) };
+        let body = match &mut node.body {
+            Body::Interior(children) => Body::Interior(children.clone()),
+            Body::Leaf(leaf) => {
+                let row = leaf.save(&mut env.pages);
+                if let Some(memory) = leaf.offer_to_cache() {
+                    env.cache.admit(group, key.1.clone(), memory);
+                }
+                untidy.extend(leaf.is_untidy().then(|| key.clone()));
+                Body::Leaf(row)
+            }
+        };
+        let Node { duties, leaving, changed_at, .. } = *node;
+        let (header, undated) = (node.header.clone(), node.undated.clone());
+        self.put(&Row::Node { group, node: Node { header, duties, leaving, changed_at, undated, body } });
+    }
+
+    fn remove(&mut self, key: Vec<u8>) {
+        self.rows.insert(key, None);
     }
 
     /// Removes every row of a replica.
     pub fn remove_group(&mut self, mut nodes: Nodes) {
         let group = nodes.group();
-        self.rows.push((group_key(group), None));
-        self.rows.extend(nodes.iter().map(|node| (node_key(group, &node.key()), None)));
-        nodes.take_unsaved(|key, _| self.rows.push((node_key(group, key), None)));
+        self.remove(group_key(group));
+        nodes.iter().for_each(|node| self.remove(node_key(group, &node.key())));
+        nodes.take_unsaved(|key, _| self.remove(node_key(group, key)));
     }
 }
 
@@ -96,7 +126,8 @@ pub struct Checkpoints {
     saved_edition: u64,
     last_at: Time,
     writing: bool,
-    /// The rows of dropped replicas, to be removed by the next checkpoint.
+    /// How much of its allowance the next checkpoint uses. It varies, or a group's replicas would all be slow at once.
+    share: f32,
     pending: Checkpoint,
 }
 
@@ -107,6 +138,7 @@ impl Checkpoints {
             saved_edition: 0,
             last_at: now,
             writing: false,
+            share: 1.0,
             pending: Checkpoint::default(),
         }
     }
@@ -119,17 +151,38 @@ impl Checkpoints {
         self.pending.remove_group(nodes);
     }
 
+    /// Adds some nodes that have gone quiet to the next checkpoint, and returns those that are untidy.
+    pub fn gather(&mut self, nodes: &mut Nodes, env: &mut Env) -> Vec<NodeKey> {
+        let (group, progress, mut untidy) = (nodes.group(), self.progress(env), Vec::new());
+        let hurry = progress.max(nodes.unsaved_count() as f32 / CROWDED).min(1.0);
+        let entries = env.limits.quiet_entries as f32 * (1.0 + LEISURE * (1.0 - hurry));
+        let is_wanted = |node: &Node| node.leaf().is_some() || progress >= NEARLY_DUE;
+        nodes.take_quiet(entries as u64, QUIET_NODES_A_POLL, is_wanted, |key, node| {
+            env.moments |= Moment::SavedEarly;
+            self.pending.put_node(group, key, node, &mut untidy, env);
+        });
+        untidy
+    }
+
+    /// How near the next checkpoint is, from 0 to 1, if anything has changed.
+    fn progress(&self, env: &Env) -> f32 {
+        let most_bytes = env.limits.checkpoint_bytes.min(env.limits.backlog_bytes / 4);
+        let by_log = env.log.bytes_since_checkpoint() as f32 / most_bytes as f32;
+        let by_time = (env.now - self.last_at).div_duration_f32(env.limits.checkpoint_interval);
+        by_log.max(by_time).max(self.pending.rows.len() as f32 / ROWS as f32) / self.share
+    }
+
     /// `awaited` says that a replica can do nothing until the next checkpoint.
     pub fn is_due(&self, changed_nodes: usize, awaited: bool, env: &Env) -> bool {
-        let logged = env.log.bytes_since_checkpoint();
-        let pressing = awaited
-            || logged >= env.limits.checkpoint_bytes.min(env.limits.backlog_bytes / 4)
-            || changed_nodes >= CHANGED_NODES;
-        let anything = logged > 0 || changed_nodes > 0 || env.pages.has_released();
+        let pressing = awaited || changed_nodes >= CHANGED_NODES;
+        let anything = env.log.bytes_since_checkpoint() > 0
+            || changed_nodes + self.pending.rows.len() > 0
+            || env.pages.has_released();
         let new_roster = self.saved_edition != env.roster.edition
             && (self.saved_edition == 0 || env.now - self.last_at >= ROSTER_INTERVAL);
-        let interval = if anything { env.limits.checkpoint_interval } else { IDLE_INTERVAL };
-        !self.writing && (pressing || new_roster || env.now - self.last_at >= interval)
+        let is_time =
+            if anything { self.progress(env) >= 1.0 } else { env.now - self.last_at >= IDLE_INTERVAL };
+        !self.writing && (pressing || new_roster || is_time)
     }
 
     /// A leader should give way before it has to refuse anything.
@@ -140,7 +193,8 @@ impl Checkpoints {
     /// Whether the store has fallen so far behind the log that no more should be taken on.
     pub fn is_backlog(env: &Env) -> bool {
         let limit = env.limits.backlog_bytes;
-        env.log.bytes_since_checkpoint() > limit || env.log.unsynced_bytes() > limit / 2
+        env.log.bytes_since_checkpoint() > limit
+            || env.log.unsynced_bytes() > (limit / 2).min(MAX_UNSYNCED_BYTES)
     }
 
     /// `add_groups` adds each replica's changes.
@@ -151,11 +205,15 @@ impl Checkpoints {
             checkpoint.put(&Row::Roster(Cow::Borrowed(&env.roster)));
         }
         add_groups(&mut checkpoint, env);
-        (self.writing, self.last_at) = (true, env.now);
+        (self.writing, self.last_at, self.share) = (true, env.now, 1.0 - env.rng.f32() / 4.0);
         env.counters.checkpoints += 1;
         env.moments |= Moment::CheckpointTaken;
         let covers = Some(env.log.cover());
-        env.pages.submit(StoreWrite { rows: checkpoint.rows, covers, ..StoreWrite::default() })
+        env.pages.submit(StoreWrite {
+            rows: checkpoint.rows.into_iter().collect(),
+            covers,
+            ..StoreWrite::default()
+        })
     }
 
     pub fn handle_durable(&mut self) {

@@ -129,7 +129,7 @@ impl Mender {
                 continue;
             }
             match nodes.fetch(Point::At(&low), &mut env.pages, &mut env.cache) {
-                Some((_, Ok(_))) => nodes.rearrange(Point::At(&low), Leaf::flatten),
+                Some((_, Ok(_))) => nodes.rearrange(Point::At(&low), Leaf::tidy),
                 Some((_, Err(Unread::Reading(_)))) => self.untidy.push_front(low),
                 _ => {}
             }

@@ -413,6 +413,10 @@ impl Replica {
         self.intake.awaits_checkpoint()
     }
 
+    pub fn gather(&mut self, checkpoints: &mut Checkpoints, env: &mut Env) {
+        self.mender.tidy(checkpoints.gather(&mut self.core.state.nodes, env));
+    }
+
     pub fn checkpoint(&mut self, checkpoint: &mut Checkpoint, env: &mut Env) {
         let Core { consensus, state, .. } = &mut self.core;
         self.mender.tidy(checkpoint.put_nodes(&mut state.nodes, env));

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::persist::{Page, Pages, Unread};
 use crate::storage::PageId;
 
-/// A leaf with more pages than this is read and written again as one.
+/// A leaf with more pages than this is read, so that those above the first can be written again as one.
 const MAX_LAYERS: usize = 4;
 /// A busy edge takes in several leaves' worth while its split is being committed.
 const EDGE_ROOM: usize = 256 << 10;
@@ -26,6 +26,9 @@ pub struct Leaf {
     patch: Option<Arc<Records>>,
     /// The layers and the patch, combined.
     image: Option<Arc<Records>>,
+    /// What all the layers above the first hold, while there is no patch. The next patch starts from this and
+    /// replaces them, so that late uploads do not pile up until the whole leaf has to be rewritten.
+    upper: Option<Arc<Records>>,
     size: Size,
     /// Read since the cache last looked.
     used: bool,
@@ -86,7 +89,7 @@ impl Leaf {
     }
 
     fn stacked(layers: Vec<Layer<Page>>, size: Size) -> Leaf {
-        Leaf { layers, patch: None, image: None, size, used: false, cached: false }
+        Leaf { layers, patch: None, image: None, upper: None, size, used: false, cached: false }
     }
 
     pub fn size(&self) -> Size {
@@ -114,11 +117,19 @@ impl Leaf {
             None => self.size.records = self.size.records.saturating_sub(1),
         }
         if !self.layers.is_empty() {
+            self.reopen_upper();
             let patch = Arc::make_mut(self.patch.get_or_insert_default());
             patch.insert(change);
             if patch.bytes() > self.size.bytes / 4 {
                 self.flatten();
             }
+        }
+    }
+
+    fn reopen_upper(&mut self) {
+        if let Some(upper) = self.upper.take() {
+            self.layers.truncate(1);
+            self.patch = Some(upper);
         }
     }
 
@@ -156,13 +167,28 @@ impl Leaf {
                 Some(_) => pages.share(layer.page.id()),
                 None => pages.take(layer.page.id()),
             };
-            let image = self.combine(self.layers.iter().map(read).collect());
+            let pages: Vec<_> = self.layers.iter().map(read).collect();
+            if pages.len() > 1 && !self.is_clipped() {
+                self.gather_upper(&pages[1..]);
+            }
+            let image = self.combine(pages);
             self.size = Size::of(&image);
             self.image = Some(image);
         } else {
             self.used = true;
         }
         Ok(self.image.as_ref().expect("just set"))
+    }
+
+    fn gather_upper(&mut self, pages: &[Arc<Records>]) {
+        let mut upper = pages[0].clone();
+        for changes in pages[1..].iter().chain(&self.patch) {
+            changes.iter().for_each(|change| _ = Arc::make_mut(&mut upper).insert(change));
+        }
+        self.upper = Some(upper);
+        if self.patch.is_some() {
+            self.reopen_upper();
+        }
     }
 
     /// Lays the patch over `pages`, which are those of the layers.
@@ -183,24 +209,38 @@ impl Leaf {
 
     /// Whether reading the leaf and writing it again would save reads or free a shared page.
     pub fn is_untidy(&self) -> bool {
-        self.layers.len() > MAX_LAYERS || self.layers.iter().any(|layer| layer.clip.is_some())
+        self.layers.len() > MAX_LAYERS || self.is_clipped()
+    }
+
+    fn is_clipped(&self) -> bool {
+        self.layers.iter().any(|layer| layer.clip.is_some())
+    }
+
+    /// Gives up the pages that make it untidy, if it has been read. The next save makes up for them.
+    pub fn tidy(&mut self) {
+        if self.is_untidy() {
+            self.reopen_upper();
+        }
+        if self.is_untidy() {
+            self.flatten();
+        }
     }
 
     /// Gives up the pages if the image can stand in for them, so that the next save writes it whole.
     pub fn flatten(&mut self) {
         if self.image.is_some() {
             self.layers.clear();
-            self.patch = None;
+            (self.patch, self.upper) = (None, None);
         }
     }
 
     /// Puts whatever is only in memory into a page.
     pub fn save(&mut self, pages: &mut Pages) -> LeafRow {
-        if self.layers.len() >= MAX_LAYERS || self.is_untidy() {
-            self.flatten();
-        }
+        self.tidy();
         let unsaved = if self.layers.is_empty() { self.image.clone() } else { self.patch.take() };
         if let Some(records) = unsaved.filter(|records| !records.is_empty()) {
+            let is_all_upper = self.layers.len() == 1 && self.image.is_some() && !self.is_clipped();
+            self.upper = is_all_upper.then(|| records.clone());
             self.layers.push(Layer { page: pages.save(records), clip: None });
         }
         let layers =
@@ -216,6 +256,7 @@ impl Leaf {
             // The leaf may since have lost keys to a clear and won their range back by a merge. No layer
             // records that, so `sound` may speak only for the keys that the damaged page did.
             let clip = self.layers[position].clip.take().unwrap_or_else(|| Box::new(fences));
+            self.upper = None;
             self.layers.splice(..=position, [Layer { page: sound.clone(), clip: Some(clip) }]);
         }
     }
@@ -231,7 +272,7 @@ impl Leaf {
     pub fn evict(&mut self) -> Option<usize> {
         self.cached = false;
         if !std::mem::take(&mut self.used) && !self.layers.is_empty() {
-            self.image = None;
+            (self.image, self.upper) = (None, None);
         }
         self.offer_to_cache()
     }

@@ -1,6 +1,6 @@
 //! The nodes that one group is home to, and the indexes that say which of them need attention.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use rightlink_tree::{
@@ -26,7 +26,6 @@ pub struct Nodes {
     /// For each level, the keys that this group serves: maximal runs of nodes that are not leaving.
     extents: Vec<RangeSet>,
     index: Indexes,
-    edited_at: Index,
     /// Facts that copies should hear of: about interior nodes, and posted to them.
     news: Vec<Fact>,
     moments: Moments,
@@ -34,7 +33,7 @@ pub struct Nodes {
 
 struct Slot {
     node: Node,
-    /// Whether it is in `Indexes::unsaved`, which saves a search on each write.
+    /// Whether it has changed since it was last saved. If so, it is in `Indexes::unsaved`.
     unsaved: bool,
 }
 
@@ -45,8 +44,9 @@ struct Indexes {
     overfull: BTreeSet<NodeKey>,
     sparse: BTreeSet<NodeKey>,
     with_duties: BTreeSet<NodeKey>,
-    /// Changed or removed since the last checkpoint.
-    unsaved: BTreeSet<NodeKey>,
+    edited_at: Index,
+    /// Changed or removed since they were last saved, each with `edited_at` as it was when it joined the queue.
+    unsaved: VecDeque<(NodeKey, Index)>,
 }
 
 /// What the indexes know of one node.
@@ -72,14 +72,14 @@ impl Nodes {
             overfull: BTreeSet::new(),
             sparse: BTreeSet::new(),
             with_duties: BTreeSet::new(),
-            unsaved: BTreeSet::new(),
+            edited_at: Index::default(),
+            unsaved: VecDeque::new(),
         };
         Nodes {
             group,
             levels: Vec::new(),
             extents: Vec::new(),
             index,
-            edited_at: Index::default(),
             news: Vec::new(),
             moments: Moments::new(),
         }
@@ -176,7 +176,8 @@ impl Nodes {
             self.news.extend(children.iter().filter(|_| node.header.is_root).cloned());
         }
         self.index.update(&node, Entry::default(), self.index.entry(&node));
-        self.index.unsaved.insert(node.key());
+        self.index.edited_at = self.index.edited_at.max(node.changed_at);
+        self.index.note_unsaved(node.key());
         self.levels[level.index()].insert(low, Box::new(Slot { node, unsaved: true }));
     }
 
@@ -184,7 +185,7 @@ impl Nodes {
         let Slot { node, .. } = *self.levels[key.0.index()].remove(&key.1).expect("the node is here");
         self.extents[key.0.index()].remove(node.fences());
         self.index.update(&node, self.index.entry(&node), Entry::default());
-        self.index.unsaved.insert(key.clone());
+        self.index.note_unsaved(key.clone());
         node
     }
 
@@ -209,7 +210,7 @@ impl Nodes {
         change: impl FnOnce(&mut Node) -> R,
     ) -> Option<R> {
         let slot = covering_slot(&mut self.levels, level, point).filter(|slot| !slot.node.leaving)?;
-        (slot.node.changed_at, self.edited_at) = (at, at);
+        (slot.node.changed_at, self.index.edited_at) = (at, at);
         self.index.mark_unsaved(slot);
         Some(self.index.track(&mut slot.node, change))
     }
@@ -259,9 +260,9 @@ impl Nodes {
         prefetch_visits(&images);
     }
 
-    /// The latest log entry that changed a node in place.
+    /// The latest log entry that changed a node.
     pub fn edited_at(&self) -> Index {
-        self.edited_at
+        self.index.edited_at
     }
 
     /// See [`Leaf::evict`].
@@ -269,17 +270,44 @@ impl Nodes {
         leaf_of(&mut self.levels.first_mut()?.get_mut(low)?.node).evict()
     }
 
-    /// Visits each node that changed since the last call, with `None` for one that was removed.
+    /// Visits each node that changed since it was last visited, with `None` for one that was removed.
     pub fn take_unsaved(&mut self, mut visit: impl FnMut(&NodeKey, Option<&mut Node>)) {
-        for key in std::mem::take(&mut self.index.unsaved) {
-            let slot = self.levels[key.0.index()].get_mut(&key.1);
-            visit(
-                &key,
-                slot.map(|slot| {
-                    slot.unsaved = false;
-                    &mut slot.node
-                }),
-            );
+        while let Some((key, _)) = self.index.unsaved.pop_front() {
+            self.visit_if_unsaved(&key, &mut visit);
+        }
+    }
+
+    /// The same, for at most `most` of those that the last `entries` log entries have left alone.
+    pub fn take_quiet(
+        &mut self,
+        entries: u64,
+        most: usize,
+        is_wanted: impl Fn(&Node) -> bool,
+        mut visit: impl FnMut(&NodeKey, Option<&mut Node>),
+    ) {
+        let Some(horizon) = self.index.edited_at.0.checked_sub(entries).map(Index) else { return };
+        for _ in 0..most {
+            if self.index.unsaved.front().is_none_or(|(_, since)| *since > horizon) {
+                break;
+            }
+            let (key, _) = self.index.unsaved.pop_front().expect("just seen");
+            if self.get(&key).is_none_or(|node| node.changed_at <= horizon && is_wanted(node)) {
+                self.visit_if_unsaved(&key, &mut visit);
+            } else {
+                self.index.note_unsaved(key);
+            }
+        }
+    }
+
+    /// A node that was replaced is in the queue twice.
+    fn visit_if_unsaved(&mut self, key: &NodeKey, visit: impl FnOnce(&NodeKey, Option<&mut Node>)) {
+        match self.levels[key.0.index()].get_mut(&key.1) {
+            Some(slot) if !slot.unsaved => {}
+            Some(slot) => {
+                slot.unsaved = false;
+                visit(key, Some(&mut slot.node));
+            }
+            None => visit(key, None),
         }
     }
 
@@ -371,7 +399,11 @@ impl Indexes {
 
     fn mark_unsaved(&mut self, slot: &mut Slot) {
         if !std::mem::replace(&mut slot.unsaved, true) {
-            self.unsaved.insert(slot.node.key());
+            self.note_unsaved(slot.node.key());
         }
+    }
+
+    fn note_unsaved(&mut self, key: NodeKey) {
+        self.unsaved.push_back((key, self.edited_at));
     }
 }

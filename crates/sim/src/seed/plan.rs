@@ -103,6 +103,7 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         checkpoint_bytes: pick(&[300, 2000, 10_000, real.checkpoint_bytes], rng),
         checkpoint_interval: millis(&[100, 500, 2000], rng),
         backlog_bytes: pick(&[40_000, real.backlog_bytes, real.backlog_bytes], rng),
+        quiet_entries: pick(&[1, 1, real.quiet_entries], rng),
         stage_bytes: pick(&[1, 500, real.stage_bytes], rng),
         snapshot_chunk_bytes: pick(&[100, 1000, real.snapshot_chunk_bytes], rng),
         run_bytes: pick(&[1500, real.run_bytes], rng),
