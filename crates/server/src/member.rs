@@ -79,6 +79,7 @@ impl Member {
         let cluster = roster.cluster;
         let config = Config { me: id, start, roster, cache_bytes, limits: Default::default() };
         let mut machine = Machine::new(Time::ZERO, config, recovered);
+        machine.handle_cores(std::thread::available_parallelism().map_or(1, usize::from));
         tracing::info!(event = "running", %address, machine = %id, %cluster, "running in a cluster");
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();

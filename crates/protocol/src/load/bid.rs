@@ -16,6 +16,8 @@ const NOISE: f32 = 3.0;
 const LOPSIDED: f32 = 2.0;
 /// An edge with more than this many times a machine's mean rate fills whichever disks it is on.
 const HEAVY: f32 = 1.2;
+/// One with more than this many belongs on a machine with more cores, if there is any.
+const HOT: f32 = 3.0;
 /// Fullness, as a multiple of the mean: at which a heavy edge moves on, and beyond which cold data moves.
 const FILLED: f32 = 1.1;
 const OVERFULL: f32 = 1.15;
@@ -73,20 +75,20 @@ impl Scale {
     }
 
     pub fn favours(&self, bid: &Bid, receiver: &Load) -> bool {
-        let giver = &bid.giver;
+        let (giver, advantage) = (&bid.giver, self.advantage(bid, receiver));
         let is_favoured = match bid.reason {
             Reason::Busier if receiver.leader == giver.leader => {
                 bid.bytes == 0.0 && is_clear_gain(giver.rate, LOPSIDED * (receiver.rate + bid.rate))
             }
             Reason::Busier => {
                 giver.strain() > self.machine_rate
-                    && is_clear_gain(giver.strain(), receiver.burden.strain_with(bid.rate))
-                    && !(self.is_heavy(bid.rate) && self.is_filled(receiver))
+                    && is_clear_gain(giver.strain(), receiver.burden.strain_with(bid.rate) / advantage)
+                    && !(self.is_heavy(bid.rate) && self.is_filled(receiver) && advantage <= 1.0)
             }
             Reason::Filled => {
                 // The receiver will pass on its own edges, which must be light enough for others to take.
-                let has_time =
-                    receiver.burden.strain_with(bid.rate / 2.0) < giver.burden.handicap * bid.rate * 1.1;
+                let has_time = receiver.burden.strain_with(bid.rate / 2.0) / advantage
+                    < giver.burden.handicap * bid.rate * 1.1;
                 self.is_heavy(bid.rate)
                     && self.is_filled(giver)
                     && receiver.fullness < self.fullness
@@ -96,6 +98,15 @@ impl Scale {
             Reason::Following => true,
         };
         is_favoured && receiver.is_open && receiver.group != giver.group
+    }
+
+    /// How many times as well as the giver the receiver would cope. Cores count only for the few busiest edges, since
+    /// a large machine that took its share of all of them would fill its disk. An edge that is between heavy and hot
+    /// stays on the kind of machine that has it.
+    fn advantage(&self, bid: &Bid, receiver: &Load) -> f32 {
+        let ratio = receiver.burden.cores / bid.giver.burden.cores;
+        let counts_from = if ratio > 1.0 { HOT } else { HEAVY };
+        if bid.rate > counts_from * self.machine_rate { ratio } else { 1.0 }
     }
 
     fn is_heavy(&self, rate: f32) -> bool {
@@ -123,6 +134,7 @@ pub fn is_clear_gain(before: f32, after: f32) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::load::Burden;
     use crate::load::tests::load;
 
     const GB: f32 = 1e9;
@@ -161,6 +173,19 @@ mod tests {
         assert!(!favours(Reason::Filled, load(1, rate, GB), rate, other));
         assert!(favours(Reason::Filled, load(1, rate, 1.15 * GB), rate, other));
         assert!(!favours(Reason::Filled, load(1, rate, 1.15 * GB), rate, load(2, rate, 0.9 * GB)));
+    }
+
+    #[test]
+    fn a_hot_edge_goes_to_a_larger_machine_and_stays_though_it_fills_it() {
+        let large = |rate, fullness| {
+            let load = load(2, rate, fullness);
+            Load { burden: Burden { cores: 4.0, ..load.burden }, ..load }
+        };
+        assert!(favours(Reason::Busier, load(1, 50_000.0, GB), 50_000.0, large(10_000.0, 1.12 * GB)));
+        assert!(!favours(Reason::Busier, load(1, 20_000.0, GB), 20_000.0, large(0.0, GB)));
+        for reason in [Reason::Busier, Reason::Filled] {
+            assert!(!favours(reason, large(90_000.0, 1.2 * GB), 50_000.0, load(1, 0.0, 0.9 * GB)));
+        }
     }
 
     #[test]

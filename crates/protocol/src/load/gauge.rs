@@ -19,6 +19,8 @@ const MAX_HANDICAP: f32 = 8.0;
 /// For each reading. A handicap fades slowly, since load that returns to a weak machine must leave it again.
 const HANDICAP_RISE: f32 = 1.15;
 const HANDICAP_FADE: f32 = 1.02;
+/// One thread runs the machine, and keeps only so many others busy.
+const USEFUL_CORES: usize = 8;
 const GROWTH_SPAN: Duration = Duration::from_secs(1);
 
 /// One machine's figures, which its mates learn from its pulse and all others from gossip.
@@ -29,6 +31,8 @@ pub struct Burden {
     /// The share of the time in which its thread was running, or waiting for a core.
     pub busy: f32,
     pub handicap: f32,
+    /// That it can put to use.
+    pub cores: f32,
     /// Of all its replicas.
     pub bytes: f32,
     /// Bytes a second.
@@ -37,7 +41,7 @@ pub struct Burden {
 
 impl Default for Burden {
     fn default() -> Burden {
-        Burden { rate: 0.0, busy: 0.0, handicap: 1.0, bytes: 0.0, growth: 0.0 }
+        Burden { rate: 0.0, busy: 0.0, handicap: 1.0, cores: 1.0, bytes: 0.0, growth: 0.0 }
     }
 }
 
@@ -62,6 +66,10 @@ impl Gauge {
             self.burden.growth = (self.burden.bytes - before) / (now - at).as_secs_f32();
             self.weighed = Some((now, self.burden.bytes));
         }
+    }
+
+    pub fn handle_cores(&mut self, cores: usize) {
+        self.burden.cores = cores.clamp(1, USEFUL_CORES) as f32;
     }
 
     pub fn handle_busy(&mut self, busy: f32, loads: &Loads) {

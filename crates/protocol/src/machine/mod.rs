@@ -309,6 +309,11 @@ impl Machine {
         self.env.gauge.handle_busy(share, &self.env.loads);
     }
 
+    /// A machine that is never told is taken to have one.
+    pub fn handle_cores(&mut self, cores: usize) {
+        self.env.gauge.handle_cores(cores);
+    }
+
     /// How much room the disk has left. It is only reported to operators.
     pub fn note_free_bytes(&mut self, bytes: Option<u64>) {
         self.env.health.free_bytes = bytes;
