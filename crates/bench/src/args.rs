@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use humantime::parse_duration;
 
@@ -115,6 +115,12 @@ pub struct LargeRuns {
     /// Date the new records this long after the seed's preload, so as to land beyond an earlier run's
     #[arg(long, value_name = "TIME", default_value = "0s", value_parser = parse_duration, requires = "seed")]
     pub later_by: Duration,
+    /// Begin measuring at this time (RFC 3339, UTC), so that all shards do so together
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+    pub start_at: Option<SystemTime>,
+    /// Afterwards read back every write that was acknowledged, and this share of the preload
+    #[arg(long, value_name = "SHARE", value_parser = share, conflicts_with = "retention")]
+    pub read_back: Option<f64>,
     /// Save the histograms, for --merge
     #[arg(long, value_name = "FILE")]
     pub save: Option<PathBuf>,

@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use rightlink_access::Credentials;
 use rightlink_protocol::Time;
+use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::client::{self, ConnectionId, Effect, Router};
+use rightlink_tree::Fences;
 use rightlink_wire::{Address, Hello, Op, Request, Response};
 
 use crate::driver::{Completion, Driver, Failed, Ticket};
@@ -289,6 +291,11 @@ impl Driver for ClusterDriver {
         let now = self.time(now);
         let deadline = now + self.timeout;
         self.stir(client).router.submit(now, op, deadline, ticket);
+    }
+
+    fn scatter(&mut self, now: Instant, client: usize, ticket: Ticket, keys: Fences) -> bool {
+        self.submit(now, client, ticket, Op::from(&AdminRequest::Scatter(keys)));
+        true
     }
 
     fn wait(&mut self, mut deadline: Instant, completions: &mut Vec<Completion>) {

@@ -2,12 +2,19 @@
 
 use std::time::Instant;
 
+use rightlink_tree::Fences;
 use rightlink_wire::{Op, Outcome};
 
 /// The clients of one thread, numbered from zero.
 pub trait Driver: Send {
     /// Starts an operation without waiting for it. It completes exactly once, within the store's timeout.
     fn submit(&mut self, now: Instant, client: usize, ticket: Ticket, op: Op);
+
+    /// Tells the store that these keys are about to be loaded, if it has any use for that. If so, this
+    /// completes like an operation.
+    fn scatter(&mut self, _now: Instant, _client: usize, _ticket: Ticket, _keys: Fences) -> bool {
+        false
+    }
 
     /// Sends what was submitted, and waits until something happens, or until `deadline`.
     fn wait(&mut self, deadline: Instant, completions: &mut Vec<Completion>);

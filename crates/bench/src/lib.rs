@@ -11,9 +11,9 @@ mod driver;
 mod greet;
 pub mod net;
 mod open_loop;
-mod preload;
 pub mod report;
 mod run;
+mod sweep;
 mod tally;
 pub mod workload;
 
@@ -51,7 +51,7 @@ pub enum BenchError {
     #[error(
         "the preload gave up after {loaded} records, which stay in the cluster. See `rightlink status`.\n{cause}"
     )]
-    Preload { loaded: u64, cause: String },
+    Preload { loaded: u64, cause: Failed },
     #[error("cannot use {}: {source}", path.display())]
     File { path: PathBuf, source: io::Error },
     #[error("cannot set up the generator, so nothing was measured: {0}")]

@@ -180,10 +180,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
                 failed = true;
                 keep_example(&mut self.tally.error_examples, "a scan ran out of time between two pages");
             }
-            Ok(Err(wrong)) => {
-                self.tally.wrong_answers += 1;
-                keep_example(&mut self.tally.wrong_examples, &wrong);
-            }
+            Ok(Err(wrong)) => self.tally.record_wrong(&wrong),
             Err(failure) => {
                 failed = true;
                 keep_example(&mut self.tally.error_examples, failure);

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+pub use crate::tally::ReadBack;
 use crate::tally::{ByKind, Histogram, Latencies, TICK, Tally, WINDOW};
 
 #[derive(Clone, Debug, Serialize)]
@@ -27,6 +28,8 @@ pub struct Report {
     pub timeline: Vec<Moment>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub preload: Option<Preloaded>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub read_back: Option<ReadBack>,
     pub wrong_examples: Vec<String>,
     pub error_examples: Vec<String>,
 }
@@ -110,6 +113,7 @@ impl Report {
                 .collect(),
             timeline: moments.collect(),
             preload,
+            read_back: tally.read_back,
             wrong_examples: tally.wrong_examples,
             error_examples: tally.error_examples,
         }
@@ -168,7 +172,7 @@ impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(Preloaded { records, seconds }) = self.preload {
             write!(f, "preloaded {records} records in {seconds:.1} s")?;
-            if self.windows.is_empty() {
+            if self.windows.is_empty() && self.read_back.is_none() && self.wrong_answers == 0 {
                 return Ok(());
             }
             writeln!(f, "\n")?;
@@ -201,6 +205,12 @@ impl fmt::Display for Report {
             "{:.3} hops (p99 {}), {} restarts from the root",
             self.hops_mean, self.hops_p99, self.root_restarts
         )?;
+        if let Some(ReadBack { written, sampled, seconds, .. }) = &self.read_back {
+            write!(
+                f,
+                "\nread back {written} written keys and {sampled} rows of the preload in {seconds:.1} s"
+            )?;
+        }
         self.error_examples.iter().try_for_each(|example| write!(f, "\nerror: {example}"))?;
         self.wrong_examples.iter().try_for_each(|example| write!(f, "\nWRONG: {example}"))
     }

@@ -1,16 +1,16 @@
-//! A run from start to end: preload, connect, measure, report.
+//! A run from start to end: preload, connect, measure, read back, report.
 
 use std::num::NonZero;
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, thread};
 
-use crate::driver::Driver;
+use crate::driver::{Driver, Failed};
 use crate::greet::greet;
 use crate::open_loop::{OpenLoop, Pace, Seat};
-use crate::preload::{self, Preload};
 use crate::report::Preloaded;
-use crate::tally::Tally;
+use crate::sweep::{self, Sweep};
+use crate::tally::{ReadBack, Tally};
 use crate::workload::Workload;
 use crate::{Args, BenchError, Report};
 
@@ -26,7 +26,11 @@ const BEAT_FROM_RATE: u64 = 20_000;
 /// So that a storm of reconnections waits for the store, and not for us.
 const CLIENTS_PER_THREAD: usize = 1500;
 const MAX_THREADS: usize = 24;
-const MAX_PRELOAD_THREADS: usize = 8;
+const MAX_SWEEP_THREADS: usize = 8;
+/// Requests that a client has under way. Most of what is read back is on the few machines of the busiest depots.
+const PRELOAD_DEPTH: usize = 256;
+const READ_BACK_DEPTH: usize = 128;
+const SAMPLE_DEPTH: usize = 4;
 
 /// One thread's part of the clients.
 #[derive(Clone, Copy, Debug)]
@@ -44,15 +48,24 @@ pub fn run_with<D: Driver>(
 ) -> Result<Report, BenchError> {
     args.validate().map_err(BenchError::BadOptions)?;
     let workload = Workload::new(args);
-    let preloaded = if args.preload > 0 { Some(preload(&connect, &workload, args)?) } else { None };
-    let tally =
-        if args.duration.is_zero() { Tally::default() } else { measure(&connect, &workload, timeout, args)? };
-    if let Some(path) = &args.large.save {
-        let saved =
-            serde_json::to_vec(&tally).map_err(io::Error::from).and_then(|json| fs::write(path, json));
-        saved.map_err(|source| BenchError::File { path: path.clone(), source })?;
+    let mut tally = Tally::default();
+    let preloaded = (args.preload > 0).then(|| preload(&connect, &workload, args, &mut tally)).transpose()?;
+    if !args.duration.is_zero() {
+        tally = tally.merge(measure(&connect, &workload, timeout, args)?);
     }
+    if let Some(share) = args.large.read_back {
+        // The measurement is kept, even if whoever waits for the reading back loses patience.
+        save(&tally, args)?;
+        read_back(&connect, &workload, share, args, &mut tally);
+    }
+    save(&tally, args)?;
     Ok(Report::new(tally, args.timeline, preloaded))
+}
+
+fn save(tally: &Tally, args: &Args) -> Result<(), BenchError> {
+    let Some(path) = &args.large.save else { return Ok(()) };
+    let saved = serde_json::to_vec(tally).map_err(io::Error::from).and_then(|json| fs::write(path, json));
+    saved.map_err(|source| BenchError::File { path: path.clone(), source })
 }
 
 pub(crate) fn merge(args: &Args) -> Result<Report, BenchError> {
@@ -68,19 +81,58 @@ fn preload<D: Driver>(
     connect: &(impl Fn(Share) -> io::Result<D> + Sync),
     workload: &Workload,
     args: &Args,
+    tally: &mut Tally,
 ) -> Result<Preloaded, BenchError> {
-    let preload = Preload::new(workload, args.preload, args.large.shard);
-    let clients = preload::CLIENTS_PER_THREAD;
+    let (began, stretches) = (Instant::now(), workload.preload(args.large.shard));
     let threads =
-        thread_count(args, (preload.stretches() as usize).div_ceil(clients).min(MAX_PRELOAD_THREADS));
-    let began = Instant::now();
-    let outcomes = in_parallel(0..threads, |thread| {
-        let mut driver = connect(Share { clients, threads })?;
-        greet(&mut driver, workload.scanners().take(1).map(|scanner| (0, workload.greeting(&scanner))))?;
-        preload.work(driver, thread == 0)
+        thread_count(args, stretches.len().div_ceil(sweep::CLIENTS_PER_THREAD).min(MAX_SWEEP_THREADS));
+    let inserts = Sweep::new(workload, "preloaded", PRELOAD_DEPTH, stretches);
+    if let Some(cause) = sweep(connect, workload, &inserts, threads, tally)? {
+        return Err(BenchError::Preload { loaded: inserts.records(), cause });
+    }
+    Ok(Preloaded { records: inserts.records(), seconds: began.elapsed().as_secs_f64() })
+}
+
+fn read_back<D: Driver>(
+    connect: &(impl Fn(Share) -> io::Result<D> + Sync),
+    workload: &Workload,
+    share: f64,
+    args: &Args,
+    tally: &mut Tally,
+) {
+    let (began, threads) = (Instant::now(), thread_count(args, MAX_SWEEP_THREADS));
+    let written = Sweep::new(workload, "read back", READ_BACK_DEPTH, workload.written());
+    let sample = Sweep::new(workload, "sampled", SAMPLE_DEPTH, workload.sample(share, args.large.shard));
+    let gave_up = [&written, &sample].into_iter().find_map(|reads| {
+        match sweep(connect, workload, reads, threads, tally) {
+            Ok(failure) => failure.map(|failure| failure.to_string()),
+            Err(error) => Some(error.to_string()),
+        }
     });
-    outcomes.into_iter().collect::<Result<(), _>>()?;
-    Ok(Preloaded { records: preload.loaded(), seconds: began.elapsed().as_secs_f64() })
+    let seconds = began.elapsed().as_secs_f64();
+    tally.read_back =
+        Some(ReadBack { written: written.records(), sampled: sample.records(), seconds, gave_up });
+}
+
+/// Adds the wrong answers to `tally`, and returns the failure at which the sweep gave up, if it did.
+fn sweep<D: Driver>(
+    connect: &(impl Fn(Share) -> io::Result<D> + Sync),
+    workload: &Workload,
+    sweep: &Sweep<'_>,
+    threads: usize,
+    tally: &mut Tally,
+) -> Result<Option<Failed>, BenchError> {
+    let shifts = in_parallel(0..threads, |thread| {
+        let mut driver = connect(Share { clients: sweep::CLIENTS_PER_THREAD, threads })?;
+        greet(&mut driver, workload.scanners().take(1).map(|scanner| (0, workload.greeting(&scanner))))?;
+        Ok::<_, BenchError>(sweep.work(driver, thread == 0))
+    });
+    let mut gave_up = None;
+    for shift in shifts {
+        let (found, failure) = shift?;
+        (*tally, gave_up) = (std::mem::take(tally).merge(found), gave_up.or(failure));
+    }
+    Ok(gave_up)
 }
 
 fn measure<D: Driver>(
@@ -102,6 +154,11 @@ fn measure<D: Driver>(
     });
     let greeted = greeted.into_iter().collect::<Result<Vec<_>, _>>()?;
 
+    match args.large.start_at.map(|start| start.duration_since(SystemTime::now())) {
+        Some(Ok(wait)) => thread::sleep(wait),
+        Some(Err(late)) => eprintln!("warning: ready only {:.1?} after --start-at", late.duration()),
+        None => {}
+    }
     eprintln!("measuring");
     let on_the_beat =
         args.connections.is_none() && args.clients >= 1000 && args.rate >= BEAT_FROM_RATE * threads as u64;

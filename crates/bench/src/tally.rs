@@ -27,6 +27,19 @@ pub struct Tally {
     pub elapsed: Duration,
     pub wrong_examples: Vec<String>,
     pub error_examples: Vec<String>,
+    pub read_back: Option<ReadBack>,
+}
+
+/// What was read after the measurement. What was wrong with it counts among the run's wrong answers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ReadBack {
+    /// The keys to which a write was acknowledged.
+    pub written: u64,
+    /// The rows of the scans over the preload.
+    pub sampled: u64,
+    pub seconds: f64,
+    /// Why it is incomplete, if it is.
+    pub gave_up: Option<String>,
 }
 
 /// Indexed by [`Kind`].
@@ -73,6 +86,11 @@ impl Tally {
         }
     }
 
+    pub fn record_wrong(&mut self, wrong: &str) {
+        self.wrong_answers += 1;
+        keep_example(&mut self.wrong_examples, wrong);
+    }
+
     pub fn merge(mut self, other: Tally) -> Tally {
         for (index, window) in other.windows.iter().enumerate() {
             grown(&mut self.windows, index).add(window);
@@ -92,6 +110,13 @@ impl Tally {
         self.elapsed = self.elapsed.max(other.elapsed);
         other.wrong_examples.iter().for_each(|example| keep_example(&mut self.wrong_examples, example));
         other.error_examples.iter().for_each(|example| keep_example(&mut self.error_examples, example));
+        if let Some(theirs) = other.read_back {
+            let ours = self.read_back.get_or_insert_default();
+            ours.written += theirs.written;
+            ours.sampled += theirs.sampled;
+            ours.seconds = ours.seconds.max(theirs.seconds);
+            ours.gave_up = ours.gave_up.take().or(theirs.gave_up);
+        }
         self
     }
 }

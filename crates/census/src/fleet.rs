@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use rightlink_client::{Credentials, Error, admin};
+use rightlink_client::{AdminConnection, Credentials, Error, admin};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_wire::Address;
@@ -45,6 +45,11 @@ impl Fleet {
 
     pub async fn ask(&self, address: &str, request: AdminRequest) -> Reply {
         admin(address, request, self.timeout, self.tls.as_ref()).await
+    }
+
+    /// For many requests to one machine.
+    pub fn connect(&self, address: &str) -> AdminConnection {
+        AdminConnection::new(address, self.timeout, self.tls.as_ref())
     }
 
     /// For a request that is answered from memory. It gives up early on a frozen machine, so that the command

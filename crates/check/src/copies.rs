@@ -1,19 +1,19 @@
 //! Machines' copies of interior nodes. They may be stale, but they may not say what was never true.
 
 use rightlink_protocol::admin::NodeReport;
-use rightlink_tree::Fact;
+use rightlink_tree::{Fact, Fences};
 
 use crate::evidence::{overlapping, tiles};
 use crate::report::placing;
 use crate::{Copies, Flaw, Report};
 
-pub(crate) fn check(machines: &[Copies], levels: &[Vec<&NodeReport>], report: &mut Report) {
+pub(crate) fn check(machines: &[Copies], levels: &[Vec<&NodeReport>], slice: &Fences, report: &mut Report) {
     let truth: Vec<Vec<&Fact>> =
         levels.iter().map(|nodes| nodes.iter().map(|node| &node.fact).collect()).collect();
     for Copies { machine, copies } in machines {
         for copy in copies {
             let mut stale = !tiles(copy.children.iter().map(|child| &child.fences), &copy.fences);
-            for entry in &copy.children {
+            for entry in copy.children.iter().filter(|entry| entry.fences.overlaps(slice)) {
                 let nodes =
                     truth.get(entry.level.index()).map_or(Vec::new(), |t| overlapping(t, &entry.fences));
                 stale |= nodes.is_empty();
@@ -26,7 +26,10 @@ pub(crate) fn check(machines: &[Copies], levels: &[Vec<&NodeReport>], report: &m
                     }
                 }
             }
-            report.stale_copies += u64::from(stale);
+            if stale {
+                let level = copy.children.first().map(|child| child.level);
+                report.stale.insert((*machine, level, copy.fences.low.clone()));
+            }
         }
     }
 }

@@ -6,26 +6,25 @@ use rightlink_tree::{Fact, Fences, High, Key, Level};
 use crate::report::placing;
 use crate::{Flaw, Report};
 
-pub(crate) fn check_tiling(level: Level, nodes: &[&NodeReport], report: &mut Report) {
+pub(crate) fn check_tiling(level: Level, nodes: &[&NodeReport], slice: &Fences, report: &mut Report) {
     // The node that reaches furthest right so far, which after an overlap need not be the last.
     let mut furthest: Option<&Fact> = None;
     for fact in nodes.iter().map(|node| &node.fact) {
         match furthest {
             Some(left) if left.fences.high.is_above(&fact.fences.low) => overlap(left, fact, report),
-            _ => gap(level, furthest, High::Key(fact.fences.low.clone()), report),
+            _ => gap(level, furthest, High::Key(fact.fences.low.clone()), slice, report),
         }
         if furthest.is_none_or(|left| left.fences.high < fact.fences.high) {
             furthest = Some(fact);
         }
     }
-    gap(level, furthest, High::End, report);
+    gap(level, furthest, High::End, slice, report);
 }
 
 /// Between one group's letting go and the other's taking over, no node covers the keys.
-fn gap(level: Level, left: Option<&Fact>, high: High, report: &mut Report) {
+fn gap(level: Level, left: Option<&Fact>, high: High, slice: &Fences, report: &mut Report) {
     let Some(low) = left.map_or(Some(Key::first()), |left| left.fences.high.key().cloned()) else { return };
-    let fences = Fences { low, high };
-    if !fences.is_empty() {
+    if let Some(fences) = slice.intersect(&Fences { low, high }) {
         report.not_settled(Flaw::Gap.within(level, fences, "no node covers these keys"));
     }
 }

@@ -17,8 +17,20 @@ pub use evidence::{Copies, Evidence, Page, Replica};
 pub use report::{Finding, Flaw, Report};
 
 use rightlink_protocol::admin::{ContentsReport, NodeReport};
+use rightlink_tree::{Fences, Key};
 
 pub fn verify(evidence: &Evidence) -> Report {
+    verify_slice(evidence, &Fences::all())
+}
+
+/// The keys whose nodes must be read to verify a slice: one more than its own, for the link that leads out of it.
+pub fn reach_of(slice: &Fences) -> Fences {
+    Fences::new(&slice.low, slice.high.key().map(|high| Key::after(high)).as_deref())
+}
+
+/// Verifies the tree over these keys. Every rule is about one key or two neighbouring nodes, so the reports on
+/// slices that tile the keys [add](Report::add) up to the report on the whole.
+pub fn verify_slice(evidence: &Evidence, slice: &Fences) -> Report {
     let mut report = Report::default();
     for replica in evidence.replicas.iter().chain(&evidence.reread) {
         node::check_each(replica, &mut report);
@@ -27,19 +39,21 @@ pub fn verify(evidence: &Evidence) -> Report {
 
     let levels = evidence::levels(&evidence.replicas);
     for (level, nodes) in evidence::numbered(&levels) {
-        level::check_tiling(level, nodes, &mut report);
+        level::check_tiling(level, nodes, slice, &mut report);
         level::check_links(nodes, &mut report);
     }
     level::check_root(&levels, &mut report);
-    parents::check(&levels, &evidence::levels(&evidence.reread), &mut report);
-    copies::check(&evidence.copies, &levels, &mut report);
-    measure(&levels, &mut report);
+    parents::check(&levels, &evidence::levels(&evidence.reread), slice, &mut report);
+    copies::check(&evidence.copies, &levels, slice, &mut report);
+    measure(&levels, slice, &mut report);
     report
 }
 
-fn measure(levels: &[Vec<&NodeReport>], report: &mut Report) {
-    report.nodes = levels.iter().map(|nodes| nodes.len() as u64).collect();
-    for node in levels.iter().flatten() {
+/// A node counts in the slice where it begins.
+fn measure(levels: &[Vec<&NodeReport>], slice: &Fences, report: &mut Report) {
+    report.nodes = vec![0; levels.len()];
+    for node in levels.iter().flatten().filter(|node| slice.contains(&node.fact.fences.low)) {
+        report.nodes[node.fact.level.index()] += 1;
         report.unposted_splits += u64::from(node.unposted);
         report.unlinked_moves += u64::from(node.unlinked);
         match &node.contents {

@@ -4,18 +4,25 @@
 //! what it knows of a child may be left in pieces by newer facts.
 
 use rightlink_protocol::admin::{ContentsReport, NodeReport};
-use rightlink_tree::Fact;
+use rightlink_tree::{Fact, Fences};
 
 use crate::evidence::overlapping;
 use crate::report::placing;
 use crate::{Flaw, Report};
 
-pub(crate) fn check(levels: &[Vec<&NodeReport>], reread: &[Vec<&NodeReport>], report: &mut Report) {
+pub(crate) fn check(
+    levels: &[Vec<&NodeReport>],
+    reread: &[Vec<&NodeReport>],
+    slice: &Fences,
+    report: &mut Report,
+) {
     for above in 1..levels.len() {
         let known = children_of(&levels[above]);
         let known_later = reread.get(above).map_or_else(Vec::new, |parents| children_of(parents));
         for child in &levels[above - 1] {
-            check_child(child, &known, &known_later, report);
+            if let Some(truth) = child.fact.clip(slice) {
+                check_child(&truth, child.unposted, &known, &known_later, report);
+            }
         }
     }
 }
@@ -28,8 +35,7 @@ fn children_of<'a>(parents: &[&'a NodeReport]) -> Vec<&'a Fact> {
     parents.iter().flat_map(children).collect()
 }
 
-fn check_child(child: &NodeReport, known: &[&Fact], known_later: &[&Fact], report: &mut Report) {
-    let truth = &child.fact;
+fn check_child(truth: &Fact, is_unposted: bool, known: &[&Fact], known_later: &[&Fact], report: &mut Report) {
     for entry in overlapping(known, &truth.fences) {
         let finding = |flaw: Flaw, verdict: &str| {
             let detail = format!("{verdict}: it has {}, and the node is {}", placing(entry), placing(truth));
@@ -39,7 +45,7 @@ fn check_child(child: &NodeReport, known: &[&Fact], known_later: &[&Fact], repor
             report.violation(finding(Flaw::Contradiction, "the parent contradicts this node"));
         } else if entry.version > truth.version {
             report.not_settled(finding(Flaw::ParentAhead, "the parent is ahead of this node"));
-        } else if entry.version < truth.version && !child.unposted && !has_taken(known_later, truth) {
+        } else if entry.version < truth.version && !is_unposted && !has_taken(known_later, truth) {
             report.not_settled(finding(Flaw::Orphan, "no post is pending, yet the parent is behind"));
         }
     }

@@ -1,8 +1,10 @@
 //! What the verifier found.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
-use rightlink_tree::{Fact, Fences, Level};
+use rightlink_protocol::MachineId;
+use rightlink_tree::{Fact, Fences, Key, Level};
 
 /// One fault can spoil a million nodes. Beyond this many findings of a grade, they are only counted.
 const MAX_LISTED: usize = 100;
@@ -28,8 +30,8 @@ pub struct Report {
     pub unposted_splits: u64,
     /// Nodes whose left neighbour is still to be told where they moved.
     pub unlinked_moves: u64,
-    /// Copies that would send a search for some key to an outdated node.
-    pub stale_copies: u64,
+    /// Each by the level of its children and its low key, since a wide copy is met in many slices.
+    pub(crate) stale: BTreeSet<(MachineId, Option<Level>, Key)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -70,6 +72,29 @@ impl Report {
         self.nodes.first().copied().unwrap_or(0)
     }
 
+    /// Copies that would send a search for some key to an outdated node.
+    pub fn stale_copies(&self) -> u64 {
+        self.stale.len() as u64
+    }
+
+    /// Takes in the report on another slice.
+    pub fn add(&mut self, mut other: Report) {
+        other.violations.retain(|finding| !self.violations.contains(finding));
+        other.unsettled.retain(|finding| !self.unsettled.contains(finding));
+        other.violations.into_iter().for_each(|finding| self.violation(finding));
+        other.unsettled.into_iter().for_each(|finding| self.not_settled(finding));
+        self.unlisted += other.unlisted;
+        self.nodes.resize(self.nodes.len().max(other.nodes.len()), 0);
+        self.nodes.iter_mut().zip(other.nodes).for_each(|(ours, theirs)| *ours += theirs);
+        self.records += other.records;
+        self.unreadable_leaves += other.unreadable_leaves;
+        self.empty_leaves += other.empty_leaves;
+        self.most_children = self.most_children.max(other.most_children);
+        self.unposted_splits += other.unposted_splits;
+        self.unlinked_moves += other.unlinked_moves;
+        self.stale.append(&mut other.stale);
+    }
+
     /// Nothing is wrong with the tree, though posts and relays may be on their way.
     pub fn is_whole(&self) -> bool {
         self.violations.is_empty() && self.unsettled.is_empty()
@@ -77,7 +102,7 @@ impl Report {
 
     /// The tree is whole, and all news of it has arrived.
     pub fn is_converged(&self) -> bool {
-        self.is_whole() && self.unposted_splits + self.unlinked_moves + self.stale_copies == 0
+        self.is_whole() && self.unposted_splits + self.unlinked_moves + self.stale_copies() == 0
     }
 
     pub(crate) fn violation(&mut self, finding: Finding) {

@@ -1,6 +1,8 @@
 //! Builds a sound tree, damages it in one way at a time, and expects the verifier to name the damage.
 
-use rightlink_check::{Copies, Evidence, Finding, Flaw, Replica, Report, verify};
+use std::collections::BTreeSet;
+
+use rightlink_check::{Copies, Evidence, Finding, Flaw, Replica, Report, reach_of, verify_slice};
 use rightlink_protocol::admin::{ContentsReport, CopyReport, NodeReport};
 use rightlink_protocol::{Index, MachineId};
 use rightlink_tree::{Fact, Fences, GroupId, High, Key, Level, Link, Version};
@@ -71,6 +73,33 @@ fn spread(nodes: &[NodeReport]) -> Evidence {
     Evidence { replicas, ..Evidence::default() }
 }
 
+/// Verifies the whole, and requires that any two slices find the same flaws and the same shape.
+fn verify(evidence: &Evidence) -> Report {
+    let whole = rightlink_check::verify(evidence);
+    let summary = |report: &Report| {
+        let names =
+            |findings| flaws(findings).iter().map(|flaw| format!("{flaw:?}")).collect::<BTreeSet<_>>();
+        let counts = [report.records, report.unposted_splits, report.stale_copies()];
+        (names(&report.violations), names(&report.unsettled), report.nodes.clone(), counts)
+    };
+    for cut in (5..70).step_by(5).map(key) {
+        let [mut left, right] = [Fences::new(&[], Some(&cut)), Fences::new(&cut, None)].map(|slice| {
+            let (mut read, reach) = (evidence.clone(), reach_of(&slice));
+            for page in
+                read.replicas.iter_mut().chain(&mut read.reread).flat_map(|replica| &mut replica.pages)
+            {
+                page.nodes.retain(|node| {
+                    node.fact.fences.overlaps(&reach) || reach.contains(&node.fact.fences.low)
+                });
+            }
+            verify_slice(&read, &slice)
+        });
+        left.add(right);
+        assert_eq!(summary(&left), summary(&whole), "cut at {cut:?}");
+    }
+    whole
+}
+
 fn after(damage: impl FnOnce(&mut Vec<NodeReport>)) -> Report {
     let mut nodes = small_tree();
     damage(&mut nodes);
@@ -114,7 +143,7 @@ fn a_sound_tree_passes_and_is_measured() {
 
 #[test]
 fn a_million_leaves_pass() {
-    let report = verify(&spread(&tree(1_000_000, 512)));
+    let report = rightlink_check::verify(&spread(&tree(1_000_000, 512)));
     assert!(report.is_converged());
     assert_eq!((report.leaves(), report.depth()), (1_000_000, 4));
 }
@@ -262,7 +291,7 @@ fn copies_that_differ_from_the_nodes_are_stale() {
     assert!(with_copy(|_| {}).is_converged());
     for report in [with_copy(|facts| facts[1].version = Version(4)), with_copy(|facts| facts.truncate(2))] {
         assert!(report.is_whole());
-        assert_eq!(report.stale_copies, 1);
+        assert_eq!(report.stale_copies(), 1);
     }
     assert_violation(with_copy(|facts| facts[1].group = GroupId(1)), Flaw::Contradiction);
 }

@@ -3,6 +3,7 @@
 mod archive;
 mod commands;
 mod crew;
+mod divide;
 mod failure;
 mod founding;
 mod level;
@@ -10,6 +11,7 @@ mod memory;
 mod output;
 mod progress;
 mod record;
+mod scatter;
 mod settings;
 mod target;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::codec;
-use rightlink_wire::{Op, Outcome, Request};
+use rightlink_wire::{Outcome, Request};
 use tokio::time::{Instant, timeout_at};
 
 use crate::Error;
@@ -36,6 +36,15 @@ impl AdminConnection {
         AdminConnection { address: address.into(), timeout, tls: tls.cloned(), connection: None }
     }
 
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// Whether the machine answered the last call, be it only to say no.
+    pub fn is_open(&self) -> bool {
+        self.connection.is_some()
+    }
+
     pub async fn call(&mut self, request: AdminRequest) -> Result<AdminReply, Error> {
         let (deadline, address, writes) = (Instant::now() + self.timeout, &self.address, changes(&request));
         // Taken out while in use, so that after a timeout or a dropped future no later call reads this answer.
@@ -48,8 +57,7 @@ impl AdminConnection {
                     .map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?
             }
         };
-        let request =
-            Request { id: 1, group: None, any_replica: false, op: Op::Admin(codec::encode(&request).into()) };
+        let request = Request { id: 1, group: None, any_replica: false, op: (&request).into() };
         let response = within(deadline, connection.call(&request))
             .await
             .map_err(|error| Error::lost(writes, format!("{address} did not answer ({error})")))?;

@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::client::Router;
-use rightlink_tree::Fact;
+use rightlink_tree::{Fact, Fences};
 use rightlink_wire::{Address, Op, Outcome, Page, Route, Scan, Stamp, Write, WriteId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
@@ -165,6 +165,13 @@ impl Client {
             (Outcome::Located { path }, Some(route), _) => Ok(Location { path, route: *route }),
             _ => Err(mismatch(false)),
         }
+    }
+
+    /// Call this just before filling `[from, to)` with some megabytes or more. If the range is still vacant, it is
+    /// given to machines that have room, so that many ranges can be loaded at once and none has to move later.
+    /// It changes no record, so a load can go on if it fails.
+    pub async fn scatter(&self, from: &[u8], to: Option<&[u8]>) -> Result<(), Error> {
+        self.call(Op::from(&AdminRequest::Scatter(Fences::new(from, to)))).await.map(drop)
     }
 
     /// [`admin`](crate::admin()), with this client's timeout and certificate.

@@ -1,4 +1,4 @@
-//! What operators' tools ask of a machine, inside [`Op::Admin`](rightlink_wire::Op::Admin).
+//! What operators' tools ask of a machine, inside [`Op::Admin`].
 //!
 //! Most requests concern only the machine that receives them. Tools such as `status` and `check` ask every
 //! machine themselves, so that what they report does not depend on any one.
@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Link};
-use rightlink_wire::Outcome;
+use rightlink_wire::{Op, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::roster::{Applicant, Roster};
@@ -24,16 +24,16 @@ pub enum AdminRequest {
     /// Changes a setting of the whole cluster.
     Set(Setting),
     Status,
-    /// A page of one replica's nodes on one level, from the one that covers or follows `from`.
+    /// A page of one replica's nodes on one level, of those that overlap `keys`.
     Nodes {
         group: GroupId,
         level: Level,
-        from: Key,
+        keys: Fences,
     },
     /// A page of this machine's copies of the interior nodes on one level, likewise.
     Copies {
         level: Level,
-        from: Key,
+        keys: Fences,
     },
     /// Suspends one kind of background work on this machine for so long. Zero resumes it.
     Hold(Chore, Duration),
@@ -47,6 +47,9 @@ pub enum AdminRequest {
     CancelDrain(MachineId),
     /// Done once the move has been offered. The receiver may still decline it.
     Move(Move),
+    /// These keys are about to be loaded in bulk. If they are still within one leaf, they go to a group that has
+    /// room for them. Any machine will do, and it is harmless to ask twice.
+    Scatter(Fences),
 }
 
 /// A wish that some nodes live in another group, whatever the loads.
@@ -89,7 +92,7 @@ pub enum AdminReply {
     Waiting(Vec<Applicant>),
     Roster(Box<Roster>),
     Status(Box<MachineStatus>),
-    /// Read as of one log index. `next` is the `from` of the next page.
+    /// Read as of one log index. `next` is where the keys of the next page begin.
     Nodes {
         applied: Index,
         nodes: Vec<NodeReport>,
@@ -99,6 +102,12 @@ pub enum AdminReply {
         copies: Vec<CopyReport>,
         next: Option<Key>,
     },
+}
+
+impl From<&AdminRequest> for Op {
+    fn from(request: &AdminRequest) -> Op {
+        Op::Admin(codec::encode(request).into())
+    }
 }
 
 impl From<AdminReply> for Outcome {

@@ -47,6 +47,7 @@ pub enum Ask {
     Adopt(Fact),
     Roster(Change),
     Move(Move),
+    Scatter(Fences),
 }
 
 /// A [`Point`] that owns its key.
@@ -114,6 +115,7 @@ impl Ask {
             Ask::Post(facts) => facts.first().map(|fact| (fact.level.above(), Point::At(&fact.fences.low))),
             Ask::Relink(fact) | Ask::Adopt(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
             Ask::Move(wish) => Some((wish.level, Point::At(&wish.key))),
+            Ask::Scatter(keys) => Some((Level::LEAF, Point::At(&keys.low))),
             Ask::Roster(_) => None,
         }
     }

@@ -6,10 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::MachineStatus;
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, MachineStatus};
 use rightlink_protocol::roster::Settings;
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, Ticket, World};
+use rightlink_tree::Fences;
 use rightlink_wire::{Op, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -135,6 +136,32 @@ fn machines_that_inherit_a_dead_leaders_groups_pass_on_the_load() -> Result<(), 
     // Left alone, its two mates would each serve 1.25 times the mean.
     let served = floor.work(4)?;
     assert!(peak(&served) < 1.17, "{served:?}");
+    floor.world.check_history()
+}
+
+#[test]
+fn a_load_that_scatters_its_stretches_is_spread_with_no_data_moved() -> Result<(), Violation> {
+    let mut floor = Floor::new(12)?;
+    floor.world.hold(Chore::Balance, 600 * SECOND);
+    floor.world.run_for(3 * SECOND)?;
+    let scatter = |floor: &mut Floor, depot: usize| {
+        let keys = Fences::new(format!("{depot:02}/").as_bytes(), Some(format!("{depot:02}0").as_bytes()));
+        assert_eq!(floor.world.ask(MachineId(5), &AdminRequest::Scatter(keys))?, Some(AdminReply::Done));
+        Ok(())
+    };
+    for depot in (0..DEPOTS).map(|turn| turn * 37 % DEPOTS) {
+        scatter(&mut floor, depot)?;
+        floor.draws = vec![depot];
+        (0..500).try_for_each(|_| floor.request())?;
+    }
+    floor.world.run_for(5 * SECOND)?;
+    let bytes = floor.each(|status| status.replicas.iter().map(|replica| replica.bytes).sum());
+    let moved: f64 = floor.each(|status| status.counters.handoff_bytes).iter().sum();
+    assert!(peak(&bytes) < 1.3 && moved < bytes[0] / 20.0, "{moved} moved, {bytes:?}");
+
+    let moves = floor.moves();
+    (0..DEPOTS).try_for_each(|depot| scatter(&mut floor, depot))?;
+    assert_eq!(floor.moves(), moves, "keys that were in use have moved");
     floor.world.check_history()
 }
 

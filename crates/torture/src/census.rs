@@ -5,7 +5,7 @@ use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{
     AdminReply, AdminRequest, ContentsReport, MachineStatus, ProofStatus, ReplicaStatus,
 };
-use rightlink_tree::{Key, Level};
+use rightlink_tree::{Fences, Key, Level};
 
 use crate::cluster::Cluster;
 
@@ -78,8 +78,10 @@ pub fn require_readable(cluster: &Cluster, node: usize) -> Result<()> {
     for ReplicaStatus { group, .. } in status(cluster, node)?.replicas {
         let mut next = Some(Key::first());
         while let Some(from) = next {
-            let AdminReply::Nodes { nodes, next: rest, .. } =
-                cluster.ask(node, AdminRequest::Nodes { group, level: Level::LEAF, from })?
+            let AdminReply::Nodes { nodes, next: rest, .. } = cluster.ask(
+                node,
+                AdminRequest::Nodes { group, level: Level::LEAF, keys: Fences::new(&from, None) },
+            )?
             else {
                 bail!("node {node} does not list its leaves");
             };

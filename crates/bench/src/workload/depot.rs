@@ -15,7 +15,7 @@ use crate::args::Traffic;
 
 const YEAR_NANOS: u64 = 365 * 86_400 * 1_000_000_000;
 /// Overwrites aim at recent keys, so only this many of the preloaded ones need a mark for them.
-const MARKED_PAST: u64 = 1 << 20;
+pub const MARKED_PAST: u64 = 1 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot(pub u64);
@@ -93,6 +93,11 @@ impl Depot {
     /// Which of 64 slots hold a record that was acknowledged.
     pub fn acknowledged(&self, word: u64) -> u64 {
         if word < Slot::NOW.word() { u64::MAX } else { self.inserted.word(word) }
+    }
+
+    /// Whether this run has had an insert or an overwrite of the slot's key acknowledged.
+    pub fn was_written(&self, slot: Slot) -> bool {
+        (self.inserted.word(slot.word()) | self.overwritten.word(slot.word())) & slot.bit() != 0
     }
 
     /// The slot's key, and whether it has its proper place among its neighbours'.

@@ -9,6 +9,7 @@ mod layout;
 mod marks;
 mod record;
 mod retention;
+mod stretches;
 
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
@@ -24,6 +25,7 @@ use depot::{Depot, Era, Slot, fraction};
 pub(crate) use record::MIN_VALUE_BYTES;
 use record::{Edition, mix};
 use retention::Retention;
+pub use stretches::Stretch;
 
 /// How far apart scanners' clocks are.
 pub const CLOCK_SKEW: Duration = Duration::from_millis(50);
@@ -182,18 +184,6 @@ impl Workload {
     /// A lookup at the scanner's right edge, to open the connection that it will need.
     pub fn greeting(&self, scanner: &Scanner) -> Op {
         self.get(scanner.depot, Slot::NOW).op
-    }
-
-    /// The inserts of these preloaded records, which are numbered from 0 in the order of their keys.
-    pub fn preload(&self, records: Range<u64>) -> impl Iterator<Item = Op> + Send {
-        let mut first = 0;
-        self.depots.iter().enumerate().flat_map(move |(index, depot)| {
-            let within =
-                |record: u64| depot.slots().start.0 + record.saturating_sub(first).min(depot.past.slots);
-            let slots = within(records.start)..within(records.end);
-            first += depot.past.slots;
-            slots.map(move |slot| self.put(index, Slot(slot), Edition::ORIGINAL).op)
-        })
     }
 
     fn advance(&self, scanner: &mut Scanner) -> (Kind, Rng) {

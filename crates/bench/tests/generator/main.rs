@@ -45,6 +45,24 @@ fn every_kind_of_wrong_answer_is_seen() {
 }
 
 #[test]
+fn reading_back_finds_what_no_request_of_the_run_asked_for() {
+    let only_writes = format!("{RUN} --mix 100/0/0 --overwrites 0.1");
+    for bug in [Bug::LoseInsert, Bug::LoseOverwrite] {
+        assert_eq!(Store::with(bug).bench(&only_writes).wrong_answers, 0);
+        assert!(Store::with(bug).bench(&format!("{only_writes} --read-back 0")).wrong_answers > 0, "{bug:?}");
+    }
+    let store = Store::default();
+    let report = store.bench(&format!("{only_writes} --read-back 0"));
+    assert_eq!((report.read_back.unwrap().written, report.wrong_answers), (store.snapshot().len() as u64, 0));
+
+    let (store, sample) = (Store::default(), "--seed 5 --depots 1 --duration 0s --read-back 1");
+    let report = store.bench(&format!("{sample} --preload 5000"));
+    assert_eq!((report.read_back.unwrap().sampled, report.wrong_answers), (5000, 0));
+    store.records.lock().unwrap().pop_last();
+    assert_eq!(store.bench(&format!("{sample} --preloaded 5000")).wrong_answers, 1);
+}
+
+#[test]
 fn no_variation_raises_a_false_alarm_among_the_records_of_earlier_runs() {
     let store = Store::default();
     store.records.lock().unwrap().insert(b"\0\0\0\x01\xFF someone else's"[..].into(), "value".into());
@@ -59,8 +77,9 @@ fn no_variation_raises_a_false_alarm_among_the_records_of_earlier_runs() {
         "--connections 3 --depots 1",
     ];
     for variation in variations {
-        let report =
-            store.bench(&format!("--rate 40000 --duration 200ms --threads 2 --preload 2000 {variation}"));
+        let report = store.bench(&format!(
+            "--rate 40000 --duration 200ms --threads 2 --preload 2000 --read-back 1 {variation}"
+        ));
         assert_eq!(
             (report.overall.worst.operations, report.wrong_answers),
             (8000, 0),

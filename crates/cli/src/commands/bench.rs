@@ -26,8 +26,13 @@ pub fn run(target: &Target, args: Args) -> Result {
     } else {
         output::line(&report)?
     }
-    match report.wrong_answers {
-        0 => Ok(()),
-        wrong => Err(Exit::Negative.because(format!("the cluster gave {}.", count(wrong, "wrong answer")))),
+    match (report.wrong_answers, report.read_back.and_then(|read_back| read_back.gave_up)) {
+        (0, None) => Ok(()),
+        (0, Some(cause)) => {
+            Err(Exit::Refused.because(format!("not everything could be read back.\n{cause}")))
+        }
+        (wrong, _) => {
+            Err(Exit::Negative.because(format!("the cluster gave {}.", count(wrong, "wrong answer"))))
+        }
     }
 }

@@ -125,13 +125,13 @@ impl Command {
             Command::Get(args) => block_on(get::run(target, args)),
             Command::Delete(args) => block_on(delete::run(target, args)),
             Command::Scan(args) => block_on(scan::run(target, args)),
-            Command::Import(args) => block_on(import::run(target, args)),
+            Command::Import(args) => block_on_threads(import::LANES, import::run(target, args)),
             Command::Backup(args) => backup::run(target, args),
             Command::Restore(args) => restore::run(target, args),
             Command::Expire(args) => block_on(expire::run(target, args)),
             Command::Locate(args) => block_on(locate::run(target, args)),
             Command::Status(args) => block_on(status::run(target, args)),
-            Command::Check(args) => block_on(check::run(target, args)),
+            Command::Check(args) => check::run(target, args),
             Command::Set(args) => block_on(set::run(target, args)),
             Command::Drain(args) => block_on(drain::run(target, args)),
             Command::Vouch(args) => block_on(vouch::run(target, args)),
@@ -144,7 +144,11 @@ impl Command {
 
 /// The command runs on this thread and the client's sockets on one other, so a command may block on its output.
 fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
+    block_on_threads(1, command)
+}
+
+fn block_on_threads<T>(others: usize, command: impl Future<Output = Result<T>>) -> Result<T> {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(others).enable_all().build();
     let runtime =
         runtime.map_err(|error| Exit::Refused.because(format!("cannot start a thread: {error}")))?;
     let result = runtime.block_on(command);

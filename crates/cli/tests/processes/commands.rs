@@ -76,6 +76,20 @@ fn an_import_keeps_the_last_line_for_each_key_and_reads_what_scan_prints() {
 }
 
 #[test]
+fn an_import_of_several_stretches_at_once_still_keeps_the_last_line() {
+    let cluster = Cluster::up(6, "--cache-mb 16");
+    let (file, bulky) = (cluster.dir().join("scans.csv"), "x".repeat(20_000));
+    let ascending = (0..3_000).map(|time| format!("1,{time},P,{bulky}\n"));
+    let again = (0..3_000).step_by(100).map(|time| format!("1,{time},P,again\n"));
+    std::fs::write(&file, ascending.chain(again).collect::<String>()).unwrap();
+    assert_eq!(cluster.run(&format!("import {}", file.display())).succeeds(), "Imported 3,030 records.\n");
+    for time in (0..3_000).step_by(100) {
+        assert_eq!(cluster.run(&format!("get 1/{time}/P")).succeeds(), "again\n");
+    }
+    assert_eq!(cluster.check()["records"], 3_000);
+}
+
+#[test]
 fn a_reader_that_leaves_early_is_no_error() {
     let cluster = Cluster::up(3, "");
     cluster.run("put 1/1/P v").succeeds();

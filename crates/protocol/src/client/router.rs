@@ -75,13 +75,10 @@ impl<T> Router<T> {
     /// are in flight together may take effect in any order.
     ///
     /// A write that comes with an id is sent with it, untouched. *Refused* then speaks only of this router's
-    /// attempts, since whoever owns the id may have made others.
+    /// attempts, since whoever owns the id may have made others. An operator's request is treated like a read: it
+    /// goes to any machine, and perhaps to several.
     pub fn submit(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
-        let checked = match op {
-            Op::Admin(_) => Err("an operator's request goes to one named machine, and is not routed".into()),
-            _ => op.validate(),
-        };
-        if let Err(reason) = checked {
+        if let Err(reason) = op.validate() {
             let completion =
                 Completion { result: Err(Error::Invalid(reason)), hops: 0, root_restarts: 0, route: None };
             return self.effects.push(Effect::Done(tag, completion));

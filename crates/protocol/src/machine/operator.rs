@@ -3,7 +3,7 @@
 use std::hash::Hasher;
 use std::sync::Arc;
 
-use rightlink_tree::{Fences, GroupId, Key, Level, Records};
+use rightlink_tree::{Fences, GroupId, Key, Level, MAX_KEY_BYTES, Records};
 use rightlink_wire::{FailureKind, Outcome};
 
 use super::Machine;
@@ -62,7 +62,7 @@ impl Machine {
                 return self.change_roster(client, id, Change::CancelDrain(machine));
             }
             Ok(AdminRequest::Status) => AdminReply::Status(Box::new(self.status())).into(),
-            Ok(AdminRequest::Nodes { group, level, from }) => match self.replicas.get(group) {
+            Ok(AdminRequest::Nodes { group, level, keys }) => match self.replicas.get(group) {
                 None => invalid(format!("this machine has no replica of group {group}")),
                 Some(_) if self.inspections.0.len() >= MAX_INSPECTIONS => {
                     Outcome::failed(FailureKind::Overloaded, "too many checks are under way")
@@ -72,11 +72,11 @@ impl Machine {
                         (client, id),
                         replica.core(),
                         level,
-                        &from,
+                        &keys,
                     ));
                 }
             },
-            Ok(AdminRequest::Copies { level, from }) => self.copies_from(level, &from).into(),
+            Ok(AdminRequest::Copies { level, keys }) => self.copies_over(level, &keys).into(),
             Ok(AdminRequest::Hold(chore, span)) => {
                 self.env.holds.insert(chore, self.env.now + span);
                 AdminReply::Done.into()
@@ -93,6 +93,13 @@ impl Machine {
                 Some(obstacle) => invalid(obstacle),
                 None => return self.search(Owner::Client(client, id), Ask::Move(wish)),
             },
+            Ok(AdminRequest::Scatter(keys)) => {
+                let longest = keys.low.len().max(keys.high.key().map_or(0, |high| high.len()));
+                if !keys.is_empty() && longest <= MAX_KEY_BYTES + 1 {
+                    return self.search(Owner::Client(client, id), Ask::Scatter(keys));
+                }
+                invalid("the range to scatter is empty, or has a bound that is longer than any key".into())
+            }
         };
         self.reply(client, id, outcome);
     }
@@ -125,8 +132,8 @@ impl Machine {
         }
     }
 
-    fn copies_from(&self, level: Level, from: &[u8]) -> AdminReply {
-        let mut all = self.copies.fences_on(level).filter(|fences| fences.high.is_above(from));
+    fn copies_over(&self, level: Level, keys: &Fences) -> AdminReply {
+        let mut all = self.copies.fences_on(level).filter(|fences| fences.overlaps(keys));
         let copies =
             all.by_ref().take(COPIES_A_PAGE).map(|fences| self.copies.copy_of(level, fences)).collect();
         AdminReply::Copies { copies, next: all.next().map(|fences| fences.low.clone()) }
@@ -142,9 +149,9 @@ impl Machine {
 }
 
 impl Inspection {
-    fn new(asker: (ClientId, u64), core: &Core, level: Level, from: &[u8]) -> Inspection {
+    fn new(asker: (ClientId, u64), core: &Core, level: Level, keys: &Fences) -> Inspection {
         let (mut nodes, mut bytes, mut next) = (Vec::new(), 0, None);
-        for node in core.state.nodes.overlapping(level, &Fences::new(from, None)) {
+        for node in core.state.nodes.overlapping(level, keys) {
             if nodes.len() >= NODES_A_PAGE || bytes >= BYTES_A_PAGE {
                 next = Some(node.fences().low.clone());
                 break;

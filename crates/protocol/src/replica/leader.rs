@@ -5,7 +5,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use rightlink_wire::{FailureKind, Op, Outcome, Write};
 
-use super::balance::Balancer;
+use super::balance::{Balancer, Scatterer};
 use super::rounds::Rounds;
 use super::snapshot::Snapshots;
 use super::succession::Succession;
@@ -60,6 +60,7 @@ pub struct Leader {
     courier: Courier,
     executor: Executor,
     balancer: Balancer,
+    scatterer: Scatterer,
     succession: Succession,
     sweep_at: Time,
 }
@@ -86,6 +87,7 @@ impl Leader {
             courier: Courier::default(),
             executor: Executor::default(),
             balancer: Balancer::new(env.now),
+            scatterer: Scatterer::default(),
             succession: Succession::new(env.now),
             sweep_at: env.now + env.limits.session_life / SWEEPS_A_SESSION_LIFE,
         }
@@ -119,6 +121,9 @@ impl Leader {
             (Ask::Move(wish), _) => {
                 let outcome = self.courier.offer_as_wished(wish, &core.state.nodes, env);
                 env.answer(query, Answer::Done { outcome, found: None });
+            }
+            (Ask::Scatter(keys), _) => {
+                self.scatterer.begin(keys.clone(), query, &core.state.nodes, &mut self.proposals, env)
             }
             (Ask::Adopt(_), _) => self.handle_plea(query, core, env),
             _ => self.proposals.push_for(query, serve::command),
@@ -294,6 +299,7 @@ impl Leader {
             self.serve_reads(core, env);
             self.splitter.poll(&mut core.state.nodes, &mut self.proposals, env);
             self.balancer.poll(&core.state.nodes, &mut self.courier, env);
+            self.scatterer.poll(&core.state.nodes, &mut self.courier, env);
             self.courier.poll(&core.state, env);
             self.executor.poll(&mut core.state, &mut self.courier, env);
             self.proposals.flush(&mut core.consensus);
@@ -363,7 +369,9 @@ impl Leader {
         env.pulse_now = true;
         let (unsent, sent) = self.proposals.abandon();
         let cold = self.cold.into_iter().map(|(query, _)| query);
-        for query in unsent.chain(self.rounds.abandon()).chain(self.parked).chain(cold) {
+        for query in
+            unsent.chain(self.rounds.abandon()).chain(self.parked).chain(cold).chain(self.scatterer.abandon())
+        {
             env.answer(query, Answer::NotLeader(outlook));
         }
         for query in sent {

@@ -24,7 +24,9 @@ pub fn command(query: &Query) -> Command<'_> {
         Ask::Post(facts) => Command::Post(facts.clone()),
         Ask::Relink(fact) => Command::Relink(fact.clone()),
         Ask::Roster(change) => Command::Roster(change.clone()),
-        Ask::Op(_) | Ask::Adopt(_) | Ask::Descend(..) | Ask::Move(_) => unreachable!("it needs no log entry"),
+        Ask::Op(_) | Ask::Adopt(_) | Ask::Descend(..) | Ask::Move(_) | Ask::Scatter(_) => {
+            unreachable!("it needs no log entry")
+        }
     }
 }
 

@@ -76,7 +76,7 @@ impl World {
 
     fn send_as_operator(&mut self, machine: MachineId, request: &AdminRequest) -> u64 {
         self.operator.requests += 1;
-        let (id, op) = (self.operator.requests, Op::Admin(codec::encode(request).into()));
+        let (id, op) = (self.operator.requests, Op::from(request));
         self.deliver(machine, Input::FromOperator(Request { id, group: None, any_replica: false, op }));
         id
     }

@@ -7,7 +7,7 @@ use rightlink_check::{Copies, Evidence, Page, Replica, Report, verify};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::Stage;
-use rightlink_tree::{GroupId, Key, Level};
+use rightlink_tree::{Fences, GroupId, Key, Level};
 use rightlink_wire::{Op, Outcome, Scan};
 
 use super::{ClientKind, World, trace};
@@ -157,7 +157,7 @@ impl World {
         }
         Ok(match report.unsettled.first() {
             Some(finding) => Err(finding.to_string()),
-            None if !report.is_converged() => Err(format!("{} copies are stale", report.stale_copies)),
+            None if !report.is_converged() => Err(format!("{} copies are stale", report.stale_copies())),
             None if report.unreadable_leaves > 0 => Err("a leaf cannot be read".into()),
             None if report.most_children > self.setup.settings.fanout.into() => {
                 Err("a node is overfull".into())
@@ -174,7 +174,8 @@ impl World {
     ) -> Result<Option<Vec<Page>>, Violation> {
         let (mut pages, mut cursor) = (Vec::new(), Some(Key::first()));
         while let Some(from) = cursor {
-            let reply = self.ask(machine, &AdminRequest::Nodes { group, level, from })?;
+            let reply =
+                self.ask(machine, &AdminRequest::Nodes { group, level, keys: Fences::new(&from, None) })?;
             let Some(AdminReply::Nodes { applied, nodes, next }) = reply else { return Ok(None) };
             pages.push(Page { applied, nodes });
             cursor = next;
@@ -188,7 +189,8 @@ impl World {
         {
             let mut cursor = Some(Key::first());
             while let Some(from) = cursor {
-                let reply = self.ask(machine, &AdminRequest::Copies { level, from })?;
+                let reply =
+                    self.ask(machine, &AdminRequest::Copies { level, keys: Fences::new(&from, None) })?;
                 let Some(AdminReply::Copies { copies, next }) = reply else { return Ok(None) };
                 all.extend(copies);
                 cursor = next;

@@ -3,8 +3,6 @@
 //! A backup is many scans, which between them cover every key. Each begins after the backup did, and so
 //! returns every record that was acknowledged before then. Nothing else is asked of the cluster.
 
-mod divide;
-
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::SystemTime;
@@ -17,6 +15,7 @@ use rightlink_tree::{Fences, High, Key};
 
 use crate::archive::{Archive, Entry, Manifest, Origin, PART_BYTES, Part, gaps};
 use crate::crew::Crew;
+use crate::divide;
 use crate::failure::{Exit, Result};
 use crate::output::{self, count, note};
 use crate::progress::Progress;

@@ -1,6 +1,6 @@
-//! Reads a live tree, in the order that lets the verifier judge it while it changes.
+//! Reads a slice of a live tree, in the order that lets the verifier judge it while it changes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_census::fleet::for_each;
 use rightlink_census::{Census, Fleet};
@@ -8,7 +8,7 @@ use rightlink_check::{Copies, Evidence, Replica};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Stage;
-use rightlink_tree::{GroupId, Key, Level};
+use rightlink_tree::{Fences, GroupId, Level};
 
 use crate::failure::{Result, unexpected};
 use crate::level::read_level;
@@ -22,12 +22,15 @@ pub struct Gathered {
 struct Reader<'a> {
     fleet: &'a Fleet,
     census: &'a Census,
+    reach: Fences,
 }
 
 /// Copies are read before the nodes that they describe and parents before their children, so that none is
 /// ahead. The parents are then read again, and now none may be behind.
-pub async fn gather(fleet: &Fleet, census: &Census) -> Gathered {
-    let reader = Reader { fleet, census };
+///
+/// Every replica is asked, whatever the parents say, or a node that should not exist would never be seen.
+pub async fn gather(fleet: &Fleet, census: &Census, slice: &Fences) -> Gathered {
+    let reader = Reader { fleet, census, reach: rightlink_check::reach_of(slice) };
     let mut groups = census.tree_groups();
     groups.retain(|group| group.entry.stage != Stage::Unborn);
     let mut blank = Vec::new();
@@ -59,30 +62,43 @@ impl Reader<'_> {
     /// One level is finished everywhere before the next is begun. A replica that fails is left out.
     async fn levels(&self, mut replicas: Vec<Replica>, levels: impl Iterator<Item = u8>) -> Vec<Replica> {
         for level in levels.map(Level) {
-            let read = for_each(replicas, |replica| self.level(replica, level)).await;
+            let mut by_machine: BTreeMap<MachineId, Vec<Replica>> = BTreeMap::new();
+            replicas
+                .into_iter()
+                .for_each(|replica| by_machine.entry(replica.machine).or_default().push(replica));
+            let read = for_each(by_machine, |(machine, replicas)| self.level(machine, replicas, level)).await;
             replicas = read.into_iter().flatten().collect();
         }
         replicas
     }
 
-    async fn level(&self, mut replica: Replica, level: Level) -> Result<Replica> {
-        let address = self.census.address(replica.machine);
-        replica.pages.extend(read_level(self.fleet, &address, replica.group, level).await?);
-        Ok(replica)
+    async fn level(&self, machine: MachineId, replicas: Vec<Replica>, level: Level) -> Vec<Replica> {
+        let (mut connection, mut read) = (self.fleet.connect(&self.census.address(machine)), Vec::new());
+        for mut replica in replicas {
+            match read_level(&mut connection, replica.group, level, self.reach.clone()).await {
+                Ok(pages) => {
+                    replica.pages.extend(pages);
+                    read.push(replica);
+                }
+                // Each of its other replicas would cost another timeout.
+                Err(_) if !connection.is_open() => break,
+                Err(_) => {}
+            }
+        }
+        read
     }
 
     async fn copies(&self, machine: MachineId, top: u8) -> Result<Copies> {
-        let address = self.census.address(machine);
-        let mut all = Vec::new();
+        let (mut connection, mut all) = (self.fleet.connect(&self.census.address(machine)), Vec::new());
         for level in (1..=top).map(Level) {
-            let mut cursor = Some(Key::first());
-            while let Some(from) = cursor {
-                let request = AdminRequest::Copies { level, from };
-                let AdminReply::Copies { copies, next } = self.fleet.ask(&address, request).await? else {
-                    return Err(unexpected(&address));
+            let mut rest = Some(self.reach.clone());
+            while let Some(keys) = rest {
+                let request = AdminRequest::Copies { level, keys: keys.clone() };
+                let AdminReply::Copies { copies, next } = connection.call(request).await? else {
+                    return Err(unexpected(connection.address()));
                 };
                 all.extend(copies);
-                cursor = next;
+                rest = next.map(|low| Fences { low, ..keys });
             }
         }
         Ok(Copies { machine, copies: all })

@@ -17,6 +17,17 @@ pub struct Verdict {
 }
 
 impl Verdict {
+    /// Joins the verdicts on different slices.
+    pub fn and(mut self, other: Verdict) -> Verdict {
+        self.report.add(other.report);
+        self.replicas_unread = self.replicas_unread.max(other.replicas_unread);
+        self.stray_replicas = self.stray_replicas.max(other.stray_replicas);
+        self.unreachable.extend(other.unreachable);
+        self.unreachable.sort();
+        self.unreachable.dedup();
+        self
+    }
+
     pub fn is_ok(&self) -> bool {
         self.report.is_whole() && self.report.unreadable_leaves == 0 && self.unreachable.is_empty()
     }
@@ -30,7 +41,7 @@ impl Verdict {
             "leaves": report.leaves(),
             "records": report.records,
             "unposted_splits": report.unposted_splits,
-            "stale_copies": report.stale_copies,
+            "stale_copies": report.stale_copies(),
             "empty_leaves": report.empty_leaves,
             "nodes_by_level": report.nodes,
             "most_children": report.most_children,
@@ -50,7 +61,7 @@ impl Verdict {
             ("leaves", format!("{} ({} empty)", HumanCount(report.leaves()), report.empty_leaves)),
             ("records", HumanCount(report.records).to_string()),
             ("unposted splits", report.unposted_splits.to_string()),
-            ("stale copies", report.stale_copies.to_string()),
+            ("stale copies", report.stale_copies().to_string()),
             ("replicas not read", self.replicas_unread.to_string()),
             ("replicas left over", self.stray_replicas.to_string()),
         ];

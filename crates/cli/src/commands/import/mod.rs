@@ -1,12 +1,17 @@
 //! `rightlink import`
+//!
+//! Input that is in key order, as `scan --json` prints it, is stored several stretches at a time, each on machines
+//! of its own.
 
 mod parse;
 mod source;
+mod stretch;
 
 use std::collections::HashSet;
 use std::path::PathBuf;
 
 use futures::StreamExt;
+use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use indicatif::{ProgressBar, ProgressStyle};
 use rightlink_client::Client;
@@ -15,11 +20,15 @@ use tokio::sync::mpsc;
 pub use self::parse::FORMATS;
 use self::parse::{BadLine, Line, Parsed};
 use self::source::Source;
+use self::stretch::{Stretch, stretches};
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, count, note};
+use crate::scatter::scatter;
 use crate::target::Target;
 
-/// The writes that are in flight at once, by number and by size.
+/// The stretches that are stored at once. Each has a client and a thread.
+pub const LANES: usize = 4;
+/// The writes that each has in flight, by number and by size.
 const WINDOW: usize = 1024;
 const WINDOW_BYTES: usize = 4 << 20;
 const BAD_LINES_SHOWN: usize = 10;
@@ -34,13 +43,14 @@ pub async fn run(target: &Target, args: Args) -> Result {
     target.addresses()?;
     let mut source = Source::open(args.file.as_deref())?;
     let total = source.preview(|input| validate(parse::lines(input)))?;
-    let client = target.client().await?;
+    let clients = try_join_all((0..LANES).map(|_| target.client())).await?;
 
-    let (sender, lines) = mpsc::channel(WINDOW);
-    std::thread::spawn(move || parse::lines(source.read()).try_for_each(|line| sender.blocking_send(line)));
+    let (sender, input) = mpsc::channel(1);
+    std::thread::spawn(move || {
+        stretches(parse::lines(source.read())).try_for_each(|s| sender.blocking_send(s))
+    });
     let progress = progress_bar(total);
-    let mut tally = Tally::default();
-    store(&client, lines, &mut tally, &progress).await;
+    let tally = store_all(&clients, input, &progress).await;
     progress.finish_and_clear();
     tally.conclude()
 }
@@ -66,40 +76,51 @@ fn validate(lines: impl Iterator<Item = Parsed>) -> Result<u64> {
     Ok(good)
 }
 
-/// Stops sending at the first failure, but waits for what was sent, so that the tally is complete.
-async fn store(
-    client: &Client,
-    mut lines: mpsc::Receiver<Parsed>,
-    tally: &mut Tally,
-    progress: &ProgressBar,
-) {
-    let mut window = FuturesOrdered::new();
-    let (mut keys, mut bytes) = (HashSet::new(), 0);
-    let mut next: Option<Line> = None;
-    let mut is_reading = true;
+/// Begins no stretch after a failure, but waits for those under way, so that the tally is complete.
+async fn store_all(clients: &[Client], mut input: mpsc::Receiver<Stretch>, progress: &ProgressBar) -> Tally {
+    let (mut tally, mut under_way) = (Tally::default(), FuturesOrdered::new());
+    for client in clients.iter().cycle() {
+        let next = if tally.failure.is_none() { input.recv().await } else { None };
+        // Of two lines with one key the later wins, so a stretch that may repeat a key waits for all before it.
+        let company = if next.as_ref().is_some_and(|next| next.own_range.is_some()) { LANES - 1 } else { 0 };
+        while under_way.len() > company {
+            let stored: Option<std::result::Result<_, _>> = under_way.next().await;
+            tally.add(stored.expect("one is under way").expect("storing does not panic"));
+        }
+        match next {
+            Some(next) if tally.failure.is_none() => {
+                under_way.push_back(tokio::spawn(store(client.clone(), next, progress.clone())));
+            }
+            _ if under_way.is_empty() => break,
+            _ => {}
+        }
+    }
+    tally
+}
+
+/// Stops sending at the first failure, but waits for what was sent.
+async fn store(client: Client, stretch: Stretch, progress: ProgressBar) -> Tally {
+    if let Some(range) = stretch.own_range {
+        let bytes = stretch.lines.iter().map(|line| line.key.len() + line.value.len()).sum();
+        scatter(&client, &range, bytes).await;
+    }
+    let mut tally = Tally { bad_line: stretch.bad_line, ..Tally::default() };
+    let (mut lines, mut window) = (stretch.lines.into_iter().peekable(), FuturesOrdered::new());
+    let (client, mut keys, mut bytes) = (&client, HashSet::new(), 0);
     loop {
         // Writes in flight may be applied in any order, so a repeated key waits for its earlier write.
         let has_room = window.len() < WINDOW && bytes < WINDOW_BYTES && tally.failure.is_none();
-        if let Some(line) = next.take_if(|line| has_room && !keys.contains(&line.key)) {
+        if let Some(line) = lines.next_if(|line| has_room && !keys.contains(&line.key)) {
             keys.insert(line.key.clone());
             bytes += line.value.len();
             window.push_back(async move { (client.put(line.key.clone(), line.value.clone()).await, line) });
+            continue;
         }
-        tokio::select! {
-            biased;
-            line = lines.recv(), if is_reading && next.is_none() && tally.failure.is_none() => match line {
-                Some(Ok(line)) => next = Some(line),
-                Some(Err(bad)) => (tally.bad_line, is_reading) = (Some(bad), false),
-                None => is_reading = false,
-            },
-            Some((outcome, line)) = window.next() => {
-                keys.remove(&line.key);
-                bytes -= line.value.len();
-                tally.record(&line, outcome.map_err(Failure::from));
-                progress.inc(1);
-            }
-            else => return,
-        }
+        let Some((outcome, line)) = window.next().await else { return tally };
+        keys.remove(&line.key);
+        bytes -= line.value.len();
+        tally.record(&line, outcome.map_err(Failure::from));
+        progress.inc(1);
     }
 }
 
@@ -121,6 +142,14 @@ impl Tally {
                 self.failure.get_or_insert((line.number, failure));
             }
         }
+    }
+
+    /// Takes in the tally of a later stretch.
+    fn add(&mut self, later: Tally) {
+        self.stored += later.stored;
+        self.unknown += later.unknown;
+        self.failure = self.failure.take().or(later.failure);
+        self.bad_line = later.bad_line;
     }
 
     fn conclude(self) -> Result {

@@ -22,6 +22,7 @@ use crate::crew::Crew;
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, count, note};
 use crate::progress::Progress;
+use crate::scatter::scatter;
 use crate::target::Target;
 
 /// The writes that each worker has in flight, by number and by size.
@@ -121,6 +122,8 @@ impl Restore<'_> {
             let part = self.archive.part(entry.checksum)?;
             let lacking = compare(&part, client, &self.crew).await?.lacking;
             progress.advance(entry.records - lacking.len() as u64, 0);
+            scatter(client, &part.fences, lacking.iter().map(|(key, value)| key.len() + value.len()).sum())
+                .await;
             self.put_all(&lacking, client, &progress).await?;
             Ok(lacking.len() as u64)
         };

@@ -10,6 +10,7 @@ mod heat;
 mod interior;
 mod plan;
 mod runs;
+mod scatter;
 
 use rightlink_tree::{GroupId, Level, Point};
 
@@ -17,6 +18,7 @@ use self::deal::Dealer;
 use self::heat::Heat;
 use self::interior::Follower;
 use self::plan::Planner;
+pub use self::scatter::Scatterer;
 use super::Core;
 use crate::Time;
 use crate::admin::Chore;

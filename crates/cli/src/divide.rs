@@ -24,7 +24,8 @@ pub async fn cuts(fleet: &Fleet, census: &Census) -> BTreeSet<Key> {
 async fn cuts_of(mut group: Group<'_>, fleet: &Fleet, census: &Census) -> Vec<Key> {
     group.replicas.sort_by_key(|(_, replica)| Reverse(replica.applied));
     for (machine, _) in group.replicas {
-        let Ok(pages) = read_level(fleet, &census.address(machine), group.id, PARENTS).await else {
+        let mut connection = fleet.connect(&census.address(machine));
+        let Ok(pages) = read_level(&mut connection, group.id, PARENTS, Fences::all()).await else {
             continue;
         };
         let children = pages.into_iter().flat_map(|page| page.nodes).flat_map(|node| match node.contents {

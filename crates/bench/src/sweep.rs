@@ -1,0 +1,171 @@
+//! Works through a set of records as fast as the store allows: to preload them, or to read them back.
+//!
+//! The records come in stretches of neighbouring keys. Each client works through one stretch at a time in
+//! order, as an import would, and many stretches of one depot are under way at once.
+
+use std::collections::VecDeque;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use rightlink_wire::Outcome;
+use slab::Slab;
+
+use crate::driver::{Completion, Driver, Failed, Ticket};
+use crate::tally::Tally;
+use crate::workload::{Progress, Stretch, Task, Workload};
+
+pub const CLIENTS_PER_THREAD: usize = 4;
+/// A request that fails is sent again, but only so often, and after a pause.
+const MAX_ATTEMPTS: u32 = 20;
+const PAUSE: Duration = Duration::from_millis(500);
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+
+/// Shared by the threads.
+pub struct Sweep<'a> {
+    workload: &'a Workload,
+    /// What is done to the records, for the lines that tell of progress.
+    verb: &'static str,
+    /// How many requests a client has under way.
+    depth: usize,
+    stretches: Mutex<Box<dyn Iterator<Item = Stretch<'a>> + Send + 'a>>,
+    records: AtomicU64,
+    abandoned: AtomicBool,
+}
+
+/// One thread's part of a sweep.
+struct Shift<'s, 'a, D> {
+    sweep: &'s Sweep<'a>,
+    driver: D,
+    lanes: [Lane<'a>; CLIENTS_PER_THREAD],
+    requests: Slab<Request>,
+    retries: VecDeque<(Instant, Ticket)>,
+    tally: Tally,
+}
+
+/// One client's work.
+#[derive(Default)]
+struct Lane<'a> {
+    stretch: Option<Stretch<'a>>,
+    under_way: usize,
+    awaits_scatter: bool,
+}
+
+struct Request {
+    client: usize,
+    /// `None` for the scattering of a stretch.
+    task: Option<Task>,
+    attempts: u32,
+}
+
+impl<'a> Sweep<'a> {
+    pub fn new(
+        workload: &'a Workload,
+        verb: &'static str,
+        depth: usize,
+        stretches: impl Iterator<Item = Stretch<'a>> + Send + 'a,
+    ) -> Sweep<'a> {
+        let stretches = Mutex::new(Box::new(stretches) as _);
+        Sweep { workload, verb, depth, stretches, records: 0.into(), abandoned: false.into() }
+    }
+
+    /// How many have been written or read so far.
+    pub fn records(&self) -> u64 {
+        self.records.load(Relaxed)
+    }
+
+    /// One thread's part. Returns its wrong answers, and why it gave up if it did. Then all stop.
+    pub fn work(&self, driver: impl Driver, tells_progress: bool) -> (Tally, Option<Failed>) {
+        let (lanes, requests, retries, tally) = Default::default();
+        let mut shift = Shift { sweep: self, driver, lanes, requests, retries, tally };
+        let failure = shift.run(tells_progress).err();
+        self.abandoned.fetch_or(failure.is_some(), Relaxed);
+        (shift.tally, failure)
+    }
+}
+
+impl<D: Driver> Shift<'_, '_, D> {
+    fn run(&mut self, tells_progress: bool) -> Result<(), Failed> {
+        let mut completions = Vec::new();
+        let mut next_progress = Instant::now() + PROGRESS_EVERY;
+        while !self.sweep.abandoned.load(Relaxed) {
+            let now = Instant::now();
+            while let Some(&(_, ticket)) = self.retries.front().filter(|&&(at, _)| at <= now) {
+                self.retries.pop_front();
+                self.send(now, ticket);
+            }
+            (0..CLIENTS_PER_THREAD).for_each(|client| self.fill(now, client));
+            if self.requests.is_empty() {
+                break;
+            }
+            if tells_progress && now >= next_progress {
+                next_progress = now + PROGRESS_EVERY;
+                eprintln!("{} {} records", self.sweep.verb, self.sweep.records());
+            }
+            self.driver.wait(self.retries.front().map_or(now + PAUSE, |&(at, _)| at), &mut completions);
+            let records = completions.drain(..).map(|completion| self.complete(completion));
+            let records: u64 = records.sum::<Result<_, _>>()?;
+            self.sweep.records.fetch_add(records, Relaxed);
+        }
+        Ok(())
+    }
+
+    fn fill(&mut self, now: Instant, client: usize) {
+        while self.lanes[client].under_way < self.sweep.depth && !self.lanes[client].awaits_scatter {
+            let lane = &mut self.lanes[client];
+            if let Some(task) = lane.stretch.as_mut().and_then(|stretch| stretch.tasks.next()) {
+                lane.under_way += 1;
+                let ticket = Ticket(self.requests.insert(Request { client, task: Some(task), attempts: 1 }));
+                self.send(now, ticket);
+                continue;
+            }
+            lane.stretch = self.sweep.stretches.lock().expect("no thread has panicked").next();
+            let Some(stretch) = &mut lane.stretch else { return };
+            if let Some(keys) = stretch.to_scatter.take()
+                && self.driver.scatter(now, client, Ticket(self.requests.vacant_key()), keys)
+            {
+                self.requests.insert(Request { client, task: None, attempts: 1 });
+                lane.awaits_scatter = true;
+            }
+        }
+    }
+
+    fn send(&mut self, now: Instant, ticket: Ticket) {
+        if let Request { client, task: Some(task), .. } = &self.requests[ticket.0] {
+            self.driver.submit(now, *client, ticket, task.op.clone());
+        }
+    }
+
+    /// Returns how many records that was.
+    fn complete(&mut self, Completion { ticket, result, .. }: Completion) -> Result<u64, Failed> {
+        let request = &mut self.requests[ticket.0];
+        let lane = &mut self.lanes[request.client];
+        // A stretch that could not be scattered is loaded where it is.
+        let Some(task) = &mut request.task else {
+            lane.awaits_scatter = false;
+            self.requests.remove(ticket.0);
+            return Ok(0);
+        };
+        let outcome = match result {
+            Ok(outcome) => outcome,
+            Err(failure) if request.attempts >= MAX_ATTEMPTS => return Err(failure),
+            Err(_) => {
+                request.attempts += 1;
+                self.retries.push_back((Instant::now() + PAUSE, ticket));
+                return Ok(0);
+            }
+        };
+        match task.check.judge(self.sweep.workload, &outcome) {
+            Ok(Progress::Continue(op)) => {
+                task.op = op;
+                self.send(Instant::now(), ticket);
+            }
+            verdict => {
+                verdict.err().inspect(|wrong| self.tally.record_wrong(wrong));
+                lane.under_way -= 1;
+                self.requests.remove(ticket.0);
+            }
+        }
+        Ok(if let Outcome::Page(page) = outcome { page.rows.len() as u64 } else { 1 })
+    }
+}

@@ -1,0 +1,93 @@
+//! Giving away a range before a bulk load fills it.
+//!
+//! Balance sees only what has happened, and a load fills a disk faster than old leaves can be copied off it. So
+//! a loader names each stretch of keys just before it writes there. The stretch is cut out of its leaf and
+//! handed to a group that has room and time, while that still moves no data. It is an ordinary cut and an ordinary
+//! handoff. If no records follow, the empty leaf is absorbed like any other.
+
+use std::time::Duration;
+
+use rightlink_tree::{Fences, GroupId, Level, Point};
+use rightlink_wire::FailureKind;
+
+use crate::admin::{AdminReply, Chore};
+use crate::env::Env;
+use crate::ops::handoff::{Courier, Run};
+use crate::ops::{Command, Proposals};
+use crate::query::{Answer, Query};
+use crate::state::Nodes;
+
+/// An offer that is declined gets no answer. After this long the search asks again, and another group is drawn.
+const PATIENCE: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Scatterer {
+    wishes: Vec<Wish>,
+}
+
+struct Wish {
+    query: Query,
+    run: Run,
+    receiver: GroupId,
+    is_offered: bool,
+}
+
+impl Scatterer {
+    /// The group must serve the first of the keys.
+    pub fn begin(
+        &mut self,
+        keys: Fences,
+        query: Query,
+        nodes: &Nodes,
+        proposals: &mut Proposals,
+        env: &mut Env,
+    ) {
+        // Keys that take more than one leaf are in use already, and stay where they are.
+        let is_vacant = nodes
+            .serving(Level::LEAF, Point::At(&keys.low))
+            .is_some_and(|leaf| leaf.fences().encloses(&keys));
+        if !is_vacant || env.is_held(Chore::Moves) {
+            return env.answer(query, done());
+        }
+        for bound in [Some(&keys.low), keys.high.key()].into_iter().flatten() {
+            proposals.push(&Command::Cut(bound.clone()));
+        }
+        let (run, receiver) = (Run { level: Level::LEAF, fences: keys }, draw(env).unwrap_or(nodes.group()));
+        self.wishes.push(Wish { query, run, receiver, is_offered: false });
+    }
+
+    /// A wish is answered once its keys have arrived, so that the first writes do not queue here.
+    pub fn poll(&mut self, nodes: &Nodes, courier: &mut Courier, env: &mut Env) {
+        for mut wish in std::mem::take(&mut self.wishes) {
+            let is_cut = wish.run.is_whole_in(nodes);
+            let has_left = nodes.covering(Level::LEAF, Point::At(&wish.run.fences.low)).is_none();
+            if has_left || (is_cut && wish.receiver == nodes.group()) {
+                env.answer(wish.query, done());
+            } else if env.now - wish.query.arrived >= PATIENCE {
+                env.answer(wish.query, Answer::failed(FailureKind::Busy, "no group took the keys in time"));
+            } else {
+                if is_cut && !wish.is_offered {
+                    wish.is_offered = courier.offer(wish.run.clone(), wish.receiver, None, nodes, env);
+                }
+                self.wishes.push(wish);
+            }
+        }
+    }
+
+    pub fn abandon(self) -> impl Iterator<Item = Query> {
+        self.wishes.into_iter().map(|wish| wish.query)
+    }
+}
+
+/// Of three groups at random, the emptier of the two with more time. Hundreds of leaders choose at once from the
+/// same reports, so if each took the best, all would take the same.
+fn draw(env: &mut Env) -> Option<GroupId> {
+    let mut drawn = env.rng.choose_multiple(env.loads.iter().filter(|load| load.is_open), 3);
+    env.rng.shuffle(&mut drawn);
+    drawn.sort_by(|a, b| a.burden.busy.total_cmp(&b.burden.busy));
+    drawn.iter().take(2).min_by(|a, b| a.fullness.total_cmp(&b.fullness)).map(|load| load.group)
+}
+
+fn done() -> Answer {
+    Answer::Done { outcome: AdminReply::Done.into(), found: None }
+}
