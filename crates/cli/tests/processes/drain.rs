@@ -78,3 +78,16 @@ async fn a_stuck_drain_gives_its_reason_and_survives_a_restart_of_everything() {
     assert_eq!(cluster.at_rest(3).await["groups"], 6);
     assert_holds_exactly(&cluster, &records).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_dead_machine_erases_itself_though_all_that_it_knew_have_left() {
+    let cluster = Cluster::up(3, SMALL);
+    cluster.local.kill(&[2]).unwrap();
+    (3..6).for_each(|node| drop(cluster.local_command(&format!("start --node {node}")).succeeds()));
+    drain(&cluster, 0..3).succeeds();
+    for node in 0..2 {
+        until_gone_without_trace(&cluster, node).await;
+    }
+    cluster.local.start(&[2]).unwrap();
+    until_gone_without_trace(&cluster, 2).await;
+}

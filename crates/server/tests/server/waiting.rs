@@ -62,6 +62,19 @@ fn a_machine_with_no_seeds_joins_through_a_peer_that_calls_and_then_answers_it()
     assert_eq!(answer.peer.map(|peer| peer.from), Some(1));
 }
 
+/// Such a call is meant for a removed machine that had this address.
+#[test]
+fn a_call_from_a_cluster_that_does_not_list_it_is_no_invitation() {
+    let dirs = [tempdir().unwrap(), tempdir().unwrap()];
+    let [member, node] = dirs.each_ref().map(|dir| Node::start(options(dir.path())));
+    let cluster = member.found_alone();
+    let peer = PeerHello { from: 1, to: 2, address: member.address().into() };
+    let mut wire = Wire::open(node.address());
+    wire.send(|out| Hello { peer: Some(peer), ..Hello::new(Some(cluster.0)) }.encode_frame(out));
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    assert_eq!(node.cluster(), None);
+}
+
 #[test]
 fn a_member_turns_away_other_versions_other_clusters_and_calls_for_other_machines() {
     let dir = tempdir().unwrap();
