@@ -92,7 +92,9 @@ That run took 23 minutes on three machines, 26 cores in all, with overflow check
 operations and 4,882,233 faults. Six thousand of its seeds were run on two machines, and gave the same counts. It reached every moment,
 and crashed at every one. It ran as a hundred batches, and 15 of them by themselves missed `RunTakenBack`, so a batch of 1,000 failed for
 want of coverage about one time in seven. Seeds that used to end with no last act now stage the rarest moments (`seed/rarity.rs`). That only
-adds to their ends, so no seed lost a fault or a demand.
+adds to their ends, so no seed lost a fault or a demand. Of a hundred batches of only 100 seeds (0..10000 at `8cb6f78`, with no violation), 13 then
+missed `RunTakenBack`, and no other moment or crash was missed by more than 3. A batch of 1,000 would have to miss ten times running.
+At that commit the four fuzzers also ran for three minutes each, 18.8 million inputs in all, and found nothing.
 
 | Moment | Reached | Crashed at | Moment | Reached | Crashed at |
 |---|--:|--:|---|--:|--:|
