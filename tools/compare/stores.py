@@ -78,6 +78,20 @@ class Rightlink(Store):
         return [self.sender, "bench", "--json", "--cluster", cluster, "--timeout", "5s", *shape, *load]
 
 
+class RightlinkGrpc(Rightlink):
+    """Each call goes to any machine, which passes it on to the key's leader."""
+
+    CHANNELS = 2
+
+    def __init__(self, options, program):
+        super().__init__(options, program, pipelined=True)
+        self.sender = install.generator()
+
+    def generator(self, rate, load):
+        machines = [f"127.0.0.1:{self.base_port + node}" for node in REPLICAS]
+        return [self.sender, *load, "--connections", 1, "rightlink-grpc", "--channels", self.CHANNELS, *machines]
+
+
 class Etcd(Store):
     CHANNELS = 2
     # The leader answers sooner, but the three members together answer more.

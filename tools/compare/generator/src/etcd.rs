@@ -1,51 +1,24 @@
 //! etcd, over its gRPC API. Its ready-made Rust client needs `protoc` to build, and we need only two calls.
 
-use std::num::NonZeroUsize;
-
 use anyhow::Result;
 use bytes::Bytes;
 use prost::Message;
 use rightlink_tree::{Rows, RowsBuilder};
-use tonic::client::Grpc;
-use tonic::codegen::http::uri::PathAndQuery;
-use tonic::transport::{Channel, Endpoint};
-use tonic_prost::ProstCodec;
 
+use crate::channels::Channels;
 use crate::driver::Store;
-use crate::pool::Pool;
 
-pub struct Etcd {
-    channels: Pool<Grpc<Channel>>,
-}
+pub struct Etcd(pub Channels);
 
 impl Etcd {
-    pub async fn connect(members: &[String], channels_each: NonZeroUsize) -> Result<Etcd> {
-        let mut channels = Vec::new();
-        for member in members.iter().cycle().take(members.len() * channels_each.get()) {
-            channels.push(Grpc::new(Endpoint::from_shared(format!("http://{member}"))?.connect().await?));
-        }
-        Ok(Etcd { channels: Pool::new(channels) })
-    }
-
-    async fn call<R>(&self, method: &'static str, request: impl Message + 'static) -> Result<R>
-    where
-        R: Message + Default + 'static,
-    {
-        let held = self.channels.least_busy();
-        let mut channel = Grpc::clone(&held);
-        channel.ready().await?;
-        let method = PathAndQuery::from_static(method);
-        Ok(channel.unary(tonic::Request::new(request), method, ProstCodec::default()).await?.into_inner())
-    }
-
     async fn range(&self, request: RangeRequest) -> Result<Vec<KeyValue>> {
-        Ok(self.call::<RangeResponse>("/etcdserverpb.KV/Range", request).await?.found)
+        Ok(self.0.call::<RangeResponse>("/etcdserverpb.KV/Range", request).await?.found)
     }
 }
 
 impl Store for Etcd {
     async fn put(&self, key: Bytes, value: Bytes) -> Result<()> {
-        self.call("/etcdserverpb.KV/Put", PutRequest { key, value }).await
+        self.0.call("/etcdserverpb.KV/Put", PutRequest { key, value }).await
     }
 
     async fn get(&self, key: Bytes) -> Result<Option<Bytes>> {

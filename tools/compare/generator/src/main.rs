@@ -1,8 +1,10 @@
 //! `rightlink bench` for other stores: the same workload, clock and checks, through each store's own protocol.
 //! It prints the same JSON report. `tools/compare/run` starts the stores and calls this.
 
+mod channels;
 mod driver;
 mod etcd;
+mod gateway;
 mod pool;
 mod postgres;
 
@@ -14,9 +16,15 @@ use clap::{Parser, Subcommand};
 use rightlink_bench::{Args, Report, run_with};
 use tokio::runtime::{self, Runtime};
 
+use channels::Channels;
 use driver::{Store, StoreDriver, TIMEOUT};
 use etcd::Etcd;
+use gateway::Gateway;
 use postgres::Postgres;
+
+/// As in `rightlink bench`. Requests are made on one thread and freed on others, which would queue for glibc's locks.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Enough for several times either store's peak. More would only wake each other.
 const CLIENT_THREADS: usize = 6;
@@ -31,14 +39,8 @@ struct Command {
 
 #[derive(Subcommand)]
 enum Target {
-    Etcd {
-        /// The members to send requests to, as host:port
-        #[arg(required = true)]
-        members: Vec<String>,
-        /// gRPC connections to each
-        #[arg(long)]
-        channels: NonZeroUsize,
-    },
+    Etcd(Servers),
+    RightlinkGrpc(Servers),
     Postgres {
         /// A connection string
         primary: String,
@@ -51,11 +53,28 @@ enum Target {
     },
 }
 
+#[derive(clap::Args)]
+struct Servers {
+    /// The members to send requests to, as host:port
+    #[arg(required = true)]
+    members: Vec<String>,
+    /// gRPC connections to each
+    #[arg(long)]
+    channels: NonZeroUsize,
+}
+
+impl Servers {
+    async fn connect<S>(self, store: fn(Channels) -> S) -> Result<S> {
+        Channels::connect(&self.members, self.channels).await.map(store)
+    }
+}
+
 fn main() -> Result<ExitCode> {
     let Command { bench, target } = Command::parse();
     let runtime = runtime::Builder::new_multi_thread().worker_threads(CLIENT_THREADS).enable_all().build()?;
     let report = match target {
-        Target::Etcd { members, channels } => measure(&runtime, Etcd::connect(&members, channels), &bench),
+        Target::Etcd(servers) => measure(&runtime, servers.connect(Etcd), &bench),
+        Target::RightlinkGrpc(servers) => measure(&runtime, servers.connect(Gateway), &bench),
         Target::Postgres { primary, readers, writers } => {
             measure(&runtime, Postgres::connect(&primary, readers, writers), &bench)
         }

@@ -1,0 +1,139 @@
+package rightlink.ycsb;
+
+import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
+import io.grpc.ManagedChannelBuilder;
+import io.grpc.StatusRuntimeException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.Vector;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import rightlink.store.v1.BatchRequest;
+import rightlink.store.v1.OperationResult;
+import rightlink.store.v1.Row;
+import rightlink.store.v1.ScanRequest;
+import rightlink.store.v1.StoreGrpc;
+import site.ycsb.ByteArrayByteIterator;
+import site.ycsb.ByteIterator;
+import site.ycsb.DB;
+import site.ycsb.Status;
+import site.ycsb.workloads.CoreWorkload;
+
+/**
+ * YCSB over Rightlink's gRPC service, with nothing but the code that protoc makes. It never retries.
+ *
+ * <p>Each field is a key of its own: TABLE, RECORD and FIELD with a zero byte after the first two. If a record were one
+ * value, an update would have to read it first, and two updates of different fields could undo each other.
+ */
+public class Binding extends DB {
+  private static final Map<String, ManagedChannel> CHANNELS = new ConcurrentHashMap<>();
+  private static final AtomicInteger THREADS = new AtomicInteger();
+
+  private StoreGrpc.StoreBlockingStub store;
+  private long fieldCount;
+
+  /** YCSB makes a binding for each of its threads. They share one connection to each machine. */
+  @Override
+  public void init() {
+    String[] machines = getProperties().getProperty("rightlink.cluster", "127.0.0.1:7400").split(",");
+    String machine = machines[THREADS.getAndIncrement() % machines.length];
+    store = StoreGrpc.newBlockingStub(
+        CHANNELS.computeIfAbsent(machine, address -> ManagedChannelBuilder.forTarget(address).usePlaintext().build()));
+    fieldCount = Long.parseLong(
+        getProperties().getProperty(CoreWorkload.FIELD_COUNT_PROPERTY, CoreWorkload.FIELD_COUNT_PROPERTY_DEFAULT));
+  }
+
+  @Override
+  public Status read(String table, String key, Set<String> fields, Map<String, ByteIterator> result) {
+    return attempt(() -> {
+      List<Row> rows = rowsOf(table, key);
+      records(rows, fields).forEach(result::putAll);
+      return rows.isEmpty() ? Status.NOT_FOUND : Status.OK;
+    });
+  }
+
+  @Override
+  public Status scan(
+      String table, String start, int count, Set<String> fields, Vector<HashMap<String, ByteIterator>> result) {
+    return attempt(() -> {
+      result.addAll(records(rows(table + '\0' + start, table + '\1', count * fieldCount), fields));
+      return Status.OK;
+    });
+  }
+
+  @Override
+  public Status insert(String table, String key, Map<String, ByteIterator> values) {
+    return update(table, key, values);
+  }
+
+  @Override
+  public Status update(String table, String key, Map<String, ByteIterator> values) {
+    BatchRequest.Builder batch = BatchRequest.newBuilder();
+    values.forEach((field, value) -> batch.addOperationsBuilder().getPutBuilder()
+        .setKey(ByteString.copyFromUtf8(table + '\0' + key + '\0' + field))
+        .setValue(ByteString.copyFrom(value.toArray())));
+    return attempt(() -> write(batch));
+  }
+
+  @Override
+  public Status delete(String table, String key) {
+    return attempt(() -> {
+      BatchRequest.Builder batch = BatchRequest.newBuilder();
+      rowsOf(table, key).forEach(row -> batch.addOperationsBuilder().getDeleteBuilder().setKey(row.getKey()));
+      return write(batch);
+    });
+  }
+
+  private Status write(BatchRequest.Builder batch) {
+    for (OperationResult result : store.batch(batch.build()).getResultsList()) {
+      if (result.hasFailure()) {
+        return failed(result.getFailure().getMessage());
+      }
+    }
+    return Status.OK;
+  }
+
+  private List<Row> rowsOf(String table, String key) {
+    return rows(table + '\0' + key + '\0', table + '\0' + key + '\1', 0);
+  }
+
+  private List<Row> rows(String start, String end, long limit) {
+    ScanRequest.Builder scan = ScanRequest.newBuilder().setLimit(limit);
+    scan.setStart(ByteString.copyFromUtf8(start)).setEnd(ByteString.copyFromUtf8(end));
+    List<Row> rows = new ArrayList<>();
+    store.scan(scan.build()).forEachRemaining(page -> rows.addAll(page.getRowsList()));
+    return rows;
+  }
+
+  /** With only the wanted fields, or all if that is null. */
+  private static List<HashMap<String, ByteIterator>> records(List<Row> rows, Set<String> wanted) {
+    Map<String, HashMap<String, ByteIterator>> records = new TreeMap<>();
+    for (Row row : rows) {
+      String[] parts = row.getKey().toStringUtf8().split("\0");
+      HashMap<String, ByteIterator> record = records.computeIfAbsent(parts[1], name -> new HashMap<>());
+      if (wanted == null || wanted.contains(parts[2])) {
+        record.put(parts[2], new ByteArrayByteIterator(row.getValue().toByteArray()));
+      }
+    }
+    return new ArrayList<>(records.values());
+  }
+
+  private static Status attempt(Supplier<Status> operation) {
+    try {
+      return operation.get();
+    } catch (StatusRuntimeException error) {
+      return failed(error.getMessage());
+    }
+  }
+
+  private static Status failed(String message) {
+    System.err.println(message);
+    return Status.ERROR;
+  }
+}
