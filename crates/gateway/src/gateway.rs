@@ -1,5 +1,6 @@
 //! Starting the gateway, when its first connection comes.
 
+use std::collections::VecDeque;
 use std::error::Error;
 use std::sync::Mutex;
 
@@ -22,10 +23,12 @@ pub struct Options {
 
 pub struct Gateway {
     options: Options,
-    running: Mutex<Option<Running>>,
+    /// In the order in which they are given connections.
+    lanes: Mutex<VecDeque<Lane>>,
 }
 
-struct Running {
+/// One thread, with a client of its own. A call stays on it from the socket to the store and back.
+struct Lane {
     runtime: Runtime,
     router: Router,
 }
@@ -40,30 +43,30 @@ pub(crate) struct Store {
 
 impl Gateway {
     pub fn new(options: Options) -> Gateway {
-        Gateway { options, running: Mutex::new(None) }
+        Gateway { options, lanes: Mutex::default() }
     }
 
     /// Takes over a connection, and returns without waiting for it.
     pub fn serve(&self, caller: WebCaller) {
-        let mut running = self.running.lock().expect("a panic stops the process");
-        if running.is_none() {
+        let mut lanes = self.lanes.lock().expect("a panic stops the process");
+        if lanes.len() < self.options.threads {
             let warn = |error: &_| tracing::warn!("cannot start serving gRPC and HTTP: {error}");
-            *running = Running::start(&self.options).inspect_err(warn).ok();
+            if let Ok(lane) = Lane::start(&self.options).inspect_err(warn) {
+                lanes.push_front(lane);
+            }
         }
-        if let Some(Running { runtime, router }) = &*running {
+        if let Some(Lane { runtime, router }) = lanes.front() {
             runtime.spawn(connection::serve(caller, self.options.tls.clone(), router.clone()));
+            lanes.rotate_left(1);
         }
     }
 }
 
-impl Running {
-    fn start(options: &Options) -> Result<Running, Box<dyn Error>> {
-        let Options { address, threads, tls } = options.clone();
-        let runtime = Builder::new_multi_thread()
-            .worker_threads(threads)
-            .thread_name("gateway")
-            .enable_all()
-            .build()?;
+impl Lane {
+    fn start(options: &Options) -> Result<Lane, Box<dyn Error>> {
+        let Options { address, tls, .. } = options.clone();
+        let runtime =
+            Builder::new_multi_thread().worker_threads(1).thread_name("gateway").enable_all().build()?;
         // Given one address, a client dials nobody until its first call. So this does not wait on the door.
         let client = runtime.block_on(Client::connect(
             &[&address],
@@ -71,6 +74,6 @@ impl Running {
         ))?;
         let store = Store { client, address };
         let router = runtime.block_on(async { grpc::routes(&store).merge(http::routes(&store)) });
-        Ok(Running { runtime, router })
+        Ok(Lane { runtime, router })
     }
 }
