@@ -1,6 +1,5 @@
 //! Starting the gateway, when its first connection comes.
 
-use std::collections::VecDeque;
 use std::error::Error;
 use std::sync::Mutex;
 
@@ -23,12 +22,10 @@ pub struct Options {
 
 pub struct Gateway {
     options: Options,
-    /// In the order in which they are given connections.
-    lanes: Mutex<VecDeque<Lane>>,
+    running: Mutex<Option<Running>>,
 }
 
-/// One thread, with a client of its own. A call stays on it from the socket to the store and back.
-struct Lane {
+struct Running {
     runtime: Runtime,
     router: Router,
 }
@@ -43,30 +40,30 @@ pub(crate) struct Store {
 
 impl Gateway {
     pub fn new(options: Options) -> Gateway {
-        Gateway { options, lanes: Mutex::default() }
+        Gateway { options, running: Mutex::new(None) }
     }
 
     /// Takes over a connection, and returns without waiting for it.
     pub fn serve(&self, caller: WebCaller) {
-        let mut lanes = self.lanes.lock().expect("a panic stops the process");
-        if lanes.len() < self.options.threads {
+        let mut running = self.running.lock().expect("a panic stops the process");
+        if running.is_none() {
             let warn = |error: &_| tracing::warn!("cannot start serving gRPC and HTTP: {error}");
-            if let Ok(lane) = Lane::start(&self.options).inspect_err(warn) {
-                lanes.push_front(lane);
-            }
+            *running = Running::start(&self.options).inspect_err(warn).ok();
         }
-        if let Some(Lane { runtime, router }) = lanes.front() {
+        if let Some(Running { runtime, router }) = &*running {
             runtime.spawn(connection::serve(caller, self.options.tls.clone(), router.clone()));
-            lanes.rotate_left(1);
         }
     }
 }
 
-impl Lane {
-    fn start(options: &Options) -> Result<Lane, Box<dyn Error>> {
-        let Options { address, tls, .. } = options.clone();
-        let runtime =
-            Builder::new_multi_thread().worker_threads(1).thread_name("gateway").enable_all().build()?;
+impl Running {
+    fn start(options: &Options) -> Result<Running, Box<dyn Error>> {
+        let Options { address, threads, tls } = options.clone();
+        let runtime = Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("gateway")
+            .enable_all()
+            .build()?;
         // Given one address, a client dials nobody until its first call. So this does not wait on the door.
         let client = runtime.block_on(Client::connect(
             &[&address],
@@ -74,6 +71,6 @@ impl Lane {
         ))?;
         let store = Store { client, address };
         let router = runtime.block_on(async { grpc::routes(&store).merge(http::routes(&store)) });
-        Ok(Lane { runtime, router })
+        Ok(Running { runtime, router })
     }
 }
