@@ -48,9 +48,17 @@ def lease_ports(count: int) -> socket.socket:
 class Cluster:
     def __init__(self, nodes: int = 3) -> None:
         self.dir = Path(tempfile.mkdtemp(prefix="rightlink-python-"))
+        self.tls: Path | None = None
         self._lease = lease_ports(nodes)
         self.base_port: int = self._lease.getsockname()[1] + 1
         self.addresses = [f"127.0.0.1:{self.base_port + node}" for node in range(nodes)]
+
+    def secure(self) -> None:
+        self.up("--secure")
+        self.tls = self.issue("operator", "admin")
+
+    def issue(self, name: str, role: str) -> Path:
+        return Path(rightlink("cert", "issue", name, "--role", role, "--dir", self.dir / "certs").strip())
 
     def up(self, *options: object) -> None:
         self.local("up", "--nodes", len(self.addresses), "--base-port", self.base_port, *options)
@@ -64,10 +72,16 @@ class Cluster:
         rightlink("local", *words, "--dir", self.dir)
 
     def client(self) -> Client:
-        return Client(self.addresses, timeout=PATIENCE_S)
+        return Client(self.addresses, timeout=PATIENCE_S, tls=self.tls)
+
+    def serving(self, client: Client) -> int:
+        """The machine that the client is keeping to."""
+        machines = client._machines
+        return self.addresses.index(machines._all[machines._current].address)
 
     def run(self, *words: object) -> str:
-        return rightlink(*words, "--cluster", ",".join(self.addresses), "--timeout", "60s")
+        tls = ["--tls", self.tls] if self.tls else []
+        return rightlink(*words, "--cluster", ",".join(self.addresses), "--timeout", "60s", *tls)
 
     def json(self, *words: object) -> Any:
         return json.loads(self.run(*words, "--json"))

@@ -1,6 +1,7 @@
 """A caller with gRPC and the schema, but without the package's help."""
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import grpc
@@ -8,6 +9,7 @@ import pytest
 from cluster import PATIENCE_S
 
 from rightlink import store_pb2 as pb
+from rightlink._machines import read_credentials
 
 
 class Plain:
@@ -21,7 +23,9 @@ class Plain:
         return send(request(**fields), timeout)
 
 
-def plain(address: str) -> Plain:
+def plain(address: str, tls: Path | None = None) -> Plain:
+    if tls:
+        return Plain(grpc.secure_channel(address, grpc.ssl_channel_credentials(*read_credentials(tls))))
     # Otherwise the library widens its window to what the link could carry, which on loopback is a lot.
     return Plain(grpc.insecure_channel(address, [("grpc.http2.bdp_probe", 0)]))
 

@@ -16,12 +16,6 @@ from taps import Taps
 from rightlink import Client, Incomplete, Key, OutcomeUnknown, Refused
 
 
-def serving(client: Client, cluster: Cluster) -> int:
-    """The machine that the client is keeping to."""
-    machines = client._machines
-    return cluster.addresses.index(machines._all[machines._current].address)
-
-
 def test_a_retry_through_another_machine_does_not_undo_a_newer_write(cluster: Cluster) -> None:
     """Rule 8: the first put loses its answer, a second is acknowledged, the leaf splits, the first comes again."""
     key, first = Key(1, 500, "P"), b"the first value"
@@ -82,7 +76,7 @@ def test_no_write_is_lost_or_repeated_while_machines_die_and_freeze(cluster: Clu
         try:
             await_progress()
             for depot, freezes in zip(depots, itertools.cycle([False, True])):
-                victim = serving(writers[depot], cluster)
+                victim = cluster.serving(writers[depot])
                 if freezes:
                     cluster.signal(victim, signal.SIGSTOP)
                     await_progress()
@@ -105,17 +99,17 @@ def test_a_scan_carries_on_through_another_machine(cluster: Cluster, reverse: bo
     insist(client, records)
     scan = client.scan(reverse=reverse, limit=590)
     rows = list(itertools.islice(scan, 10))
-    victim = serving(client, cluster)
+    victim = cluster.serving(client)
     cluster.signal(victim, fault)
     assert rows + list(scan) == sorted(records.items(), reverse=reverse)[:590]
-    assert serving(client, cluster) != victim, "the first machine had not sent everything"
+    assert cluster.serving(client) != victim, "the first machine had not sent everything"
 
 
 def test_without_a_majority_calls_are_refused_and_a_scan_keeps_its_place(cluster: Cluster) -> None:
     client, key = cluster.client(), Key(2, 1, "refused")
     records = {Key(1, time, "P"): bytes(65_536) for time in range(600)}
     insist(client, records)
-    survivor = serving(client, cluster)
+    survivor = cluster.serving(client)
     caller = plain(cluster.addresses[survivor])
     scan, pages = client.scan(), caller.call("Scan")
     rows, last_page = [next(scan)], next(pages)

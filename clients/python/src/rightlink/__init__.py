@@ -12,7 +12,6 @@
 from ._client import Client
 from ._errors import Denied, Error, Incomplete, Invalid, OutcomeUnknown, Refused
 from ._key import Key
-from ._machines import Tls
 from ._scan import Scan
 
-__all__ = ["Client", "Denied", "Error", "Incomplete", "Invalid", "Key", "OutcomeUnknown", "Refused", "Scan", "Tls"]
+__all__ = ["Client", "Denied", "Error", "Incomplete", "Invalid", "Key", "OutcomeUnknown", "Refused", "Scan"]

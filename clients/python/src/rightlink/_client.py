@@ -5,13 +5,14 @@ from __future__ import annotations
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from itertools import islice
+from pathlib import Path
 from typing import TypeVar
 
 from . import _batch
 from . import store_pb2 as pb
 from ._errors import Error, Incomplete, Refused
 from ._key import Key
-from ._machines import Machines, Tls
+from ._machines import Machines
 from ._scan import Scan
 from ._session import Session
 
@@ -28,14 +29,14 @@ class Client:
 
     `addresses` are some of the machines, each as HOST:PORT, in a list or between commas. When one fails, calls go on
     through another, and a write still takes effect at most once. `timeout` is in seconds, for each call, batch or page
-    of a scan, retries included.
+    of a scan, retries included. `tls` is a directory from `rightlink cert issue`, with ca.pem, cert.pem and key.pem.
     """
 
-    def __init__(self, addresses: str | Sequence[str], *, timeout: float = 10, tls: Tls | None = None) -> None:
+    def __init__(self, addresses: str | Sequence[str], *, timeout: float = 10, tls: str | Path | None = None) -> None:
         addresses = addresses.split(",") if isinstance(addresses, str) else addresses
         if not addresses or not all(address.rpartition(":")[2].isdigit() for address in addresses):
             raise ValueError(f"{addresses} are not addresses of the form HOST:PORT")
-        self._machines = Machines([address.strip() for address in addresses], tls)
+        self._machines = Machines([address.strip() for address in addresses], Path(tls) if tls else None)
         self._session = Session()
         self._timeout = min(timeout, MAX_TIMEOUT_S)
 

@@ -2,11 +2,10 @@
 
 from __future__ import annotations
 
-import os
 import random
 import time
 from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass
+from contextlib import suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -32,26 +31,17 @@ CHANNEL_OPTIONS = [
 ]
 
 
-@dataclass(frozen=True)
-class Tls:
-    """Paths of PEM files: the cluster's authority, and this client's certificate and key."""
-
-    authority: str | os.PathLike[str]
-    certificate: str | os.PathLike[str]
-    key: str | os.PathLike[str]
-
-    def credentials(self) -> grpc.ChannelCredentials:
-        authority, certificate, key = (Path(path).read_bytes() for path in (self.authority, self.certificate, self.key))
-        return grpc.ssl_channel_credentials(authority, key, certificate)
+def read_credentials(tls: Path | None) -> list[bytes]:
+    return [(tls / name).read_bytes() for name in ["ca.pem", "key.pem", "cert.pem"]] if tls else []
 
 
 class Machine:
-    def __init__(self, address: str, credentials: grpc.ChannelCredentials | None) -> None:
-        self.address = address
+    def __init__(self, address: str, credentials: list[bytes]) -> None:
+        self.address, self.credentials = address, credentials
         self.is_trusted = False
         # A channel dials only when it is first used.
         if credentials:
-            self.channel = grpc.secure_channel(address, credentials, CHANNEL_OPTIONS)
+            self.channel = grpc.secure_channel(address, grpc.ssl_channel_credentials(*credentials), CHANNEL_OPTIONS)
         else:
             self.channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
         store, unary, stream = "/rightlink.store.v1.Store", self.channel.unary_unary, self.channel.unary_stream
@@ -64,8 +54,8 @@ class Machine:
 
 
 class Machines:
-    def __init__(self, addresses: Sequence[str], tls: Tls | None) -> None:
-        credentials = tls.credentials() if tls else None
+    def __init__(self, addresses: Sequence[str], tls: Path | None) -> None:
+        self._tls, credentials = tls, read_credentials(tls)
         self._all = [Machine(address, credentials) for address in addresses]
         # So that clients which were given the same list spread over it, and so do those of a machine that dies.
         random.shuffle(self._all)
@@ -77,7 +67,7 @@ class Machines:
         pause, patience, probe_patience = FIRST_PAUSE_S, FIRST_PATIENCE_S, PROBE_PATIENCE_S
         while (now := time.monotonic()) < deadline:
             place = self._current
-            machine = self._all[place]
+            machine = self._renewed(place)
             if machine.is_trusted or self._probe(machine, min(probe_patience, deadline - now)):
                 yield machine, min(patience, deadline - time.monotonic())
             # Another thread may have moved on already.
@@ -101,6 +91,15 @@ class Machines:
                 if setbacks.is_hopeless:
                     break
         raise setbacks.error(self.trouble)
+
+    def _renewed(self, place: int) -> Machine:
+        """A connection ends when its certificate expires. By then there should be a new one in its files."""
+        machine = self._all[place]
+        if not machine.is_trusted:
+            with suppress(OSError):  # They are being replaced just now.
+                if (credentials := read_credentials(self._tls)) != machine.credentials:
+                    machine = self._all[place] = Machine(machine.address, credentials)
+        return machine
 
     def _probe(self, machine: Machine, patience: float) -> bool:
         """gRPC does not say whether a failed call was ever sent, so a write to a dead machine would be left in doubt."""

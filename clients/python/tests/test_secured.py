@@ -1,0 +1,104 @@
+"""A cluster with TLS. The gateway asks the store as a machine, so nothing but its own checks hold a caller back."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import grpc
+import pytest
+from cluster import PATIENCE_S, Cluster, rightlink, until
+from grpc import StatusCode
+from plain import REFUSED, Plain, failure, plain
+
+from rightlink import Client, Denied, Incomplete, Key, Refused
+from rightlink import store_pb2 as pb
+
+OWN, FOREIGN = Key(17, 1, "P"), Key(18, 1, "P")
+
+
+@pytest.fixture(scope="module")
+def secured() -> Iterator[Cluster]:
+    with Cluster() as cluster:
+        cluster.secure()
+        cluster.client().put_many({OWN: b"own", FOREIGN: b"foreign"})
+        yield cluster
+
+
+def test_a_scanner_keeps_to_its_depots(secured: Cluster) -> None:
+    scanner = Client(secured.addresses, timeout=PATIENCE_S, tls=secured.issue("gate-4", "scanner:17"))
+    with pytest.raises(Incomplete) as raised:
+        scanner.put_many({FOREIGN: b"changed", OWN: b"changed", Key(16, 1, "P"): b"changed"})
+    assert [type(error) for error in raised.value.failures.values()] == [Denied, Denied]
+    assert list(scanner.scan(Key(17), Key(18))) == [(OWN, b"changed")]
+    with pytest.raises(Denied, match="gate-4"):
+        next(scanner.scan(Key(17)))
+    assert secured.client().get(FOREIGN) == b"foreign"
+
+
+@pytest.mark.parametrize(
+    "role, method, fields",
+    [
+        ("scanner:17", "Get", {"key": FOREIGN}),
+        ("scanner:17", "Put", {"key": FOREIGN}),
+        ("scanner:17", "Delete", {"key": FOREIGN}),
+        ("scanner:17", "GetStamp", {"key": FOREIGN}),
+        ("scanner:17", "Scan", {"start": Key(17), "end": Key(18) + b"\0"}),
+        ("scanner:17", "Scan", {"end": Key(18), "reverse": True, "limit": 1}),
+        ("reader", "Put", {"key": FOREIGN}),
+        ("reader", "Delete", {"key": FOREIGN}),
+    ],
+)
+def test_every_method_checks_the_role(secured: Cluster, role: str, method: str, fields: dict[str, Any]) -> None:
+    caller = plain(secured.addresses[0], secured.issue("caller", role))
+    denial = failure(lambda: list(caller.call(method, **fields)))
+    assert denial == (StatusCode.PERMISSION_DENIED, REFUSED)
+    assert secured.client().get(FOREIGN) == b"foreign"
+
+
+def test_a_reader_cannot_hide_a_write_among_lookups(secured: Cluster) -> None:
+    caller = plain(secured.addresses[0], secured.issue("planner", "reader"))
+    found, denied = caller.call("Batch", operations=[{"get": {"key": FOREIGN}}, {"delete": {"key": FOREIGN}}]).results
+    assert (found.value, denied.failure.code) == (b"foreign", StatusCode.PERMISSION_DENIED.value[0])
+    assert secured.client().get(FOREIGN) == b"foreign"
+
+
+def test_an_id_holds_across_machines_but_not_across_identities(secured: Cluster) -> None:
+    ann, bob, key = secured.issue("ann", "scanner:20"), secured.issue("bob", "scanner:20"), Key(20, 1, "P")
+    stamp = plain(secured.addresses[0], ann).call("GetStamp", key=key).stamp
+    id = pb.WriteId(session=7, number=1, stamp=stamp, settled_below=1)
+    for address, (tls, value) in zip(secured.addresses, [(ann, b"ann's"), (bob, b"bob's"), (ann, b"ann's")]):
+        plain(address, tls).call("Put", key=key, value=value, id=id)
+    assert secured.client().get(key) == b"bob's"
+
+
+def test_a_stranger_is_not_let_in(secured: Cluster, tmp_path: Path) -> None:
+    assert secured.tls
+    address, authority = secured.addresses[0], secured.tls / "ca.pem"
+    rightlink("cert", "init", "--dir", tmp_path / "other")
+    forged = Path(rightlink("cert", "issue", "eve", "--role", "admin", "--dir", tmp_path / "other").strip())
+    shutil.copy(authority, forged)
+    nameless = Plain(grpc.secure_channel(address, grpc.ssl_channel_credentials(authority.read_bytes())))
+    for caller in [plain(address), nameless, plain(address, forged)]:
+        assert failure(lambda: caller.call("Get", key=FOREIGN))[0] == StatusCode.UNAVAILABLE
+
+
+def test_a_revoked_client_is_shut_out_until_its_files_are_replaced(secured: Cluster) -> None:
+    tls = secured.issue("stolen", "reader")
+    client = Client(secured.addresses, timeout=5, tls=tls)
+    assert client.get(FOREIGN) == b"foreign"
+    secured.run("cert", "revoke", "stolen")
+    with pytest.raises(Refused):
+        until("it is shut out", lambda: client.get(FOREIGN) is None)
+    shutil.copytree(secured.issue("successor", "reader"), tls, dirs_exist_ok=True)
+    assert client.get(FOREIGN) == b"foreign"
+
+
+def test_a_secured_client_outlasts_its_machine() -> None:
+    with Cluster() as cluster:
+        cluster.secure()
+        client = cluster.client()
+        client.put(OWN, b"before")
+        cluster.kill(cluster.serving(client))
+        client.put(OWN, b"after")
+        assert client.get(OWN) == b"after"
