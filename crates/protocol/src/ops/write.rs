@@ -64,10 +64,34 @@ pub fn once(
 
 /// The command that forgets idle sessions, if there are any.
 pub fn forget_sessions(sessions: &Sessions, now: Stamp, life: Duration) -> Option<Command<'static>> {
-    let mut before = Stamp(now.0.saturating_sub(life.as_millis() as u64));
+    let ago = |span: Duration| Stamp(now.0.saturating_sub(span.as_millis() as u64));
+    let mut before = ago(life);
     if sessions.stamps().len() > MAX_SESSIONS {
         let mut stamps: Vec<Stamp> = sessions.stamps().collect();
-        before = before.max(*stamps.select_nth_unstable(MAX_SESSIONS / 2).1);
+        // Never up to the stamps in use, or one client that invents sessions could void everyone's write ids.
+        before = before.max(ago(life / 4).min(*stamps.select_nth_unstable(MAX_SESSIONS / 2).1));
     }
     sessions.stamps().any(|stamp| stamp < before).then_some(Command::ForgetSessions { before })
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_wire::SessionId;
+
+    use super::*;
+
+    #[test]
+    fn a_flood_of_sessions_is_forgotten_early_but_voids_no_recent_id() {
+        let (now, life) = (Stamp(1_000_000), Duration::from_secs(600));
+        let mut sessions = Sessions::default();
+        for session in 0..2 * MAX_SESSIONS as u64 {
+            let stamp = Stamp(if session == 0 { now.0 - 200_000 } else { now.0 + session % 60_000 });
+            sessions
+                .admit(&WriteId { session: SessionId(session), number: 1, stamp, settled_below: 1 }, b"k");
+        }
+        let Some(Command::ForgetSessions { before }) = forget_sessions(&sessions, now, life) else {
+            panic!()
+        };
+        assert!(before < Stamp(now.0 - 60_000), "{before:?}");
+    }
 }
