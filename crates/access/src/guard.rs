@@ -44,28 +44,36 @@ impl Guard {
         self.is_open.store(true, Relaxed);
     }
 
+    pub fn is_open(&self) -> bool {
+        self.is_open.load(Relaxed)
+    }
+
     pub fn credentials(&self) -> &Credentials {
         &self.credentials
     }
 
-    /// For the other side of a session whose handshake is over.
-    pub fn issue_pass(&self, session: &Session) -> Result<Arc<Pass>, Denied> {
+    /// For the other side of a session whose handshake is over. `None` if it must wait until the guard is open.
+    pub fn issue_pass(&self, session: &Session) -> Result<Option<Arc<Pass>>, Denied> {
         let chain = session.connection.peer_certificates().unwrap_or_default().to_vec();
         let own = chain.first().ok_or_else(|| Denied("no certificate was shown".into()))?;
         let certificate = Certificate::parse(own).map_err(Denied)?;
         let identity = &certificate.identity;
+        // The handshake counts in whole seconds.
+        if certificate.expires < SystemTime::now() {
+            return Err(expired(identity));
+        }
 
         let mut list = lock(&self.list);
         if list.revoked.contains(&identity.name) {
             return Err(revoked(identity));
         }
-        if identity.role != Role::Machine && !self.is_open.load(Relaxed) {
-            return Err(Denied("this machine is starting, and has yet to hear who is revoked".into()));
+        if identity.role != Role::Machine && !self.is_open() {
+            return Ok(None);
         }
         let (edition, void, hang_up) = (session.edition.into(), OnceLock::new(), Mutex::default());
         let pass = Arc::new(Pass { certificate, chain, edition, void, hang_up });
         list.passes.push(Arc::downgrade(&pass));
-        Ok(pass)
+        Ok(Some(pass))
     }
 
     /// These names, and no others, are revoked from now on.
@@ -85,7 +93,7 @@ impl Guard {
         for pass in self.passes() {
             let is_stale = pass.edition.swap(edition.number, Relaxed) != edition.number;
             if pass.certificate.expires < now {
-                pass.make_void(Denied(format!("the certificate of {} has expired", pass.identity())));
+                pass.make_void(expired(pass.identity()));
             } else if is_stale && !edition.trusts(&pass.chain) {
                 pass.make_void(Denied(format!("the authority of {} is no longer trusted", pass.identity())));
             }
@@ -127,6 +135,10 @@ impl Pass {
             hang_up();
         }
     }
+}
+
+fn expired(identity: &Identity) -> Denied {
+    Denied(format!("the certificate of {identity} has expired"))
 }
 
 fn revoked(identity: &Identity) -> Denied {

@@ -47,9 +47,12 @@ fn a_session_carries_an_identity_and_any_number_of_bytes() {
     let guard = Guard::new(issue(&authority, "m1", "machine"));
     let scanner = issue(&authority, "gate-4", "scanner:3,17-19");
     let (mut client, mut server) = connect(&scanner, guard.credentials(), ADDRESS).unwrap();
-    assert!(guard.issue_pass(&server).is_err(), "it has not heard who is revoked");
+    assert!(guard.issue_pass(&server).unwrap().is_none(), "it has not heard who is revoked");
     guard.open();
-    assert_eq!(guard.issue_pass(&server).unwrap().identity().to_string(), "`gate-4` (scanner:3,17-19)");
+    assert_eq!(
+        guard.issue_pass(&server).unwrap().unwrap().identity().to_string(),
+        "`gate-4` (scanner:3,17-19)"
+    );
     let words: Vec<u8> = (0..300_000u32).map(|n| (n % 251) as u8).collect();
     assert_eq!(say(&mut client, &mut server, &words).unwrap(), words);
 }
@@ -70,7 +73,7 @@ fn a_pass_ends_with_its_certificate() {
     let (authority, _dir) = authority();
     let guard = Guard::new(issue(&authority, "m1", "machine"));
     let (_, server) = connect(&issue(&authority, "m2", "machine"), guard.credentials(), ADDRESS).unwrap();
-    let (pass, hung_up) = (guard.issue_pass(&server).unwrap(), Arc::new(AtomicBool::new(false)));
+    let (pass, hung_up) = (guard.issue_pass(&server).unwrap().unwrap(), Arc::new(AtomicBool::new(false)));
     let flag = hung_up.clone();
     pass.when_void(move || flag.store(true, Relaxed));
     guard.review(SystemTime::now());

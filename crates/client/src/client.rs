@@ -76,7 +76,7 @@ impl Client {
         let seed = getrandom::u64().expect("the operating system has a source of randomness");
         let (calls, inbox) = mpsc::unbounded_channel();
         tokio::spawn(Driver::new(Router::new(seed, &addresses), inbox, cluster, options.tls.clone()).run());
-        let permits = Arc::new(Semaphore::new(options.max_in_flight.clamp(1, Semaphore::MAX_PERMITS)));
+        let permits = permits_for(options.max_in_flight);
         Ok(Client { calls, permits, timeout: options.timeout.min(MAX_TIMEOUT), tls: options.tls })
     }
 
@@ -87,6 +87,11 @@ impl Client {
     /// A clone whose calls have another timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { timeout: timeout.min(MAX_TIMEOUT), ..self.clone() }
+    }
+
+    /// A clone whose calls wait their turn only among themselves.
+    pub fn with_own_limit(&self, max_in_flight: usize) -> Client {
+        Client { permits: permits_for(max_in_flight), ..self.clone() }
     }
 
     /// The value of the latest write that was acknowledged before this call, or of a later one.
@@ -213,6 +218,10 @@ impl Client {
             }),
         }
     }
+}
+
+fn permits_for(max_in_flight: usize) -> Arc<Semaphore> {
+    Arc::new(Semaphore::new(max_in_flight.clamp(1, Semaphore::MAX_PERMITS)))
 }
 
 fn mismatch(writes: bool) -> Error {

@@ -1,19 +1,28 @@
 //! One connection, of HTTP/1 or HTTP/2.
 
+use std::convert::Infallible;
 use std::error::Error;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::{Extension, Router};
+use axum::Router;
+use axum::extract::Request;
+use axum::response::Response;
+use futures_util::TryFutureExt;
+use hyper::body::Incoming;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
 use rightlink_access::{Credentials, Identity};
+use rightlink_client::Client;
 use rightlink_server::WebCaller;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio_rustls::TlsAcceptor;
+
+use crate::tab::Tab;
 
 /// For the head of an HTTP/1 request, counted from the end of the last.
 const HEAD_PATIENCE: Duration = Duration::from_secs(10);
@@ -21,37 +30,50 @@ const MAX_HEAD_BYTES: u32 = 16 * 1024;
 
 type Ended = Result<(), Box<dyn Error + Send + Sync>>;
 
-/// Every request carries its caller, as an `Arc<Identity>` among its extensions.
-pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, router: Router) {
-    if let Err(error) = unwrap_and_speak(caller, credentials, router).await {
-        tracing::debug!(error, "a web connection failed");
-    }
-}
-
-async fn unwrap_and_speak(caller: WebCaller, credentials: Option<Credentials>, router: Router) -> Ended {
-    let WebCaller { socket, tls, share: _share } = caller;
-    let socket = TcpStream::from_std(socket)?;
-    let Some((session, pass)) = tls else { return speak(socket, Identity::anyone(), router).await };
-
-    // The door has done the handshake, so its connection takes the place of the acceptor's new one.
-    let (credentials, answered) = credentials.zip(session.into_answered()).ok_or("not a caller's session")?;
-    let acceptor = TlsAcceptor::from(credentials.server_config());
-    let socket = acceptor.accept_with(socket, |new| *new = answered).await?;
-    let (hang_up, void) = oneshot::channel();
-    pass.when_void(move || _ = hang_up.send(()));
-    tokio::select! {
+/// Every request carries its caller among its extensions, as an `Arc<Identity>`, and the caller's lane, as an
+/// `Arc<Client>`.
+pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Arc<Client>, router: Router) {
+    let WebCaller { socket, tls, share } = caller;
+    let identity = Arc::new(tls.as_ref().map_or_else(Identity::anyone, |(_, pass)| pass.identity().clone()));
+    let tab = Tab::new(share);
+    let (router, charged) = (TowerToHyperService::new(router), tab.clone());
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(identity.clone());
+        request.extensions_mut().insert(lane.clone());
+        let (request, charge) = charged.charge_request(request);
+        router.call(request).map_ok(move |response| charge.pass_to(response))
+    });
+    let converse = async {
+        let socket = TcpStream::from_std(socket)?;
+        let Some(((session, pass), credentials)) = tls.zip(credentials) else {
+            return speak(socket, service).await;
+        };
+        // The door has done the handshake, so its connection takes the place of the acceptor's new one.
+        let answered = session.into_answered().expect("the door only answers");
+        let acceptor = TlsAcceptor::from(credentials.server_config());
+        let socket = acceptor.accept_with(socket, |new| *new = answered).await?;
+        let (hang_up, void) = oneshot::channel();
+        pass.when_void(move || _ = hang_up.send(()));
+        tokio::select! {
+            biased;
+            _ = void => Ok(pass.check()?),
+            ended = speak(socket, service) => ended,
+        }
+    };
+    let ended = tokio::select! {
         biased;
-        _ = void => Ok(pass.check()?),
-        ended = speak(socket, pass.identity().clone(), router) => ended,
+        () = tab.overdrawn.notified() => Err("its caller leaves too much unsent or unread".into()),
+        ended = converse => ended,
+    };
+    if let Err(error) = ended {
+        tracing::debug!(error, "a web connection failed");
     }
 }
 
 async fn speak(
     socket: impl AsyncRead + AsyncWrite + Unpin + 'static,
-    caller: Identity,
-    router: Router,
+    service: impl Service<Request<Incoming>, Response = Response, Error = Infallible, Future: Send + 'static>,
 ) -> Ended {
-    let service = TowerToHyperService::new(router.layer(Extension(Arc::new(caller))));
     let mut builder = Builder::new(TokioExecutor::new());
     builder
         .http1()

@@ -9,6 +9,7 @@ use rightlink_client::Client;
 use rightlink_server::WebCaller;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::lanes::Lanes;
 use crate::{connection, grpc, http};
 
 #[derive(Clone, Debug)]
@@ -28,14 +29,17 @@ pub struct Gateway {
 struct Running {
     runtime: Runtime,
     router: Router,
+    lanes: Lanes,
 }
 
 /// What both halves of the router work with.
 #[derive(Clone)]
 pub(crate) struct Store {
+    /// For the gateway's own questions. A caller's go through its lane.
     pub client: Client,
     /// This machine's.
     pub address: String,
+    pub inquiry: http::Inquiry,
 }
 
 impl Gateway {
@@ -50,8 +54,9 @@ impl Gateway {
             let warn = |error: &_| tracing::warn!("cannot start serving gRPC and HTTP: {error}");
             *running = Running::start(&self.options).inspect_err(warn).ok();
         }
-        if let Some(Running { runtime, router }) = &*running {
-            runtime.spawn(connection::serve(caller, self.options.tls.clone(), router.clone()));
+        if let Some(Running { runtime, router, lanes }) = &mut *running {
+            let lane = lanes.of(caller.share.party());
+            runtime.spawn(connection::serve(caller, self.options.tls.clone(), lane, router.clone()));
         }
     }
 }
@@ -69,8 +74,8 @@ impl Running {
             &[&address],
             rightlink_client::Options { tls, ..Default::default() },
         ))?;
-        let store = Store { client, address };
+        let store = Store { client, address, inquiry: Default::default() };
         let router = runtime.block_on(async { grpc::routes(&store).merge(http::routes(&store)) });
-        Ok(Running { runtime, router })
+        Ok(Running { runtime, router, lanes: Lanes::new(store.client) })
     }
 }

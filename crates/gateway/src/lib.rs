@@ -13,6 +13,8 @@ mod connection;
 mod gateway;
 mod grpc;
 mod http;
+mod lanes;
+mod tab;
 
 pub use gateway::{Gateway, Options};
 pub use grpc::proto;

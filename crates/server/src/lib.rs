@@ -37,7 +37,7 @@ mod stream;
 mod waiting;
 mod web;
 
-pub use door::Share;
+pub use door::{Party, Share};
 pub use error::ServerError;
 pub use process::{LogFormat, run};
 pub use server::{Options, Server, Stopper};

@@ -3,6 +3,7 @@
 //! Tests wait for conditions, with deadlines that only a hang can miss. Each has a cluster of its own, which
 //! is removed when the test ends, however it ends.
 
+mod access;
 mod backup;
 mod bad_input;
 mod balance;

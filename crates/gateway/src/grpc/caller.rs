@@ -20,14 +20,15 @@ pub struct Caller {
 }
 
 impl Caller {
-    pub fn of<T>(request: Request<T>, client: &Client) -> (Caller, T) {
+    pub fn of<T>(request: Request<T>) -> (Caller, T) {
         let (metadata, mut extensions, message) = request.into_parts();
         let identity = extensions.remove().expect("every connection names its caller");
+        let lane: Arc<Client> = extensions.remove().expect("every connection has its lane");
         let patience = metadata.get("grpc-timeout").and_then(|text| parse_timeout(text.to_str().ok()?));
         let client = match patience {
             // Give up a little before the caller does, so that it hears whether anything was changed.
-            Some(patience) => client.with_timeout((patience - patience / 10).min(MAX_TIMEOUT)),
-            None => client.clone(),
+            Some(patience) => lane.with_timeout((patience - patience / 10).min(MAX_TIMEOUT)),
+            None => Client::clone(&lane),
         };
         (Caller { identity, client }, message)
     }

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, StreamExt};
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use tonic::{Request, Response, Status};
 use tonic_health::pb::health_check_response::ServingStatus;
 use tonic_health::pb::health_server::Health;
@@ -11,6 +10,7 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 use super::proto::store_server::SERVICE_NAME;
 use crate::gateway::Store;
+use crate::http::Member;
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -19,8 +19,8 @@ async fn status(store: &Store, service: &str) -> ServingStatus {
     if !["", SERVICE_NAME].contains(&service) {
         return ServingStatus::ServiceUnknown;
     }
-    match store.client.admin(&store.address, AdminRequest::Status).await {
-        Ok(AdminReply::Status(_)) => ServingStatus::Serving,
+    match Member::ask(store).await {
+        Ok(Some(_)) => ServingStatus::Serving,
         _ => ServingStatus::NotServing,
     }
 }

@@ -15,34 +15,34 @@ impl store_server::Store for Store {
     type ScanStream = scan::Responses;
 
     async fn get(&self, request: Request<GetRequest>) -> Reply<GetResponse> {
-        let (caller, get) = Caller::of(request, &self.client);
+        let (caller, get) = Caller::of(request);
         Ok(Response::new(GetResponse { value: caller.perform(operation::get(get)).await? }))
     }
 
     async fn put(&self, request: Request<PutRequest>) -> Reply<PutResponse> {
-        let (caller, put) = Caller::of(request, &self.client);
+        let (caller, put) = Caller::of(request);
         caller.perform(operation::put(put)?).await?;
         Ok(Response::new(PutResponse {}))
     }
 
     async fn delete(&self, request: Request<DeleteRequest>) -> Reply<DeleteResponse> {
-        let (caller, delete) = Caller::of(request, &self.client);
+        let (caller, delete) = Caller::of(request);
         caller.perform(operation::delete(delete)?).await?;
         Ok(Response::new(DeleteResponse {}))
     }
 
     async fn scan(&self, request: Request<ScanRequest>) -> Reply<scan::Responses> {
-        let (caller, request) = Caller::of(request, &self.client);
+        let (caller, request) = Caller::of(request);
         scan::begin(&caller, request).await.map(Response::new)
     }
 
     async fn batch(&self, request: Request<BatchRequest>) -> Reply<BatchResponse> {
-        let (caller, request) = Caller::of(request, &self.client);
+        let (caller, request) = Caller::of(request);
         Ok(Response::new(batch::perform(&caller, request).await?))
     }
 
     async fn get_stamp(&self, request: Request<GetStampRequest>) -> Reply<GetStampResponse> {
-        let (caller, GetStampRequest { key }) = Caller::of(request, &self.client);
+        let (caller, GetStampRequest { key }) = Caller::of(request);
         let client = caller.admit(&mut Op::Locate { key: key.clone() })?;
         let stamp = client.stamp(key).await.map_err(Failure::from)?;
         // Zero is what a caller sends who forgot the stamp.

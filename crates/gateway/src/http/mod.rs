@@ -10,7 +10,7 @@ mod problem;
 mod targets;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::extract::Request;
 use axum::http::{HeaderValue, header};
@@ -24,6 +24,7 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus};
 use rightlink_protocol::codec;
 use rightlink_protocol::roster::Roster;
 use rightlink_wire::Op;
+use tokio::sync::Mutex;
 
 use self::problem::Problem;
 use crate::gateway::Store;
@@ -64,20 +65,36 @@ async fn restrict_browsers(mut response: Response) -> Response {
 }
 
 /// What this machine says of itself. It asks no other.
-#[derive(Debug)]
-struct Member {
-    status: Box<MachineStatus>,
-    roster: Box<Roster>,
+#[derive(Clone, Debug)]
+pub(crate) struct Member {
+    status: Arc<MachineStatus>,
+    roster: Arc<Roster>,
 }
+
+type Answer = Result<Option<Member>, Problem>;
+
+/// The machine's last answer about itself, and when it was asked.
+pub(crate) type Inquiry = Arc<Mutex<Option<(Instant, Answer)>>>;
 
 impl Member {
     /// `None` while the machine waits to join a cluster.
-    async fn ask(store: &Store) -> Result<Option<Member>, Problem> {
+    ///
+    /// Any caller can make us ask, and each asking takes connections. So there is one at a time, and all who
+    /// were waiting when it began share its answer.
+    pub async fn ask(store: &Store) -> Answer {
+        let arrived = Instant::now();
+        match &mut *store.inquiry.lock().await {
+            Some((asked, answer)) if *asked >= arrived => answer.clone(),
+            last => last.insert((Instant::now(), Member::ask_afresh(store).await)).1.clone(),
+        }
+    }
+
+    async fn ask_afresh(store: &Store) -> Answer {
         let client = store.client.with_timeout(PATIENCE);
         let ask = |request| client.admin(&store.address, request);
         match tokio::join!(ask(AdminRequest::Status), ask(AdminRequest::Roster)) {
             (Ok(AdminReply::Status(status)), Ok(AdminReply::Roster(roster))) => {
-                Ok(Some(Member { status, roster }))
+                Ok(Some(Member { status: status.into(), roster: roster.into() }))
             }
             (Err(Error::Refused { kind: Some(FailureKind::Busy), .. }), _) | (Ok(_), Ok(_)) => Ok(None),
             (Err(error), _) | (_, Err(error)) => Err(Problem::unavailable(error.reason())),

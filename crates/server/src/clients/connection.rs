@@ -8,6 +8,8 @@ use crate::stream::{Input, Stream};
 
 /// After so many, the other connections have their turn.
 const REQUESTS_PER_TURN: usize = 512;
+/// A client with no more than this in flight is not the cause of an overload. Operators' tools are among them.
+const MODEST_WINDOW: usize = 4;
 const MIN_WINDOW: usize = 32;
 const MAX_WINDOW: usize = 8192;
 /// We stop reading when this much is unsent, or would be if all requests in flight were answered.
@@ -56,11 +58,12 @@ impl Connection {
         !self.ending && window_is_open && self.stream.unsent_bytes() < REPLY_BUDGET_BYTES
     }
 
-    /// Reads this connection's share of a turn. `take` passes a request on, or gives its answer at once.
+    /// Reads this connection's share of a turn. `take` passes a request on, or gives its answer at once. It
+    /// is also told whether the client is modest.
     pub fn read(
         &mut self,
         scratch: &mut [u8],
-        mut take: impl FnMut(Request) -> Option<Response>,
+        mut take: impl FnMut(Request, bool) -> Option<Response>,
     ) -> io::Result<()> {
         // Frames that are here already go first, or a client that sends faster than we serve would fill memory.
         if !self.may_hold_frame && self.has_room() {
@@ -77,7 +80,9 @@ impl Connection {
             };
             self.in_flight += 1;
             let answer = match frame.and_then(Request::decode) {
-                Ok(mut request) => self.deny(&mut request).or_else(|| take(request)),
+                Ok(mut request) => {
+                    self.deny(&mut request).or_else(|| take(request, self.in_flight <= MODEST_WINDOW))
+                }
                 Err(error) => Some(self.reject(error)),
             };
             if let Some(response) = answer {

@@ -7,7 +7,7 @@ use std::{io, mem};
 use mio::event::Event;
 use mio::{Registry, Token};
 use rightlink_protocol::ClientId;
-use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
+use rightlink_wire::{FailureKind, Outcome, Request, Response};
 use slab::Slab;
 
 use super::connection::Connection;
@@ -102,8 +102,8 @@ impl Room {
         for &slot in &slots {
             let Some(seat) = self.seats.get_mut(slot) else { continue };
             seat.listed_to_read = false;
-            let result = seat.connection.read(&mut self.scratch, |request| {
-                if requests.len() >= full_at && !matches!(request.op, Op::Admin(_)) {
+            let result = seat.connection.read(&mut self.scratch, |request, is_modest| {
+                if requests.len() >= full_at && !is_modest {
                     self.gate.note_refusal(now);
                     self.meter.note_failure(FailureKind::Overloaded);
                     return Some(overloaded(&request));

@@ -22,11 +22,14 @@ pub struct Handshake {
 
 pub enum Progress {
     Unfinished(Handshake),
+    /// It is over, but the machine has yet to hear who is revoked.
+    Early(Handshake),
     Finished(TcpStream, Box<Session>, Result<Arc<Pass>, Denied>),
 }
 
 /// The threads end when this is dropped.
 pub struct Handshakes {
+    pub guard: Arc<Guard>,
     steps: mpsc::Sender<(Token, Handshake)>,
     results: Mailbox<(Token, io::Result<Progress>)>,
     room: usize,
@@ -43,8 +46,10 @@ impl Handshake {
         if !session.shake_hands(&mut socket)? {
             return Ok(Progress::Unfinished(Handshake { socket, session: Some(session) }));
         }
-        let pass = guard.issue_pass(&session);
-        Ok(Progress::Finished(socket, session, pass))
+        Ok(match guard.issue_pass(&session).transpose() {
+            Some(pass) => Progress::Finished(socket, session, pass),
+            None => Progress::Early(Handshake { socket, session: Some(session) }),
+        })
     }
 }
 
@@ -65,7 +70,7 @@ impl Handshakes {
                 }
             })?;
         }
-        Ok(Handshakes { steps, results, room: threads * STEPS_PER_THREAD })
+        Ok(Handshakes { guard: guard.clone(), steps, results, room: threads * STEPS_PER_THREAD })
     }
 
     pub fn has_room(&self) -> bool {

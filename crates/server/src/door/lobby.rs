@@ -65,9 +65,9 @@ impl<T> Lobby<T> {
         self.sources[&self.by_size.last()?.1].present.first().copied()
     }
 
-    /// The stranger waits for work that is scarce.
+    /// The stranger, if it is still here, waits for work that is scarce.
     pub fn line_up(&mut self, token: Token) {
-        let address = self.strangers[&token].source;
+        let Some(address) = self.strangers.get(&token).map(|entry| entry.source) else { return };
         let had_turn = self.edit(address, |source| {
             source.in_line.insert(token);
             std::mem::replace(&mut source.has_turn, true)

@@ -29,7 +29,7 @@ use crate::stream::{Input, Stream};
 use crate::web;
 use handshakes::{Handshake, Handshakes, Progress};
 use lobby::Lobby;
-pub use quota::Share;
+pub use quota::{Party, Share};
 use reception::{Reception, refuse_within};
 pub use reception::{Rooms, refuse};
 
@@ -37,6 +37,7 @@ const LISTENER: Token = Token(0);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 pub const MAX_HELLO_BYTES: usize = 4096;
 const ACCEPTS_PER_TURN: usize = 64;
+const GUARD_RETRY: Duration = Duration::from_millis(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
 /// How long a client may be gone without a word, or leave its replies unread, before it is dropped.
 const CLIENT_PATIENCE: Duration = Duration::from_secs(120);
@@ -61,6 +62,8 @@ pub struct Door {
     lobby: Lobby<Stranger>,
     /// Only with TLS.
     handshakes: Option<Handshakes>,
+    /// Those who wait for the guard to open.
+    early: Vec<Token>,
     reception: Reception,
     last_token: Token,
     accept_at: Option<Instant>,
@@ -70,6 +73,7 @@ enum Stranger {
     /// Its first byte or its greeting is still to come.
     Awaited(Stream),
     Shaking(Handshake),
+    Early(Handshake),
     /// Its handshake is with another thread. If more arrives meanwhile, no later event will say so.
     Away {
         has_more: bool,
@@ -93,6 +97,7 @@ impl Door {
             registry,
             lobby: Lobby::new(),
             handshakes: handshakes.transpose()?,
+            early: Vec::new(),
             reception: Reception::new(cluster, tls.is_some(), rooms),
             last_token: LISTENER,
             accept_at: None,
@@ -101,7 +106,9 @@ impl Door {
     }
 
     fn turn(&mut self, events: &mut EventLoop) {
-        let due = self.accept_at.into_iter().chain(self.lobby.oldest().map(|(_, deadline)| deadline)).min();
+        let ask_guard_at = (!self.early.is_empty()).then(|| Instant::now() + GUARD_RETRY);
+        let first_deadline = self.lobby.oldest().map(|(_, deadline)| deadline);
+        let due = [self.accept_at, first_deadline, ask_guard_at].into_iter().flatten().min();
         for event in events.wait(due.map(|due| due.saturating_duration_since(Instant::now()))) {
             if event.token() == LISTENER {
                 self.accept_at.get_or_insert_with(Instant::now);
@@ -179,7 +186,7 @@ impl Door {
             Some(Stranger::Shaking(_)) if event.is_read_closed() => drop(self.lobby.remove(token)),
             Some(Stranger::Shaking(_)) if event.is_readable() => self.lobby.line_up(token),
             Some(Stranger::Away { has_more }) => *has_more |= event.is_readable(),
-            Some(Stranger::Shaking(_)) | None => {}
+            Some(Stranger::Shaking(_) | Stranger::Early(_)) | None => {}
         }
     }
 
@@ -208,10 +215,15 @@ impl Door {
     }
 
     fn begin_handshakes(&mut self) {
+        if self.handshakes.as_ref().is_some_and(|handshakes| handshakes.guard.is_open()) {
+            self.early.drain(..).for_each(|token| self.lobby.line_up(token));
+        }
         while let Some(handshakes) = self.handshakes.as_mut().filter(|handshakes| handshakes.has_room())
             && let Some(token) = self.lobby.next_in_line()
         {
-            if let Some(Stranger::Shaking(handshake)) = self.lobby.get_mut(token).map(Stranger::leave) {
+            if let Some(Stranger::Shaking(handshake) | Stranger::Early(handshake)) =
+                self.lobby.get_mut(token).map(Stranger::leave)
+            {
                 handshakes.submit(token, handshake);
             }
         }
@@ -227,6 +239,10 @@ impl Door {
                 {
                     self.lobby.line_up(token);
                 }
+            }
+            Ok(Progress::Early(handshake)) => {
+                *stranger = Stranger::Early(handshake);
+                self.early.push(token);
             }
             Ok(Progress::Finished(socket, session, Ok(pass))) if session.is_native() => {
                 *stranger = Stranger::Awaited(Stream::secure(socket, *session, pass));

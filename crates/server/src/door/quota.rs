@@ -35,8 +35,8 @@ pub struct Quota {
     accounts: HashMap<Party, Arc<Account>>,
 }
 
-#[derive(Default)]
 struct Account {
+    party: Party,
     buffered_bytes: AtomicUsize,
 }
 
@@ -72,7 +72,9 @@ impl Quota {
         if self.accounts.len() > 2 * clients {
             self.accounts.retain(|_, account| Arc::strong_count(account) > 1);
         }
-        let account = self.accounts.entry(party).or_default();
+        let account = self.accounts.entry(party).or_insert_with_key(|party| {
+            Arc::new(Account { party: party.clone(), buffered_bytes: AtomicUsize::new(0) })
+        });
         let (held, free) = (Arc::strong_count(account) - 1, self.max_clients - clients);
         (held / HELD_PER_FREE < free).then(|| Share {
             _client: self.clients.clone(),
@@ -87,9 +89,13 @@ impl Quota {
 }
 
 impl Share {
+    pub fn party(&self) -> &Party {
+        &self.account.party
+    }
+
     /// Fails if the connection now holds more than before, and its party more than it may.
     #[inline]
-    pub(crate) fn note_buffered(&mut self, bytes: usize) -> io::Result<()> {
+    pub fn note_buffered(&mut self, bytes: usize) -> io::Result<()> {
         let bytes = if bytes < PETTY_BYTES { 0 } else { bytes };
         if bytes == self.buffered_bytes { Ok(()) } else { self.charge(bytes) }
     }

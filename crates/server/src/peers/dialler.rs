@@ -108,9 +108,8 @@ impl Dials {
     fn finish(&self, Dial { mut socket, session, .. }: Dial) -> io::Result<Stream> {
         let unfit = |reason| io::Error::new(ErrorKind::InvalidData, reason);
         let pass = self.guard.issue_pass(&session).map_err(|denied| unfit(denied.0))?;
-        if pass.identity().role != Role::Machine {
-            return Err(unfit(format!("{} answered, and is no machine", pass.identity())));
-        }
+        let pass = pass.filter(|pass| pass.identity().role == Role::Machine);
+        let pass = pass.ok_or_else(|| unfit("its certificate is not a machine's".to_owned()))?;
         self.registry.deregister(&mut socket)?;
         Ok(Stream::secure(socket, session, pass))
     }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::{Condvar, Mutex, PoisonError};
 
-use rightlink_client::{Client, Options};
+use rightlink_client::{Client, Credentials, Options};
 use rightlink_local::{LocalCluster, PortLease, Settings, lease_ports};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -59,6 +59,7 @@ impl Cluster {
     pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(BINARY);
         command.env("RIGHTLINK_CLUSTER", self.local.addresses().join(",")).args(words.split_whitespace());
+        command.env("RIGHTLINK_TLS", self.local.admin_dir().unwrap_or_default());
         if !words.contains("--timeout") {
             command.args(["--timeout", "60s"]);
         }
@@ -70,7 +71,8 @@ impl Cluster {
     }
 
     pub async fn client(&self) -> Client {
-        let options = Options { timeout: PATIENCE, ..Options::default() };
+        let tls = self.local.admin_dir().map(|dir| Credentials::load(&dir).unwrap());
+        let options = Options { timeout: PATIENCE, tls, ..Options::default() };
         Client::connect(&self.local.addresses(), options).await.unwrap()
     }
 

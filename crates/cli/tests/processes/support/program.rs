@@ -16,7 +16,13 @@ pub struct Ran {
 
 /// `words` are split at spaces.
 pub fn rightlink(words: &str) -> Ran {
-    run(Command::new(BINARY).env_remove("RIGHTLINK_CLUSTER").args(words.split_whitespace()), "")
+    run(
+        Command::new(BINARY)
+            .env_remove("RIGHTLINK_CLUSTER")
+            .env_remove("RIGHTLINK_TLS")
+            .args(words.split_whitespace()),
+        "",
+    )
 }
 
 pub fn run(command: &mut Command, input: &str) -> Ran {

@@ -6,12 +6,12 @@ mod rates;
 
 use std::sync::Arc;
 
-use axum::extract::{Query, State};
+use axum::extract::Query;
 use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use rightlink_access::Identity;
-use rightlink_client::ScanKey;
+use rightlink_client::{Client, ScanKey};
 use rightlink_wire::Op;
 use serde::Deserialize;
 use serde_json::Value;
@@ -48,11 +48,11 @@ struct Sought {
 }
 
 async fn path(
-    State(store): State<Store>,
     Extension(caller): Extension<Arc<Identity>>,
+    Extension(lane): Extension<Arc<Client>>,
     Query(sought): Query<Sought>,
 ) -> Result<Json<Value>, Problem> {
     let key = ScanKey::parse_bound(&sought.key)?;
     caller.admit(&mut Op::Locate { key: key.clone() })?;
-    Ok(Json(rightlink_census::path::to_json(&store.client.locate(key).await?)))
+    Ok(Json(rightlink_census::path::to_json(&lane.locate(key).await?)))
 }

@@ -1,0 +1,162 @@
+//! Callers who are slow, idle or greedy. Each test asks only that others are still served, not how fast.
+
+use std::io::{Read, Write as _};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rightlink_gateway::proto::{self, operation};
+use rightlink_local::{Host, LocalCluster};
+use rightlink_wire::{FailureKind, Response};
+
+use super::intruder::{Intruder, failure};
+use super::{get, issue, put, scan, start_of};
+use crate::support::{BINARY, Cluster, eventually, key, put_all, until};
+
+/// One machine, which may open only so many files.
+async fn cramped_cluster(files: usize) -> Cluster {
+    let cluster = Cluster::up(1, "--secure");
+    let launcher = ["sh", "-c", &format!("ulimit -n {files}; exec \"$@\""), "sh"].map(String::from).into();
+    let host = Host { ip: [127, 0, 0, 1].into(), launcher };
+    cluster.local.stop(&[0]).unwrap();
+    LocalCluster::open(cluster.dir(), BINARY.as_ref()).unwrap().on_hosts(vec![host]).start(&[0]).unwrap();
+    cluster.run("put 1/1/a ready").succeeds();
+    cluster
+}
+
+/// Calls `attack` over and over on so many threads, until this is dropped.
+struct Siege(Arc<AtomicBool>);
+
+impl Siege {
+    fn lay(threads: usize, attack: impl Fn() + Clone + Send + 'static) -> Siege {
+        let is_over = Arc::new(AtomicBool::new(false));
+        for (is_over, attack) in std::iter::repeat_n((is_over.clone(), attack), threads) {
+            thread::spawn(move || {
+                while !is_over.load(Relaxed) {
+                    attack();
+                }
+            });
+        }
+        Siege(is_over)
+    }
+}
+
+impl Drop for Siege {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn strangers_who_fill_every_file_keep_nobody_out() {
+    let cluster = cramped_cluster(256).await;
+    let (stranger, waves) = (Intruder::new(&cluster, 0, None), Arc::new(AtomicU64::new(0)));
+    let mut opening = Vec::new();
+    stranger.session("rightlink").write_tls(&mut opening).unwrap();
+    let (attacker, counted) = (stranger.clone(), waves.clone());
+    let siege = Siege::lay(2, move || {
+        // Some say nothing, some stop halfway, and some make the machine sign and then fall silent.
+        let openings = [&[][..], &opening[..40], &opening, b"\0\0"].into_iter().cycle().take(400);
+        let knock = |bytes| attacker.socket().and_then(|mut socket| socket.write_all(bytes).map(|()| socket));
+        let _held: Vec<_> = openings.map(knock).collect();
+        counted.fetch_add(1, Relaxed);
+    });
+    until("the siege is under way", || waves.load(Relaxed) >= 2).await;
+    // `status` makes one attempt, on new connections.
+    for _ in 0..10 {
+        assert_eq!(cluster.status()["nodes_up"], 1);
+    }
+    drop(siege);
+    let mut slow = stranger.socket().unwrap();
+    slow.write_all(&[0x16]).unwrap();
+    assert_eq!(slow.read(&mut [0]).unwrap(), 0, "a handshake may not take for ever");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_identity_that_holds_every_connection_it_can_leaves_room_for_others() {
+    let cluster = cramped_cluster(256).await;
+    let hog = Intruder::new(&cluster, 0, Some(&issue(&cluster, "hog", "scanner:1")));
+    let mut on_the_web = Vec::new();
+    for _ in 0..50 {
+        let line = hog.connect_to_web().await.unwrap();
+        assert_eq!(line.status_of("/none").await.unwrap(), 404);
+        on_the_web.push(line);
+    }
+    let idle: Vec<_> = std::iter::from_fn(|| hog.connect().ok()).collect();
+    assert!((50..100).contains(&idle.len()), "{}", idle.len());
+    assert!(async { hog.connect_to_web().await.ok()?.status_of("/none").await.ok() }.await.is_none());
+
+    assert_eq!(cluster.status()["nodes_up"], 1);
+    let other = Intruder::new(&cluster, 0, Some(&issue(&cluster, "other", "scanner:1")));
+    let line = other.connect_to_web().await.unwrap();
+    assert_eq!(line.call("Get", &proto::GetRequest { key: key(1) }).await.unwrap().0, 0);
+    drop(idle);
+    until("its connections are given back", || hog.connect().is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_identity_that_leaves_too_much_unread_or_half_sent_loses_its_own_connections() {
+    let cluster = Cluster::up(1, "--secure");
+    let large = Bytes::from(vec![7; 60_000]);
+    put_all(&cluster.client().await, &(0..8).map(|_| (key(1), large.clone())).collect()).await;
+    let hog = Intruder::new(&cluster, 0, Some(&issue(&cluster, "hog", "scanner:1")));
+    let mut other = Intruder::new(&cluster, 0, cluster.local.admin_dir().as_deref()).connect().unwrap();
+
+    let mut deaf: Vec<_> = (0..100).map(|_| hog.connect().unwrap()).collect();
+    let page = scan(start_of(1), Some(start_of(2)), false);
+    deaf.iter_mut().for_each(|line| line.send(&page, 1000).unwrap());
+    until("one is cut off", || deaf.iter_mut().any(|line| line.send(&page, 1).is_err())).await;
+    assert_eq!(failure(&other.call(&page).unwrap()), None);
+    drop(deaf);
+
+    let put = proto::PutRequest { key: key(1), value: large, id: None };
+    let operations = vec![proto::Operation { request: Some(operation::Request::Put(put)) }; 60];
+    let (batch, line) = (proto::BatchRequest { operations }, hog.connect_to_web().await.unwrap());
+    let mut stalled = Vec::new();
+    for _ in 0..90 {
+        stalled.extend(line.begin("Batch", &batch, false).await);
+    }
+    eventually("it is cut off", async || line.status_of("/none").await.err()).await;
+    assert_eq!(failure(&other.call(&page).unwrap()), None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flood_of_requests_is_refused_and_a_modest_client_is_not() {
+    let cluster = Cluster::up(1, "--secure");
+    put_all(&cluster.client().await, &(0..200).map(|_| (key(1), Bytes::new())).collect()).await;
+    let hog = Intruder::new(&cluster, 0, Some(&issue(&cluster, "hog", "scanner:1")));
+    let refused = Arc::new(AtomicU64::new(0));
+    let counted = refused.clone();
+    let _siege = Siege::lay(4, move || {
+        let mut lines: Vec<_> = (0..8).flat_map(|_| hog.connect()).collect();
+        for _ in 0..20 {
+            lines.retain_mut(|line| line.send(&get(&key(1)), 4000).is_ok());
+            let replies = lines.iter_mut().flat_map(|line| (0..4000).map_while(|_| line.frame().ok()));
+            let refusals =
+                replies.filter(|frame| failure(&Response::decode(frame.clone()).unwrap()).is_some());
+            counted.fetch_add(refusals.count() as u64, Relaxed);
+        }
+    });
+    let mut modest =
+        Intruder::new(&cluster, 0, Some(&issue(&cluster, "modest", "scanner:2"))).connect().unwrap();
+    // A machine may be too fast to be overloaded from here, and then there is nothing more to learn.
+    let (mut served, deadline) = (0, Instant::now() + Duration::from_secs(20));
+    while served < 200 && (served > 0 || Instant::now() < deadline) {
+        assert_ne!(failure(&modest.call(&put(&key(2), "x")).unwrap()), Some(FailureKind::Overloaded));
+        served += u32::from(refused.load(Relaxed) > 0);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_flood_of_health_checks_uses_up_no_files() {
+    let cluster = cramped_cluster(256).await;
+    let hog = Intruder::new(&cluster, 0, Some(&issue(&cluster, "hog", "scanner:1")));
+    let mut lines = Vec::new();
+    for _ in 0..10 {
+        lines.push(hog.connect_to_web().await.unwrap());
+    }
+    let checks = lines.iter().cycle().take(1000).map(|line| line.status_of("/livez"));
+    assert!(futures::future::join_all(checks).await.into_iter().all(|status| status.unwrap() == 200));
+}

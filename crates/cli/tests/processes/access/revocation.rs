@@ -1,0 +1,72 @@
+//! Shutting an identity out.
+
+use rightlink_gateway::proto::GetRequest;
+
+use super::intruder::Intruder;
+use super::{cert, get, issue, log_of};
+use crate::support::{Cluster, Load, assert_holds_exactly, eventually, key, until};
+
+/// Knocks without a pause from the moment at which the node starts, so as to find any gap.
+fn assert_never_let_in(intruder: &Intruder) {
+    loop {
+        let refusal = intruder.connect().err().expect("it was let in").to_string();
+        if refusal.contains("is revoked") {
+            return;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn revoking_ends_open_connections_everywhere_and_outlasts_restarts() {
+    let cluster = Cluster::up(4, "--secure");
+    let (stolen, other) = (issue(&cluster, "stolen", "scanner:1"), issue(&cluster, "other", "scanner:1"));
+    let thieves = [0, 1, 2, 3].map(|node| Intruder::new(&cluster, node, Some(&stolen)));
+    let mut lines: Vec<_> = thieves.iter().map(|thief| thief.connect().unwrap()).collect();
+    let (web, lookup) = (thieves[1].connect_to_web().await.unwrap(), GetRequest { key: key(1) });
+    assert_eq!(web.call("Get", &lookup).await.unwrap().0, 0);
+    let mut bystander = Intruder::new(&cluster, 1, Some(&other)).connect().unwrap();
+
+    cert(&cluster, "revoke stolen");
+    assert!(lines.iter_mut().all(|line| line.is_hung_up_on()));
+    assert!(web.call("Get", &lookup).await.is_err());
+    assert!(async { thieves[2].connect_to_web().await.ok()?.status_of("/livez").await.ok() }.await.is_none());
+    assert!(bystander.call(&get(&key(1))).is_ok());
+    assert_eq!(cert(&cluster, "revoked"), "stolen\n");
+
+    cluster.local.kill(&[0, 1, 2, 3]).unwrap();
+    cluster.local.start(&[0, 1, 2, 3]).unwrap();
+    thieves.iter().for_each(assert_never_let_in);
+
+    cluster.at_rest(4).await;
+    cert(&cluster, "reinstate stolen");
+    assert!(thieves.iter().all(|thief| thief.connect().is_ok()));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_machine_that_was_down_for_a_revocation_leaves_no_gap_when_it_returns() {
+    let cluster = Cluster::up(3, "--secure");
+    let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "admin")));
+    cluster.local.kill(&[2]).unwrap();
+    cert(&cluster, "revoke stolen");
+    cluster.local.start(&[2]).unwrap();
+    assert_never_let_in(&thief);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revoked_machine_is_cut_off_and_replaced_under_load() {
+    let cluster = Cluster::up(4, "--secure");
+    cluster.run("set repair-after 1s").succeeds();
+    let load = Load::start(&cluster, 8, 8).await;
+    load.advance(300).await;
+    cert(&cluster, "revoke node-3 --timeout 4s");
+    until("its peers refuse it", || log_of(&cluster, 3).contains("`node-3` (machine) is revoked")).await;
+    let (address, others) = (cluster.local.address(3), cluster.local.address(0));
+    eventually("no group counts on it", async || {
+        let status = cluster.run(&format!("status --json --cluster {others}")).json();
+        let groups = status["group_details"].as_array().unwrap();
+        (!groups.iter().any(|group| group["replicas"].to_string().contains(&address))).then_some(())
+    })
+    .await;
+    load.advance(300).await;
+    assert_holds_exactly(&cluster, &load.finish().await).await;
+}
