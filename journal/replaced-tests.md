@@ -77,3 +77,10 @@ agreed every time, and misses were dropped in 84,277 of the legal ones. With "be
 | A leaving voter must recover before its mate is injured (`8dcda05`, recorded in `87715b9`) | That was two forgetful disks in one group | Settling demands more than before |
 
 `87715b9`, `e1465f6` and `4d3a9ed` only add seeds to the simulator.
+
+### Still to be read by a second person
+
+**`at_rest` counts replicas exactly.** The process tests wait with it until "no replica is left over". It divided the replicas by three and
+dropped the remainder, so 73 replicas passed for 24 groups. `three_machines_grow_to_twelve…` then found seven on one machine, in three
+of four runs on a crowded box. The wait now multiplies. It accepts no state that it did not accept before, and a replica that is never
+dropped now fails every test that waits. No limit, timing, workload or assertion changed.

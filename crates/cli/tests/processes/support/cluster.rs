@@ -104,7 +104,7 @@ impl Cluster {
                 status["nodes"].as_array().unwrap().iter().map(|node| node["replicas"].as_u64().unwrap());
             status["nodes_up"] == nodes_up
                 && counts.iter().all(|&field| status[field] == 0)
-                && status["groups"] == seats.sum::<u64>() as usize / nodes_up.min(3)
+                && status["groups"].as_u64().unwrap() * nodes_up.min(3) as u64 == seats.sum::<u64>()
         };
         eventually("the cluster is at rest", async || Some(self.status()).filter(is_at_rest)).await
     }
