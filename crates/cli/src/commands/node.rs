@@ -33,7 +33,7 @@ pub struct Args {
     #[arg(long)]
     insecure: bool,
     /// Write the log as one JSON object a line
-    #[arg(long, env = "RIGHTLINK_LOG_JSON")]
+    #[arg(long)]
     log_json: bool,
 }
 

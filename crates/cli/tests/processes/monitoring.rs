@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::support::{BINARY, Cluster, Load, eventually, fetch, key, rightlink, run, until};
 
-const SHIPPED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../monitoring");
+const SHIPPED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 
 /// Killed when the test ends.
 struct Running(Child);
@@ -135,18 +135,19 @@ async fn a_json_log_tells_of_elections_in_fields() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "needs prometheus and promtool"]
 async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
-    let promtool = |words: &str| {
-        run(Command::new("promtool").current_dir(SHIPPED).args(words.split(' ')), "").succeeds()
-    };
-    promtool("check config prometheus.yml");
-    promtool("test rules alerts.test.yml");
-
-    let (cluster, port) = (Cluster::up(3, ""), lease_ports(1).unwrap());
+    let (cluster, port) = (Cluster::up(3, "--secure"), lease_ports(1).unwrap());
     let (first, address) = (&cluster.local.address(0), &format!("127.0.0.1:{}", port.base()));
+    let certs = cluster.dir().join("certs");
+    rightlink(&format!("cert issue prometheus --role reader --dir {}", certs.display())).succeeds();
     let config = fs::read_to_string(format!("{SHIPPED}/prometheus.yml")).unwrap();
     let config = config.replace("10.0.0.1:7400", first).replace("10.0.0.2:7400", &cluster.local.address(1));
     let config = config.replace(": 10s", ": 2s").replace("- alerts.yml", &format!("- {SHIPPED}/alerts.yml"));
-    fs::write(cluster.dir().join("prometheus.yml"), config).unwrap();
+    fs::write(certs.join("prometheus.yml"), config).unwrap();
+    let promtool =
+        |args: [&str; 3]| run(Command::new("promtool").current_dir(&certs).args(args), "").succeeds();
+    promtool(["check", "config", "prometheus.yml"]);
+    promtool(["test", "rules", &format!("{SHIPPED}/alerts.test.yml")]);
+
     let mut prometheus = Command::new("prometheus");
     prometheus.args([
         "--config.file=prometheus.yml",
@@ -154,7 +155,7 @@ async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
         "--web.listen-address",
         address,
     ]);
-    let _prometheus = Running(prometheus.current_dir(cluster.dir()).stderr(Stdio::null()).spawn().unwrap());
+    let _prometheus = Running(prometheus.current_dir(&certs).stderr(Stdio::null()).spawn().unwrap());
     let query = |expression: &str| {
         let escaped: String = expression.bytes().map(|byte| format!("%{byte:02x}")).collect();
         let answer = json(address, &format!("/api/v1/query?query={escaped}")).unwrap_or_default();
@@ -164,7 +165,7 @@ async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
 
     let load = Load::start(&cluster, 2, 2).await;
     until("it scrapes three", || query("count(up == 1) == 3").len() == 1).await;
-    until("it has each kind's p99", || {
+    until("it knows the p99 of writes", || {
         !query("rightlink:request_duration_seconds:p99{kind='write'} > 0").is_empty()
     })
     .await;

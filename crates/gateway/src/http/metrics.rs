@@ -1,6 +1,7 @@
 //! `/metrics`: this machine's figures, for Prometheus. Nothing is kept for it between scrapes.
 
 use std::fmt;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
@@ -34,22 +35,30 @@ const FAILURES: [(FailureKind, &str); 8] = [
 ];
 
 pub async fn serve(State(store): State<Store>) -> Result<impl IntoResponse, Problem> {
+    let certificate_expires = store.client.credentials().map(|own| own.certificate().expires);
     let mut registry = Registry::with_prefix("rightlink");
-    registry.register_collector(Box::new(Scrape(Member::ask(&store).await?)));
+    registry.register_collector(Box::new(Scrape { member: Member::ask(&store).await?, certificate_expires }));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes any text");
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], page))
 }
 
 #[derive(Debug)]
-struct Scrape(Option<Member>);
+struct Scrape {
+    member: Option<Member>,
+    certificate_expires: Option<SystemTime>,
+}
 
 impl Collector for Scrape {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let mut page = Page(encoder);
-        let is_ready = self.0.as_ref().is_some_and(|member| member.unreadiness().is_none());
+        let is_ready = self.member.as_ref().is_some_and(|member| member.unreadiness().is_none());
         page.gauge("ready", "Whether /readyz succeeds", is_ready.into())?;
-        let Some(member) = &self.0 else { return Ok(()) };
+        if let Some(expires) = self.certificate_expires {
+            let seconds = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+            page.gauge("certificate_expiry_seconds", "When its certificate expires, since 1970", seconds)?;
+        }
+        let Some(member) = &self.member else { return Ok(()) };
         page.machine(member)?;
         page.replicas(member)?;
         page.traffic(&member.status.traffic)?;

@@ -94,3 +94,8 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "The clock of {{ $labels.instance }} is more than a minute off" }
+
+      - alert: RightlinkCertificateExpiring
+        expr: rightlink_certificate_expiry_seconds - time() < 14 * 86400
+        labels: { severity: ticket }
+        annotations: { summary: "The certificate of {{ $labels.instance }} expires within two weeks" }

@@ -109,14 +109,16 @@ tests:
           - { labels: '{alertname="RightlinkSlow"}', value: 1 }
           - { labels: '{alertname="RightlinkManyHops"}', value: 1 }
 
-  - name: A clock stops
+  - name: A clock stops, and a certificate comes to its last two weeks
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
       - { series: 'rightlink_time_seconds{instance="a"}', values: 0+60x5 300x20 }
+      - { series: 'rightlink_certificate_expiry_seconds{instance="a"}', values: 1210200x20 }
     promql_expr_test:
       - { expr: *firing, eval_time: 6m, exp_samples: [] }
       - expr: *firing
         eval_time: 15m
         exp_samples:
           - { labels: '{alertname="RightlinkClockOff"}', value: 1 }
+          - { labels: '{alertname="RightlinkCertificateExpiring"}', value: 1 }
