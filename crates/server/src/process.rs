@@ -7,8 +7,12 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
 use crate::{Options, Server, ServerError};
+
+/// Lines beyond these are dropped.
+const UNWRITTEN_LINES: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub enum LogFormat {
@@ -22,7 +26,7 @@ pub enum LogFormat {
 ///
 /// `RIGHTLINK_LOG` sets the level of the log, and `RIGHTLINK_IO_THREADS` how many threads serve clients.
 pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
-    log_to_stderr(log);
+    let _flush_on_return = log_to_stderr(log);
     exit_on_panic();
     raise_file_limit();
     let cannot_listen = ServerError::while_trying_to("listen for signals");
@@ -50,15 +54,21 @@ fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {
     text.parse().inspect_err(|_| eprintln!("ignoring {name}={text}, which is not a valid value")).ok()
 }
 
-fn log_to_stderr(format: LogFormat) {
+/// On a thread of its own. The machine has most to say when its disk is slow, and that disk may hold the log.
+fn log_to_stderr(format: LogFormat) -> WorkerGuard {
+    let (writer, guard) = NonBlockingBuilder::default()
+        .buffered_lines_limit(UNWRITTEN_LINES)
+        .thread_name("log")
+        .finish(io::stderr());
     let level = setting("RIGHTLINK_LOG").unwrap_or(LevelFilter::INFO);
-    let logger = tracing_subscriber::fmt().with_writer(io::stderr).with_max_level(level).with_target(false);
+    let logger = tracing_subscriber::fmt().with_writer(writer).with_max_level(level).with_target(false);
     // A log that cannot be written must not stop the machine, and a caller's own logger is left in place.
     let logger = logger.log_internal_errors(false);
     let _ = match format {
         LogFormat::Text => logger.try_init(),
         LogFormat::Json => logger.json().flatten_event(true).try_init(),
     };
+    guard
 }
 
 /// A machine with a dead thread would go on looking alive to its peers. Stopping lets them take over.

@@ -1,10 +1,12 @@
 //! What a cluster shows of itself over HTTP and in its logs. Two tests need Prometheus and Chromium installed.
 
 use std::fs::{self, File};
+use std::io::Write;
+use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
 use rightlink_client::ScanKey;
-use rightlink_local::{Signal, lease_ports};
+use rightlink_local::{PortLease, Signal, lease_ports};
 use serde_json::Value;
 
 use crate::support::{BINARY, Cluster, Load, eventually, fetch, key, rightlink, run, until};
@@ -112,22 +114,39 @@ async fn the_console_shows_heat_and_paths_and_outlasts_a_frozen_machine() {
     .await;
 }
 
+/// Returns when it serves.
+async fn lone_node(dir: &Path, log: Stdio) -> (Running, PortLease, String) {
+    let port = lease_ports(1).unwrap();
+    let address = format!("127.0.0.1:{}", port.base());
+    let mut node = Command::new(BINARY);
+    node.args(["node", "--log-json", "--listen", &address, "--dir"]).arg(dir.join("data"));
+    let node = Running(node.stderr(log).spawn().unwrap());
+    until("it is live", || status_of(&address, "/livez") == Some(200)).await;
+    rightlink(&format!("init --cluster {address} --timeout 60s")).succeeds();
+    (node, port, address)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_nobody_reads_does_not_stop_the_machine() {
+    let (dir, (_reader, mut log)) = (tempfile::tempdir().unwrap(), std::io::pipe().unwrap());
+    log.write_all(&vec![b'\n'; rustix::pipe::fcntl_getpipe_size(&log).unwrap()]).unwrap();
+    let (_node, _port, address) = lone_node(dir.path(), log.into()).await;
+    rightlink(&format!("put 17/1/1Z9 belt --cluster {address} --timeout 60s")).succeeds();
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_json_log_tells_of_elections_in_fields() {
-    let (dir, port) = (tempfile::tempdir().unwrap(), lease_ports(1).unwrap());
-    let (address, log) = (format!("127.0.0.1:{}", port.base()), dir.path().join("log"));
-    let mut node = Command::new(BINARY);
-    node.args(["node", "--log-json", "--listen", &address, "--dir"]).arg(dir.path().join("data"));
-    let _node = Running(node.stderr(File::create(&log).unwrap()).spawn().unwrap());
-    until("it listens", || status_of(&address, "/livez") == Some(200)).await;
-    rightlink(&format!("init --cluster {address} --timeout 60s")).succeeds();
+    let dir = tempfile::tempdir().unwrap();
+    let log = dir.path().join("log");
+    let (_node, _port, address) = lone_node(dir.path(), File::create(&log).unwrap().into()).await;
 
     let is_election = |line: &str| {
         let entry: Value = serde_json::from_str(line).unwrap();
         assert!(entry["timestamp"].is_string() && entry["level"].is_string(), "{line}");
         entry["event"] == "leader" && entry["group"] == 1 && entry["leader"] == address
     };
-    let whole_lines = || fs::read_to_string(&log).unwrap().rsplit_once('\n').unwrap().0.to_string();
+    let whole_lines =
+        || fs::read_to_string(&log).unwrap().rsplit_once('\n').unwrap_or_default().0.to_string();
     until("an election is logged", || whole_lines().lines().any(is_election)).await;
 }
 
