@@ -29,18 +29,6 @@ pub enum DiskError {
 }
 
 impl DiskError {
-    /// Whether the operator named a directory that cannot be used, and the disk is not at fault.
-    pub fn is_bad_input(&self) -> bool {
-        use io::ErrorKind::{AlreadyExists, NotADirectory, PermissionDenied};
-        match self {
-            DiskError::Locked { .. } | DiskError::Format { .. } => true,
-            DiskError::Io { source, .. } => {
-                matches!(source.kind(), AlreadyExists | NotADirectory | PermissionDenied)
-            }
-            DiskError::Broken { .. } => false,
-        }
-    }
-
     pub(crate) fn is_out_of_room(&self) -> bool {
         matches!(self, DiskError::Io { source, .. } if is_out_of_room(source))
     }

@@ -65,10 +65,20 @@ pub enum ServerError {
         "the disk failed: {0}. The node stopped so as not to confirm what it has not saved. Repair or \
          replace the disk, then start the node again."
     )]
-    Disk(#[from] DiskError),
+    Disk(#[source] DiskError),
 
     #[error("could not {action}: {cause}")]
     System { action: &'static str, cause: io::Error },
+}
+
+impl From<DiskError> for ServerError {
+    fn from(error: DiskError) -> ServerError {
+        match error {
+            // Nothing is wrong with that disk, and nobody must be told to replace it.
+            DiskError::Format { path, found } => ServerError::UnknownFormat { path, version: found },
+            error => ServerError::Disk(error),
+        }
+    }
 }
 
 impl ServerError {

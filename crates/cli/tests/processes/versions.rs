@@ -1,5 +1,6 @@
 //! The program among machines and files of other releases.
 
+use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpListener;
 use std::sync::mpsc;
@@ -34,4 +35,22 @@ fn a_backup_of_the_first_format_is_still_restored() {
     cluster.run("restore tests/backup-format-1").succeeds();
     let scanned = cluster.run("scan").succeeds();
     assert_eq!(scanned, "17/2027-01-01T08:00:00Z/1Z9\tbelt 4\n18/2027-01-01T08:00:05Z/1ZA\tbelt 2\n");
+}
+
+#[test]
+fn a_directory_that_a_later_release_has_written_to_is_not_taken_for_a_failed_disk() {
+    let cluster = Cluster::up(1, "");
+    cluster.local.kill(&[0]).unwrap();
+    let dir = cluster.local.data_dir(0);
+    let data = fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().path()).find(|path| path.is_dir());
+    // An envelope of the disk's, with nothing in it.
+    let (stamp, later) = (data.unwrap().join("stamp"), FORMAT.reads.newest + 1);
+    let mut forged = [later.to_le_bytes(), [0; 4]].concat();
+    forged.splice(..0, xxhash_rust::xxh3::xxh3_64(&forged).to_le_bytes());
+    forged.resize(8192, 0);
+    fs::write(&stamp, &forged).unwrap();
+
+    let ran = rightlink(&format!("node --dir {} --listen {}", dir.display(), cluster.local.address(0)));
+    assert!(!ran.fails(2, &format!("has format {later}")).stderr.contains("replace the disk"));
+    assert_eq!(fs::read(stamp).unwrap(), forged);
 }
