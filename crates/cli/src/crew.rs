@@ -5,7 +5,7 @@ use std::sync::{Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use rand::seq::SliceRandom;
-use rightlink_client::{Client, Error};
+use rightlink_client::{Client, Error, FailureKind};
 
 use crate::failure::{Exit, Failure, Result};
 use crate::output::note;
@@ -83,7 +83,7 @@ impl<'a> Crew<'a> {
         let deadline = Instant::now() + self.target.timeout * TIMEOUTS_OF_PATIENCE;
         loop {
             match request().await {
-                Err(error) if !matches!(error, Error::Invalid { .. }) && Instant::now() < deadline => {
+                Err(error) if may_pass(&error) && Instant::now() < deadline => {
                     self.complain(&error);
                     tokio::time::sleep(PAUSE).await;
                 }
@@ -104,4 +104,8 @@ impl<'a> Crew<'a> {
             note(format!("Waiting: {}.", error.reason()));
         }
     }
+}
+
+fn may_pass(error: &Error) -> bool {
+    !matches!(error, Error::Invalid { .. } | Error::Refused { kind: Some(FailureKind::Denied), .. })
 }

@@ -1,19 +1,23 @@
 //! How far a long job has got: a bar on a terminal, and a line now and then in a log.
 
-use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 
 use crate::output::{count, note};
 
-const LINE_EVERY: Duration = Duration::from_secs(5);
+const FRAME: Duration = Duration::from_millis(100);
+const FRAMES_A_LINE: u64 = 50;
 
+/// Cheap enough for many threads to advance it by single records.
 pub struct Progress {
     doing: &'static str,
     bar: ProgressBar,
-    /// The records so far, and when the last line was written.
-    tally: Mutex<(u64, Instant)>,
+    began: Instant,
+    steps: AtomicU64,
+    records: AtomicU64,
+    frame_shown: AtomicU64,
 }
 
 impl Progress {
@@ -23,23 +27,34 @@ impl Progress {
         let bar = ProgressBar::new(steps)
             .with_style(style.expect("the template is a constant"))
             .with_prefix(doing)
+            .with_message(count(0, "record"))
             .with_finish(ProgressFinish::AndClear);
-        let progress = Progress { doing, bar, tally: Mutex::new((0, Instant::now())) };
-        if progress.bar.is_hidden() {
+        if bar.is_hidden() {
             note(format!("{doing}..."));
         }
-        progress
+        Progress {
+            doing,
+            bar,
+            began: Instant::now(),
+            steps: 0.into(),
+            records: 0.into(),
+            frame_shown: 0.into(),
+        }
     }
 
     pub fn advance(&self, steps: u64, records: u64) {
-        let (so_far, last_line) = &mut *self.tally.lock().expect("nothing panics while it holds the lock");
-        *so_far += records;
+        let steps = steps + self.steps.fetch_add(steps, Relaxed);
+        let records = records + self.records.fetch_add(records, Relaxed);
+        let frame = self.began.elapsed().div_duration_f64(FRAME) as u64;
+        let shown = self.frame_shown.fetch_max(frame, Relaxed);
+        if frame <= shown {
+            return;
+        }
         let Progress { doing, bar, .. } = self;
-        bar.inc(steps);
-        bar.set_message(count(*so_far, "record"));
-        if bar.is_hidden() && last_line.elapsed() >= LINE_EVERY {
-            *last_line = Instant::now();
-            let percent = 100 * bar.position() / bar.length().unwrap_or(1).max(1);
+        bar.set_position(steps);
+        bar.set_message(count(records, "record"));
+        if bar.is_hidden() && frame / FRAMES_A_LINE > shown / FRAMES_A_LINE {
+            let percent = 100 * steps / bar.length().unwrap_or(1).max(1);
             note(format!("{doing}: {percent}%, {}, {} left", bar.message(), HumanDuration(bar.eta())));
         }
     }

@@ -287,3 +287,21 @@ async fn a_backup_leaves_a_directory_that_is_not_its_own_alone() {
     drop((backup_caught_midway(&cluster, dir).await, cluster));
     Cluster::up(1, "").run(&backup).fails(2, "another cluster");
 }
+
+#[test]
+fn a_reader_can_back_up_and_is_told_at_once_that_it_cannot_restore() {
+    let (cluster, scratch) = (Cluster::up(1, "--secure"), TempDir::new().unwrap());
+    let (certificates, path) = (cluster.local.authority_dir(), scratch.path().display());
+    let certificates = certificates.display();
+    rightlink(&format!("cert issue nightly --role reader --dir {certificates}")).succeeds();
+    let run_as = |name: &str, words: &str| cluster.run(&format!("{words} --tls {certificates}/{name}"));
+    run_as("admin", "put 17/1/P v").succeeds();
+    run_as("nightly", &format!("backup {path}")).succeeds();
+    run_as("admin", "delete 17/1/P").succeeds();
+    let denied = run_as("nightly", &format!("restore {path}")).fails(3, "may not write");
+    assert!(
+        denied.stderr.contains("Nothing was changed") && !denied.stderr.contains("Waiting"),
+        "{denied:#?}"
+    );
+    assert!(run_as("admin", &format!("restore {path}")).succeeds().contains("Restored 1 record"));
+}

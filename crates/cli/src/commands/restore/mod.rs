@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use indicatif::HumanCount;
-use rightlink_client::{Client, ScanKey, ScanRange};
+use rightlink_client::{Client, Error, ScanKey, ScanRange};
 use rightlink_protocol::TimeOfDay;
 
 use self::compare::compare;
@@ -132,24 +132,32 @@ impl Restore<'_> {
 
     /// In key order, so that they arrive as at an edge and leave their leaves nearly full.
     async fn put_all(&self, records: &[(&[u8], &[u8])], client: &Client, progress: &Progress) -> Result {
-        let put = async |key: &[u8], value: &[u8]| {
-            let put = async || client.put(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)).await;
-            self.crew.insist(put).await.map(|()| key.len() + value.len())
-        };
-        let (mut window, mut bytes) = (FuturesUnordered::new(), 0);
-        for batch in records.chunks(WINDOW) {
-            self.has_written.store(true, Relaxed);
-            for &(key, value) in batch {
-                while window.len() >= WINDOW || bytes >= WINDOW_BYTES {
-                    bytes -= window.next().await.expect("the window is not empty")?;
-                }
+        let (mut window, mut bytes, mut outcome) = (FuturesUnordered::new(), 0, Ok(()));
+        let mut records = records.iter();
+        loop {
+            // After a failure nothing more is sent, but what was sent is awaited, to learn whether it was written.
+            let has_room = outcome.is_ok() && window.len() < WINDOW && bytes < WINDOW_BYTES;
+            if has_room && let Some(&(key, value)) = records.next() {
                 bytes += key.len() + value.len();
-                window.push(put(key, value));
+                window.push(async move { (self.put(key, value, client).await, key.len() + value.len()) });
+            } else if let Some((result, size)) = window.next().await {
+                (outcome, bytes) = (outcome.and(result), bytes - size);
+                progress.advance(1, 1);
+            } else {
+                return outcome;
             }
-            progress.advance(batch.len() as u64, batch.len() as u64);
         }
-        while window.next().await.transpose()?.is_some() {}
-        Ok(())
+    }
+
+    async fn put(&self, key: &[u8], value: &[u8], client: &Client) -> Result {
+        let attempt = async || {
+            let result = client.put(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)).await;
+            if matches!(result, Ok(()) | Err(Error::Unknown { .. })) {
+                self.has_written.store(true, Relaxed);
+            }
+            result
+        };
+        self.crew.insist(attempt).await
     }
 }
 
