@@ -386,3 +386,8 @@ had the fences, versions and groups of the old two. Found by simulator seed 8159
 
 It ran on for ever with its data, although `drain` says that it erases itself. Found by simulator seeds 83138 and 92302, and at first
 excused there. Fix: the roster keeps the address of a removed machine until it has said farewell, and calls it ([drain](drain.md)).
+
+## A directory of a later format was called a failed disk
+
+A node that met files of a later release refused them, but exited with 1 and advised replacing the disk, which held a good replica. Found by starting an
+older build by hand ([versions](versions.md)). The disk's error said that it was no fault of the disk, and nothing asked it. It now exits with 2 and names the formats.

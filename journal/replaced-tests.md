@@ -84,3 +84,8 @@ agreed every time, and misses were dropped in 84,277 of the legal ones. With "be
 dropped the remainder, so 73 replicas passed for 24 groups. `three_machines_grow_to_twelve…` then found seven on one machine, in three
 of four runs on a crowded box. The wait now multiplies. It accepts no state that it did not accept before, and a replica that is never
 dropped now fails every test that waits. No limit, timing, workload or assertion changed.
+
+| Test | Why its author thinks that it was wrong | The change |
+|---|---|---|
+| `a_flawed_backup_is_rejected_before_anything_is_written` (`1044213`, changed in `d2862a7`) | It needs seven parts to damage, and backed up a tree whose upper levels were not yet posted. It failed on an index, before any fault | The backup tests that fill a cluster first wait for its tree to converge. The records, the nine flaws and the assertions are the same |
+| The check of the backup runs by hand ([backup](backup.md#under-faults)) | It demanded every old value, while its own load overwrote some | Same load, seed and kinds of fault. It still counts them, and shows that none was unchanged at the source, none is missing, and each has the source's last value |

@@ -162,8 +162,9 @@ async fn a_backup_waits_for_a_group_without_a_majority_and_never_skips_it() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_range_that_is_larger_than_a_part_is_cut_with_nothing_lost_at_the_cut() {
     let (cluster, dir) = (Cluster::up(1, "--fanout 1024"), TempDir::new().unwrap());
-    let large = |key: Bytes| (key.clone(), Bytes::from(value_of(&key).repeat(1_000)));
-    let records: Records = scans(500).into_keys().map(large).collect();
+    // Each key is the very next after the one before, so every cursor is itself a key.
+    let large = |n: usize| (Bytes::from(vec![0; 4 + n]), Bytes::from(vec![n as u8; 50_000]));
+    let records: Records = (0..500).map(large).collect();
     fill(&cluster, &records).await;
     cluster.run(&format!("backup {}", dir.path().display())).succeeds();
     assert_eq!((cluster.check()["depth"].as_u64(), parts_in(dir.path()).len()), (Some(2), 2));
