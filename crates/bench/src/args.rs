@@ -101,6 +101,9 @@ pub struct Traffic {
     /// All clients lose their connections at once, this often
     #[arg(long, value_name = "TIME", value_parser = period)]
     pub reconnect_every: Option<Duration>,
+    /// Clients learn no routes. Each stays with one of the machines in --cluster, which searches for it
+    #[arg(long)]
+    pub no_routes: bool,
 }
 
 #[derive(Clone, Debug, clap::Args)]

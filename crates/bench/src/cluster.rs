@@ -27,6 +27,7 @@ const PARK_PAUSE: Duration = Duration::from_millis(20);
 pub struct ClusterDriver {
     epoch: Instant,
     timeout: Duration,
+    learns_routes: bool,
     clients: Vec<Client>,
     /// Clients to which something has happened since they were last polled.
     stirred: Vec<usize>,
@@ -103,6 +104,7 @@ impl ClusterDriver {
         Ok(ClusterDriver {
             epoch: Instant::now(),
             timeout,
+            learns_routes: true,
             clients: (0..share.clients).map(client).collect(),
             stirred: Vec::new(),
             alarms: BinaryHeap::new(),
@@ -110,6 +112,22 @@ impl ClusterDriver {
             events: Vec::new(),
             effects: Vec::new(),
         })
+    }
+
+    /// Deals the machines out to the clients, one each, so that every request is a search from that machine.
+    pub fn without_routes(
+        cluster: &[String],
+        timeout: Duration,
+        tls: Option<&Credentials>,
+        share: Share,
+    ) -> io::Result<ClusterDriver> {
+        let mut driver =
+            ClusterDriver { learns_routes: false, ..ClusterDriver::new(&[], timeout, tls, share)? };
+        let machines = cluster.iter().cycle().skip(fastrand::usize(..=cluster.len()));
+        for (client, machine) in driver.clients.iter_mut().zip(machines) {
+            client.router = Router::new(fastrand::u64(..), &[machine.as_str().into()]);
+        }
+        Ok(driver)
     }
 
     fn time(&self, instant: Instant) -> Time {
@@ -236,7 +254,8 @@ impl ClusterDriver {
         let Some(link) = self.clients[owner.client].link(owner.connection) else { return Ok(()) };
         if !std::mem::take(&mut link.awaits_hello) {
             link.unanswered = link.unanswered.saturating_sub(1);
-            let response = Response::decode(frame).map_err(io::Error::other)?;
+            let mut response = Response::decode(frame).map_err(io::Error::other)?;
+            response.route.take_if(|_| !self.learns_routes);
             self.stir(owner.client).router.handle_response(now, owner.connection, response);
             return Ok(());
         }

@@ -39,7 +39,8 @@ pub fn run(
     if !args.large.merge.is_empty() {
         return run::merge(&args);
     }
-    run_with(|share| ClusterDriver::new(cluster, timeout, tls, share), timeout, &args)
+    let connect = if args.traffic.no_routes { ClusterDriver::without_routes } else { ClusterDriver::new };
+    run_with(|share| connect(cluster, timeout, tls, share), timeout, &args)
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -30,6 +30,8 @@ pub struct Report {
     pub unposted_splits: u64,
     /// Nodes whose left neighbour is still to be told where they moved.
     pub unlinked_moves: u64,
+    /// The copies of the most widely copied parent of leaves.
+    pub most_copies: u64,
     /// Each by the level of its children and its low key, since a wide copy is met in many slices.
     pub(crate) stale: BTreeSet<(MachineId, Option<Level>, Key)>,
 }
@@ -90,6 +92,7 @@ impl Report {
         self.unreadable_leaves += other.unreadable_leaves;
         self.empty_leaves += other.empty_leaves;
         self.most_children = self.most_children.max(other.most_children);
+        self.most_copies = self.most_copies.max(other.most_copies);
         self.unposted_splits += other.unposted_splits;
         self.unlinked_moves += other.unlinked_moves;
         self.stale.append(&mut other.stale);

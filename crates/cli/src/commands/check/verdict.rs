@@ -42,6 +42,7 @@ impl Verdict {
             "records": report.records,
             "unposted_splits": report.unposted_splits,
             "stale_copies": report.stale_copies(),
+            "most_copies": report.most_copies,
             "empty_leaves": report.empty_leaves,
             "nodes_by_level": report.nodes,
             "most_children": report.most_children,
