@@ -41,7 +41,7 @@ pub struct Gossiper {
 
 impl Gossiper {
     /// Tells one neighbour, each in turn, what this machine has.
-    pub fn tick(&mut self, neighbours: &[MachineId], digest: impl FnOnce() -> Option<u64>, env: &mut Env) {
+    pub fn tick(&mut self, neighbours: &[MachineId], digest: Option<u64>, env: &mut Env) {
         self.ticks += 1;
         if !neighbours.is_empty() && self.ticks.is_multiple_of(TICKS_A_RUMOUR) {
             env.loads.expire(env.me, env.clock.read(env.now));
@@ -52,7 +52,7 @@ impl Gossiper {
             let neighbour = anyone.filter(|&machine| machine != env.me).unwrap_or(neighbour);
             let loads = env.loads.sample(env.me, &mut env.rng);
             let (roster_edition, address) = (env.roster.edition, env.roster.address_of(env.me).cloned());
-            env.send(neighbour, Message::Gossip(Gossip { roster_edition, address, digest: digest(), loads }));
+            env.send(neighbour, Message::Gossip(Gossip { roster_edition, address, digest, loads }));
         }
     }
 

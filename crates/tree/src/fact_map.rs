@@ -1,10 +1,11 @@
 //! The newest known fact for each key of one level.
 
 use std::hash::{Hash, Hasher};
+use std::num::Wrapping;
 
 use serde::{Deserialize, Serialize, Serializer};
 
-use crate::{Fact, Fences, High, Key, KeyMap, Point};
+use crate::{Fact, Fences, Key, KeyMap, Point};
 
 /// Facts about one level, merged key by key: for each key, the higher version wins.
 ///
@@ -15,6 +16,8 @@ use crate::{Fact, Fences, High, Key, KeyMap, Point};
 #[serde(from = "Vec<Fact>")]
 pub struct FactMap {
     by_low: KeyMap<Fact>,
+    /// Of all the facts. It is asked for several times a second, and a level can have 40,000.
+    digest: Wrapping<u64>,
 }
 
 impl FactMap {
@@ -32,7 +35,7 @@ impl FactMap {
         let news = !won.is_empty();
         for fences in won {
             self.forget(&fences);
-            self.by_low.insert(fences.low.clone(), fact.about(fences));
+            self.insert(fact.about(fences));
         }
         news
     }
@@ -42,14 +45,19 @@ impl FactMap {
         let lows: Vec<Key> = self.overlapping(fences).map(|fact| fact.fences.low.clone()).collect();
         for low in lows {
             let fact = self.by_low.remove(&low).expect("just found");
-            for part in fact.fences.without(fences) {
-                self.by_low.insert(part.low.clone(), fact.about(part));
-            }
+            self.digest -= digest_of(&fact);
+            fact.fences.without(fences).for_each(|part| self.insert(fact.about(part)));
         }
+    }
+
+    fn insert(&mut self, fact: Fact) {
+        self.digest += digest_of(&fact);
+        self.by_low.insert(fact.fences.low.clone(), fact);
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(&Fact) -> bool) {
         self.by_low.retain(|fact| keep(fact));
+        self.digest = self.iter().map(digest_of).sum();
     }
 
     pub fn covering(&self, point: Point<'_>) -> Option<&Fact> {
@@ -87,43 +95,29 @@ impl FactMap {
     /// A summary of the keys inside `fences`. Two maps that agree on every such key have the same digest,
     /// however their facts happen to be cut into pieces.
     pub fn digest(&self, fences: &Fences) -> u64 {
-        let mut digest = Digest::default();
-        let mut run: Option<Fact> = None;
-        for fact in self.within(fences) {
-            match &mut run {
-                Some(run) if run.link() == fact.link() && run.fences.high.is(&fact.fences.low) => {
-                    run.fences.high = fact.fences.high;
-                }
-                _ => run.replace(fact).iter().for_each(|ended| digest.add(ended)),
-            }
+        let mut ends = self.iter().take(1).chain(self.iter().next_back());
+        if ends.all(|end| fences.encloses(&end.fences)) {
+            return self.digest.0;
         }
-        run.iter().for_each(|ended| digest.add(ended));
-        digest.0
+        self.within(fences).map(|fact| digest_of(&fact)).sum::<Wrapping<u64>>().0
     }
 }
 
-/// FNV-1a, spelled out because the digest crosses the network and must not vary between builds.
-struct Digest(u64);
-
-impl Default for Digest {
-    fn default() -> Digest {
-        Digest(0xcbf2_9ce4_8422_2325)
-    }
+/// The difference between hashes of the fact's two ends. In a sum, the cuts between its pieces cancel out.
+fn digest_of(fact: &Fact) -> Wrapping<u64> {
+    let link = mix(mix(0, fact.version.0), fact.group.0.into());
+    let hash = |key: &Key| {
+        let word = |bytes: &[u8]| bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));
+        key.chunks(8).map(word).fold(mix(link, key.len() as u64), mix)
+    };
+    Wrapping(fact.fences.high.key().map_or(link, hash)) - Wrapping(hash(&fact.fences.low))
 }
 
-impl Digest {
-    fn add(&mut self, fact: &Fact) {
-        let high: &[u8] = match &fact.fences.high {
-            High::Key(key) => key,
-            High::End => &[],
-        };
-        for field in [&fact.fences.low[..], high, &fact.version.0.to_le_bytes(), &fact.group.0.to_le_bytes()]
-        {
-            for byte in field.iter().chain(&[field.len() as u8]) {
-                self.0 = (self.0 ^ u64::from(*byte)).wrapping_mul(0x0100_0000_01b3);
-            }
-        }
-    }
+/// Spelled out because the digest crosses the network and must not vary between builds.
+fn mix(hash: u64, word: u64) -> u64 {
+    const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+    let stir = |bits: u64| (bits ^ bits >> 32).wrapping_mul(ODD);
+    stir(stir((hash ^ word).wrapping_add(ODD))).rotate_left(29)
 }
 
 impl Hash for FactMap {

@@ -80,6 +80,12 @@ proptest! {
     }
 
     #[test]
+    fn the_digest_of_a_part_is_that_of_a_copy_of_it(facts in facts(), fences in fences()) {
+        let map = FactMap::from(facts);
+        prop_assert_eq!(map.digest(&fences), map.within(&fences).collect::<FactMap>().digest(&Fences::all()));
+    }
+
+    #[test]
     fn a_key_map_agrees_with_the_standard_one(
         changes in vec((key(), prop::bool::weighted(0.7)), 0..900),
         bounds in vec((key(), prop::option::of(key())), 20),

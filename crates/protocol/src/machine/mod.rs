@@ -235,7 +235,7 @@ impl Machine {
             Message::Relay(message) => self.handle_relay(from, message),
             Message::Gossip(gossip) => {
                 if let Some(digest) = gossip.digest.filter(|_| !env.is_held(Chore::Relays)) {
-                    Relays::handle_digest(from, digest, &mut self.copies, env);
+                    self.relays.handle_digest(from, digest, &self.copies, env);
                 }
                 self.gossiper.handle(from, gossip, env);
             }
@@ -364,8 +364,8 @@ impl Machine {
         self.upkeep.tick(&self.replicas, env);
         self.relays.tick(&self.neighbours, &mut self.copies, env);
         self.survey.tick(env);
-        let relays_held = env.is_held(Chore::Relays);
-        self.gossiper.tick(&self.neighbours, || (!relays_held).then(|| self.copies.wide_digest()), env);
+        let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.wide_digest());
+        self.gossiper.tick(&self.neighbours, digest, env);
     }
 
     fn poll_parts(&mut self) {

@@ -29,7 +29,6 @@ pub struct Copies {
     /// The level-1 nodes that searches have gone through, by low key.
     used: BTreeMap<Key, Usage>,
     held: usize,
-    wide_digest: Option<u64>,
 }
 
 struct Usage {
@@ -40,7 +39,7 @@ struct Usage {
 impl Default for Copies {
     fn default() -> Copies {
         let first_leaf = [Header::root(Level::LEAF).fact(FIRST_GROUP)].into_iter().collect();
-        Copies { levels: vec![first_leaf], used: BTreeMap::new(), held: 0, wide_digest: None }
+        Copies { levels: vec![first_leaf], used: BTreeMap::new(), held: 0 }
     }
 }
 
@@ -59,11 +58,7 @@ impl Copies {
         if self.levels.len() <= fact.level.index() {
             self.levels.resize_with(fact.level.index() + 1, FactMap::default);
         }
-        let news = self.levels[fact.level.index()].merge(fact);
-        if news && self.is_wide(fact.level) {
-            self.wide_digest = None;
-        }
-        news
+        self.levels[fact.level.index()].merge(fact)
     }
 
     pub fn covering(&self, level: Level, point: Point<'_>) -> Option<&Fact> {
@@ -84,21 +79,21 @@ impl Copies {
     }
 
     /// One summary of all the wide facts.
-    pub fn wide_digest(&mut self) -> u64 {
-        let digest = self.wide_digest.unwrap_or_else(|| {
-            let levels = (0..=self.root_level().0).map(Level).filter(|&level| self.is_wide(level));
-            // In a small tree, the two top levels can look just as they did before the root split.
-            let height = u64::from(self.root_level().0);
-            levels.fold(height, |digest, level| digest.rotate_left(17) ^ self.digest(level, &Fences::all()))
-        });
-        *self.wide_digest.insert(digest)
+    pub fn wide_digest(&self) -> u64 {
+        // In a small tree, the two top levels can look just as they did before the root split.
+        let height = u64::from(self.root_level().0);
+        self.wide_levels()
+            .fold(height, |digest, level| digest.rotate_left(17) ^ self.digest(level, &Fences::all()))
+    }
+
+    pub fn wide_levels(&self) -> impl Iterator<Item = Level> {
+        (0..=self.root_level().0).map(Level).filter(|&level| self.is_wide(level))
     }
 
     /// The wide facts, divided at the fences of their parents.
     pub fn wide_parts(&self) -> Vec<(Level, Fences)> {
         let mut parts = Vec::new();
-        // A machine that has not heard of the root's last split is a level short, so ask about one more.
-        for level in (0..=self.root_level().above().0).map(Level).filter(|&level| self.is_wide(level)) {
+        for level in self.wide_levels() {
             let parents = self.levels.get(level.above().index()).into_iter().flat_map(FactMap::iter);
             let mut low = Key::first();
             for cut in parents.map(|parent| &parent.fences.low).filter(|cut| !cut.is_empty()) {
