@@ -1,16 +1,18 @@
 //! The overlay along which news reaches every machine, and the rumours that travel on it.
 
+use std::time::Duration;
+
 use rightlink_wire::{Address, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::MachineId;
 use crate::env::Env;
 use crate::load::Load;
 use crate::message::Message;
 use crate::roster::Roster;
+use crate::{MachineId, Time};
 
-/// How many ticks pass between rumours, in a cluster with nothing new to tell.
-const TICKS_A_RUMOUR: u64 = 4;
+/// A little under four ticks, or two idle ones.
+const RUMOUR_EVERY: Duration = Duration::from_millis(180);
 /// In milliseconds: how long to wait for a roster that was asked for before asking another machine.
 const ROSTER_PATIENCE: u64 = 100;
 
@@ -35,17 +37,18 @@ pub struct Gossip {
 
 #[derive(Default)]
 pub struct Gossiper {
-    ticks: u64,
+    rumours: usize,
+    due_at: Time,
     asked_for_roster: Option<Stamp>,
 }
 
 impl Gossiper {
     /// Tells one neighbour, each in turn, what this machine has.
     pub fn tick(&mut self, neighbours: &[MachineId], digest: Option<u64>, env: &mut Env) {
-        self.ticks += 1;
-        if !neighbours.is_empty() && self.ticks.is_multiple_of(TICKS_A_RUMOUR) {
+        if !neighbours.is_empty() && env.now >= self.due_at {
+            (self.rumours, self.due_at) = (self.rumours + 1, env.now + RUMOUR_EVERY);
             env.loads.expire(env.me, env.clock.read(env.now));
-            let neighbour = neighbours[(self.ticks / TICKS_A_RUMOUR) as usize % neighbours.len()];
+            let neighbour = neighbours[self.rumours % neighbours.len()];
             // The neighbours that this roster names may all have left the cluster since.
             let is_forsaken = neighbours.iter().all(|&neighbour| env.peers.is_closed(neighbour));
             let anyone = is_forsaken.then(|| env.rng.choice(env.roster.machines.keys().copied())).flatten();

@@ -2,6 +2,7 @@
 //!
 //! [`Machine`] owns the parts and carries what they have for each other. It decides nothing itself.
 
+mod beat;
 mod farewell;
 mod front;
 mod operator;
@@ -12,11 +13,11 @@ mod upkeep;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rightlink_tree::GroupId;
 use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
 
+use self::beat::Beat;
 use self::operator::Inspections;
 use self::replicas::Replicas;
 use self::upkeep::Upkeep;
@@ -35,9 +36,6 @@ use crate::routing::{Copies, Guide, Holdings, Owner, RelayMessage, Relays, Searc
 use crate::storage::{DiskEvent, DiskRequest, Recovered};
 use crate::traffic::Traffic;
 use crate::{ClientId, Index, Limits, MachineId, Moments, Start, Term, Time};
-
-/// The beat of pulses, posts and all other background work.
-const TICK: Duration = Duration::from_millis(50);
 
 /// A search that stays on this machine takes a few rounds for each level. A crash is better than a hang.
 const MAX_ROUNDS: u32 = 10_000;
@@ -76,7 +74,7 @@ pub struct Machine {
     traffic: Traffic,
     replies: Vec<(ClientId, Response)>,
     link_closed: bool,
-    tick_at: Time,
+    beat: Beat,
 }
 
 impl Machine {
@@ -127,7 +125,7 @@ impl Machine {
             traffic: Traffic::default(),
             replies: Vec::new(),
             link_closed: false,
-            tick_at: now,
+            beat: Beat::new(now),
             env,
         }
     }
@@ -135,6 +133,7 @@ impl Machine {
     /// Every request gets exactly one reply.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.now = now;
+        self.beat.stir(now);
         let Request { id, group, any_replica, op } = request;
         if let Err(problem) = op.validate() {
             return self.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
@@ -196,6 +195,9 @@ impl Machine {
 
     fn handle_message(&mut self, from: MachineId, message: Message) {
         let env = &mut self.env;
+        if !matches!(message, Message::Pulse(_) | Message::Gossip(_)) {
+            self.beat.stir(env.now);
+        }
         match message {
             Message::Challenge(challenge) => env.send(from, Message::Echo(challenge)),
             Message::Echo(_) => {}
@@ -327,13 +329,12 @@ impl Machine {
     /// Does the work that is due, appends the effects, and returns when it next wants to be polled.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.env.now = now;
-        if now >= self.tick_at {
-            self.tick_at = now + TICK;
+        if self.beat.take_tick(now) {
             self.tick();
         }
         for round in 0.. {
             assert!(round < MAX_ROUNDS, "the machine is talking to itself without end");
-            self.env.wake = self.tick_at;
+            self.env.wake = self.beat.due_at();
             self.poll_parts();
             let to_self = self.env.peers.take_queued(self.env.me);
             if to_self.is_empty() && self.env.answered.is_empty() {
@@ -417,7 +418,7 @@ impl Machine {
     /// Hands over every group that this machine leads, and takes none again, ahead of a planned stop.
     pub fn retire(&mut self, now: Time) {
         self.env.health.retiring = true;
-        self.tick_at = now;
+        self.beat = Beat::new(now);
     }
 
     pub fn leads_any_group(&self) -> bool {
