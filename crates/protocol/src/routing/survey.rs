@@ -22,6 +22,10 @@ use crate::roster::{ROSTER_GROUP, Roster};
 use crate::state::{GroupState, HandoffNumber, Tally};
 
 const ASK_AGAIN: Duration = Duration::from_millis(100);
+/// Each question may take a new connection, and hundreds of machines may be surveying. Unpaced, their dials would
+/// keep them from their pulses, and more groups would seem dead.
+const FIRST_ASKS_A_TICK: usize = 128;
+const REPEATS_A_ROUND: usize = 32;
 /// Searches wait this long for groups that have not answered. Late answers are still taken.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A handoff from the dead group may have been in its receiver's log when the survey came, so the survey is
@@ -61,7 +65,11 @@ pub struct Survey {
     taken: BTreeMap<GroupId, BTreeMap<GroupId, HandoffNumber>>,
     /// With those whose answer is known to be out of date.
     unanswered: BTreeSet<GroupId>,
-    asked_at: Option<Time>,
+    unasked: BTreeSet<GroupId>,
+    /// Each kind of question goes round the groups, so that a survey that begins again starves none.
+    last_asked: Option<GroupId>,
+    last_repeated: Option<GroupId>,
+    asked_at: Time,
     wait_until: Time,
     stale_at: Time,
     life: Duration,
@@ -91,8 +99,37 @@ impl Survey {
         env.counters.surveys += 1;
         self.unanswered = env.roster.groups.keys().copied().filter(|&group| group != ROSTER_GROUP).collect();
         (self.given, self.taken) = Default::default();
-        (self.stale_at, self.asked_at) = (env.now + self.life, None);
-        self.tick(env);
+        self.stale_at = env.now + self.life;
+        let is_asking = !std::mem::replace(&mut self.unasked, self.unanswered.clone()).is_empty();
+        if !is_asking {
+            self.ask_first(env);
+        }
+    }
+
+    fn ask_first(&mut self, env: &mut Env) {
+        for group in next_few(&self.unasked, &mut self.last_asked, FIRST_ASKS_A_TICK) {
+            self.unasked.remove(&group);
+            env.send_to_leader(group, Message::Survey(group));
+        }
+        self.asked_at = env.now;
+        if env.now < self.wait_until {
+            self.wait_until = env.now + PATIENCE;
+        }
+    }
+
+    fn ask_again(&mut self, env: &mut Env) {
+        for group in next_few(&self.unanswered, &mut self.last_repeated, REPEATS_A_ROUND) {
+            if self.unanswered.len() <= REPEATS_A_ROUND {
+                env.doubt_if_silent(group, ASK_AGAIN);
+                env.send_to_leader(group, Message::Survey(group));
+            } else {
+                // It may be this machine that is cut off, and it cannot afford to seek all those leaders.
+                for &member in env.roster.members_of(group) {
+                    env.peers.send(member, Message::Survey(group));
+                }
+            }
+        }
+        self.asked_at = env.now;
     }
 
     fn awaits_any(&self, env: &mut Env) -> bool {
@@ -150,18 +187,22 @@ impl Survey {
         if env.now >= self.stale_at + FIRST_LIFE {
             *self = Survey::default();
         }
-        if self.asked_at.is_none_or(|at| env.now - at >= ASK_AGAIN) {
-            if self.unanswered.iter().any(|&group| env.roster.has_removed_group(group)) {
-                // It will never say to whom it gave its nodes.
-                return self.begin(env);
-            }
-            for &group in &self.unanswered {
-                if self.asked_at.is_some() {
-                    env.doubt_if_silent(group, ASK_AGAIN);
-                }
-                env.send_to_leader(group, Message::Survey(group));
-            }
-            self.asked_at = Some(env.now);
+        if !self.unasked.is_empty() {
+            self.ask_first(env);
+        } else if self.unanswered.iter().any(|&group| env.roster.has_removed_group(group)) {
+            // It will never say to whom it gave its nodes.
+            self.begin(env);
+        } else if env.now - self.asked_at >= ASK_AGAIN {
+            self.ask_again(env);
         }
     }
+}
+
+/// The groups that follow `last`, going round.
+fn next_few(groups: &BTreeSet<GroupId>, last: &mut Option<GroupId>, count: usize) -> Vec<GroupId> {
+    let is_passed = |group: &&GroupId| Some(**group) <= *last;
+    let round = groups.iter().skip_while(is_passed).chain(groups.iter().take_while(is_passed));
+    let few: Vec<GroupId> = round.take(count).copied().collect();
+    *last = few.last().copied();
+    few
 }
