@@ -1,5 +1,7 @@
 //! Messages that come later than the simulator's network would bring them, given to a machine by hand.
 
+use std::time::Duration;
+
 use rightlink_tree::{Fences, Key, Level};
 
 use super::*;

@@ -106,7 +106,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Seal(cleared) => retire::seal(&cleared, state),
         Command::ForgetGroup { gone, edition } => retire::forget(gone, edition, at, state),
         Command::Roster(change) => match &mut state.ledger.roster {
-            Some(roster) => Applied::Done(roster.apply(change)),
+            Some(roster) => Applied::Done(state.draft.apply(change, roster)),
             None => Applied::Elsewhere,
         },
     }

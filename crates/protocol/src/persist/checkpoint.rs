@@ -37,8 +37,9 @@ const MAX_UNSYNCED_BYTES: usize = 32 << 20;
 /// Even an idle machine saves the cluster's clock. If a power cut set it back by more than a minute, the
 /// stamps that clients hold would be refused as lying in the future.
 const IDLE_INTERVAL: Duration = Duration::from_secs(20);
-/// In a large cluster the roster is long, and a repair changes it many times in a second.
-const ROSTER_INTERVAL: Duration = Duration::from_secs(1);
+/// In a large cluster the roster is long, and a repair changes it many times in a second. So it is saved once a
+/// second, or if that is less often, once in so much time for each machine that it lists.
+const ROSTER_INTERVAL: (Duration, Duration) = (Duration::from_secs(1), Duration::from_millis(10));
 
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a row lives only until it is encoded")]
@@ -178,8 +179,9 @@ impl Checkpoints {
         let anything = env.log.bytes_since_checkpoint() > 0
             || changed_nodes + self.pending.rows.len() > 0
             || env.pages.has_released();
+        let roster_interval = ROSTER_INTERVAL.0.max(ROSTER_INTERVAL.1 * env.roster.machines.len() as u32);
         let new_roster = self.saved_edition != env.roster.edition
-            && (self.saved_edition == 0 || env.now - self.last_at >= ROSTER_INTERVAL);
+            && (self.saved_edition == 0 || env.now - self.last_at >= roster_interval);
         let is_time =
             if anything { self.progress(env) >= 1.0 } else { env.now - self.last_at >= IDLE_INTERVAL };
         !self.writing && (pressing || new_roster || is_time)

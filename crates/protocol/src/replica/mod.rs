@@ -402,6 +402,7 @@ impl Replica {
                     }
                 }
             }
+            self.core.state.end_entry();
             let moments = self.core.state.nodes.take_moments();
             if self.leader.is_some() {
                 env.moments |= moments;

@@ -43,19 +43,36 @@ pub enum Change {
     Told(MachineId),
 }
 
-impl Roster {
-    pub(crate) fn apply(&mut self, change: Change) -> Outcome {
-        let (before, is_join) = (self.clone(), matches!(change, Change::Join(_)));
-        if let Err(problem) = self.make(change) {
-            return Outcome::failed(FailureKind::Invalid, problem);
+/// Makes one edition of all the changes in a log entry. Planning looks at the whole roster, and when a zone is cut
+/// off, hundreds of reports arrive at once.
+#[derive(Default)]
+pub struct Draft {
+    before: Option<Roster>,
+}
+
+impl Draft {
+    pub fn apply(&mut self, change: Change, roster: &mut Roster) -> Outcome {
+        self.before.get_or_insert_with(|| roster.clone());
+        let is_join = matches!(change, Change::Join(_));
+        match roster.make(change) {
+            Err(problem) => Outcome::failed(FailureKind::Invalid, problem),
+            Ok(()) if is_join => {
+                self.publish(roster);
+                AdminReply::Roster(Box::new(roster.clone())).into()
+            }
+            Ok(()) => AdminReply::Done.into(),
         }
-        if *self != before {
-            self.plan();
-            self.publish(&before);
-        }
-        if is_join { AdminReply::Roster(Box::new(self.clone())).into() } else { AdminReply::Done.into() }
     }
 
+    pub fn publish(&mut self, roster: &mut Roster) {
+        if let Some(before) = self.before.take().filter(|before| before != roster) {
+            roster.plan();
+            roster.publish(&before);
+        }
+    }
+}
+
+impl Roster {
     fn make(&mut self, change: Change) -> Result<(), String> {
         match change {
             Change::Join(applicant) => growth::admit(self, &applicant),

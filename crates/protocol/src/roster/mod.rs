@@ -33,7 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
-pub(crate) use self::change::Change;
+pub(crate) use self::change::{Change, Draft};
 pub use self::repair::{Delay, Outage};
 use crate::{ClusterId, MachineId, Start};
 

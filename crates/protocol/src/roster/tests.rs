@@ -2,10 +2,22 @@
 
 use std::collections::BTreeSet;
 
+use rightlink_wire::Outcome;
+
 use super::*;
 use crate::codec;
 
 const DUE: Duration = Duration::from_secs(300);
+
+impl Roster {
+    /// As a log entry that holds nothing else.
+    fn apply(&mut self, change: Change) -> Outcome {
+        let mut draft = Draft::default();
+        let outcome = draft.apply(change, self);
+        draft.publish(self);
+        outcome
+    }
+}
 
 fn applicant(number: u32, zones: u32) -> Applicant {
     let zone = number.checked_rem(zones).map_or(String::new(), |zone| format!("z{zone}"));
@@ -233,4 +245,15 @@ fn an_edition_older_than_the_history_gets_no_amendment() {
         roster.apply(Change::Present(MachineId(1), Start(0)));
     }
     assert!(roster.amendment_since(FIRST_EDITION).is_none() && roster.amendment_since(1000).is_some());
+}
+
+#[test]
+fn the_changes_of_one_log_entry_make_one_edition() {
+    let applicants: Vec<_> = (1..=30).map(|number| applicant(number, 3)).collect();
+    let before = Roster::found(ClusterId(1), Settings::default(), &applicants);
+    let (mut roster, mut behind, mut draft) = (before.clone(), before.clone(), Draft::default());
+    (1..=10).for_each(|machine| drop(draft.apply(Change::Missing(MachineId(machine)), &mut roster)));
+    draft.publish(&mut roster);
+    assert_eq!(roster.edition, before.edition + 1);
+    assert!(behind.amend(roster.amendment_since(before.edition).unwrap()) && behind == roster);
 }

@@ -21,11 +21,13 @@ pub use nodes::{NodeKey, Nodes};
 pub use sessions::{Sessions, Verdict};
 
 use crate::Index;
-use crate::roster::{FIRST_GROUP, Roster, Settings};
+use crate::roster::{Draft, FIRST_GROUP, Roster, Settings};
 
 pub struct GroupState {
     pub nodes: Nodes,
     pub ledger: Ledger,
+    /// Empty between log entries.
+    pub draft: Draft,
 }
 
 /// All that a group replicates besides its nodes. It is small, and is saved and sent whole.
@@ -39,7 +41,12 @@ pub struct Ledger {
 
 impl GroupState {
     pub fn empty(group: GroupId, settings: &Settings) -> GroupState {
-        GroupState { nodes: Nodes::new(group, settings), ledger: Ledger::default() }
+        GroupState { nodes: Nodes::new(group, settings), ledger: Ledger::default(), draft: Draft::default() }
+    }
+
+    /// All the commands of a log entry have been applied.
+    pub fn end_entry(&mut self) {
+        self.ledger.roster.iter_mut().for_each(|roster| self.draft.publish(roster));
     }
 
     /// Fills an empty state with what the group begins with. The first group has the whole tree: one leaf.
