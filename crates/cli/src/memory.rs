@@ -24,6 +24,12 @@ const PAGE: usize = 4096;
 /// With this much beside a full cache, a node hardly grows. Touching more would only spread it over more chunks.
 const BESIDE_CACHE_BYTES: usize = 96 << 20;
 
+/// A huge page for each of the allocator's few busy regions would be most of a small node's memory.
+pub fn keep_small() {
+    // Without this it only takes more.
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
 /// Costs over 100 MiB at once, so it is not for one of many small nodes.
 pub fn keep_warm(cache_bytes: usize) {
     // SAFETY: any value is valid for this option, and no other thread is setting options.

@@ -47,7 +47,9 @@ pub fn run(
     options.tls =
         target.tls_dir().map(|dir| Credentials::load_for_machine(dir, address(&options))).transpose()?;
     options.web = Some(gateway(&options));
-    if !options.is_small() {
+    if options.is_small() {
+        crate::memory::keep_small();
+    } else {
         crate::memory::keep_warm(cache_mb << 20);
     }
     rightlink_server::run(options, if log_json { LogFormat::Json } else { LogFormat::Text })
