@@ -224,6 +224,8 @@ pub struct Counters {
     pub relays_sent: u64,
     pub envelopes_sent: u64,
     pub elections_won: u64,
+    /// Elections that a leader asked for, to hand over its lead.
+    pub leads_offered: u64,
     pub snapshots_installed: u64,
     pub checkpoints: u64,
     pub pages_read: u64,

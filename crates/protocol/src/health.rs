@@ -6,6 +6,9 @@ use crate::Time;
 
 /// A log batch that has waited this long is late.
 const LATE: Duration = Duration::from_millis(30);
+/// But only if another member's disk is this many times as quick. Where all are slow, as when they share a disk or
+/// their cores, a change of leader gains nothing and adds to the work.
+const CLEARLY: u32 = 4;
 /// A disk is slow once a batch has been late at every look for this long.
 const SLOW: Duration = Duration::from_millis(200);
 /// A disk that was slow is distrusted for this long, so that the lead does not bounce.
@@ -23,8 +26,8 @@ pub struct Health {
 
 impl Health {
     /// `behind` says that checkpoints or reads are not keeping up.
-    pub fn tick(&mut self, now: Time, log_lag: Duration, behind: bool) {
-        if log_lag < LATE && !behind {
+    pub fn tick(&mut self, now: Time, log_lag: Duration, fastest_other: Option<Duration>, behind: bool) {
+        if log_lag < LATE.max(CLEARLY * fastest_other.unwrap_or_default()) && !behind {
             self.late_since = None;
         } else if now - *self.late_since.get_or_insert(now) >= SLOW {
             self.distrusted_until = now + PROBATION;

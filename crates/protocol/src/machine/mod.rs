@@ -283,7 +283,7 @@ impl Machine {
         env.now = now;
         match event {
             DiskEvent::Logged(seq) => {
-                env.log.handle_logged(seq);
+                env.log.handle_logged(seq, now);
                 self.replicas.handle_logged(env);
             }
             DiskEvent::Stored => {
@@ -358,6 +358,7 @@ impl Machine {
         env.health.tick(
             env.now,
             env.log.lag(env.now),
+            self.replicas.iter().filter_map(|replica| replica.fastest_other_disk(env)).min(),
             Checkpoints::is_falling_behind(env) || env.pages.is_stuck(env.now),
         );
         env.peers.forget_unlisted(env.now, &env.roster);

@@ -61,6 +61,8 @@ pub struct Log {
     unsynced: VecDeque<(Time, usize)>,
     unsynced_bytes: usize,
     bytes_since_checkpoint: usize,
+    /// How long batches have lately waited.
+    usual_wait: Duration,
 }
 
 impl Log {
@@ -72,6 +74,7 @@ impl Log {
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             bytes_since_checkpoint,
+            usual_wait: Duration::ZERO,
         }
     }
 
@@ -99,7 +102,8 @@ impl Log {
         Some(LogBatch { seq: self.sealed, bytes: std::mem::take(&mut self.open).into(), mark })
     }
 
-    pub fn handle_logged(&mut self, seq: LogSeq) {
+    pub fn handle_logged(&mut self, seq: LogSeq, now: Time) {
+        self.usual_wait = (3 * self.usual_wait + self.lag(now)) / 4;
         while self.synced < seq {
             self.synced = self.synced.next();
             self.unsynced_bytes -= self.unsynced.pop_front().expect("the batch was submitted").1;
@@ -117,6 +121,11 @@ impl Log {
     /// How long the oldest unsynced batch has been waiting.
     pub fn lag(&self, now: Time) -> Duration {
         self.unsynced.front().map_or(Duration::ZERO, |&(submitted, _)| now - submitted)
+    }
+
+    /// How long the next batch can expect to wait.
+    pub fn sync_time(&self, now: Time) -> Duration {
+        self.usual_wait.max(self.lag(now))
     }
 
     pub fn bytes_since_checkpoint(&self) -> usize {

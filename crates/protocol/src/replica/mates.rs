@@ -35,6 +35,7 @@ pub struct Standing {
     pub(super) fit_to_lead: bool,
     pub(super) ailing: bool,
     pub(super) disk_full: bool,
+    sync_time: Duration,
     time_of_day: TimeOfDay,
     pub(super) burden: Burden,
     /// The generation of the sender's membership, and whether the receiver is in it.
@@ -59,6 +60,7 @@ impl Standing {
             fit_to_lead: env.health.is_fit(env.now),
             ailing: env.health.is_ailing(env.now),
             disk_full: env.health.disk_full,
+            sync_time: env.log.sync_time(env.now),
             time_of_day: env.time_of_day,
             burden: env.gauge.burden,
             generation: consensus.membership().generation,
@@ -107,6 +109,11 @@ impl Mates {
         let membership = core.consensus.membership();
         membership.voters.iter().all(|&voter| is_full(voter) != Some(true))
             || membership.has_majority(|voter| is_full(voter) == Some(false))
+    }
+
+    /// The shortest time that a mate takes to sync its log.
+    pub fn fastest_disk(&self, env: &Env) -> Option<Duration> {
+        self.standings.keys().filter_map(|&mate| Some(self.live(mate, env)?.sync_time)).min()
     }
 
     /// Whether a majority, without this replica, is in touch and keeping up.

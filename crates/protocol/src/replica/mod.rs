@@ -18,6 +18,7 @@ mod succession;
 mod watch;
 
 use std::borrow::Cow;
+use std::time::Duration;
 
 use rightlink_tree::{GroupId, Level, VISITS};
 use serde::{Deserialize, Serialize};
@@ -288,6 +289,10 @@ impl Replica {
     /// The machines that should get this replica's pulse.
     pub fn mates(&self, env: &Env) -> Vec<MachineId> {
         self.core.mates.all(&self.core, env)
+    }
+
+    pub fn fastest_other_disk(&self, env: &Env) -> Option<Duration> {
+        self.core.mates.fastest_disk(env)
     }
 
     pub fn standing_for(&self, mate: MachineId, env: &Env) -> Standing {

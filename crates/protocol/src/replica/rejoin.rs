@@ -341,7 +341,7 @@ mod tests {
                 let ((from, consensus, log), mut sent) = (&mut self.0[side], Vec::new());
                 consensus.flush(log, |to, message| sent.push((*from, to, message)));
                 if let Some(batch) = log.seal(Time::ZERO, Start(0), Vec::new) {
-                    log.handle_logged(batch.seq);
+                    log.handle_logged(batch.seq, Time::ZERO);
                     consensus.handle_logged(batch.seq);
                 }
                 let (other, consensus, _) = &mut self.0[1 - side];

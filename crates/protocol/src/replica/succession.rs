@@ -55,6 +55,7 @@ impl Succession {
         {
             self.handing_over_since = env.now;
             env.moments |= Moment::HandingOver;
+            env.counters.leads_offered += 1;
             core.consensus.hand_over(Some(heir));
         }
     }
