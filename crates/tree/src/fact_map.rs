@@ -89,7 +89,8 @@ impl FactMap {
     pub fn as_one(&self) -> Option<Fact> {
         let (first, last) = (self.iter().next()?, self.iter().next_back()?);
         let whole = Fences { low: first.fences.low.clone(), high: last.fences.high.clone() };
-        self.iter().all(|piece| piece.link() == first.link()).then(|| first.about(whole))
+        // Not piece by piece: this is asked at every post, and a moved run's leaves all have one version.
+        Some(first.about(whole)).filter(|one| digest_of(one) == self.digest)
     }
 
     /// A summary of the keys inside `fences`. Two maps that agree on every such key have the same digest,

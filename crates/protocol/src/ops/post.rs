@@ -18,6 +18,8 @@ use crate::state::{Body, Node, NodeKey, Nodes};
 use crate::{Index, Moment};
 
 const ERRANDS_IN_FLIGHT: usize = 256;
+/// More would only queue at the parent's home, until they timed out and were sent again.
+const FACTS_IN_FLIGHT: usize = 2048;
 const NODES_A_TICK: usize = 4096;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,9 +101,12 @@ impl Poster {
     pub fn tick(&mut self, nodes: &Nodes, env: &mut Env) {
         let from = self.resume_after.take().map_or(Bound::Unbounded, Bound::Excluded);
         let mut errands: Vec<(Duty, Vec<Fact>)> = Vec::new();
+        let under_way: Vec<_> = self.in_flight.values().map(|(duty, run)| (*duty, span(run))).collect();
+        let mut facts: usize = self.in_flight.values().map(|(_, run)| run.len()).sum();
         for (seen, key) in nodes.with_duties().range((from, Bound::Unbounded)).enumerate() {
             let node = nodes.get(key).expect("the index is exact");
-            for duty in self.open_duties(node) {
+            for duty in open_duties(node, &under_way) {
+                facts += 1;
                 let fact = node.header.fact(nodes.group());
                 match errands.last_mut() {
                     Some((Duty::Post, run)) if duty == Duty::Post && continues(run, &fact, env) => {
@@ -110,7 +115,9 @@ impl Poster {
                     _ => errands.push((duty, vec![fact])),
                 }
             }
-            if seen >= NODES_A_TICK || self.in_flight.len() + errands.len() >= ERRANDS_IN_FLIGHT {
+            let is_full =
+                self.in_flight.len() + errands.len() >= ERRANDS_IN_FLIGHT || facts >= FACTS_IN_FLIGHT;
+            if seen >= NODES_A_TICK || is_full {
                 self.resume_after = Some(key.clone());
                 break;
             }
@@ -126,28 +133,26 @@ impl Poster {
         }
     }
 
-    /// The node's duties that no errand is seeing to already.
-    fn open_duties(&self, node: &Node) -> Vec<Duty> {
-        let under_way = |duty| {
-            self.in_flight.values().filter(|(of, run)| *of == duty && run[0].level == node.header.level).any(
-                |(_, run)| {
-                    let span = Fences {
-                        low: run[0].fences.low.clone(),
-                        high: run[run.len() - 1].fences.high.clone(),
-                    };
-                    span.overlaps(node.fences())
-                },
-            )
-        };
-        let duties = [(Duty::Relink, node.duties.unlinked), (Duty::Post, node.duties.unposted)];
-        duties.into_iter().filter(|&(duty, due)| due && !under_way(duty)).map(|(duty, _)| duty).collect()
-    }
-
     pub fn handle_errand(&mut self, id: ErrandId, delivered: bool, proposals: &mut Proposals) {
         if let Some((duty, facts)) = self.in_flight.remove(&id).filter(|_| delivered) {
             proposals.push(&Command::Told(duty, facts));
         }
     }
+}
+
+/// The node's duties that no errand is seeing to already.
+fn open_duties(node: &Node, under_way: &[(Duty, Fact)]) -> impl Iterator<Item = Duty> {
+    let is_under_way = move |duty| {
+        under_way.iter().any(|(of, span)| {
+            *of == duty && span.level == node.header.level && span.fences.overlaps(node.fences())
+        })
+    };
+    let duties = [(Duty::Relink, node.duties.unlinked), (Duty::Post, node.duties.unposted)];
+    duties.into_iter().filter(move |&(duty, due)| due && !is_under_way(duty)).map(|(duty, _)| duty)
+}
+
+fn span(run: &[Fact]) -> Fact {
+    run[0].about(Fences { low: run[0].fences.low.clone(), high: run[run.len() - 1].fences.high.clone() })
 }
 
 fn continues(run: &[Fact], fact: &Fact, env: &Env) -> bool {
