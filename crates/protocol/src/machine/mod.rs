@@ -228,10 +228,11 @@ impl Machine {
             Message::Outlook(group, outlook) => {
                 env.whereabouts.hear(group, from, outlook, env.now, &env.roster)
             }
-            Message::Survey(group) => match self.replicas.current_state(group, env) {
-                Ok(state) => env.send(from, Message::Holdings(group, Holdings::of(state))),
-                Err(outlook) => env.send(from, Message::Outlook(group, outlook)),
-            },
+            Message::Survey(group) => {
+                if let Ok(state) = self.replicas.current_state(group, env) {
+                    env.send(from, Message::Holdings(group, Holdings::of(state)));
+                }
+            }
             Message::Holdings(group, holdings) => self.survey.handle_holdings(group, holdings, &env.roster),
             Message::Relay(_) if env.is_held(Chore::Relays) => {}
             Message::Relay(message) => self.handle_relay(from, message),

@@ -24,7 +24,7 @@ use crate::state::{GroupState, HandoffNumber, Tally};
 const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// Each question may take a new connection, and hundreds of machines may be surveying. Unpaced, their dials would
 /// keep them from their pulses, and more groups would seem dead.
-const FIRST_ASKS_A_TICK: usize = 128;
+const FIRST_ASKS_A_TICK: usize = 96;
 const REPEATS_A_ROUND: usize = 32;
 /// Searches wait this long for groups that have not answered. Late answers are still taken.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -109,7 +109,7 @@ impl Survey {
     fn ask_first(&mut self, env: &mut Env) {
         for group in next_few(&self.unasked, &mut self.last_asked, FIRST_ASKS_A_TICK) {
             self.unasked.remove(&group);
-            env.send_to_leader(group, Message::Survey(group));
+            self.ask(group, env);
         }
         self.asked_at = env.now;
         if env.now < self.wait_until {
@@ -119,17 +119,30 @@ impl Survey {
 
     fn ask_again(&mut self, env: &mut Env) {
         for group in next_few(&self.unanswered, &mut self.last_repeated, REPEATS_A_ROUND) {
-            if self.unanswered.len() <= REPEATS_A_ROUND {
+            if self.awaits_few() {
                 env.doubt_if_silent(group, ASK_AGAIN);
-                env.send_to_leader(group, Message::Survey(group));
-            } else {
-                // It may be this machine that is cut off, and it cannot afford to seek all those leaders.
-                for &member in env.roster.members_of(group) {
-                    env.peers.send(member, Message::Survey(group));
-                }
             }
+            self.ask(group, env);
         }
         self.asked_at = env.now;
+    }
+
+    /// Only a leader answers. Leaders are sought only for the last few groups: if many are silent, it is this
+    /// machine that is cut off, or the whole cluster that is overloaded.
+    fn ask(&self, group: GroupId, env: &mut Env) {
+        if self.awaits_few() {
+            env.send_to_leader(group, Message::WhoLeads(group));
+            env.send_to_leader(group, Message::Survey(group));
+        } else {
+            env.roster
+                .members_of(group)
+                .iter()
+                .for_each(|&member| env.peers.send(member, Message::Survey(group)));
+        }
+    }
+
+    fn awaits_few(&self) -> bool {
+        self.unanswered.len() <= REPEATS_A_ROUND
     }
 
     fn awaits_any(&self, env: &mut Env) -> bool {

@@ -20,6 +20,9 @@ const DOWN_AFTER: Duration = Duration::from_millis(450);
 const SURELY_DOWN_AFTER: Duration = Duration::from_millis(200);
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+/// Each group that is sought beyond so many lengthens every pause by so much. A machine then asks after about 100
+/// groups a second at most. Without a bound, the questions alone keep an overloaded cluster from recovering.
+const CROWD: (usize, Duration) = (12, Duration::from_millis(10));
 const UNWANTED_AFTER: Duration = Duration::from_secs(5);
 /// A leader that answered this recently is trusted with a write.
 const FRESH: Duration = Duration::from_millis(100);
@@ -64,12 +67,17 @@ impl Whereabouts {
                 return Target::Leader(leader);
             }
         }
+        let crowding = self.crowding();
         let seeking = self.seek(group, now);
         seeking.wanted_at = now;
         let all_said =
             members.iter().all(|member| seeking.hopeless.contains(member) || peers.is_closed(*member));
-        let limit = if all_said { SURELY_DOWN_AFTER } else { DOWN_AFTER };
+        let limit = if all_said { SURELY_DOWN_AFTER } else { DOWN_AFTER + crowding };
         if now - seeking.hopeful_at >= limit { Target::Down } else { Target::Seeking }
+    }
+
+    fn crowding(&self) -> Duration {
+        CROWD.1 * self.seeking.len().saturating_sub(CROWD.0) as u32
     }
 
     pub fn is_fresh(&self, group: GroupId, now: Time) -> bool {
@@ -128,6 +136,7 @@ impl Whereabouts {
     /// Returns when it next has to ask.
     pub fn poll(&mut self, now: Time, roster: &Roster, peers: &mut Peers) -> Time {
         self.seeking.retain(|_, seeking| now - seeking.wanted_at < UNWANTED_AFTER);
+        let crowding = self.crowding();
         for (&group, seeking) in self.seeking.iter_mut().filter(|(_, seeking)| now >= seeking.ask_at) {
             let members = roster.members_of(group);
             for &member in
@@ -135,7 +144,7 @@ impl Whereabouts {
             {
                 peers.send(member, Message::WhoLeads(group));
             }
-            seeking.ask_at = now + seeking.pause;
+            seeking.ask_at = now + seeking.pause + crowding;
             seeking.pause = (seeking.pause * 5 / 4).min(LONGEST_PAUSE);
         }
         self.seeking.values().map(|seeking| seeking.ask_at).min().unwrap_or(Time::NEVER)
