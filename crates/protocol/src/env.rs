@@ -12,7 +12,7 @@ use crate::dated::TimeOfDay;
 use crate::health::Health;
 use crate::load::{Gauge, Loads};
 use crate::message::Message;
-use crate::peers::{Peers, SILENCE};
+use crate::peers::Peers;
 use crate::persist::{Cache, Log, Pages};
 use crate::query::{Answer, Ask, Errand, ErrandId, Query};
 use crate::roster::{Change, ROSTER_GROUP, Roster};
@@ -90,7 +90,7 @@ impl Env {
 
     /// Whether a machine that pulses to this one is alive.
     pub fn hears(&self, machine: MachineId) -> bool {
-        self.peers.heard_within(SILENCE, self.now, machine)
+        self.peers.heard_within(self.peers.silence(), self.now, machine)
     }
 
     /// Whether the roster has every change that was made before this start. A saved one may lack the latest, and

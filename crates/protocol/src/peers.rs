@@ -10,7 +10,9 @@ use crate::roster::Roster;
 use crate::{MachineId, Start, Time};
 
 /// A machine that pulses and has not been heard for this long is taken for dead.
-pub const SILENCE: Duration = Duration::from_millis(300);
+const SILENCE: Duration = Duration::from_millis(300);
+/// How much longer a machine waits for others, in multiples of its own lateness, and at most.
+const LENIENCE: (u32, Duration) = (4, Duration::from_secs(2));
 /// A machine that was removed is answered for this long, so that it can finish its searches and hear the news.
 const FAREWELL: Duration = Duration::from_secs(5);
 const ENVELOPE_WEIGHT: usize = 1 << 20;
@@ -21,6 +23,7 @@ pub struct Peers {
     outbox: BTreeMap<MachineId, Vec<Message>>,
     /// The addresses of machines that the roster no longer lists, or not yet, and until when they are kept.
     unlisted: BTreeMap<MachineId, (Address, Time)>,
+    lenience: Duration,
 }
 
 #[derive(Default)]
@@ -61,6 +64,22 @@ impl Peers {
 
     pub fn is_closed(&self, machine: MachineId) -> bool {
         self.by_id.get(&machine).is_some_and(|peer| peer.closed)
+    }
+
+    /// A machine whose own ticks come late is short of processor time, and so probably are the others. Elections
+    /// would only add to their work. Lenience grows by steps, so that one pause brings little, and fades in seconds.
+    pub fn note_lateness(&mut self, lateness: Duration) {
+        let wanted = (LENIENCE.0 * lateness).min(LENIENCE.1).min(2 * self.lenience + SILENCE / 3);
+        self.lenience = wanted.max(self.lenience - self.lenience / 64);
+    }
+
+    /// To be added to every wait for another machine.
+    pub fn lenience(&self) -> Duration {
+        self.lenience
+    }
+
+    pub fn silence(&self) -> Duration {
+        SILENCE + self.lenience
     }
 
     pub fn heard_within(&self, span: Duration, now: Time, machine: MachineId) -> bool {

@@ -330,7 +330,8 @@ impl Machine {
     /// Does the work that is due, appends the effects, and returns when it next wants to be polled.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.env.now = now;
-        if self.beat.take_tick(now) {
+        if let Some(lateness) = self.beat.take_tick(now) {
+            self.env.peers.note_lateness(lateness);
             self.tick();
         }
         for round in 0.. {

@@ -8,7 +8,6 @@ use rightlink_tree::GroupId;
 use super::{Core, Standing};
 use crate::consensus::{Kind, RaftMessage};
 use crate::env::Env;
-use crate::peers::SILENCE;
 use crate::{MachineId, Time};
 
 /// A replica that has heard its leader this recently ignores candidates. Otherwise a machine that is cut
@@ -49,7 +48,7 @@ impl Election {
 
     /// Gives another replica the time to lead.
     pub fn defer(&mut self, env: &Env) {
-        self.campaign_at = env.now + SILENCE + self.turn(None, env);
+        self.campaign_at = env.now + env.peers.silence() + self.turn(None, env);
         (self.pre_votes, self.votes) = (0, 0);
     }
 
@@ -109,7 +108,8 @@ impl Election {
     fn is_loyal(&self, candidate: MachineId, core: &Core, env: &Env) -> bool {
         let follows_another = core.consensus.leader().is_some_and(|leader| leader != candidate);
         core.consensus.leads()
-            || (follows_another && self.leader_heard_at.is_some_and(|at| env.now - at < LOYALTY))
+            || (follows_another
+                && self.leader_heard_at.is_some_and(|at| env.now - at < LOYALTY + env.peers.lenience()))
     }
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {

@@ -291,7 +291,7 @@ impl Leader {
     }
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
-        self.serving = core.hears_majority(Ability::Proven, env) || !self.succession.has_settled(env.now);
+        self.serving = core.hears_majority(Ability::Proven, env) || !self.succession.has_settled(env);
         if core.is_current() {
             if std::mem::replace(&mut self.parked_at, core.consensus.applied().index) != self.parked_at {
                 self.unpark(core, env);

@@ -10,7 +10,6 @@ use super::Core;
 use crate::dated::TimeOfDay;
 use crate::env::Env;
 use crate::load::Burden;
-use crate::peers::SILENCE;
 use crate::{Index, MachineId, Term, Time};
 
 /// A machine that is heard from but no longer mentions the group has dropped its replica.
@@ -90,14 +89,14 @@ impl Mates {
         self.standings.remove(&machine);
     }
 
-    pub fn expire(&mut self, now: Time) {
-        self.standings.retain(|_, (_, heard_at)| now - *heard_at < STANDING_LIFE);
+    pub fn expire(&mut self, env: &Env) {
+        self.standings.retain(|_, (_, heard_at)| env.now - *heard_at < STANDING_LIFE + env.peers.lenience());
     }
 
     /// The standing of a mate that is in touch.
     pub fn live(&self, machine: MachineId, env: &Env) -> Option<&Standing> {
         let (standing, _) = self.standings.get(&machine)?;
-        env.peers.heard_within(SILENCE, env.now, machine).then_some(standing)
+        env.hears(machine).then_some(standing)
     }
 
     /// False if full disks are what keeps the group from a majority. A silent voter is no help then.

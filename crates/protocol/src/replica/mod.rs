@@ -311,7 +311,7 @@ impl Replica {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
-        self.core.mates.expire(env.now);
+        self.core.mates.expire(env);
         if !self.intake.is_installing() {
             self.proof.tick(&mut self.core, env);
         }

@@ -5,7 +5,6 @@ use std::time::Duration;
 use super::{Ability, Core};
 use crate::env::Env;
 use crate::load::is_clear_gain;
-use crate::peers::SILENCE;
 use crate::planted::planted;
 use crate::{MachineId, Moment, Time};
 
@@ -32,13 +31,13 @@ impl Succession {
     }
 
     /// Whether the followers' pulses have had time to show the election.
-    pub fn has_settled(&self, now: Time) -> bool {
-        now - self.elected_at >= SILENCE
+    pub fn has_settled(&self, env: &Env) -> bool {
+        env.now - self.elected_at >= env.peers.silence()
     }
 
     /// `wants_relief` says that the group is too busy for this machine, and has no edge to give.
     pub fn tick(&mut self, wants_relief: bool, core: &mut Core, env: &mut Env) {
-        let is_deserted = self.has_settled(env.now) && !core.hears_majority(Ability::CatchingUp, env);
+        let is_deserted = self.has_settled(env) && !core.hears_majority(Ability::CatchingUp, env);
         if is_deserted || env.roster.has_removed_group(core.state.group()) {
             return core.consensus.follow(core.consensus.term(), None);
         }

@@ -94,9 +94,10 @@ impl Search {
     pub fn wake_up(&mut self, id: SearchId, guide: &mut Guide<'_>) -> Next {
         if let Some(Asking { group, machine, since, .. }) = self.asking {
             let (waited, env) = (guide.env.now - since, &mut *guide.env);
-            let silent = machine != env.me && !env.peers.heard_within(SILENT_TIMEOUT, env.now, machine);
-            let lost = env.peers.is_closed(machine) || (silent && waited >= SILENT_TIMEOUT);
-            if !lost && waited < BUSY_TIMEOUT {
+            let patience = SILENT_TIMEOUT + env.peers.lenience();
+            let silent = machine != env.me && !env.peers.heard_within(patience, env.now, machine);
+            let lost = env.peers.is_closed(machine) || (silent && waited >= patience);
+            if !lost && waited < BUSY_TIMEOUT.max(patience) {
                 return Next::Wait(SILENT_TIMEOUT);
             }
             if env.leader_of(group) == Target::Leader(machine) {

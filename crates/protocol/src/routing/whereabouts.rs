@@ -72,7 +72,7 @@ impl Whereabouts {
         seeking.wanted_at = now;
         let all_said =
             members.iter().all(|member| seeking.hopeless.contains(member) || peers.is_closed(*member));
-        let limit = if all_said { SURELY_DOWN_AFTER } else { DOWN_AFTER + crowding };
+        let limit = if all_said { SURELY_DOWN_AFTER } else { DOWN_AFTER + crowding + peers.lenience() };
         if now - seeking.hopeful_at >= limit { Target::Down } else { Target::Seeking }
     }
 
