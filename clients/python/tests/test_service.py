@@ -1,5 +1,7 @@
 """The gRPC service, as any language meets it."""
 
+import threading
+from collections.abc import Iterator
 from typing import Any
 
 import grpc
@@ -63,6 +65,17 @@ def test_each_operation_of_a_batch_has_its_own_result(shared: Cluster, client: C
     assert client.get(Key(2, 1, "P")) == b""
     too_many = failure(lambda: caller.call("Batch", operations=operations * 334))
     assert too_many == (StatusCode.INVALID_ARGUMENT, REFUSED)
+
+
+def test_a_request_beyond_the_limit_is_refused_before_its_end(shared: Cluster) -> None:
+    def unending() -> Iterator[bytes]:
+        yield pb.BatchRequest(operations=[pb.Operation()] * 600_000).SerializeToString()
+        answered.wait()
+
+    answered = threading.Event()
+    batch: Any = plain(shared.addresses[0]).channel.stream_unary(f"/{SERVICE}/Batch")
+    assert failure(lambda: batch(unending(), PATIENCE_S)) == (StatusCode.INVALID_ARGUMENT, REFUSED)
+    answered.set()
 
 
 def test_a_machine_does_not_read_far_ahead_of_a_slow_caller(shared: Cluster, client: Client) -> None:

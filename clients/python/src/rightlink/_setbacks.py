@@ -24,9 +24,6 @@ OPINIONS = 2
 
 
 def failure_of(error: grpc.RpcError, address: str) -> Failure:
-    if error.code() == StatusCode.OUT_OF_RANGE:  # The request was too large even to be read.
-        reason = f"invalid: {error.details()}. Nothing was changed."
-        return Failure(code=StatusCode.INVALID_ARGUMENT.value[0], message=reason, refused=True)
     trailers: dict[str, str | bytes] = {each.key: each.value for each in error.trailing_metadata() or ()}
     outcome = trailers.get("rightlink-outcome")
     message = error.details() if outcome else f"{address} did not answer ({error.details()})."

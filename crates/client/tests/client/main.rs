@@ -167,3 +167,18 @@ async fn locate_and_admin_reach_their_machine() {
     assert!(matches!(client.admin(&machine.address, AdminRequest::Status).await, Err(Error::Refused { .. })));
     assert!(matches!(client.admin(&machine.address, AdminRequest::Vouch).await, Err(Error::Unknown { .. })));
 }
+
+#[tokio::test]
+async fn a_clone_with_its_own_limit_does_not_queue_behind_the_others() {
+    let (machine, client) = start(1, 1).await;
+    machine.state().mute = true;
+    for (n, client) in [(1, client.clone()), (2, client.with_own_limit(1))] {
+        tokio::spawn(async move { client.put(key(n), "never answered").await });
+        let arrival = async {
+            while !machine.state().records.contains_key(&key(n)) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::time::timeout(AMPLE / 2, arrival).await.unwrap();
+    }
+}

@@ -7,11 +7,13 @@ mod batch;
 mod caller;
 mod failure;
 mod health;
+mod intake;
 mod operation;
 mod scan;
 mod service;
 
 use axum::Router;
+use axum::middleware::from_fn;
 use tonic::server::NamedService;
 use tonic_health::pb::health_server::HealthServer;
 use tonic_reflection::server::Builder;
@@ -33,10 +35,11 @@ pub(crate) fn routes(store: &Store) -> Router {
     };
     let (current, older) = (reflection().build_v1(), reflection().build_v1alpha());
     let (current, older) = (current.expect("the schemas are sound"), older.expect("the schemas are sound"));
-    let (service, health) = (StoreServer::new(store.clone()), HealthServer::new(store.clone()));
+    let (service, health) = (StoreServer::new(service::Service), HealthServer::new(store.clone()));
     // Not tonic's own router, which would also answer every path that is left for HTTP.
     Router::new()
         .route_service(&methods_of(&service), service)
+        .route_layer(from_fn(intake::read_whole))
         .route_service(&methods_of(&health), health)
         .route_service(&methods_of(&current), current)
         // Many tools still speak only this version.

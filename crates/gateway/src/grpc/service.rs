@@ -6,12 +6,13 @@ use tonic::{Request, Response, Status};
 use super::caller::Caller;
 use super::proto::*;
 use super::{batch, operation, scan};
-use crate::gateway::Store;
 
 type Reply<T> = Result<Response<T>, Status>;
 
+pub struct Service;
+
 #[tonic::async_trait]
-impl store_server::Store for Store {
+impl store_server::Store for Service {
     type ScanStream = scan::Responses;
 
     async fn get(&self, request: Request<GetRequest>) -> Reply<GetResponse> {
