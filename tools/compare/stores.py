@@ -81,7 +81,8 @@ class Rightlink(Store):
 class RightlinkGrpc(Rightlink):
     """Each call goes to any machine, which passes it on to the key's leader."""
 
-    CHANNELS = 2
+    # A connection carries at most 200 calls at once.
+    CHANNELS = 4
 
     def __init__(self, options, program):
         super().__init__(options, program, pipelined=True)
