@@ -24,9 +24,13 @@ have just restarted and be behind. So a *violation* is only what no lag explains
 replicas that differ at one index, or one version of a key in two groups. A gap, an orphan or a parent that is ahead
 is *unsettled*, and fails a check only if it is still there after `--settle`.
 
-**The limit.** All reports are held in memory, for every replica. A million leaves with two replicas each are built
-and verified in about 2 s in the test (unoptimised build, shared box). Tollgate's 18 million would need the levels
-to be streamed.
+**Slices.** At first all reports were held in memory, at about a kilobyte a leaf: 18 GB for Tollgate. But every rule is about
+one key or two neighbouring nodes. So the keys are now cut into slices of at most 400,000 leaves, and four are read and judged at a
+time. Every replica is asked about every slice, since asking only those that the parents name would miss a node that should not exist.
+Each test of damage also requires that two slices, cut anywhere, find what the whole does. A digest for each run of leaves would have
+been cheaper to send, but under load no two replicas' digests are of one moment.
 
 **Measured.** On 1,000 local nodes with 8-record leaves (43,051 leaves, 6,000 replicas, no load), a check took 3.1 s,
 on a 32-core box that was busy with other work.
+With slices of half that size, 160 million records on twelve machines of one core (742,548 leaves, each read from three disks) took
+27 s and 340 MB. [docs/scale.md](../docs/scale.md) has the full size.
