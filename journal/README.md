@@ -23,6 +23,7 @@ that the work began from.
 | [balance](balance.md), [moving-an-edge](moving-an-edge.md) | Spreading load and data with no master |
 | [bulk-load](bulk-load.md) | Giving a range away before it is filled, and hot edges to large machines |
 | [backup](backup.md), [versions](versions.md) | A backup made of scans, and two releases in one cluster |
+| [watching](watching.md) | Metrics and a console that cost next to nothing |
 | [expiry](expiry.md), [soak](soak.md) | Dropping old records, and an hour in which nothing may grow |
 
 | Speed | |

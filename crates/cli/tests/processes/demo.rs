@@ -121,6 +121,6 @@ async fn on_a_terminal_a_key_kills_a_machine_and_another_gives_the_terminal_back
         demo.says(words).await;
     }
     assert_eq!(demo.end(|_| press(b'q')), Some(0));
-    demo.says("After 1 kill").await;
+    demo.says("1 kill. The last audit").await;
     assert_eq!(tcgetattr(&terminal).unwrap().local_modes, modes);
 }

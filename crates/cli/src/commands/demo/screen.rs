@@ -110,9 +110,10 @@ impl Screen {
             row("Answers", format!("{} wrong, {} failed", tally(story.wrong), HumanCount(story.failed))),
             String::new(),
         ];
+        let mut events = story.events[story.events.len().saturating_sub(EVENTS)..].iter().map(dated);
+        // Above the machines, which may be more than fit. The room is kept, so that they do not jump.
+        lines.extend((0..=EVENTS).map(|_| events.next().unwrap_or_default()));
         lines.extend(machines(census));
-        lines.push(String::new());
-        lines.extend(story.events[story.events.len().saturating_sub(EVENTS)..].iter().map(dated));
         lines
     }
 }

@@ -115,7 +115,7 @@ impl Story {
             return self.judge("The demo ended before its first audit".into());
         };
         let (kills, sought) = (count(self.kills, "kill"), count(audit.sought, "acknowledged record"));
-        self.judge(format!("After {kills}, the last audit looked for {sought}. {} lost", self.lost))
+        self.judge(format!("{kills}. The last audit looked for {sought}: {} lost", self.lost))
     }
 
     fn judge(&self, audited: String) -> Result {
