@@ -69,7 +69,7 @@ def test_each_operation_of_a_batch_has_its_own_result(shared: Cluster, client: C
 
 def test_a_request_beyond_the_limit_is_refused_before_its_end(shared: Cluster) -> None:
     def unending() -> Iterator[bytes]:
-        yield pb.BatchRequest(operations=[pb.Operation()] * 600_000).SerializeToString()
+        yield pb.BatchRequest(operations=[pb.Operation()] * 2_200_000).SerializeToString()
         answered.wait()
 
     answered = threading.Event()

@@ -10,8 +10,7 @@ from ._machines import Machine, Machines
 from ._setbacks import Setbacks, failure_of
 
 MAX_OPERATIONS = 1000
-# A machine takes 1 MiB, and the ids are still to be added.
-MAX_BYTES = 960 * 1024
+MAX_BYTES = 1 << 20
 
 Outcome = bytes | None | Error
 

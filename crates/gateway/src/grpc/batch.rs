@@ -10,17 +10,10 @@ use super::caller::Caller;
 use super::operation;
 use super::proto::{BatchRequest, BatchResponse, Failure, OperationResult};
 
-const MAX_OPERATIONS: usize = 1000;
 /// gRPC libraries drop a response beyond 4 MiB, and with it the outcomes of the batch's writes.
 const MAX_FOUND_BYTES: usize = 3 << 20;
 
-pub async fn perform(caller: &Caller, request: BatchRequest) -> Result<BatchResponse, Failure> {
-    let count = request.operations.len();
-    if count > MAX_OPERATIONS {
-        return Err(Failure::invalid(format!(
-            "the batch has {count} operations, and the limit is {MAX_OPERATIONS}"
-        )));
-    }
+pub async fn perform(caller: &Caller, request: BatchRequest) -> BatchResponse {
     let found_bytes = AtomicUsize::new(0);
     let perform = async |operation| {
         let value = caller.perform(operation::any(operation)?).await?;
@@ -32,7 +25,7 @@ pub async fn perform(caller: &Caller, request: BatchRequest) -> Result<BatchResp
         Ok(value) => OperationResult { value, failure: None },
         Err(failure) => OperationResult { value: None, failure: Some(failure) },
     });
-    Ok(BatchResponse { results: results.collect() })
+    BatchResponse { results: results.collect() }
 }
 
 fn fit(value: Bytes, found_bytes: &AtomicUsize) -> Result<Bytes, Failure> {

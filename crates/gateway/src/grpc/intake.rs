@@ -1,25 +1,48 @@
-//! Reading a whole request before any of it is decoded.
+//! A request's limits, checked before tonic decodes it.
 //!
-//! An empty operation is two bytes on the wire and a hundred in memory. Tonic would decode a batch of them and
-//! then wait for the request's end, so a caller that never sent one could fill the machine's memory cheaply.
+//! An empty operation is two bytes on the wire and a hundred in memory. A batch that was counted only once it had
+//! been decoded would let a caller fill the machine's memory cheaply.
 
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
-use rightlink_wire::MAX_CLIENT_FRAME;
+use prost::Message;
 use tonic::Status;
 
 use super::proto::Failure;
 
-pub async fn read_whole(request: Request, next: Next) -> Response {
+/// What gRPC's libraries take by default.
+const MAX_BYTES: usize = 4 << 20;
+const MAX_OPERATIONS: usize = 1000;
+/// gRPC puts a flag and a length before each message.
+const HEADER_BYTES: usize = 5;
+
+/// A `BatchRequest` whose operations take no memory.
+#[derive(Message)]
+struct Outline {
+    #[prost(message, repeated, tag = "1")]
+    operations: Vec<()>,
+}
+
+pub async fn enforce_limits(request: Request, next: Next) -> Response {
+    match read(request).await {
+        Ok(request) => next.run(request).await,
+        Err(reason) => Status::from(Failure::invalid(reason)).into_http(),
+    }
+}
+
+async fn read(request: Request) -> Result<Request, String> {
     let (head, body) = request.into_parts();
-    match to_bytes(body, MAX_CLIENT_FRAME).await {
-        Ok(body) => next.run(Request::from_parts(head, Body::from(body))).await,
-        // Or it broke off, and then nobody is left to read this.
-        Err(_) => {
-            let reason = format!("the request is beyond the limit of {MAX_CLIENT_FRAME} bytes");
-            Status::from(Failure::invalid(reason)).into_http()
+    // Or it broke off, and then nobody is left to read the reason.
+    let too_large = |_| format!("the request is beyond the limit of {MAX_BYTES} bytes");
+    let body = to_bytes(body, MAX_BYTES).await.map_err(too_large)?;
+    if head.uri.path().ends_with("/Batch") {
+        let outline = Outline::decode(body.get(HEADER_BYTES..).unwrap_or_default());
+        let count = outline.map_err(|_| "the request is not one uncompressed batch")?.operations.len();
+        if count > MAX_OPERATIONS {
+            return Err(format!("the batch has {count} operations, and the limit is {MAX_OPERATIONS}"));
         }
     }
+    Ok(Request::from_parts(head, Body::from(body)))
 }

@@ -39,7 +39,7 @@ pub(crate) fn routes(store: &Store) -> Router {
     // Not tonic's own router, which would also answer every path that is left for HTTP.
     Router::new()
         .route_service(&methods_of(&service), service)
-        .route_layer(from_fn(intake::read_whole))
+        .route_layer(from_fn(intake::enforce_limits))
         .route_service(&methods_of(&health), health)
         .route_service(&methods_of(&current), current)
         // Many tools still speak only this version.

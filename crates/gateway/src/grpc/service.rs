@@ -39,7 +39,7 @@ impl store_server::Store for Service {
 
     async fn batch(&self, request: Request<BatchRequest>) -> Reply<BatchResponse> {
         let (caller, request) = Caller::of(request);
-        Ok(Response::new(batch::perform(&caller, request).await?))
+        Ok(Response::new(batch::perform(&caller, request).await))
     }
 
     async fn get_stamp(&self, request: Request<GetStampRequest>) -> Reply<GetStampResponse> {
