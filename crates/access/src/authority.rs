@@ -89,7 +89,7 @@ impl Authority {
         if *role == Role::Machine {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        let key = KeyPair::generate().map_err(bad)?;
+        let key = new_key();
         let certificate = params.signed_by(&key, &self.issuer).map_err(bad)?;
 
         let dir = self.dir.join(name);
@@ -100,7 +100,7 @@ impl Authority {
     }
 
     fn begin(dir: &Path, also_trusted: &str) -> Result<Authority, AccessError> {
-        let key = KeyPair::generate().expect("the operating system has a source of randomness");
+        let key = new_key();
         // Some libraries find an issuer by its name alone, so each key has its own.
         let mark: String = key.public_key_raw()[1..5].iter().map(|byte| format!("{byte:02x}")).collect();
         let mut params = blank(&format!("Rightlink authority {mark}"), AUTHORITY_LIFE);
@@ -122,6 +122,12 @@ impl Authority {
         }
         Ok(self)
     }
+}
+
+/// Not the library's default of P-384, with which a handshake costs ten times as much.
+fn new_key() -> KeyPair {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
+        .expect("the operating system has a source of randomness")
 }
 
 fn blank(name: &str, life: Duration) -> CertificateParams {
