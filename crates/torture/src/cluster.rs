@@ -7,6 +7,7 @@ use std::time::Duration;
 use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
+use rightlink_client::Credentials;
 use rightlink_local::{Host, LocalCluster, PortLease, Settings, lease_ports};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
@@ -25,6 +26,7 @@ const LOG_LINES_SHOWN: usize = 8;
 
 pub struct Cluster {
     pub local: LocalCluster,
+    pub tls: Option<Credentials>,
     binary: PathBuf,
     /// For the nodes' numbers, which name their marks.
     roster: RefCell<Option<Roster>>,
@@ -35,17 +37,17 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn create(nodes: usize, hosts: Vec<Host>, keep: bool) -> Result<Cluster> {
+    pub fn create(nodes: usize, hosts: Vec<Host>, secure: bool, keep: bool) -> Result<Cluster> {
         let binary = env::current_exe()?.with_file_name("rightlink");
         ensure!(binary.is_file(), "{} is missing. `cargo build --release` makes it.", binary.display());
         let dir = tempfile::Builder::new().prefix("rightlink-torture-").disable_cleanup(keep).tempdir()?;
         let ports = lease_ports(nodes as u16)?;
         let (leaf_records, fanout, cache_mb) = (Some(LEAF_RECORDS), Some(FANOUT), Some(CACHE_MB));
-        let settings =
-            Settings { nodes, base_port: ports.base(), leaf_records, fanout, cache_mb, secure: false };
+        let settings = Settings { nodes, base_port: ports.base(), leaf_records, fanout, cache_mb, secure };
         let local = LocalCluster::create(dir.path(), &binary, settings)?.on_hosts(hosts);
+        let tls = local.admin_dir().map(|dir| Credentials::load(&dir)).transpose()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Cluster { local, binary, roster: RefCell::new(None), runtime, keep, dir, _ports: ports })
+        Ok(Cluster { local, tls, binary, roster: RefCell::new(None), runtime, keep, dir, _ports: ports })
     }
 
     pub fn found(&self, stopwatch: &Stopwatch) -> Result<()> {
@@ -82,12 +84,18 @@ impl Cluster {
 
     pub fn rightlink(&self, words: &[&str]) -> Result<Output> {
         let mut command = Command::new(&self.binary);
+        command.env("RIGHTLINK_TLS", self.local.admin_dir().unwrap_or_default());
         Ok(command.args(words).env("RIGHTLINK_CLUSTER", self.addresses().join(",")).output()?)
     }
 
     pub fn ask(&self, node: usize, request: AdminRequest) -> Result<AdminReply> {
         let address = self.local.address(node);
-        let reply = self.runtime.block_on(rightlink_client::admin(&address, request, ADMIN_TIMEOUT, None));
+        let reply = self.runtime.block_on(rightlink_client::admin(
+            &address,
+            request,
+            ADMIN_TIMEOUT,
+            self.tls.as_ref(),
+        ));
         reply.with_context(|| format!("node {node}"))
     }
 

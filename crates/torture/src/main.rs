@@ -50,6 +50,9 @@ struct Args {
     /// Put the standard workload on one depot and pipeline it, so that followers serve reads
     #[arg(long)]
     hot: bool,
+    /// Use TLS, for clients and between machines
+    #[arg(long)]
+    secure: bool,
     /// Only these faults [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
@@ -98,14 +101,14 @@ fn set_up(args: &Args) -> Result<(Stopwatch, Cluster, Option<Network>)> {
     eprintln!("{}", args.replay());
     let stopwatch = Stopwatch::start()?;
     let hosts = network.as_ref().map(Network::hosts).unwrap_or_default();
-    let cluster = Cluster::create(args.nodes.into(), hosts, args.keep)?;
+    let cluster = Cluster::create(args.nodes.into(), hosts, args.secure, args.keep)?;
     Ok((stopwatch, cluster, network))
 }
 
 fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Option<&Network>) -> Result<()> {
     cluster.found(stopwatch)?;
     turnover::switch_on(cluster)?;
-    let recorder = Recorder::new(cluster.addresses(), stopwatch.clone());
+    let recorder = Recorder::new(cluster.addresses(), cluster.tls.clone(), stopwatch.clone());
     let load = Load::start(&recorder, args.seed, args.rate, args.duration, args.hot)?;
 
     let mut nemesis = Nemesis::new(cluster, network, stopwatch, args.seed, &args.faults);
@@ -127,6 +130,9 @@ impl Args {
         let Args { seed, nodes, rate, .. } = self;
         let duration = humantime::format_duration(self.duration).to_string().replace(' ', "");
         let faults: String = self.faults.iter().map(|fault| format!(" --faults {fault}")).collect();
-        format!("rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}")
+        let secure = if self.secure { " --secure" } else { "" };
+        format!(
+            "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}"
+        )
     }
 }

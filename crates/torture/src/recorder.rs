@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use rightlink_bench::{ClusterDriver, Completion, Driver, Failed, Share, Ticket};
+use rightlink_client::Credentials;
 use rightlink_history::{Ending, History, Timing};
 use rightlink_wire::Op;
 
@@ -14,6 +15,7 @@ use crate::stopwatch::Stopwatch;
 #[derive(Clone)]
 pub struct Recorder {
     addresses: Vec<String>,
+    tls: Option<Credentials>,
     stopwatch: Stopwatch,
     record: Arc<Mutex<Record>>,
 }
@@ -38,12 +40,12 @@ pub struct RecordingDriver {
 }
 
 impl Recorder {
-    pub fn new(addresses: Vec<String>, stopwatch: Stopwatch) -> Recorder {
-        Recorder { addresses, stopwatch, record: Arc::default() }
+    pub fn new(addresses: Vec<String>, tls: Option<Credentials>, stopwatch: Stopwatch) -> Recorder {
+        Recorder { addresses, tls, stopwatch, record: Arc::default() }
     }
 
     pub fn connect(&self, timeout: Duration, share: Share) -> io::Result<RecordingDriver> {
-        let inner = ClusterDriver::new(&self.addresses, timeout, None, share)?;
+        let inner = ClusterDriver::new(&self.addresses, timeout, self.tls.as_ref(), share)?;
         let mut record = self.lock();
         let (number, first_client) = (record.drivers, record.clients);
         record.drivers += 1;
