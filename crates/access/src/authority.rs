@@ -124,7 +124,7 @@ impl Authority {
     }
 }
 
-/// Not the library's default of P-384, with which a handshake costs ten times as much.
+/// Not the library's default of P-384, with which a handshake costs many times as much.
 fn new_key() -> KeyPair {
     KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
         .expect("the operating system has a source of randomness")

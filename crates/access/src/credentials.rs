@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 
 use rustls::client::Resumption;
+use rustls::crypto::CryptoProvider;
+use rustls::crypto::ring::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
@@ -126,8 +128,7 @@ impl Edition {
     ) -> Result<Edition, AccessError> {
         let bad = |file, reason: &dyn ToString| AccessError::bad_file(&dir.join(file), reason.to_string());
         let [trusted, chain, key] = &texts;
-        #[allow(deprecated, reason = "it lacks post-quantum key exchange, as docs/security.md says")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(provider());
 
         let mut roots = RootCertStore::empty();
         for root in certificates(trusted).map_err(|e| bad(TRUSTED_FILE, &e))? {
@@ -163,6 +164,13 @@ impl Edition {
     pub fn trusts(&self, chain: &[CertificateDer<'_>]) -> bool {
         verify(chain, &*self.verifier).is_ok()
     }
+}
+
+#[allow(deprecated, reason = "it lacks post-quantum key exchange, as docs/security.md says")]
+fn provider() -> CryptoProvider {
+    // The library takes P-384 whenever it is listed, and that alone costs more than the rest of a handshake.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
+    CryptoProvider { kx_groups, ..ring::default_provider() }
 }
 
 /// Finds out now what the other side of every connection would.

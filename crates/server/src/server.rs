@@ -23,9 +23,6 @@ use crate::sentry::Sentry;
 use crate::waiting::Waiting;
 use crate::{ServerError, Web, address};
 
-/// Each does some thousands of handshakes a second.
-const HANDSHAKE_THREADS: usize = 2;
-
 #[derive(Clone, Debug)]
 pub struct Options {
     pub dir: PathBuf,
@@ -161,7 +158,6 @@ fn start_threads(
     listener: TcpListener,
     io_threads: usize,
 ) -> io::Result<(Host, Worker)> {
-    let handshake_threads = if options.is_small() { 1 } else { HANDSHAKE_THREADS };
     let start = Start(getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?);
     let me = Applicant { address, zone: options.zone, start };
     let cluster = Arc::new(match contents {
@@ -175,7 +171,8 @@ fn start_threads(
     let clients = Clients::new(io_threads.min(MAX_ROOMS), &events, &readings)?;
     let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web: options.web };
     let sentry = options.tls.map(Sentry::start).transpose()?;
-    let tls = sentry.as_ref().map(|sentry| (&sentry.guard, handshake_threads));
+    // The number of I/O threads is already fitted to the machine.
+    let tls = sentry.as_ref().map(|sentry| (&sentry.guard, io_threads.max(1)));
     let door = Door::open(listener, cluster.clone(), tls, rooms)?;
     let cache_bytes = options.cache_mb.saturating_mul(1 << 20);
     Ok((Host { me, cache_bytes, cluster, events, notices, clients, readings, directory, sentry }, door))

@@ -20,14 +20,16 @@ struct Entry<T> {
     stranger: T,
     source: IpAddr,
     deadline: Instant,
+    had_turn: bool,
 }
 
 #[derive(Default)]
 struct Source {
     present: BTreeSet<Token>,
-    /// The oldest goes first, so that what was begun is finished before more is begun.
-    in_line: BTreeSet<Token>,
-    has_turn: bool,
+    /// Those who have had a turn go first, so that what was begun is finished. Of the others the newest does:
+    /// in a long line the oldest are about to give up, and serving only them would get nobody in.
+    in_line: BTreeSet<(bool, Token)>,
+    is_in_turns: bool,
 }
 
 impl<T> Lobby<T> {
@@ -41,7 +43,7 @@ impl<T> Lobby<T> {
     }
 
     pub fn insert(&mut self, token: Token, source: IpAddr, deadline: Instant, stranger: T) {
-        self.strangers.insert(token, Entry { stranger, source, deadline });
+        self.strangers.insert(token, Entry { stranger, source, deadline, had_turn: false });
         self.edit(source, |source| source.present.insert(token));
     }
 
@@ -50,8 +52,8 @@ impl<T> Lobby<T> {
     }
 
     pub fn remove(&mut self, token: Token) -> Option<(T, IpAddr)> {
-        let Entry { stranger, source, .. } = self.strangers.remove(&token)?;
-        self.edit(source, |source| source.in_line.remove(&token) | source.present.remove(&token));
+        let Entry { stranger, source, had_turn, .. } = self.strangers.remove(&token)?;
+        self.edit(source, |source| source.in_line.remove(&(had_turn, token)) | source.present.remove(&token));
         Some((stranger, source))
     }
 
@@ -67,12 +69,12 @@ impl<T> Lobby<T> {
 
     /// The stranger, if it is still here, waits for work that is scarce.
     pub fn line_up(&mut self, token: Token) {
-        let Some(address) = self.strangers.get(&token).map(|entry| entry.source) else { return };
-        let had_turn = self.edit(address, |source| {
-            source.in_line.insert(token);
-            std::mem::replace(&mut source.has_turn, true)
+        let Some(&Entry { source: address, had_turn, .. }) = self.strangers.get(&token) else { return };
+        let was_waiting = self.edit(address, |source| {
+            source.in_line.insert((had_turn, token));
+            std::mem::replace(&mut source.is_in_turns, true)
         });
-        if !had_turn {
+        if !was_waiting {
             self.turns.push_back(address);
         }
     }
@@ -82,12 +84,13 @@ impl<T> Lobby<T> {
         loop {
             let address = self.turns.pop_front()?;
             let next = self.edit(address, |source| {
-                source.has_turn = !source.in_line.is_empty();
-                source.in_line.pop_first()
+                source.is_in_turns = !source.in_line.is_empty();
+                source.in_line.pop_last()
             });
-            if next.is_some() {
+            if let Some((_, token)) = next {
                 self.turns.push_back(address);
-                return next;
+                self.strangers.entry(token).and_modify(|entry| entry.had_turn = true);
+                return Some(token);
             }
         }
     }
@@ -98,7 +101,7 @@ impl<T> Lobby<T> {
         let result = change(source);
         if !source.present.is_empty() {
             self.by_size.insert((source.present.len(), address));
-        } else if !source.has_turn {
+        } else if !source.is_in_turns {
             self.sources.remove(&address);
         }
         result
@@ -119,9 +122,13 @@ mod tests {
         }
         assert_eq!(lobby.least_welcome(), Some(Token(1)));
         lobby.remove(Token(1));
-        assert_eq!([(); 5].map(|()| lobby.next_in_line().unwrap().0), [0, 2, 99, 3, 4]);
+        assert_eq!([(); 5].map(|()| lobby.next_in_line().unwrap().0), [99, 98, 0, 97, 96]);
+        lobby.line_up(Token(97));
+        lobby.insert(Token(100), flood, now, ());
+        lobby.line_up(Token(100));
+        assert_eq!(lobby.next_in_line(), Some(Token(97)), "what was begun comes first");
 
-        (0..100).for_each(|number| _ = lobby.remove(Token(number)));
+        (0..=100).for_each(|number| _ = lobby.remove(Token(number)));
         assert_eq!((lobby.next_in_line(), lobby.least_welcome(), lobby.sources.len()), (None, None, 0));
     }
 }
