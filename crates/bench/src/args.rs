@@ -43,6 +43,8 @@ pub struct Args {
     /// Threads of the generator [default: as many as the rate needs]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     pub threads: Option<u16>,
+    #[arg(skip)]
+    pub(crate) has_tls: bool,
     #[command(flatten)]
     pub traffic: Traffic,
     #[command(flatten)]

@@ -36,6 +36,7 @@ pub fn run(
     tls: Option<&rightlink_access::Credentials>,
     args: Args,
 ) -> Result<Report, BenchError> {
+    let args = Args { has_tls: tls.is_some(), ..args };
     if !args.large.merge.is_empty() {
         return run::merge(&args);
     }

@@ -25,6 +25,7 @@ const COARSE_GRAIN: Duration = Duration::from_micros(250);
 const BEAT_FROM_RATE: u64 = 20_000;
 /// So that a storm of reconnections waits for the store, and not for us.
 const CLIENTS_PER_THREAD: usize = 1500;
+const TLS_CLIENTS_PER_THREAD: usize = 300;
 const MAX_THREADS: usize = 24;
 const MAX_SWEEP_THREADS: usize = 8;
 /// Requests that a client has under way. Most of what is read back is on the few machines of the busiest depots.
@@ -187,8 +188,9 @@ fn seat_scanners(workload: &Workload, args: &Args) -> Vec<Vec<Seat>> {
     let clients = shard.part_of(args.connections.unwrap_or(args.clients)).min(scanners);
     let per_thread = if args.connections.is_some() { PIPELINED_RATE_PER_THREAD } else { RATE_PER_THREAD };
     let wanted = args.rate.div_ceil(per_thread * u64::from(shard.count)) as usize;
+    let clients_per_thread = if args.has_tls { TLS_CLIENTS_PER_THREAD } else { CLIENTS_PER_THREAD };
     let threads =
-        thread_count(args, wanted.max(clients.div_ceil(CLIENTS_PER_THREAD)).min(MAX_THREADS)).min(clients);
+        thread_count(args, wanted.max(clients.div_ceil(clients_per_thread)).min(MAX_THREADS)).min(clients);
     let mut seating = vec![Vec::new(); threads];
     for (index, scanner) in workload.scanners().enumerate() {
         // An application server works for every depot. A client of its own stays with one.
