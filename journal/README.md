@@ -16,6 +16,7 @@ that the work began from.
 | [leaf-size](leaf-size.md), [compression](compression.md) | What a page should hold |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
 | [client-retries](client-retries.md) | When a client asks a second machine |
+| [grpc](grpc.md) | Any language, and who holds a write's id |
 
 | A cluster that looks after itself | |
 |---|---|

@@ -391,3 +391,8 @@ excused there. Fix: the roster keeps the address of a removed machine until it h
 
 A node that met files of a later release refused them, but exited with 1 and advised replacing the disk, which held a good replica. Found by starting an
 older build by hand ([versions](versions.md)). The disk's error said that it was no fault of the disk, and nothing asked it. It now exits with 2 and names the formats.
+
+## A megabyte of empty operations took 68 MiB of a gateway's memory
+
+Any caller with a certificate could hold that much for each unfinished gRPC batch. Found by reading how tonic ends a call, and then by trying it. A batch is now
+counted before it is decoded ([grpc](grpc.md)).
