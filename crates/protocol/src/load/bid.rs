@@ -113,6 +113,10 @@ impl Scale {
         rate > HEAVY * self.machine_rate
     }
 
+    pub fn relative_fullness(&self, load: &Load) -> f32 {
+        load.fullness / self.fullness.max(1.0)
+    }
+
     pub fn is_filled(&self, load: &Load) -> bool {
         load.fullness > FILLED * self.fullness + self.slack_bytes
     }

@@ -12,6 +12,8 @@ mod plan;
 mod runs;
 mod scatter;
 
+use std::time::Duration;
+
 use rightlink_tree::{GroupId, Level, Point};
 
 use self::deal::Dealer;
@@ -42,6 +44,11 @@ const LEAD_FIRST: u32 = 2;
 const WARM_SHARE: f32 = 0.2;
 /// What a group takes in one window, however many offer.
 const INTAKE_BYTES: f32 = (2 << 20) as f32;
+/// A heavy edge stays for so many windows, however soon it fills a machine. Each move misleads all its clients.
+const SHORTEST_STAY: u32 = 40;
+/// A machine whose syncs take this long gives one cold run a second, and the rest grows with the square.
+const SLUGGISH_SYNC: Duration = Duration::from_millis(10);
+const LONGEST_REST: Duration = Duration::from_secs(30);
 
 pub type Offer = (Run, GroupId, Bid);
 
@@ -60,6 +67,8 @@ pub struct Balancer {
     stuck_for: u32,
     /// For how many it has given no edge.
     settled_for: u32,
+    keeps_edge_until: Time,
+    gave_cold_at: Time,
 }
 
 impl Balancer {
@@ -75,6 +84,8 @@ impl Balancer {
             busier_for: 0,
             stuck_for: 0,
             settled_for: 0,
+            keeps_edge_until: now,
+            gave_cold_at: now,
         }
     }
 
@@ -102,6 +113,9 @@ impl Balancer {
         let accepts = has_room && env.loads.get(group).is_some_and(|own| scale.favours(bid, &own));
         if accepts {
             self.intake_bytes += bid.bytes;
+            if bid.reason == Reason::Filled {
+                self.keeps_edge_until = env.now + SHORTEST_STAY * env.limits.balance_window;
+            }
             env.loads.shift(group, bid.rate, bid.bytes);
         }
         accepts
@@ -153,6 +167,8 @@ impl Balancer {
     fn plan(&mut self, state: &GroupState, env: &mut Env) -> Vec<Offer> {
         let (scale, window) = (Scale::new(&env.loads, &env.roster.settings), env.limits.balance_window);
         let own = env.loads.get(state.group()).expect("just reported");
+        let may_give_cold = env.now - self.gave_cold_at >= rest(scale.relative_fullness(&own), env);
+        let may_give_edge = env.now >= self.keeps_edge_until;
         let mut planner = Planner { state, env, scale, offers: Vec::new() };
         let causes = [Reason::Busier, Reason::Filled, Reason::Fuller].map(|reason| planner.has_cause(reason));
         let lopsided = planner.is_lopsided();
@@ -160,7 +176,7 @@ impl Balancer {
         let (heat, [busier, _, fuller]) = (heat.unwrap_or_default(), causes);
 
         self.busier_for = if busier { self.busier_for.saturating_add(1) } else { 0 };
-        if !planner.give_heavy_edge(&heat) && (self.busier_for > BURST || lopsided) {
+        if !(may_give_edge && planner.give_heavy_edge(&heat)) && (self.busier_for > BURST || lopsided) {
             planner.give_spots(&heat, self.settled_for <= PATIENCE);
         }
         let gave_edge = planner.offers.iter().any(|(run, ..)| heat.has_edge_at(&run.fences.high));
@@ -171,7 +187,8 @@ impl Balancer {
         if self.stuck_for > PATIENCE + LEAD_FIRST {
             planner.give_warm_run(&heat);
         }
-        if fuller && planner.offers.is_empty() {
+        if fuller && may_give_cold && planner.offers.is_empty() {
+            self.gave_cold_at = planner.env.now;
             planner.give_cold_run(&heat);
         }
         for (run, receiver) in self.follower.look(&state.nodes) {
@@ -179,6 +196,15 @@ impl Balancer {
         }
         planner.offers
     }
+}
+
+/// How long to wait between cold runs. They are in no hurry, and clients' writes queue behind them on the disks.
+/// The fullest machines wait least.
+fn rest(relative_fullness: f32, env: &Env) -> Duration {
+    let slowness = env.log.sync_time(env.now).div_duration_f32(SLUGGISH_SYNC);
+    Duration::from_secs_f32(
+        (slowness * slowness / relative_fullness.max(1.0)).min(LONGEST_REST.as_secs_f32()),
+    )
 }
 
 /// Enters the group's load among the known ones, from where gossip takes it.
