@@ -53,6 +53,8 @@ struct Seeking {
     hopeless: BTreeSet<MachineId>,
     /// Named by a follower. It may be missing from an old roster.
     rumoured: Option<MachineId>,
+    /// When each was asked that has not answered since. A slow one is not helped by more questions.
+    owing: BTreeMap<MachineId, Time>,
     wanted_at: Time,
     ask_at: Time,
     pause: Duration,
@@ -94,6 +96,7 @@ impl Whereabouts {
             hopeful_at: now,
             hopeless: BTreeSet::new(),
             rumoured: None,
+            owing: BTreeMap::new(),
             wanted_at: now,
             ask_at: now,
             pause: FIRST_PAUSE,
@@ -112,6 +115,7 @@ impl Whereabouts {
             return;
         }
         let seeking = self.seek(group, now);
+        seeking.owing.remove(&from);
         if outlook == Outlook::NoMajority {
             seeking.hopeless.insert(from);
             return;
@@ -142,7 +146,14 @@ impl Whereabouts {
             for &member in
                 members.iter().chain(seeking.rumoured.iter().filter(|leader| !members.contains(leader)))
             {
-                peers.send(member, Message::WhoLeads(group));
+                if seeking
+                    .owing
+                    .get(&member)
+                    .is_none_or(|&asked| now - asked >= LONGEST_PAUSE + peers.lenience())
+                {
+                    seeking.owing.insert(member, now);
+                    peers.send(member, Message::WhoLeads(group));
+                }
             }
             seeking.ask_at = now + seeking.pause + crowding;
             seeking.pause = (seeking.pause * 5 / 4).min(LONGEST_PAUSE);
