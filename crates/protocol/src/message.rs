@@ -1,6 +1,6 @@
 //! Everything that machines say to each other.
 
-use rightlink_tree::{Fact, GroupId};
+use rightlink_tree::{Fact, GroupId, Level};
 use rightlink_wire::{Op, Outcome, Stamp, Write};
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +76,19 @@ impl Envelope {
 }
 
 impl Message {
+    /// Whether it leaves an idle machine idle. In a large cluster, some interior node is always being spoken of.
+    pub fn is_routine(&self) -> bool {
+        match self {
+            Message::Relay(RelayMessage::Facts { facts, .. }) => {
+                facts.iter().all(|fact| fact.level > Level::LEAF)
+            }
+            _ => matches!(
+                self,
+                Message::Pulse(_) | Message::Gossip(_) | Message::Relay(_) | Message::Survey(_)
+            ),
+        }
+    }
+
     /// An estimate of the encoded size, good enough to keep an envelope far below the limit of a frame.
     pub fn weight(&self) -> usize {
         const BULKY: usize = 1 << 20;

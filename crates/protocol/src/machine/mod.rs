@@ -195,7 +195,7 @@ impl Machine {
 
     fn handle_message(&mut self, from: MachineId, message: Message) {
         let env = &mut self.env;
-        if !matches!(message, Message::Pulse(_) | Message::Gossip(_)) {
+        if !message.is_routine() {
             self.beat.stir(env.now);
         }
         match message {
