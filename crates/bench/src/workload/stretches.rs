@@ -14,6 +14,8 @@ use crate::args::Shard;
 const STRETCHES: u64 = 1024;
 const SHORT_STRETCH: u64 = 1 << 14;
 const LONG_STRETCH: u64 = 1 << 19;
+/// A smaller preload is soon spread by balancing, even over hundreds of machines with tiny leaves.
+const SCATTERED_FROM: u64 = 100 * SHORT_STRETCH;
 /// A prime above any number of stretches. Stepping by it visits each once, and far from the one before.
 const STRIDE: u128 = 2_654_435_761;
 const SAMPLE_ROWS: u32 = 1000;
@@ -38,7 +40,7 @@ impl Workload {
             };
             let (low, high) = (key(stretch.start).expect("the stretch has records"), key(stretch.end));
             Stretch {
-                to_scatter: (length > SHORT_STRETCH)
+                to_scatter: (records >= SCATTERED_FROM)
                     .then(|| Fences::new(&low, high.as_ref().map(|key| &key[..]))),
                 tasks: Box::new(
                     self.past(stretch).map(|(depot, slot)| self.put(depot, slot, Edition::ORIGINAL)),
