@@ -45,6 +45,7 @@ pub struct Host {
     pub ip: Ipv4Addr,
     /// The words to put before the node's command line. They must `exec` it, so that it keeps their pid.
     pub launcher: Vec<String>,
+    pub zone: Option<String>,
 }
 
 /// Dropping this leaves the nodes running.
@@ -240,6 +241,9 @@ impl LocalCluster {
             command.arg("--tls").arg(self.certify(node)?);
         } else if node < self.hosts.len() {
             command.arg("--insecure");
+        }
+        if let Some(zone) = self.hosts.get(node).and_then(|host| host.zone.as_ref()) {
+            command.args(["--zone", zone]);
         }
         if !sponsors.is_empty() {
             command.args(["--join", &sponsors.join(",")]);

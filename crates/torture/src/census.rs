@@ -5,7 +5,7 @@ use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{
     AdminReply, AdminRequest, ContentsReport, MachineStatus, ProofStatus, ReplicaStatus,
 };
-use rightlink_tree::{Fences, Key, Level};
+use rightlink_tree::{Fences, GroupId, Key, Level};
 
 use crate::cluster::Cluster;
 
@@ -13,9 +13,17 @@ const REPLICAS: usize = 3;
 
 /// A group, by the numbers of its nodes.
 pub struct Group {
+    pub id: GroupId,
     pub leader: usize,
     pub followers: Vec<usize>,
     pub load: u64,
+    pub records: u64,
+}
+
+impl Group {
+    pub fn members(&self) -> impl Iterator<Item = usize> {
+        [self.leader].into_iter().chain(self.followers.iter().copied())
+    }
 }
 
 pub struct Census {
@@ -32,7 +40,8 @@ impl Census {
     pub fn groups(&self) -> Vec<Group> {
         let group = |(leader, replica): (usize, &ReplicaStatus)| {
             let members = replica.voters.iter().filter_map(|&voter| self.node_of(voter));
-            Group { leader, followers: members.filter(|&node| node != leader).collect(), load: replica.load }
+            let followers = members.filter(|&node| node != leader).collect();
+            Group { id: replica.group, leader, followers, load: replica.load, records: replica.records }
         };
         self.replicas().filter(|(_, replica)| replica.serving).map(group).collect()
     }

@@ -1,12 +1,14 @@
 //! `rightlink-torture`: faults on real processes under load, with every answer recorded and checked.
 //!
 //! `load` keeps the clients busy while `nemesis` breaks things: processes through `cluster`, links through
-//! `network`, and files through `disk`. Then all is healed, and `verdict` decides whether the promises held.
+//! `network`, and files through `disk`. A large cluster meets one `disaster` instead.
+//! Then all is healed, and `verdict` decides whether the promises held.
 
 mod census;
 mod cluster;
 mod contention;
 mod departure;
+mod disaster;
 mod disk;
 mod load;
 mod nemesis;
@@ -20,10 +22,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use clap::Parser;
 
 use crate::cluster::Cluster;
+use crate::disaster::Disaster;
 use crate::load::Load;
 use crate::nemesis::{Fault, Nemesis};
 use crate::network::Network;
@@ -56,6 +59,9 @@ struct Args {
     /// Only these faults [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
+    /// Instead of those, kill a tenth of the nodes at once and cut off one of three zones
+    #[arg(long, conflicts_with = "faults")]
+    disaster: bool,
     /// Write what the clients sent and got back, for `tools/porcupine`
     #[arg(long, value_name = "FILE")]
     save_history: Option<PathBuf>,
@@ -91,8 +97,10 @@ fn main() -> ExitCode {
 }
 
 fn set_up(args: &Args) -> Result<(Stopwatch, Cluster, Option<Network>)> {
+    let (nodes, fewest) = (usize::from(args.nodes), disaster::FEWEST_NODES);
+    ensure!(!args.disaster || args.nodes >= fewest, "--disaster needs at least {fewest} nodes");
     let network = match network::enter_own_namespace() {
-        Ok(proof) => Some(Network::build(proof, args.nodes.into())?),
+        Ok(proof) => Some(Network::build(proof, if args.disaster { disaster::ZONES } else { nodes })?),
         Err(reason) => {
             println!("partitions are SKIPPED, since network namespaces cannot be made here: {reason:#}");
             None
@@ -100,8 +108,10 @@ fn set_up(args: &Args) -> Result<(Stopwatch, Cluster, Option<Network>)> {
     };
     eprintln!("{}", args.replay());
     let stopwatch = Stopwatch::start()?;
-    let hosts = network.as_ref().map(Network::hosts).unwrap_or_default();
-    let cluster = Cluster::create(args.nodes.into(), hosts, args.secure, args.keep)?;
+    let hosts =
+        |network: &Network| if args.disaster { network.hosts_in_zones(nodes) } else { network.hosts() };
+    let cluster =
+        Cluster::create(nodes, network.as_ref().map(hosts).unwrap_or_default(), args.secure, args.keep)?;
     Ok((stopwatch, cluster, network))
 }
 
@@ -111,9 +121,14 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     let recorder = Recorder::new(cluster.addresses(), cluster.tls.clone(), stopwatch.clone());
     let load = Load::start(&recorder, args.seed, args.rate, args.duration, args.hot)?;
 
-    let mut nemesis = Nemesis::new(cluster, network, stopwatch, args.seed, &args.faults);
-    let survived = nemesis.run(|| load.is_over());
-    println!("faults: {}", nemesis.counts());
+    let survived = if args.disaster {
+        Disaster { cluster, network, recorder: &recorder, stopwatch }.run(args.seed)
+    } else {
+        let mut nemesis = Nemesis::new(cluster, network, stopwatch, args.seed, &args.faults);
+        let survived = nemesis.run(|| load.is_over());
+        println!("faults: {}", nemesis.counts());
+        survived
+    };
     let survived =
         survived.and_then(|()| load.finish()).and_then(|()| verdict::recover(cluster, &recorder, stopwatch));
 
@@ -130,6 +145,7 @@ impl Args {
         let Args { seed, nodes, rate, .. } = self;
         let duration = humantime::format_duration(self.duration).to_string().replace(' ', "");
         let faults: String = self.faults.iter().map(|fault| format!(" --faults {fault}")).collect();
+        let faults = if self.disaster { " --disaster" } else { &faults };
         let secure = if self.secure { " --secure" } else { "" };
         format!(
             "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}"

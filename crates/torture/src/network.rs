@@ -1,7 +1,7 @@
 //! Real partitions: packets vanish, and neither end is told.
 //!
 //! The whole run moves into a network namespace of its own, which routes between one more namespace for each
-//! node. A cut is a routing rule there. The clients live beside the router and reach every node throughout, so
+//! node, or each zone. A cut is a routing rule there. The clients live beside the router and reach every node throughout, so
 //! a leader that has been cut off is still asked for answers. No namespace has a name: all vanish with their
 //! processes, and the host's network is never touched.
 
@@ -58,8 +58,15 @@ impl Network {
     }
 
     pub fn hosts(&self) -> Vec<Host> {
-        let host = |(node, keeper)| Host { ip: address(node, 2), launcher: launcher(keeper) };
+        let host = |(node, keeper)| Host { ip: address(node, 2), launcher: launcher(keeper), zone: None };
         self.keepers.iter().enumerate().map(host).collect()
+    }
+
+    /// Takes each namespace for a zone, and deals the nodes out to them. With one for each of 1,000 nodes, the
+    /// kernel's table of neighbours would overflow.
+    pub fn hosts_in_zones(&self, nodes: usize) -> Vec<Host> {
+        let zones = self.hosts().into_iter().map(|host| Host { zone: Some(host.ip.to_string()), ..host });
+        zones.cycle().take(nodes).collect()
     }
 
     pub fn cut(&self, cuts: &[Cut]) -> Result<()> {

@@ -44,6 +44,11 @@ impl Recorder {
         Recorder { addresses, tls, stopwatch, record: Arc::default() }
     }
 
+    /// For clients that are given other machines to begin with. They write to the same history.
+    pub fn knowing(&self, addresses: Vec<String>) -> Recorder {
+        Recorder { addresses, ..self.clone() }
+    }
+
     pub fn connect(&self, timeout: Duration, share: Share) -> io::Result<RecordingDriver> {
         let inner = ClusterDriver::new(&self.addresses, timeout, self.tls.as_ref(), share)?;
         let mut record = self.lock();

@@ -19,7 +19,7 @@ use crate::support::{BINARY, Cluster, eventually, key, put_all, until};
 async fn cramped_cluster(files: usize) -> Cluster {
     let cluster = Cluster::up(1, "--secure");
     let launcher = ["sh", "-c", &format!("ulimit -n {files}; exec \"$@\""), "sh"].map(String::from).into();
-    let host = Host { ip: [127, 0, 0, 1].into(), launcher };
+    let host = Host { ip: [127, 0, 0, 1].into(), launcher, zone: None };
     cluster.local.stop(&[0]).unwrap();
     LocalCluster::open(cluster.dir(), BINARY.as_ref()).unwrap().on_hosts(vec![host]).start(&[0]).unwrap();
     cluster.run("put 1/1/a ready").succeeds();
