@@ -47,8 +47,8 @@ const INTAKE_BYTES: f32 = (2 << 20) as f32;
 /// A heavy edge stays for so many windows, however soon it fills a machine. Each move misleads all its clients.
 const SHORTEST_STAY: u32 = 40;
 /// A machine whose syncs take this long gives one cold run a second, and the rest grows with the square.
-const SLUGGISH_SYNC: Duration = Duration::from_millis(10);
-const LONGEST_REST: Duration = Duration::from_secs(30);
+const SLUGGISH_SYNC: Duration = Duration::from_millis(5);
+const LONGEST_REST: Duration = Duration::from_secs(60);
 
 pub type Offer = (Run, GroupId, Bid);
 
@@ -199,12 +199,15 @@ impl Balancer {
 }
 
 /// How long to wait between cold runs. They are in no hurry, and clients' writes queue behind them on the disks.
-/// The fullest machines wait least.
+/// But even one disk that all machines shared could bear a run for each sync, so a small cluster hardly waits. The
+/// fullest machines wait least.
 fn rest(relative_fullness: f32, env: &Env) -> Duration {
-    let slowness = env.log.sync_time(env.now).div_duration_f32(SLUGGISH_SYNC);
-    Duration::from_secs_f32(
-        (slowness * slowness / relative_fullness.max(1.0)).min(LONGEST_REST.as_secs_f32()),
-    )
+    let sync_time = env.log.sync_time(env.now).min(LONGEST_REST);
+    let by_slowness = Duration::from_secs_f32(sync_time.div_duration_f32(SLUGGISH_SYNC).powi(2));
+    by_slowness
+        .min(sync_time * env.roster.machines.len() as u32)
+        .min(LONGEST_REST)
+        .div_f32(relative_fullness.max(1.0))
 }
 
 /// Enters the group's load among the known ones, from where gossip takes it.
