@@ -11,7 +11,7 @@ use rightlink_gateway::proto::{self, operation};
 use rightlink_local::{Host, LocalCluster};
 use rightlink_wire::{FailureKind, Response};
 
-use super::intruder::{Intruder, failure};
+use super::intruder::{Intruder, Line, failure};
 use super::{get, issue, put, scan, start_of};
 use crate::support::{BINARY, Cluster, eventually, key, put_all, until};
 
@@ -159,4 +159,13 @@ async fn a_flood_of_health_checks_uses_up_no_files() {
     }
     let checks = lines.iter().cycle().take(1000).map(|line| line.status_of("/livez"));
     assert!(futures::future::join_all(checks).await.into_iter().all(|status| status.unwrap() == 200));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_request_whose_head_never_ends_is_cut_off() {
+    let cluster = Cluster::up(1, "--secure");
+    let slow = Intruder::new(&cluster, 0, cluster.local.admin_dir().as_deref());
+    let mut line = Line(rustls::StreamOwned::new(slow.session("http/1.1"), slow.socket().unwrap()));
+    line.write(|out| out.extend(b"GET /livez HTTP/1.1\r\nPadding: ")).unwrap();
+    until("it is cut off", || line.write(|out| out.push(b'x')).is_err()).await;
 }
