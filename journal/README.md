@@ -15,6 +15,7 @@ that the work began from.
 | [log](log.md), [page-store](page-store.md) | Files of our own, against `raft-engine` and `redb` |
 | [leaf-size](leaf-size.md), [compression](compression.md) | What a page should hold |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
+| [tls](tls.md) | What TLS costs, and a default that made it collapse |
 | [client-retries](client-retries.md) | When a client asks a second machine |
 | [grpc](grpc.md) | Any language, and who holds a write's id |
 

@@ -396,3 +396,8 @@ older build by hand ([versions](versions.md)). The disk's error said that it was
 
 Any caller with a certificate could hold that much for each unfinished gRPC batch. Found by reading how tonic ends a call, and then by trying it. A batch is now
 counted before it is decoded ([grpc](grpc.md)).
+
+## With TLS, a few thousand clients that dialled together never got in
+
+The libraries chose P-384, so a handshake took 4 ms, and clients gave up on theirs before its turn came. No answer was wrong. Found by the first
+benchmark. Fix: P-256 and X25519. [tls](tls.md) has that, and what the attacks on a secured cluster found.
