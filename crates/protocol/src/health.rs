@@ -11,6 +11,8 @@ const LATE: Duration = Duration::from_millis(30);
 const CLEARLY: u32 = 4;
 /// A disk is slow once a batch has been late at every look for this long.
 const SLOW: Duration = Duration::from_millis(200);
+/// Or for so many syncs of the quickest mate, if that is longer. A change of leader takes several.
+const SLOW_SYNCS: u32 = 16;
 /// A disk that was slow is distrusted for this long, so that the lead does not bounce.
 const PROBATION: Duration = Duration::from_secs(10);
 
@@ -20,23 +22,25 @@ pub struct Health {
     pub free_bytes: Option<u64>,
     /// The machine is about to be stopped.
     pub retiring: bool,
-    late_since: Option<Time>,
+    /// When the disk will count as slow, if it stays late.
+    slow_at: Option<Time>,
     distrusted_until: Time,
 }
 
 impl Health {
     /// `behind` says that checkpoints or reads are not keeping up.
     pub fn tick(&mut self, now: Time, log_lag: Duration, fastest_other: Option<Duration>, behind: bool) {
-        if log_lag < LATE.max(CLEARLY * fastest_other.unwrap_or_default()) && !behind {
-            self.late_since = None;
-        } else if now - *self.late_since.get_or_insert(now) >= SLOW {
+        let other = fastest_other.unwrap_or_default();
+        if log_lag < LATE.max(CLEARLY * other) && !behind {
+            self.slow_at = None;
+        } else if now >= *self.slow_at.get_or_insert(now + SLOW.max(SLOW_SYNCS * other)) {
             self.distrusted_until = now + PROBATION;
         }
     }
 
     /// Worse than unfit: it is holding up its groups at this moment.
     pub fn is_ailing(&self, now: Time) -> bool {
-        self.disk_full || self.retiring || self.late_since.is_some_and(|since| now - since >= SLOW)
+        self.disk_full || self.retiring || self.slow_at.is_some_and(|at| now >= at)
     }
 
     pub fn is_fit(&self, now: Time) -> bool {

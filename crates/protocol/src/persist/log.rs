@@ -52,6 +52,10 @@ pub enum LogRecord<'a> {
     },
 }
 
+/// With syncs this slow, a handoff or a change of leader would stop its keys for half a second.
+const SWAMPED: Duration = Duration::from_millis(100);
+const LATELY: Duration = Duration::from_secs(2);
+
 pub struct Log {
     /// The records of the batch after `sealed`.
     open: Vec<u8>,
@@ -63,6 +67,7 @@ pub struct Log {
     bytes_since_checkpoint: usize,
     /// How long batches have lately waited.
     usual_wait: Duration,
+    synced_at: Time,
 }
 
 impl Log {
@@ -75,6 +80,7 @@ impl Log {
             unsynced_bytes: 0,
             bytes_since_checkpoint,
             usual_wait: Duration::ZERO,
+            synced_at: Time::ZERO,
         }
     }
 
@@ -103,6 +109,7 @@ impl Log {
     }
 
     pub fn handle_logged(&mut self, seq: LogSeq, now: Time) {
+        self.synced_at = now;
         self.usual_wait = (3 * self.usual_wait + self.lag(now)) / 4;
         while self.synced < seq {
             self.synced = self.synced.next();
@@ -126,6 +133,11 @@ impl Log {
     /// How long the next batch can expect to wait.
     pub fn sync_time(&self, now: Time) -> Duration {
         self.usual_wait.max(self.lag(now))
+    }
+
+    /// Whatever can wait, should.
+    pub fn is_swamped(&self, now: Time) -> bool {
+        self.sync_time(now) >= SWAMPED && (now - self.synced_at < LATELY || !self.unsynced.is_empty())
     }
 
     pub fn bytes_since_checkpoint(&self) -> usize {

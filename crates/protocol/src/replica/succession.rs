@@ -75,8 +75,10 @@ impl Succession {
             self.heir = None;
         }
         let mut ahead = listed.iter().copied().take_while(|&member| !fit || member != env.me);
-        let heir =
-            ahead.find(|&member| can_succeed(member, core, env) && !(fit && is_too_busy(member, core, env)));
+        let heir = ahead.find(|&member| {
+            can_succeed(member, core, env)
+                && !(fit && (env.log.is_swamped(env.now) || is_too_busy(member, core, env)))
+        });
         let due = env.now + if fit { STEADY } else { Duration::ZERO };
         self.heir = heir.map(|heir| match self.heir {
             Some((same, since)) if same == heir && (fit || !env.health.retiring) => (heir, since),

@@ -200,7 +200,9 @@ impl Survey {
         if env.now >= self.stale_at + FIRST_LIFE {
             *self = Survey::default();
         }
-        if !self.unasked.is_empty() {
+        if !self.awaits_few() && env.now - self.asked_at < env.peers.lenience() {
+            // This machine is short of time, and those that it asks may be so too.
+        } else if !self.unasked.is_empty() {
             self.ask_first(env);
         } else if self.unanswered.iter().any(|&group| env.roster.has_removed_group(group)) {
             // It will never say to whom it gave its nodes.

@@ -18,6 +18,9 @@ use crate::{MachineId, Time};
 const DOWN_AFTER: Duration = Duration::from_millis(450);
 /// Or for this long, if each has either said so or closed its connection.
 const SURELY_DOWN_AFTER: Duration = Duration::from_millis(200);
+/// Silence must last longer in a large cluster: by this much on 1,000 machines, and with the square of the size.
+/// So does the cost of a mistake, since every machine may make it and each then surveys them all.
+const DOUBT_OF_A_THOUSAND: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// Each group that is sought beyond so many lengthens every pause by so much. A machine then asks after about 100
@@ -74,7 +77,9 @@ impl Whereabouts {
         seeking.wanted_at = now;
         let all_said =
             members.iter().all(|member| seeking.hopeless.contains(member) || peers.is_closed(*member));
-        let limit = if all_said { SURELY_DOWN_AFTER } else { DOWN_AFTER + crowding + peers.lenience() };
+        let doubt = DOUBT_OF_A_THOUSAND.mul_f64((roster.machines.len() as f64 / 1000.0).min(1.0).powi(2));
+        let limit =
+            if all_said { SURELY_DOWN_AFTER } else { DOWN_AFTER + doubt + crowding + peers.lenience() };
         if now - seeking.hopeful_at >= limit { Target::Down } else { Target::Seeking }
     }
 

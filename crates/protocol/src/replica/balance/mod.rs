@@ -134,7 +134,7 @@ impl Balancer {
             (self.window_began, self.intake_bytes) = (env.now, 0.0);
             self.take_back_refused(&core.state.nodes, env);
             report(self.heat.end_window(elapsed), is_open, core, env);
-            if env.is_held(Chore::Moves) || env.is_held(Chore::Balance) {
+            if env.is_held(Chore::Moves) || env.is_held(Chore::Balance) || env.log.is_swamped(env.now) {
                 self.stuck_for = 0;
             } else if core.state.ledger.handoffs.outgoing().is_empty() {
                 self.preparing = self.plan(&core.state, env);
