@@ -9,7 +9,15 @@ const SPAN: Duration = Duration::from_secs(1);
 
 pub struct BusyMeter {
     read_at: Instant,
-    spent: Option<Duration>,
+    /// Running, and waiting for a core.
+    spent: Option<[Duration; 2]>,
+}
+
+pub struct Reading {
+    /// The share of the time in which the thread had work to do.
+    pub share: f32,
+    /// It waited for a core longer than it ran.
+    pub is_starved: bool,
 }
 
 impl BusyMeter {
@@ -17,17 +25,18 @@ impl BusyMeter {
         BusyMeter { read_at: now, spent: None }
     }
 
-    /// About once a second, the share of that second in which the calling thread had work to do.
-    pub fn read(&mut self, now: Instant) -> Option<f32> {
+    /// About once a second, how the calling thread spent that second.
+    pub fn read(&mut self, now: Instant) -> Option<Reading> {
         let elapsed = Some(now.saturating_duration_since(self.read_at)).filter(|&elapsed| elapsed >= SPAN)?;
         self.read_at = now;
-        let before = std::mem::replace(&mut self.spent, running_or_runnable());
-        Some(self.spent?.saturating_sub(before?).div_duration_f32(elapsed).min(1.0))
+        let (before, after) = (std::mem::replace(&mut self.spent, running_and_waiting())?, self.spent?);
+        let [ran, waited] = [0, 1].map(|kind| after[kind].saturating_sub(before[kind]));
+        Some(Reading { share: (ran + waited).div_duration_f32(elapsed).min(1.0), is_starved: waited > ran })
     }
 }
 
-fn running_or_runnable() -> Option<Duration> {
+fn running_and_waiting() -> Option<[Duration; 2]> {
     let account = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
     let mut nanos = account.split_whitespace().map(|field| field.parse::<u64>().ok());
-    Some(Duration::from_nanos(nanos.next()?? + nanos.next()??))
+    Some([nanos.next()??, nanos.next()??].map(Duration::from_nanos))
 }

@@ -152,6 +152,9 @@ impl Driver {
         }
         self.host.clients.flush();
         self.pacer.rest(taken, self.host.clients.connections());
+        if let Phase::Member(member) = &mut self.phase {
+            member.rest();
+        }
         Ok(())
     }
 

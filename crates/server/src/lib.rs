@@ -31,6 +31,7 @@ mod notice;
 mod pacer;
 mod peers;
 mod process;
+mod ration;
 mod sentry;
 mod server;
 mod stream;

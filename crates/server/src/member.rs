@@ -25,6 +25,7 @@ use crate::mailbox::Mailbox;
 use crate::meter::Readings;
 use crate::notice::{Caller, Notice};
 use crate::peers::{Dialler, Me, PeerEvent, Peers};
+use crate::ration::Ration;
 use crate::sentry::Revocations;
 use crate::stream::Stream;
 
@@ -52,6 +53,7 @@ pub struct Member {
     /// When to warn, unless another machine has been heard by then.
     lonely_at: Option<Instant>,
     busy: BusyMeter,
+    ration: Ration,
     revocations: Option<Revocations>,
     chronicle: Chronicle,
     readings: Readings,
@@ -79,7 +81,8 @@ impl Member {
         let cluster = roster.cluster;
         let config = Config { me: id, start, roster, cache_bytes, limits: Default::default() };
         let mut machine = Machine::new(Time::ZERO, config, recovered);
-        machine.handle_cores(std::thread::available_parallelism().map_or(1, usize::from));
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        machine.handle_cores(cores);
         tracing::info!(event = "running", %address, machine = %id, %cluster, "running in a cluster");
         // Only now, so that the time spent on recovery does not count as silence from the peers.
         let epoch = Instant::now();
@@ -97,6 +100,7 @@ impl Member {
             epoch,
             lonely_at,
             busy: BusyMeter::new(epoch),
+            ration: Ration::new(epoch, cores),
             revocations,
             readings,
             effects: Vec::new(),
@@ -169,8 +173,11 @@ impl Member {
     pub fn act(&mut self, now: Instant, clients: &mut Clients) -> Option<Instant> {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         self.machine.handle_time_of_day(TimeOfDay(since_1970.as_micros() as u64));
-        if let Some(share) = self.busy.read(now) {
-            self.machine.handle_busy(share);
+        if let Some(reading) = self.busy.read(now) {
+            self.machine.handle_busy(reading.share);
+            if reading.is_starved {
+                self.ration.handle_starvation(now, self.machine.roster(), self.owner.machine);
+            }
         }
         let due = self.machine.poll(self.time(now), &mut self.effects);
         for effect in self.effects.extract_if(.., |effect| !matches!(effect, Effect::Reply(..))) {
@@ -194,6 +201,10 @@ impl Member {
         self.chronicle.look(now, &self.machine);
         let machine_due = (due != Time::NEVER).then(|| self.epoch + Duration::from_micros(due.as_micros()));
         machine_due.into_iter().chain(peers_due).min()
+    }
+
+    pub fn rest(&mut self) {
+        self.ration.rest(Instant::now());
     }
 
     pub fn retire(&mut self, now: Instant) {

@@ -1,0 +1,67 @@
+//! Fewer turns, for one of hundreds of machines on a box that has run out of cores.
+//!
+//! Each of them has too few requests to batch any, so the box spends its time on waking threads: some 100 µs each
+//! in a virtual machine. Once a machine finds that it waits for a core longer than it runs, it rations its turns.
+//! Requests then wait for a beat instead of in the kernel's queue, and share their messages and syncs.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use rightlink_protocol::MachineId;
+use rightlink_protocol::roster::Roster;
+
+/// A box with no more machines than this for each core is left to the kernel.
+const UNCROWDED: usize = 4;
+/// For each machine to a core beyond those: 9 ms for 1,000 on 32 cores.
+const BEAT_A_MACHINE: Duration = Duration::from_micros(350);
+const LONGEST_BEAT: Duration = Duration::from_millis(20);
+/// Rationing removes its own cause, so it must outlast it.
+const LASTS: Duration = Duration::from_secs(20);
+
+pub struct Ration {
+    cores: usize,
+    beat: Duration,
+    until: Instant,
+    turn_began: Instant,
+    usual_gap: Duration,
+}
+
+impl Ration {
+    pub fn new(now: Instant, cores: usize) -> Ration {
+        Ration { cores, beat: Duration::ZERO, until: now, turn_began: now, usual_gap: LONGEST_BEAT }
+    }
+
+    pub fn handle_starvation(&mut self, now: Instant, roster: &Roster, me: MachineId) {
+        let host = |address| str::rsplit_once(address, ':').map(|(host, _)| host);
+        let mine = roster.address_of(me).and_then(|address| host(address));
+        let housemates = roster.machines.values().filter(|entry| host(&entry.address) == mine).count();
+        (self.beat, self.until) = (beat(housemates, self.cores), now + LASTS);
+    }
+
+    /// Call after each turn. A nap is one more wake-up, so a machine whose turns are far apart takes none.
+    pub fn rest(&mut self, now: Instant) {
+        if now < self.until {
+            let gap = now.saturating_duration_since(self.turn_began).min(2 * self.beat);
+            self.usual_gap = (9 * self.usual_gap + gap) / 10;
+            if 5 * self.usual_gap < 3 * self.beat {
+                thread::sleep(self.beat.saturating_sub(gap));
+            }
+            self.turn_began = Instant::now();
+        }
+    }
+}
+
+fn beat(machines: usize, cores: usize) -> Duration {
+    (BEAT_A_MACHINE * (machines / cores).saturating_sub(UNCROWDED) as u32).min(LONGEST_BEAT)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_crowded_box_has_a_beat() {
+        assert_eq!([beat(1, 1), beat(9, 2), beat(100, 32)], [Duration::ZERO; 3]);
+        assert_eq!([beat(1000, 32), beat(1000, 2)].map(|beat| beat.as_millis()), [9, 20]);
+    }
+}
