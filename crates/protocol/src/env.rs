@@ -51,7 +51,6 @@ pub struct Env {
     pub cache: Cache,
 
     pub answered: Vec<(Query, Answer)>,
-    pub posts_taken: Vec<(Query, Vec<rightlink_tree::Fact>)>,
     pub errands: Vec<Errand>,
     /// Something has changed that this machine's mates should hear before the next tick.
     pub pulse_now: bool,

@@ -55,8 +55,6 @@ pub(crate) enum Message {
     Holdings(GroupId, Holdings),
     Relay(RelayMessage),
     Gossip(Gossip),
-    Update(u64, Vec<Fact>),
-    Updated(u64),
     WantRoster {
         since: u64,
     },

@@ -66,7 +66,6 @@ pub struct Machine {
     searches: Searches,
     copies: Copies,
     relays: Relays,
-    updates: crate::routing::Updates,
     survey: Survey,
     gossiper: Gossiper,
     upkeep: Upkeep,
@@ -106,7 +105,6 @@ impl Machine {
             pages,
             cache: Cache::new(cache_bytes),
             answered: Vec::new(),
-            posts_taken: Vec::new(),
             errands: Vec::new(),
             pulse_now: true,
             wake: now,
@@ -119,7 +117,6 @@ impl Machine {
             searches: Searches::new(&mut env.rng),
             copies: Copies::default(),
             relays: Relays::default(),
-            updates: Default::default(),
             survey: Survey::default(),
             gossiper: Gossiper::default(),
             upkeep: Upkeep::default(),
@@ -245,11 +242,6 @@ impl Machine {
                 }
                 self.gossiper.handle(from, gossip, env);
             }
-            Message::Update(number, facts) => {
-                facts.iter().for_each(|fact| _ = self.copies.merge(fact));
-                env.send(from, Message::Updated(number));
-            }
-            Message::Updated(number) => self.updates.handle_updated(from, number),
             Message::WantRoster { since } => Gossiper::send_roster(from, since, env),
             Message::WhichEdition(start) => Upkeep::name_edition(from, start, &self.replicas, env),
             Message::Edition(start, edition) if start == env.start => env.confirmed_edition = Some(edition),
@@ -388,7 +380,6 @@ impl Machine {
         for errand in std::mem::take(&mut self.env.errands) {
             self.search(Owner::Errand(errand.group, errand.id), errand.ask);
         }
-        self.updates.poll(&self.relays, &self.copies, &mut self.env);
         self.deliver_answers();
         let news = self.env.whereabouts.take_found() | std::mem::take(&mut self.link_closed);
         self.with_searches(|searches, guide| searches.poll(news, guide));

@@ -105,12 +105,6 @@ impl Leader {
         if place.is_some_and(|(level, point)| !core.state.nodes.serves(level, point)) {
             return self.redirect(query, core, env);
         }
-        let leaf = place
-            .filter(|_| query.ask.is_write())
-            .and_then(|(level, at)| core.state.nodes.serving(level, at));
-        if leaf.is_some_and(|leaf| leaf.duties.unposted) {
-            return self.park(query, env);
-        }
         if let Some(refusal) = self.refusal(&query.ask, core, env) {
             env.counters.refusals += 1;
             return env.answer(query, refusal);
@@ -241,7 +235,7 @@ impl Leader {
                 env.counters.writes += 1;
                 serve::finish(query, outcome, &core.state, env);
             }
-            (Some(query), Applied::Rest(facts)) => env.posts_taken.push((query, facts)),
+            (Some(query), Applied::Rest(facts)) => env.answer(query, Answer::Rest(facts)),
             (Some(query), _) => self.redirect(query, core, env),
             (None, Applied::Reshaped(counter)) => *counter(&mut env.counters) += 1,
             (None, _) => {}
@@ -301,8 +295,6 @@ impl Leader {
         if core.is_current() {
             if std::mem::replace(&mut self.parked_at, core.consensus.applied().index) != self.parked_at {
                 self.unpark(core, env);
-                // Writes wait for the post, so it must not wait for a tick.
-                self.poster.tick(&core.state.nodes, env);
             }
             self.serve_reads(core, env);
             self.splitter.poll(&mut core.state.nodes, &mut self.proposals, env);

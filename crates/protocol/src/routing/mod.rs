@@ -2,7 +2,6 @@
 //! (Rule 1): wrong or missing, it costs hops and never an answer.
 
 mod copies;
-mod eager;
 mod relay;
 mod search;
 mod searches;
@@ -11,7 +10,6 @@ mod trail;
 mod whereabouts;
 
 pub use copies::Copies;
-pub use eager::Updates;
 pub use relay::{RelayMessage, Relays};
 pub use search::Guide;
 pub use searches::{Finished, Owner, Searches};

@@ -79,15 +79,13 @@ impl Relays {
     /// Takes a fact from the log of one of this machine's groups. A group announces its own interior nodes
     /// this way, so they become known even while the home of their parent is down (Rule 5).
     pub fn announce(&mut self, fact: Fact, copies: &mut Copies) {
-        if copies.is_wide(fact.level) && fact.level > Level::LEAF {
+        if copies.is_wide(fact.level) {
             self.learn(&fact, copies);
+        } else if let Some(audience) = self.audiences.floor_mut(Point::At(&fact.fences.low))
+            && audience.high.is_above(&fact.fences.low)
+        {
+            audience.news.push(fact);
         }
-    }
-
-    pub fn subscribers(&self, fact: &Fact) -> Vec<MachineId> {
-        let audience = self.audiences.floor(Point::At(&fact.fences.low)).map(|(_, audience)| audience);
-        let covering = audience.filter(|audience| audience.high.is_above(&fact.fences.low));
-        covering.into_iter().flat_map(|audience| audience.leases.keys().copied()).collect()
     }
 
     pub fn handle_facts(
