@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
+use rightlink_wire::{Outcome, Response};
 
 use crate::admin::{Chore, Counters};
 use crate::clock::Clock;
@@ -14,11 +15,11 @@ use crate::load::{Gauge, Loads};
 use crate::message::Message;
 use crate::peers::Peers;
 use crate::persist::{Cache, Log, Pages};
-use crate::query::{Answer, Ask, Errand, ErrandId, Query};
+use crate::query::{Answer, Ask, Asker, Errand, ErrandId, Query};
 use crate::roster::{Change, ROSTER_GROUP, Roster};
 use crate::routing::{Target, Whereabouts};
 use crate::throttle::Throttle;
-use crate::{Limits, MachineId, Moments, Start, Time};
+use crate::{ClientId, Limits, MachineId, Moments, Start, Time};
 
 /// The services that replicas and searches draw on. They never call each other: what one has for another
 /// it leaves here, and [`crate::Machine`] delivers it.
@@ -51,6 +52,7 @@ pub struct Env {
     pub cache: Cache,
 
     pub answered: Vec<(Query, Answer)>,
+    pub replies: Vec<(ClientId, Response)>,
     pub errands: Vec<Errand>,
     /// Something has changed that this machine's mates should hear before the next tick.
     pub pulse_now: bool,
@@ -105,8 +107,21 @@ impl Env {
         self.errands.push(Errand { group: ROSTER_GROUP, id, ask: Ask::Roster(change) });
     }
 
+    #[inline]
     pub fn answer(&mut self, query: Query, answer: Answer) {
-        self.answered.push((query, answer));
+        match (&query.asker, answer) {
+            (&Asker::Client { client, id, .. }, Answer::Done { outcome, found: None }) => {
+                self.replies.push((client, self.response(id, outcome)));
+            }
+            (_, answer) => self.answered.push((query, answer)),
+        }
+    }
+
+    #[inline]
+    pub fn response(&self, id: u64, outcome: Outcome) -> Response {
+        // A machine that fails may be cut off, with a clock that has fallen behind what the groups remember.
+        let stamp = self.clock.issue(self.now).filter(|_| !matches!(outcome, Outcome::Failed(_)));
+        Response { id, stamp, forwards: 0, root_restarts: 0, route: None, outcome }
     }
 
     pub fn is_held(&self, chore: Chore) -> bool {

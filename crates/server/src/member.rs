@@ -1,5 +1,6 @@
 //! A machine that is in a cluster: the protocol's state machine, joined up with its disk and its peers.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -14,6 +15,7 @@ use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{
     ClientId, Config, Effect, Envelope, Machine, MachineId, Start, Time, TimeOfDay, codec,
 };
+use rightlink_tree::{Point, prefetch_bytes};
 use rightlink_wire::{Op, Request};
 
 use crate::ServerError;
@@ -31,6 +33,7 @@ use crate::stream::Stream;
 
 /// Longer than the cluster takes to call a machine that it has removed.
 const LONELY_AFTER: Duration = Duration::from_secs(30);
+const LOOK_AHEAD: usize = 8;
 
 /// What a member needs besides its identity.
 pub struct Equipment {
@@ -132,9 +135,20 @@ impl Member {
         self.machine.note_free_bytes(self.disk.free_bytes());
     }
 
-    pub fn handle_requests(&mut self, now: Instant, requests: impl Iterator<Item = (ClientId, Request)>) {
+    /// Takes the first `count`. Their keys were written on another core, so each is fetched a little ahead.
+    pub fn handle_requests(
+        &mut self,
+        now: Instant,
+        requests: &mut VecDeque<(ClientId, Request)>,
+        count: usize,
+    ) {
         let time = self.time(now);
-        for (client, request) in requests {
+        for _ in 0..count {
+            let Some((client, request)) = requests.pop_front() else { break };
+            if let Some(Point::At(key)) = requests.get(LOOK_AHEAD).and_then(|(_, request)| request.op.point())
+            {
+                prefetch_bytes(key);
+            }
             if matches!(request.op, Op::Admin(_)) {
                 self.machine.note_traffic(self.readings.traffic(now));
             }
@@ -180,23 +194,25 @@ impl Member {
             }
         }
         let due = self.machine.poll(self.time(now), &mut self.effects);
-        for effect in self.effects.extract_if(.., |effect| !matches!(effect, Effect::Reply(..))) {
+        let mut effects = self.effects.drain(..);
+        while !matches!(effects.as_slice(), [Effect::Reply(..), ..])
+            && let Some(effect) = effects.next()
+        {
             match effect {
                 Effect::Disk(request) => self.disk.submit(request),
                 Effect::Send { to, address, envelope } => {
                     self.peers.send(now, to, address, |out| codec::encode_into(&envelope, out));
                 }
-                Effect::Reply(..) => unreachable!("replies were left in place"),
+                Effect::Reply(..) => unreachable!("it was just looked at"),
             }
         }
         let peers_due = self.peers.flush(now);
         if let Some(revocations) = &mut self.revocations {
             revocations.follow(now, &self.machine);
         }
-        for effect in self.effects.drain(..) {
-            if let Effect::Reply(client, response) = effect {
-                clients.reply(client, response);
-            }
+        for effect in effects {
+            let Effect::Reply(client, response) = effect else { unreachable!("replies come last") };
+            clients.reply(client, response);
         }
         self.chronicle.look(now, &self.machine);
         let machine_due = (due != Time::NEVER).then(|| self.epoch + Duration::from_micros(due.as_micros()));

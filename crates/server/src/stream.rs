@@ -16,7 +16,7 @@ use rightlink_wire::{WireError, frame};
 
 use crate::door::Share;
 
-const MIN_OUTPUT_BYTES: usize = 4 * 1024;
+const MIN_OUTPUT_BYTES: usize = 256;
 const MAX_OUTPUT_GUESS_BYTES: usize = 256 * 1024;
 
 /// While idle it holds no buffers, so that thousands of connections share the few that are in the cache.

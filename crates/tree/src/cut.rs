@@ -12,6 +12,8 @@ const FILL_BEHIND_EDGE: f64 = 0.9;
 const FILL_EVEN: f64 = 0.75;
 /// What lies beyond an edge is cut off if it takes this much of a node, so that the edge moves light.
 const COLD_TAIL: f64 = 0.125;
+/// It is cut off too, however small, if it shares this many fewer bytes with the edge than the edge's own keys do.
+const GAP_BYTES: usize = 3;
 
 /// What one leaf may hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,7 +36,11 @@ impl LeafLimits {
 /// The keys at which to cut a leaf of two records or more.
 pub fn leaf_cuts(records: &Records, limits: LeafLimits) -> Vec<Key> {
     let shares: Vec<f64> = records.iter().map(|record| limits.share_of(&record)).collect();
-    let positions = cut_positions(&shares, leaf_edge(records));
+    let edge = leaf_edge(records);
+    let mut positions = cut_positions(&shares, edge);
+    if let Some(edge) = edge.filter(|&edge| is_gap(records, edge) && positions.last() < Some(&edge)) {
+        positions.push(edge);
+    }
     positions.into_iter().map(|at| Key::between(records.at(at - 1).key, records.at(at).key)).collect()
 }
 
@@ -55,6 +61,15 @@ fn leaf_edge(records: &Records) -> Option<usize> {
     // A few of them may be late uploads.
     let (first, last) = (latest[latest.len() / 4], *latest.last()?);
     (last - first <= records.len() / 3 && last >= records.len() / 2).then_some(last + 1)
+}
+
+/// Whether the keys from `edge` on are strangers to those before. An edge that dragged them along would never have
+/// a long prefix, and its hints would tell nothing apart.
+fn is_gap(records: &Records, edge: usize) -> bool {
+    let shared = |a: usize, b: usize| {
+        records.at(a).key.iter().zip(records.at(b).key).take_while(|(a, b)| a == b).count()
+    };
+    edge < records.len() && shared(edge - 1, edge) + GAP_BYTES <= shared(edge / 2, edge - 1)
 }
 
 /// Where to cut entries that take these shares of a full node. There is always at least one cut.
@@ -119,6 +134,11 @@ mod tests {
     #[test]
     fn the_next_depot_is_cut_off_from_the_edge() {
         assert_eq!(parts((5000..5030).chain(0..71)), [71, 30]);
+    }
+
+    #[test]
+    fn even_one_stranger_is_cut_off() {
+        assert!(matches!(parts([1 << 30].into_iter().chain(0..100))[..], [89..=90, _, 1]));
     }
 
     #[test]

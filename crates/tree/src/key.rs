@@ -5,6 +5,7 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::ops::Deref;
 
+use bytes::Bytes;
 use ref_cast::RefCast;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
@@ -38,6 +39,12 @@ impl Key {
 impl From<&[u8]> for Key {
     fn from(bytes: &[u8]) -> Key {
         Key(SmallVec::from_slice(bytes))
+    }
+}
+
+impl From<Key> for Bytes {
+    fn from(key: Key) -> Bytes {
+        key.0.into_vec().into()
     }
 }
 

@@ -29,6 +29,10 @@ struct Chunk<V> {
 /// A chunk, and a position in it.
 type Place = (usize, usize);
 
+/// Where an entry was. After a change to the map, another may be there, or none.
+#[derive(Clone, Copy, Debug)]
+pub struct Finger(Place);
+
 impl<V> KeyMap<V> {
     pub fn len(&self) -> usize {
         self.len
@@ -55,6 +59,21 @@ impl<V> KeyMap<V> {
     #[inline]
     pub fn floor_mut(&mut self, point: Point<'_>) -> Option<&mut V> {
         self.place_of_floor(point).map(|(chunk, at)| &mut self.chunks[chunk].entries[at].1)
+    }
+
+    #[inline]
+    pub fn finger_on_floor(&self, point: Point<'_>) -> Option<Finger> {
+        self.place_of_floor(point).map(Finger)
+    }
+
+    #[inline]
+    pub fn at(&self, Finger((chunk, at)): Finger) -> Option<&V> {
+        Some(&self.chunks.get(chunk)?.entries.get(at)?.1)
+    }
+
+    #[inline]
+    pub fn at_mut(&mut self, Finger((chunk, at)): Finger) -> Option<&mut V> {
+        Some(&mut self.chunks.get_mut(chunk)?.entries.get_mut(at)?.1)
     }
 
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = (&Key, &V)> {

@@ -42,6 +42,12 @@ pub fn prefetch<T>(value: &T) {
     prefetch_index(std::slice::from_ref(value), 1);
 }
 
+/// Asks for the start of `bytes`. The processor sees for itself if more is read.
+#[inline]
+pub fn prefetch_bytes(bytes: &[u8]) {
+    [0, 64].into_iter().for_each(|line| prefetch_index(bytes, line));
+}
+
 /// Asks for what these visits will touch, each at its key.
 pub fn prefetch_visits(visits: &[(&Records, &[u8], Visit)]) {
     let mut searches: SmallVec<[_; VISITS]> = visits

@@ -10,6 +10,9 @@ use crate::hints::{Hint, Prefix};
 use crate::key::Bytewise;
 use crate::{Fences, Record};
 
+/// A copy has room for one more record in so many, or the first late upload would have it moved.
+const LATECOMERS: usize = 32;
+
 /// Records in key order, at most one for each key.
 ///
 /// They are packed into one buffer in the order of their arrival, and an index of offsets keeps them
@@ -83,6 +86,11 @@ impl Records {
         size_of::<Records>() + self.packed.capacity() + self.sorted.capacity() * size_of::<Slot>()
     }
 
+    /// Whether a copy would take much less memory.
+    pub fn is_loose(&self) -> bool {
+        self.packed.capacity() > self.bytes() + self.bytes() / 4 + 1024
+    }
+
     /// The record at `position` in key order.
     #[inline]
     pub fn at(&self, position: usize) -> Record<'_> {
@@ -134,7 +142,7 @@ impl Records {
         if self.packed.capacity() - self.packed.len() < record.packed_len() {
             // Doubling would leave most leaves half empty for the sake of one late record.
             self.packed.reserve_exact(
-                4 * record.packed_len().min(1024) + record.packed_len() + self.packed.len() / 4,
+                4 * record.packed_len().min(1024) + record.packed_len() + self.packed.len() / 8,
             );
         }
         record.pack_into(&mut self.packed);
@@ -177,7 +185,7 @@ impl Records {
         ascending
     }
 
-    /// A tightly packed copy of the records inside `fences`.
+    /// A packed copy of the records inside `fences`.
     pub fn clip(&self, fences: &Fences) -> Records {
         self.clip_with_room(fences, 0)
     }
@@ -187,7 +195,7 @@ impl Records {
         let inside = self.positions(&fences.low, fences.high.key().map(|high| &high[..]));
         self.warm(inside.clone());
         let typical = self.bytes().div_ceil(self.len().max(1)).max(1);
-        let bytes = bytes.max(inside.len() * typical);
+        let bytes = bytes.max((inside.len() + inside.len() / LATECOMERS) * typical);
         let mut clipped = Records::with_capacity(bytes / typical, bytes);
         for slot in &self.sorted[inside] {
             clipped.sorted.push(Slot { hint: 0, offset: clipped.packed.len() as u32 });
@@ -252,6 +260,9 @@ impl Records {
     }
 
     fn index(&mut self, position: usize, offset: u32, key: &[u8]) {
+        if self.sorted.len() == self.sorted.capacity() {
+            self.sorted.reserve_exact(4 + self.len() / 4);
+        }
         self.sorted.insert(position, Slot { hint: self.hint(key), offset });
         // What the keys have in common changes as they come. Looking again at 4, 16, 64… costs little in all.
         if self.len().is_power_of_two() && self.len().ilog2().is_multiple_of(2) {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Records;
+use crate::{Records, prefetch, prefetch_bytes};
 
 const HEADER_BYTES: usize = 6;
 const DELETED: u32 = u32::MAX;
@@ -94,6 +94,14 @@ impl Rows {
         }
     }
 
+    /// Begins to fetch what [`Rows::packed`] will read first.
+    pub fn prefetch(&self) {
+        match &self.source {
+            Source::Packed(packed) => prefetch_bytes(packed),
+            Source::Lent(leaf, _) => prefetch(&**leaf),
+        }
+    }
+
     pub fn packed(&self) -> Bytes {
         match &self.source {
             Source::Packed(packed) => packed.clone(),
@@ -137,7 +145,7 @@ impl TryFrom<Bytes> for Rows {
 
 impl From<Rows> for Bytes {
     fn from(rows: Rows) -> Bytes {
-        rows.packed()
+        if let Source::Packed(packed) = rows.source { packed } else { rows.packed() }
     }
 }
 

@@ -38,7 +38,8 @@ pub fn write(out: &mut Vec<u8>, payload: impl FnOnce(&mut Vec<u8>)) {
 }
 
 pub(crate) fn write_message(out: &mut Vec<u8>, message: &impl prost::Message) {
-    write(out, |out| message.encode(out).expect("a Vec grows as needed"));
+    out.reserve(HEADER_BYTES + message.encoded_len());
+    write(out, |out| message.encode_raw(out));
 }
 
 pub(crate) fn read_message<M: prost::Message + Default>(payload: Bytes) -> Result<M, WireError> {

@@ -133,7 +133,7 @@ proptest! {
 
     #[test]
     fn responses_survive(response in response()) {
-        prop_assert_eq!(Response::decode(payload(|out| response.encode_frame(out)))?, response);
+        prop_assert_eq!(Response::decode(payload(|out| response.clone().encode_frame(out)))?, response);
     }
 
     #[test]
@@ -148,7 +148,7 @@ proptest! {
     // Damaged messages reach much deeper into a decoder than noise does.
     #[test]
     fn damage_causes_no_panic(request in request(), response in response(), damage: Vec<(prop::sample::Index, u8)>) {
-        for intact in [payload(|out| request.encode_frame(out)), payload(|out| response.encode_frame(out))] {
+        for intact in [payload(|out| request.encode_frame(out)), payload(|out| response.clone().encode_frame(out))] {
             let mut bytes = intact.to_vec();
             for (place, byte) in &damage {
                 *place.get_mut(&mut bytes) = *byte;

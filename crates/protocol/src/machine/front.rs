@@ -23,7 +23,7 @@ pub fn answer_if_empty(op: &Op) -> Option<Outcome> {
 
 impl Machine {
     pub(super) fn reply(&mut self, client: ClientId, id: u64, outcome: Outcome) {
-        self.replies.push((client, response(id, outcome, None, &self.env)));
+        self.env.replies.push((client, self.env.response(id, outcome)));
     }
 
     /// Passes on what this machine's replicas have answered.
@@ -36,7 +36,7 @@ impl Machine {
                 }
                 (Asker::Client { client, id, .. }, Answer::Done { outcome, found }) => {
                     let found = found.map(|found| (found, self.env.me));
-                    self.replies.push((client, response(id, outcome, found, &self.env)));
+                    self.env.replies.push((client, response(id, outcome, found, &self.env)));
                 }
                 // The client's route was stale, so the machine finds the way for it.
                 (Asker::Client { client, id, .. }, _) => self.search(Owner::Client(client, id), ask),
@@ -75,16 +75,14 @@ impl Machine {
             if let (Outcome::Failed(_), Some(group)) = (&response.outcome, last_group) {
                 response.route = introduction(group, &self.env).map(Box::new);
             }
-            self.replies.push((client, response));
+            self.env.replies.push((client, response));
         }
     }
 }
 
 fn response(id: u64, outcome: Outcome, found: Option<(Box<Found>, MachineId)>, env: &Env) -> Response {
     let route = found.and_then(|(found, leader)| route(*found, leader, env)).map(Box::new);
-    // A machine that fails may be cut off, with a clock that has fallen behind what the groups remember.
-    let stamp = env.clock.issue(env.now).filter(|_| !matches!(outcome, Outcome::Failed(_)));
-    Response { stamp, route, ..Response::plain(id, outcome) }
+    Response { route, ..env.response(id, outcome) }
 }
 
 /// A route for no keys. This machine may be the one that is cut off, and the only one that its client knows.

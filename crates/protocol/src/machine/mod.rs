@@ -72,7 +72,6 @@ pub struct Machine {
     neighbours: Vec<MachineId>,
     inspections: Inspections,
     traffic: Traffic,
-    replies: Vec<(ClientId, Response)>,
     link_closed: bool,
     beat: Beat,
 }
@@ -105,6 +104,7 @@ impl Machine {
             pages,
             cache: Cache::new(cache_bytes),
             answered: Vec::new(),
+            replies: Vec::new(),
             errands: Vec::new(),
             pulse_now: true,
             wake: now,
@@ -123,7 +123,6 @@ impl Machine {
             neighbours: gossip::neighbours(&env.roster, me),
             inspections: Inspections::default(),
             traffic: Traffic::default(),
-            replies: Vec::new(),
             link_closed: false,
             beat: Beat::new(now),
             env,
@@ -327,7 +326,7 @@ impl Machine {
         self.traffic = traffic;
     }
 
-    /// Does the work that is due, appends the effects, and returns when it next wants to be polled.
+    /// Does the work that is due, appends the effects with the replies last, and returns when it next wants to be polled.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.env.now = now;
         if let Some(lateness) = self.beat.take_tick(now) {
@@ -349,7 +348,7 @@ impl Machine {
         }
         self.replicas.persist(&mut self.env, |request| effects.push(Effect::Disk(request)));
         self.post_envelopes(effects);
-        effects.extend(self.replies.drain(..).map(|(client, response)| Effect::Reply(client, response)));
+        effects.extend(self.env.replies.drain(..).map(|(client, response)| Effect::Reply(client, response)));
         self.env.wake
     }
 

@@ -65,10 +65,14 @@ pub enum Command<'a> {
     },
 }
 
-impl<'a> Command<'a> {
-    pub fn visit(&self) -> Option<(&'a [u8], Visit)> {
-        if let Command::Write { key, .. } = self { Some((key, Visit::Write)) } else { None }
-    }
+/// Readies the processor's cache for a few dozen commands.
+pub fn prefetch(commands: &[Command<'_>], state: &mut GroupState) {
+    let writes = commands.iter().filter_map(|command| match command {
+        Command::Write { id, key, .. } => Some((id.session, *key)),
+        _ => None,
+    });
+    state.ledger.sessions.warm(writes.clone().map(|(session, _)| session));
+    state.nodes.prefetch(writes.map(|(_, key)| (key, Visit::Write)));
 }
 
 /// What applying a command came to.

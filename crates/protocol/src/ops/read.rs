@@ -96,7 +96,7 @@ fn cursor_after(last: &[u8]) -> Key {
 
 fn page_of(rows: Rows, cursor: Option<Key>, scan: &Scan) -> Outcome {
     let cursor = cursor.filter(|cursor| has_keys_beyond(scan, cursor));
-    Outcome::Page(Page { rows, cursor: cursor.map(|cursor| Bytes::copy_from_slice(&cursor)) })
+    Outcome::Page(Page { rows, cursor: cursor.map(Bytes::from) })
 }
 
 fn has_keys_beyond(scan: &Scan, cursor: &[u8]) -> bool {

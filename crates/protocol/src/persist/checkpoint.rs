@@ -160,6 +160,9 @@ impl Checkpoints {
         let is_wanted = |node: &Node| node.leaf().is_some() || progress >= NEARLY_DUE;
         nodes.take_quiet(entries as u64, QUIET_NODES_A_POLL, is_wanted, |key, node| {
             env.moments |= Moment::SavedEarly;
+            if let Some(Node { body: Body::Leaf(leaf), .. }) = node {
+                leaf.tighten();
+            }
             self.pending.put_node(group, key, node, &mut untidy, env);
         });
         untidy

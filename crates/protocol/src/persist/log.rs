@@ -12,6 +12,9 @@ use crate::roster::Roster;
 use crate::storage::{LogBatch, LogSeq, Mark};
 use crate::{Index, Start, Time, codec};
 
+/// Each batch is given room by the size of the last, so that it is seldom moved as it grows.
+const LARGEST_GUESS_BYTES: usize = 256 << 10;
+
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LogRecord<'a> {
     /// The first record of each start. It ties the disk to the mark.
@@ -105,7 +108,8 @@ impl Log {
         self.unsynced_bytes += self.open.len();
         self.bytes_since_checkpoint += self.open.len();
         let mark = Mark { start, synced: self.sealed, proven: proven() };
-        Some(LogBatch { seq: self.sealed, bytes: std::mem::take(&mut self.open).into(), mark })
+        let room = Vec::with_capacity((2 * self.open.len()).min(LARGEST_GUESS_BYTES));
+        Some(LogBatch { seq: self.sealed, bytes: std::mem::replace(&mut self.open, room).into(), mark })
     }
 
     pub fn handle_logged(&mut self, seq: LogSeq, now: Time) {

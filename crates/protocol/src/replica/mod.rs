@@ -38,7 +38,6 @@ use crate::consensus::{Ballot, Consensus, Kind, Payload, Position, RaftMessage};
 use crate::env::Env;
 use crate::load::Burden;
 use crate::message::Message;
-use crate::ops::Command;
 use crate::ops::handoff::HandoffMessage;
 use crate::persist::checkpoint::{Checkpoint, Checkpoints, Row};
 use crate::persist::recovery::RecoveredReplica;
@@ -399,7 +398,7 @@ impl Replica {
                 while !encoded.is_empty() && commands.len() < VISITS {
                     commands.push(codec::decode_next(&mut encoded).expect("a leader encoded it"));
                 }
-                self.core.state.nodes.prefetch(commands.iter().filter_map(Command::visit));
+                ops::prefetch(&commands, &mut self.core.state);
                 for command in commands.drain(..) {
                     let applied = ops::apply(command, index, &mut self.core.state, &env.limits);
                     if let (Some(leader), Some(waiter)) = (&mut self.leader, waiters.next()) {

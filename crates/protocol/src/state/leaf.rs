@@ -138,7 +138,7 @@ impl Leaf {
         if let Some(image) = &self.image {
             // The last part is usually an edge, and will be as large as the whole within moments.
             let room = if image.iter().next_back().is_some_and(|last| fences.contains(last.key)) {
-                self.size.bytes.min(EDGE_ROOM)
+                (self.size.bytes + self.size.bytes / 8).min(EDGE_ROOM)
             } else {
                 0
             };
@@ -231,6 +231,13 @@ impl Leaf {
         if self.image.is_some() {
             self.layers.clear();
             (self.patch, self.upper) = (None, None);
+        }
+    }
+
+    /// Gives back the room that was kept for an edge, once the edge has passed.
+    pub fn tighten(&mut self) {
+        if let Some(image) = self.image.as_mut().filter(|image| image.is_loose()) {
+            *image = Arc::new(image.clip(&Fences::all()));
         }
     }
 

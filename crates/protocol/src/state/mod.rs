@@ -9,6 +9,7 @@ mod leaf;
 mod node;
 mod nodes;
 mod sessions;
+mod shelf;
 
 use rightlink_tree::{GroupId, Header, Level};
 use serde::{Deserialize, Serialize};

@@ -3,12 +3,9 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use rightlink_tree::{
-    Fact, Fences, GroupId, Key, KeyMap, LeafLimits, Level, Point, RangeSet, Records, VISITS, Visit, prefetch,
-    prefetch_visits,
-};
-use smallvec::SmallVec;
+use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, RangeSet, Records, Visit};
 
+use super::shelf::{Shelf, Slot};
 use super::{Body, Leaf, Node, Size};
 use crate::persist::{Cache, Pages, Unread};
 use crate::roster::Settings;
@@ -22,19 +19,13 @@ pub type NodeKey = (Level, Key);
 
 pub struct Nodes {
     group: GroupId,
-    levels: Vec<KeyMap<Box<Slot>>>,
+    levels: Vec<Shelf>,
     /// For each level, the keys that this group serves: maximal runs of nodes that are not leaving.
     extents: Vec<RangeSet>,
     index: Indexes,
     /// Facts that copies should hear of: about interior nodes, and posted to them.
     news: Vec<Fact>,
     moments: Moments,
-}
-
-struct Slot {
-    node: Node,
-    /// Whether it has changed since it was last saved. If so, it is in `Indexes::unsaved`.
-    unsaved: bool,
 }
 
 struct Indexes {
@@ -101,11 +92,11 @@ impl Nodes {
 
     /// The last node that begins at or before `point`.
     pub fn nearest_left(&self, level: Level, point: Point<'_>) -> Option<&Node> {
-        self.levels.get(level.index())?.floor(point).map(|(_, slot)| &slot.node)
+        self.levels.get(level.index())?.slots.floor(point).map(|(_, slot)| &slot.node)
     }
 
     pub fn get(&self, (level, low): &NodeKey) -> Option<&Node> {
-        self.levels.get(level.index())?.get(low).map(|slot| &slot.node)
+        self.levels.get(level.index())?.slots.get(low).map(|slot| &slot.node)
     }
 
     pub fn overlapping<'a>(
@@ -113,13 +104,15 @@ impl Nodes {
         level: Level,
         fences: &Fences,
     ) -> impl DoubleEndedIterator<Item = &'a Node> + use<'a> {
-        let slots =
-            self.levels.get(level.index()).map(|nodes| nodes.overlapping(fences, |s| &s.node.fences().high));
+        let slots = self
+            .levels
+            .get(level.index())
+            .map(|shelf| shelf.slots.overlapping(fences, |s| &s.node.fences().high));
         slots.into_iter().flatten().map(|(_, slot)| &slot.node)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Node> {
-        self.levels.iter().flat_map(KeyMap::values).map(|slot| &slot.node)
+        self.levels.iter().flat_map(|shelf| shelf.slots.values()).map(|slot| &slot.node)
     }
 
     /// The run of neighbouring nodes around `point` that this group serves.
@@ -136,7 +129,7 @@ impl Nodes {
     }
 
     pub fn count_by_level(&self) -> Vec<u64> {
-        self.levels.iter().map(|nodes| nodes.len() as u64).collect()
+        self.levels.iter().map(|shelf| shelf.slots.len() as u64).collect()
     }
 
     /// The size of all the leaves that are not leaving.
@@ -160,7 +153,7 @@ impl Nodes {
     pub fn insert(&mut self, node: Node) {
         let (level, low) = node.key();
         while self.levels.len() <= level.index() {
-            self.levels.push(KeyMap::default());
+            self.levels.push(Shelf::default());
             self.extents.push(RangeSet::default());
         }
         assert!(
@@ -178,11 +171,11 @@ impl Nodes {
         self.index.update(&node, Entry::default(), self.index.entry(&node));
         self.index.edited_at = self.index.edited_at.max(node.changed_at);
         self.index.note_unsaved(node.key());
-        self.levels[level.index()].insert(low, Box::new(Slot { node, unsaved: true }));
+        self.levels[level.index()].slots.insert(low, Box::new(Slot { node, unsaved: true }));
     }
 
     pub fn remove(&mut self, key: &NodeKey) -> Node {
-        let Slot { node, .. } = *self.levels[key.0.index()].remove(&key.1).expect("the node is here");
+        let Slot { node, .. } = *self.levels[key.0.index()].slots.remove(&key.1).expect("the node is here");
         self.extents[key.0.index()].remove(node.fences());
         self.index.update(&node, self.index.entry(&node), Entry::default());
         self.index.note_unsaved(key.clone());
@@ -242,22 +235,11 @@ impl Nodes {
         Some((node, fetched.map(|()| image.expect("just fetched"))))
     }
 
-    /// Readies the processor's cache for up to [`VISITS`] visits. Each loop only begins fetches for the next.
-    pub fn prefetch<'a>(&self, visits: impl Iterator<Item = (&'a [u8], Visit)>) {
-        let Some(leaves) = self.levels.first() else { return };
-        let found =
-            visits.filter_map(|(key, visit)| Some((&leaves.floor(Point::At(key))?.1.node, key, visit)));
-        let nodes: SmallVec<[_; VISITS]> = found
-            .inspect(|(node, ..)| {
-                prefetch(&node.header);
-                prefetch(&node.body);
-                prefetch(&node.leaving);
-            })
-            .collect();
-        let images =
-            nodes.iter().filter_map(|&(node, key, visit)| Some((&**node.leaf()?.image()?, key, visit)));
-        let images: SmallVec<[_; VISITS]> = images.inspect(|(image, ..)| prefetch(*image)).collect();
-        prefetch_visits(&images);
+    /// See [`Shelf::expect`].
+    pub fn prefetch<'a>(&mut self, visits: impl Iterator<Item = (&'a [u8], Visit)>) {
+        if let Some(leaves) = self.levels.first_mut() {
+            leaves.expect(visits);
+        }
     }
 
     /// The latest log entry that changed a node.
@@ -267,7 +249,7 @@ impl Nodes {
 
     /// See [`Leaf::evict`].
     pub fn evict(&mut self, low: &Key) -> Option<usize> {
-        leaf_of(&mut self.levels.first_mut()?.get_mut(low)?.node).evict()
+        leaf_of(&mut self.levels.first_mut()?.slots.get_mut(low)?.node).evict()
     }
 
     /// Visits each node that changed since it was last visited, with `None` for one that was removed.
@@ -301,7 +283,7 @@ impl Nodes {
 
     /// A node that was replaced is in the queue twice.
     fn visit_if_unsaved(&mut self, key: &NodeKey, visit: impl FnOnce(&NodeKey, Option<&mut Node>)) {
-        match self.levels[key.0.index()].get_mut(&key.1) {
+        match self.levels[key.0.index()].slots.get_mut(&key.1) {
             Some(slot) if !slot.unsaved => {}
             Some(slot) => {
                 slot.unsaved = false;
@@ -332,13 +314,9 @@ impl Nodes {
     }
 }
 
-fn covering_slot<'a>(
-    levels: &'a mut [KeyMap<Box<Slot>>],
-    level: Level,
-    point: Point<'_>,
-) -> Option<&'a mut Slot> {
-    let slot = levels.get_mut(level.index())?.floor_mut(point)?;
-    Some(&mut **slot).filter(|slot| !slot.node.fences().is_beyond(point))
+#[inline]
+fn covering_slot<'a>(levels: &'a mut [Shelf], level: Level, point: Point<'_>) -> Option<&'a mut Slot> {
+    levels.get_mut(level.index())?.covering(point)
 }
 
 fn leaf_of(node: &mut Node) -> &mut Leaf {

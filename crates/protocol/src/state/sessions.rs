@@ -3,7 +3,7 @@
 //! They are kept for each client rather than for each write. A client says with every write which of its
 //! earlier ones it has finished with, so a group remembers only those that are still in flight.
 
-use rightlink_tree::Fences;
+use rightlink_tree::{Fences, prefetch};
 use rightlink_wire::{SessionId, Stamp, WriteId};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -68,6 +68,11 @@ impl Sessions {
         session.reach.widen(Reach { first: prefix(key), last: prefix(key) });
         session.settle_below(id.settled_below);
         session.record(id.number)
+    }
+
+    /// Looks at these sessions side by side, so that [`Sessions::admit`] finds them in the processor's cache.
+    pub fn warm(&self, sessions: impl Iterator<Item = SessionId>) {
+        sessions.filter_map(|session| self.by_id.get(&session)).for_each(prefetch);
     }
 
     /// All that is needed to judge a retry of any write to the keys in `fences`.

@@ -135,7 +135,7 @@ impl IoThread {
             let read = requests.len();
             to_driver.post_all(&mut requests);
             from_driver.take_all(&mut responses);
-            responses.drain(..).for_each(|(client, response)| room.reply(client, response));
+            room.reply_to_all(&mut responses);
             room.flush();
             let change = room.connections().wrapping_sub(std::mem::replace(&mut counted, room.connections()));
             pacer.rest(read, crowd.connections.fetch_add(change, Relaxed).wrapping_add(change));

@@ -7,6 +7,7 @@ use std::{io, mem};
 use mio::event::Event;
 use mio::{Registry, Token};
 use rightlink_protocol::ClientId;
+use rightlink_tree::{prefetch, prefetch_bytes};
 use rightlink_wire::{FailureKind, Outcome, Request, Response};
 use slab::Slab;
 
@@ -17,6 +18,7 @@ use crate::meter::{Meter, Readings};
 use crate::stream::Stream;
 
 const READ_BYTES: usize = 64 * 1024;
+const LOOK_AHEAD: usize = 4;
 
 // From its high bits down, a `ClientId` holds a serial number, a slot and a room. The last two find the
 // connection without a search, and the first keeps a late reply from the slot's next tenant.
@@ -126,6 +128,21 @@ impl Room {
         if let Some(seat) = self.seats.get_mut(slot).filter(|seat| seat.client == client) {
             seat.connection.reply(response);
             self.list(slot);
+        }
+    }
+
+    /// The answers were made on another core, so each is fetched a few replies before it is needed.
+    pub fn reply_to_all(&mut self, responses: &mut VecDeque<(ClientId, Response)>) {
+        while let Some((client, response)) = responses.pop_front() {
+            if let Some((client, response)) = responses.get(LOOK_AHEAD) {
+                self.seats.get(slot_of(*client)).inspect(|seat| prefetch(*seat));
+                match &response.outcome {
+                    Outcome::Value(Some(value)) => prefetch_bytes(value),
+                    Outcome::Page(page) => page.rows.prefetch(),
+                    _ => {}
+                }
+            }
+            self.reply(client, response);
         }
     }
 

@@ -233,7 +233,7 @@ pub fn stand_in_member(roster: Box<Roster>) -> String {
                 wire.send(|out| hello.encode_frame(out));
             }
             while wire.frame().is_some() {
-                wire.send(|out| answer.encode_frame(out));
+                wire.send(|out| answer.clone().encode_frame(out));
             }
         }
     });

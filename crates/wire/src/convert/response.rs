@@ -8,14 +8,15 @@ use crate::proto::response::Outcome as ProtoOutcome;
 use crate::{Failure, FailureKind, Outcome, Page, Response, Route, Stamp, WireError, frame, proto};
 
 impl Response {
-    pub fn encode_frame(&self, out: &mut Vec<u8>) {
+    /// Takes the response, since sharing its bytes would cost more than copying them.
+    pub fn encode_frame(self, out: &mut Vec<u8>) {
         let message = proto::Response {
             id: self.id,
             stamp: self.stamp.map(|stamp| stamp.0),
             forwards: self.forwards,
             root_restarts: self.root_restarts,
             route: self.route.as_deref().map(route_to_proto),
-            outcome: Some(outcome_to_proto(&self.outcome)),
+            outcome: Some(outcome_to_proto(self.outcome)),
         };
         frame::write_message(out, &message);
     }
@@ -37,21 +38,19 @@ fn required<T>(field: Option<T>, name: &str) -> Result<T, WireError> {
     field.ok_or_else(|| WireError::malformed(format_args!("{name} is missing")))
 }
 
-fn outcome_to_proto(outcome: &Outcome) -> ProtoOutcome {
+fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
     match outcome {
         Outcome::Written => ProtoOutcome::Written(proto::Written {}),
-        Outcome::Cleared { cursor } => ProtoOutcome::Cleared(proto::Cleared { cursor: cursor.clone() }),
-        Outcome::Value(value) => ProtoOutcome::Value(proto::Value { value: value.clone() }),
-        Outcome::Page(Page { rows, cursor }) => {
-            ProtoOutcome::Page(proto::Page { rows: rows.packed(), cursor: cursor.clone() })
-        }
+        Outcome::Cleared { cursor } => ProtoOutcome::Cleared(proto::Cleared { cursor }),
+        Outcome::Value(value) => ProtoOutcome::Value(proto::Value { value }),
+        Outcome::Page(Page { rows, cursor }) => ProtoOutcome::Page(proto::Page { rows: rows.into(), cursor }),
         Outcome::Located { path } => {
             ProtoOutcome::Located(proto::Located { path: path.iter().map(fact_to_proto).collect() })
         }
-        Outcome::Admin(reply) => ProtoOutcome::Admin(reply.clone()),
+        Outcome::Admin(reply) => ProtoOutcome::Admin(reply),
         Outcome::Failed(Failure { kind, message, range }) => ProtoOutcome::Failure(proto::Failure {
-            kind: kind_to_proto(*kind).into(),
-            message: message.clone(),
+            kind: kind_to_proto(kind).into(),
+            message,
             range: range.as_ref().map(fences_to_proto),
         }),
     }
