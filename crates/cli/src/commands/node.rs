@@ -50,7 +50,7 @@ pub fn run(
     if options.is_small() {
         crate::memory::keep_small();
     } else {
-        crate::memory::keep_warm(cache_mb << 20);
+        crate::memory::keep_warm();
     }
     rightlink_server::run(options, if log_json { LogFormat::Json } else { LogFormat::Text })
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
