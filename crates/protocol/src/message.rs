@@ -109,7 +109,8 @@ impl Message {
             | Message::Relay(RelayMessage::Facts { facts, .. }) => {
                 facts.iter().map(|fact| 16 + 2 * fact.fences.low.len()).sum()
             }
-            Message::Replica(_, ReplicaMessage::Snapshot(_) | ReplicaMessage::Mend(_))
+            Message::Replica(_, ReplicaMessage::Mend(message)) => message.weight(),
+            Message::Replica(_, ReplicaMessage::Snapshot(_))
             | Message::Handoff { message: HandoffMessage::Parcel(_), .. }
             | Message::Holdings(..)
             | Message::Amendment(_)

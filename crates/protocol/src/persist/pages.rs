@@ -126,6 +126,10 @@ impl Pages {
         }
     }
 
+    pub fn reads_under_way(&self) -> usize {
+        self.reading.len()
+    }
+
     pub fn damaged(&self) -> &BTreeSet<PageId> {
         &self.damaged
     }
@@ -186,7 +190,7 @@ impl Pages {
             write.free = released
                 .extract_if(.., |id| !self.reading.contains(id) && !self.unstored.contains_key(id))
                 .collect();
-            self.damaged.retain(|id| !write.free.contains(id));
+            write.free.iter().for_each(|id| _ = self.damaged.remove(id));
         }
         self.submitted.push_back((ids, write.covers.is_some()));
         DiskRequest::Store(write)

@@ -16,8 +16,9 @@ use crate::{Index, MachineId, Moment, Time};
 
 /// At twenty ticks a second, the scrub reads 5 GB in about twenty minutes.
 const SCRUBS_A_TICK: usize = 8;
-/// After damage has been found, the rest of it must be found before another replica fails.
-const ALARMED_SCRUBS_A_TICK: usize = 64;
+/// After damage has been found, the rest of it must be found before another replica fails. Then the scrub keeps
+/// pace with the mending, in leaves and in bytes.
+const ALARMED_SCRUBS_A_TICK: usize = 2 * MENDS_A_TICK;
 /// The scrub rests for this many times as long as a pass took.
 const REST_FACTOR: u32 = 10;
 const TIDIES_A_TICK: usize = 32;
@@ -25,6 +26,9 @@ const MAX_UNTIDY: usize = 1 << 16;
 /// A truncated file leaves tens of thousands of wounds. These bound what is asked for in one tick.
 const MENDS_A_TICK: usize = 512;
 const MEND_BYTES_A_TICK: usize = 1 << 20;
+const MAX_WOUNDS: usize = 3 * MENDS_A_TICK;
+/// Among how many leaves one tick looks for the damaged pages.
+const LOOKS_A_TICK: usize = 8192;
 /// No peer can answer for fences of which a part has since moved to another group. So a wound that has been
 /// asked about this often is measured again.
 const MAX_ASKS: u8 = 20;
@@ -45,12 +49,23 @@ pub enum MendMessage {
     },
 }
 
+impl MendMessage {
+    pub fn weight(&self) -> usize {
+        match self {
+            MendMessage::Want { fences, .. } => 2 * fences.low.len(),
+            MendMessage::Records { fences, records, .. } => 2 * fences.low.len() + records.bytes(),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Mender {
     /// By damaged page, and the low key of a leaf that needs it. The parts of a split leaf share pages.
     wounds: BTreeMap<(PageId, Key), Wound>,
     /// The machine's damaged pages that have been looked for among this replica's leaves.
     looked_for: Vec<PageId>,
+    /// How far that look has come, if it is under way.
+    looking_from: Option<Key>,
     has_ticked: bool,
     /// What peers have asked for since the last tick that is still being read from disk.
     wanted: Vec<(MachineId, PageId, Fences, Unread)>,
@@ -93,7 +108,9 @@ impl Mender {
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
         self.has_ticked = true;
         self.wanted.clear();
-        self.scrub.tick(core, env);
+        if self.wounds.len() < MAX_WOUNDS / 2 {
+            self.scrub.tick(core, env);
+        }
         self.rewrite_untidy(core, env);
         self.find_wounds(core, env);
         self.scrub.is_alarmed |= !self.wounds.is_empty();
@@ -141,13 +158,22 @@ impl Mender {
         self.wounds.retain(|(page, _), _| damaged.contains(page));
         let before = self.wounds.len();
         self.wounds.retain(|_, wound| wound.cure.is_some() || wound.asks < MAX_ASKS);
-        // Looking walks every leaf, so it waits until most of what is known has been mended.
-        if self.wounds.len() == before && (before > 4 * MENDS_A_TICK || damaged.iter().eq(&self.looked_for)) {
-            return;
+        if self.wounds.len() < before {
+            self.looked_for.clear();
         }
-        self.looked_for = damaged.iter().copied().collect();
+        if self.looking_from.is_none() && !damaged.iter().eq(&self.looked_for) {
+            (self.looked_for, self.looking_from) = (damaged.iter().copied().collect(), Some(Key::first()));
+        }
+        // Each tick looks at every wound, so more would only slow the mending.
+        let Some(from) = self.looking_from.take_if(|_| self.wounds.len() < MAX_WOUNDS) else { return };
         let since = core.consensus.applied().index;
-        for node in core.state.nodes.iter() {
+        for (looked_at, node) in
+            core.state.nodes.overlapping(Level::LEAF, &Fences::new(&from, None)).enumerate()
+        {
+            if looked_at == LOOKS_A_TICK || self.wounds.len() >= MAX_WOUNDS {
+                self.looking_from = Some(node.fences().low.clone());
+                break;
+            }
             for page in node.leaf().into_iter().flat_map(Leaf::pages).filter(|page| damaged.contains(page)) {
                 let wound =
                     Wound { fences: node.fences().clone(), since, bytes: node.bytes(), asks: 0, cure: None };
@@ -254,7 +280,10 @@ fn gather(fences: &Fences, core: &mut Core, env: &mut Env) -> Option<Result<Reco
 impl Scrub {
     /// Reads pages that nobody is asking for, so that damage is found while other replicas are still sound.
     fn tick(&mut self, core: &Core, env: &mut Env) {
-        if env.now < self.rest_until && !self.is_alarmed {
+        // Clients' reads queue behind these, so a slow disk sets the pace.
+        if (env.now < self.rest_until && !self.is_alarmed)
+            || env.pages.reads_under_way() > ALARMED_SCRUBS_A_TICK
+        {
             return;
         }
         self.is_hurried |= self.is_alarmed;
@@ -264,12 +293,13 @@ impl Scrub {
         let began = *self.began.get_or_insert(env.now);
         let rest = Fences::new(&self.next, None);
         let mut leaves = core.state.nodes.overlapping(Level::LEAF, &rest);
-        for leaf in leaves
-            .by_ref()
-            .take(if self.is_hurried { ALARMED_SCRUBS_A_TICK } else { SCRUBS_A_TICK })
-            .filter_map(Node::leaf)
-        {
+        let (most, mut bytes) = (if self.is_hurried { ALARMED_SCRUBS_A_TICK } else { SCRUBS_A_TICK }, 0);
+        for leaf in leaves.by_ref().take(most).filter_map(Node::leaf) {
             leaf.pages().for_each(|page| env.pages.verify(page));
+            bytes += leaf.size().bytes;
+            if bytes >= 2 * MEND_BYTES_A_TICK {
+                break;
+            }
         }
         match leaves.next() {
             Some(node) => self.next = node.fences().low.clone(),
