@@ -8,7 +8,7 @@ use crate::query::Query;
 use crate::{Index, codec};
 
 /// Commands gather while this many entries are in flight, so the busier a group, the larger its batches.
-const ENTRIES_IN_FLIGHT: usize = 2;
+const ENTRIES_IN_FLIGHT: usize = 4;
 const BACKLOG_BYTES: usize = 8 << 20;
 
 pub struct Proposals {

@@ -126,10 +126,6 @@ impl Pages {
         }
     }
 
-    pub fn reads_under_way(&self) -> usize {
-        self.reading.len()
-    }
-
     pub fn damaged(&self) -> &BTreeSet<PageId> {
         &self.damaged
     }

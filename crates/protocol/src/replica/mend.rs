@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use rightlink_tree::{Fences, Key, Level, Point, Records};
+use rightlink_tree::{Fences, High, Key, Level, Point, Records};
 use serde::{Deserialize, Serialize};
 
 use super::{Core, ReplicaMessage};
@@ -26,9 +26,12 @@ const MAX_UNTIDY: usize = 1 << 16;
 /// A truncated file leaves tens of thousands of wounds. These bound what is asked for in one tick.
 const MENDS_A_TICK: usize = 512;
 const MEND_BYTES_A_TICK: usize = 1 << 20;
-const MAX_WOUNDS: usize = 3 * MENDS_A_TICK;
-/// Among how many leaves one tick looks for the damaged pages.
+/// Each tick looks at every wound, so more would only slow the mending.
+const MAX_WOUNDS: usize = 4 * MENDS_A_TICK;
+/// Among how many leaves one tick looks for the damaged pages that requests have met. When there are more than a
+/// few, it is the scrub that finds them, and it knows their leaves.
 const LOOKS_A_TICK: usize = 8192;
+const FEW_PAGES: usize = 64;
 /// No peer can answer for fences of which a part has since moved to another group. So a wound that has been
 /// asked about this often is measured again.
 const MAX_ASKS: u8 = 20;
@@ -87,6 +90,8 @@ struct Wound {
 #[derive(Default)]
 struct Scrub {
     next: Key,
+    /// The keys whose pages were asked for last, and the last of those pages.
+    reading: Option<(Fences, PageId)>,
     began: Option<Time>,
     rest_until: Time,
     /// Damage has been found since the last pass began. It seldom comes alone, so another follows at once.
@@ -108,8 +113,10 @@ impl Mender {
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
         self.has_ticked = true;
         self.wanted.clear();
-        if self.wounds.len() < MAX_WOUNDS / 2 {
-            self.scrub.tick(core, env);
+        if self.wounds.len() < MAX_WOUNDS / 2
+            && let Some(verified) = self.scrub.tick(core, env).filter(|_| !env.pages.damaged().is_empty())
+        {
+            self.look(&verified, usize::MAX, core, env);
         }
         self.rewrite_untidy(core, env);
         self.find_wounds(core, env);
@@ -164,15 +171,18 @@ impl Mender {
         if self.looking_from.is_none() && !damaged.iter().eq(&self.looked_for) {
             (self.looked_for, self.looking_from) = (damaged.iter().copied().collect(), Some(Key::first()));
         }
-        // Each tick looks at every wound, so more would only slow the mending.
-        let Some(from) = self.looking_from.take_if(|_| self.wounds.len() < MAX_WOUNDS) else { return };
-        let since = core.consensus.applied().index;
-        for (looked_at, node) in
-            core.state.nodes.overlapping(Level::LEAF, &Fences::new(&from, None)).enumerate()
-        {
-            if looked_at == LOOKS_A_TICK || self.wounds.len() >= MAX_WOUNDS {
-                self.looking_from = Some(node.fences().low.clone());
-                break;
+        if let Some(from) = self.looking_from.take() {
+            let most = if damaged.len() <= FEW_PAGES { LOOKS_A_TICK } else { LOOKS_A_TICK / 16 };
+            self.looking_from = self.look(&Fences::new(&from, None), most, core, env);
+        }
+    }
+
+    /// Notes the wounds of at most `most` of these leaves, and returns where it stopped short.
+    fn look(&mut self, keys: &Fences, most: usize, core: &Core, env: &Env) -> Option<Key> {
+        let (since, damaged) = (core.consensus.applied().index, env.pages.damaged());
+        for (looked_at, node) in core.state.nodes.overlapping(Level::LEAF, keys).enumerate() {
+            if looked_at == most || self.wounds.len() >= MAX_WOUNDS {
+                return Some(node.fences().low.clone());
             }
             for page in node.leaf().into_iter().flat_map(Leaf::pages).filter(|page| damaged.contains(page)) {
                 let wound =
@@ -180,6 +190,7 @@ impl Mender {
                 self.wounds.entry((page, wound.fences.low.clone())).or_insert(wound);
             }
         }
+        None
     }
 
     pub fn handle(&mut self, from: MachineId, message: MendMessage, core: &mut Core, env: &mut Env) {
@@ -279,35 +290,47 @@ fn gather(fences: &Fences, core: &mut Core, env: &mut Env) -> Option<Result<Reco
 
 impl Scrub {
     /// Reads pages that nobody is asking for, so that damage is found while other replicas are still sound.
-    fn tick(&mut self, core: &Core, env: &mut Env) {
+    /// Returns the keys whose pages have been read since the last call.
+    fn tick(&mut self, core: &Core, env: &mut Env) -> Option<Fences> {
         // Clients' reads queue behind these, so a slow disk sets the pace.
-        if (env.now < self.rest_until && !self.is_alarmed)
-            || env.pages.reads_under_way() > ALARMED_SCRUBS_A_TICK
-        {
-            return;
+        if self.reading.as_ref().is_some_and(|(_, last)| env.pages.is_still(Unread::Reading(*last))) {
+            return None;
         }
+        let verified = self.reading.take().map(|(keys, _)| keys);
+        if env.now >= self.rest_until || self.is_alarmed {
+            self.read_on(core, env);
+        }
+        verified
+    }
+
+    fn read_on(&mut self, core: &Core, env: &mut Env) {
         self.is_hurried |= self.is_alarmed;
         if self.began.is_none() {
             (self.is_alarmed, self.rest_until) = (false, env.now);
         }
         let began = *self.began.get_or_insert(env.now);
-        let rest = Fences::new(&self.next, None);
-        let mut leaves = core.state.nodes.overlapping(Level::LEAF, &rest);
-        let (most, mut bytes) = (if self.is_hurried { ALARMED_SCRUBS_A_TICK } else { SCRUBS_A_TICK }, 0);
+        let mut keys = Fences::new(&self.next, None);
+        let mut leaves = core.state.nodes.overlapping(Level::LEAF, &keys);
+        let most = if self.is_hurried { ALARMED_SCRUBS_A_TICK } else { SCRUBS_A_TICK };
+        let (mut bytes, mut last) = (0, None);
         for leaf in leaves.by_ref().take(most).filter_map(Node::leaf) {
-            leaf.pages().for_each(|page| env.pages.verify(page));
+            last = leaf.pages().inspect(|&page| env.pages.verify(page)).last().or(last);
             bytes += leaf.size().bytes;
             if bytes >= 2 * MEND_BYTES_A_TICK {
                 break;
             }
         }
         match leaves.next() {
-            Some(node) => self.next = node.fences().low.clone(),
+            Some(node) => {
+                self.next = node.fences().low.clone();
+                keys.high = High::Key(self.next.clone());
+            }
             None => {
                 let rest_until =
                     env.now + ((env.now - began) * REST_FACTOR).max(env.limits.shortest_scrub_rest);
                 *self = Scrub { rest_until, is_alarmed: self.is_alarmed, ..Scrub::default() };
             }
         }
+        self.reading = last.map(|last| (keys, last));
     }
 }

@@ -14,7 +14,7 @@ use crate::planted::planted;
 use crate::query::Query;
 use crate::{Index, MachineId};
 
-const ROUNDS_IN_FLIGHT: usize = 2;
+const ROUNDS_IN_FLIGHT: usize = 4;
 
 /// Counts the rounds of one term, so no two are ever confused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
