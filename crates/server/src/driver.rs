@@ -19,7 +19,7 @@ use crate::mailbox::{EventLoop, Mailbox};
 use crate::member::{Equipment, Member};
 use crate::meter::Readings;
 use crate::notice::Notice;
-use crate::pacer::Pacer;
+use crate::pacer::{Pacer, Tempo};
 use crate::sentry::Sentry;
 use crate::waiting::{self, Answer, Waiting};
 use crate::{ServerError, peers};
@@ -89,7 +89,7 @@ impl Driver {
             notices,
             requests,
             due: Some(Instant::now()),
-            pacer: Pacer::new(1),
+            pacer: Pacer::new(1, Tempo::MACHINE),
             is_told_to_stop: false,
         }
     }

@@ -16,7 +16,7 @@ use rightlink_wire::{Request, Response};
 
 use crate::mailbox::{EventLoop, Mailbox, Worker};
 use crate::meter::Readings;
-use crate::pacer::Pacer;
+use crate::pacer::{Pacer, Tempo};
 use crate::stream::Stream;
 use room::Room;
 pub use room::{MAX_ROOMS, MAX_SLOTS};
@@ -127,7 +127,7 @@ impl IoThread {
 
         let from_driver = replies.clone();
         let (mut requests, mut responses) = (VecDeque::new(), VecDeque::new());
-        let (mut pacer, mut counted) = (Pacer::new(of), 0);
+        let (mut pacer, mut counted) = (Pacer::new(of, Tempo::SOCKETS), 0);
         let worker = events.spawn(format!("io-{number}"), move |events| {
             events.wait(room.is_busy().then_some(Duration::ZERO)).for_each(|event| room.handle_event(event));
             // Requests first, so that the driver works on them while we write.
