@@ -114,7 +114,7 @@ impl Planner<'_> {
 
     fn best_receiver(&self, bid: &Bid) -> Option<Load> {
         let cost = |load: &Load| match bid.reason {
-            Reason::Busier => load.burden.strain_with(bid.rate) + TIE_BREAK * load.rate,
+            Reason::Busier | Reason::Filled => load.burden.strain_with(bid.rate) + TIE_BREAK * load.rate,
             _ => load.fullness,
         };
         let willing = self.env.loads.iter().filter(|load| self.scale.favours(bid, load));
