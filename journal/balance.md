@@ -56,6 +56,10 @@ that it wrote, and goes only with a run that those touch: 3,084 entries in 12 mo
   doing. Now only a load that is spread over many leaves is a reason.
 - A group's own rate counted beside its machine's. That made a machine with three groups look less busy than one with two, so it kept too
   much after a failure. A test of just that case found it.
+- A move had to gain 15%, so a machine could stay 1.18 times as busy as the mean for good. A test with a bound of 1.17 passed by luck: with other seeds it failed 2 times in 16. The
+  gain is now 10%, and it failed in none of 16 and then 1 of 24.
+- A heavy edge went to the emptiest machine, which was then a quarter too busy until it had passed on its own edges. It now goes to the idlest that has room. The test of that failed with
+  5 of 40 other seeds before, and 2 of 48 after.
 
 **Not done.** Disks are taken to be of one size. A follower's work is not counted, except as busy time. One key that is too hot for one
 machine stays too hot.

@@ -401,3 +401,12 @@ counted before it is decoded ([grpc](grpc.md)).
 
 The libraries chose P-384, so a handshake took 4 ms, and clients gave up on theirs before its turn came. No answer was wrong. Found by the first
 benchmark. Fix: P-256 and X25519. [tls](tls.md) has that, and what the attacks on a secured cluster found.
+
+## A larger truncation was still mended too slowly
+
+- **Symptom.** After 40 minutes of torture, a node's `pages` file was cut to 86 MB. A minute later it still could not read all its leaves. No answer was wrong.
+- **Found by** `rightlink-torture --duration 1h --seed 20270103`, at `4729903`. Its files were not kept, so we staged the same: 1.5 million records in leaves of eight, and
+  three quarters of one file cut off. Mending those 155,000 pages took 60 s.
+- **Causes**, each of which hid the next. The alarmed scrub read only 1,280 leaves a second. Given more, every tick looked at every wound and walked every leaf. And each request
+  for a cure was weighed as a megabyte, so it got an envelope of its own, and taking it off the queue copied the rest.
+- **Fix.** The scrub goes as fast as the mending can follow, and names the leaves that it found damaged. The staged loss is now mended in 15 s.

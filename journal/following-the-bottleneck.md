@@ -75,19 +75,70 @@ We took four, for 6% more CPU. With one, 250,000 offered gave 175,000 served. Th
 - **Reno in place of BBR.** BBR was in the profile. Changing it moved nothing beyond the noise.
 - **Data on a memory file system**, to see whether the disk caused the early stalls. They stayed.
 
-## Not settled
+## 7. Prefetching, the second time
 
-**Rarer checkpoints.** With one every 64 MB of log in place of 16, a replica wrote 591 and 657 MB for about 240 MB of records, against 729 and 824 MB
-(12 connections, 250,000 a second, 25 s, alternated). But that box was too busy to show what the longer bursts do to p99, so it is not in.
+Steps 7 to 11 were measured on a 32-core Xeon whose cores are hyperthreads that others were using, unless they name the EPYC. The same loop ran at full or half speed from
+one second to the next, so only large differences count. The load is 12 pipelined clients.
 
-**Leaves hold more memory than they use.** In those runs a node took about 800 MB for 250 MB of records. We suspect the room that the last part of
-each split is given, which is wasted when that part is not the edge.
+The three machine threads spent 3.9 µs on an operation between them, and their profile was flat. A small test showed why: one fetch from memory took 150 to 180 ns,
+but each of many side by side took 10 to 13. A lookup was a chain of six.
+
+So the failed idea above was right, and we think that we had built it badly. It searched the standard B-tree twice, waiting each time, and then fetched 32 lines of each
+leaf's index to use two. This time the data was laid out for it (`85cfd69`):
+
+- A group's leaves, its extents, the copies and the client's routes are all one kind of map, bisected on 16-byte numbers (`tree/src/key_map.rs`).
+- A leaf's hint lies beside its offset, and 32 searches take each step together (`tree/src/prefetch.rs`). Each touches about six lines.
+- A scan of a leaf that has gone quiet is not copied by the machine. The leaf is lent to the I/O thread, which was going to read those bytes anyway.
+
+With 800,000 offered, 759,000 had been served with 365,000 refusals. Now all were, and the three threads had a little time left. We had expected their cost to halve,
+and it fell by about a tenth: the work that was left was spread evenly over everything else.
+
+## 8. Checkpoints
+
+They made the whole of the tail. See [checkpoints.md](checkpoints.md).
+
+## 9. The first two seconds, again
+
+The first few dozen leaves are already a sample of where keys land. So a group that holds every key, and is flooded, deals them out in even runs at once
+(`replica/balance/deal.rs`). Pipelined at 600,000, the start's queue went from about 1.3 s to 0.15 s long.
+
+It did less for 9,000 clients, most of which must then dial another machine at the same moment. On the EPYC at 200,000 to 300,000 their queue still reached half a second.
+A cluster that has data does not start in this way, and neither does one whose load rises over a few seconds.
+
+## 10. Small things
+
+Each was 1 to 5% of a thread's profile (`ffa81e7`). Together they let 900,000 be served in full, at 2.9 µs on the machine threads.
+
+- An edge dragged the next depot's first few records along for ever. They spoilt its common prefix, so every hint was the same and every insert visited eight records.
+  A stranger is now cut off, however small.
+- The prefetch remembers where it found each leaf, so that it is looked up once.
+- Encoding a reply cloned its bytes, which made the library allocate a counter for each.
+- Sessions, keys and answers are fetched a few requests ahead.
+
+## 11. The beats
+
+On the EPYC, single runs of 6 s. "Tenths" is the median of the slowest request in each tenth of a second, after the first second.
+
+| 900,000, pipelined | Median | Tenths | CPU, µs |
+|---|---|---|---|
+| Both beats 400 µs, two entries in flight | 6.6 | 12 | 6.3 |
+| Four entries and rounds in flight | 5.5 | 11 | 6.4 |
+| The machine's beat 150 µs | 4.2 | 9 | 6.4 |
+| The sockets' beat 800 µs | 5.7 | 11 | 5.5 |
+| Two I/O threads | 6.5 | 15 | 5.8 |
+
+| 250,000, 9,000 clients | Median | Tenths | CPU, µs |
+|---|---|---|---|
+| As before | 5.3 | 10 | 24.5 |
+| Four in flight | 4.9 | 11 | 25.9 |
+| The machine's beat 800 µs | 5.6 | 10 | 23.2 |
+| The sockets' beat 200 µs; 800 µs | 5.0; 5.1 | 10; 9 | 24.1; 22.9 |
+
+The two kinds of thread want opposite things, so each now has its own beat. We took four in flight, which costs the crowd about 5% more CPU.
 
 ## Where it stands
 
-Unpipelined, three quarters of the CPU is in the I/O threads, and nearly all of that is the kernel's TCP. We did not try `io_uring`: the time
-is inside TCP, and entering the kernel was under 1% of the profile.
+Unpipelined, 70% of the CPU is in the I/O threads, and three quarters of that is the kernel's TCP, which on loopback also delivers each reply to the client. We did not
+try `io_uring`: the time is inside TCP, and entering the kernel was under 1% of the profile.
 
-Pipelined, the three machine threads are the limit, at about 4 µs an operation between them: copying rows, searching leaves, and walking the
-directory, all of it waiting for memory. The other five cores are partly idle. The next design to try is to serve reads of leaves that
-have stopped changing on the I/O threads.
+Pipelined, eight cores are full at about 1.2 million a second. Half goes to the three machine threads, and nothing in their profile is above 4%.
