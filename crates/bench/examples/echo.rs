@@ -134,7 +134,7 @@ impl Driver for Echoes {
         completions.extend(self.events.drain(..).map(|((), event)| match event {
             Event::Frame(bytes) => {
                 let ticket = Ticket(Request::decode(bytes).expect("the echo is garbled").id as usize);
-                Completion { ticket, result: Ok(Outcome::Written), hops: 1, root_restarts: 0 }
+                Completion { ticket, result: Ok(Outcome::Written), hops: 1, root_restarts: 0, group: None }
             }
             Event::Closed(error) => panic!("lost the echo server: {error}"),
         }));

@@ -37,7 +37,7 @@ pub struct Args {
     /// Print the report as JSON
     #[arg(long)]
     pub json: bool,
-    /// Add what happened in each tenth of a second to the report
+    /// Add what happened in each tenth of a second to the report, and to its JSON each group's every second
     #[arg(long)]
     pub timeline: bool,
     /// Threads of the generator [default: as many as the rate needs]

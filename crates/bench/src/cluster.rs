@@ -190,7 +190,7 @@ impl ClusterDriver {
             (client::Error::Invalid(reason), _) => Failed::Refused(reason),
             (client::Error::Unknown(cause), _) => Failed::Unknown(cause.to_string()),
         });
-        Completion { ticket, result, hops: done.hops, root_restarts: done.root_restarts }
+        Completion { ticket, result, hops: done.hops, root_restarts: done.root_restarts, group: done.group }
     }
 
     fn connect(&mut self, now: Time, owner: Owner, address: &Address) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use rightlink_tree::Fences;
+use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Op, Outcome};
 
 /// The clients of one thread, numbered from zero.
@@ -34,6 +34,8 @@ pub struct Completion {
     /// The client's own attempts, plus the forwards that were made for the one that succeeded.
     pub hops: u32,
     pub root_restarts: u32,
+    /// The group that has the key, in a store that has groups.
+    pub group: Option<GroupId>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]

@@ -30,6 +30,8 @@ pub struct Pace {
     /// answers, which it would not over a network.
     pub on_the_beat: bool,
     pub reconnect_every: Option<Duration>,
+    /// Keep a histogram for each group and second, which a long run on a large cluster has no room for.
+    pub times_groups: bool,
 }
 
 /// A scanner, and the client of this thread that it sends through.
@@ -64,6 +66,8 @@ struct Client {
 struct Request {
     seat: usize,
     due: Duration,
+    /// For a scan, when its latest page was asked for.
+    sent: Duration,
     check: Check,
 }
 
@@ -151,7 +155,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
                 continue;
             }
             let task = self.workload.next(scanner);
-            let ticket = Ticket(self.under_way.insert(Request { seat, due, check: task.check }));
+            let ticket = Ticket(self.under_way.insert(Request { seat, due, sent: now, check: task.check }));
             self.clients[*client].under_way += 1;
             self.driver.submit(self.pace.start + now, *client, ticket, task.op);
             break;
@@ -169,6 +173,10 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
     fn complete(&mut self, completion: Completion, now: Duration) {
         let request = &mut self.under_way[completion.ticket.0];
         let client = self.seats[request.seat].client;
+        let sent = std::mem::replace(&mut request.sent, now);
+        if let Some(group) = completion.group.filter(|_| self.pace.times_groups) {
+            self.tally.record_group(group, sent, now - sent, completion.result.is_err());
+        }
         let mut failed = false;
         match completion.result.as_ref().map(|outcome| request.check.judge(self.workload, outcome)) {
             Ok(Ok(Progress::Done)) => {}
@@ -187,7 +195,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             }
         }
         self.count_hops(&completion);
-        let Request { seat, due, check } = self.under_way.remove(completion.ticket.0);
+        let Request { seat, due, check, .. } = self.under_way.remove(completion.ticket.0);
         self.record(seat, check.kind(), due, now, failed);
         self.make_room(client, now);
     }

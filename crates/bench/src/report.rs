@@ -1,8 +1,10 @@
 //! The figures of a run, as JSON and as text.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use rightlink_tree::GroupId;
 use serde::Serialize;
 
 pub use crate::tally::ReadBack;
@@ -26,6 +28,9 @@ pub struct Report {
     pub windows: Vec<Window>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub timeline: Vec<Moment>,
+    /// With the timeline: each group's requests, by the second in which they were sent, and timed from then.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub groups: BTreeMap<GroupId, Vec<Figures>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub preload: Option<Preloaded>,
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -95,6 +100,7 @@ impl Report {
             errors: tick.errors,
             slowest_ms: millis(tick.slowest),
         });
+        let groups = tally.groups.iter();
         Report {
             achieved_rate: (answered as f64 / tally.elapsed.as_secs_f64().max(1e-9) * 10.0).round() / 10.0,
             overall,
@@ -112,6 +118,9 @@ impl Report {
                 })
                 .collect(),
             timeline: moments.collect(),
+            groups: groups
+                .map(|(&group, seconds)| (group, seconds.iter().map(Figures::of).collect()))
+                .collect(),
             preload,
             read_back: tally.read_back,
             wrong_examples: tally.wrong_examples,

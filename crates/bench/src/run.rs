@@ -172,6 +172,7 @@ fn measure<D: Driver>(
         grain: if args.connections.is_some() || on_the_beat { COARSE_GRAIN } else { GRAIN },
         on_the_beat,
         reconnect_every: args.traffic.reconnect_every,
+        times_groups: args.timeline,
     };
     let tallies = in_parallel(greeted, |(driver, seats)| {
         let open_loop = OpenLoop::new(workload, driver, seats, pace);

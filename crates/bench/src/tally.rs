@@ -1,7 +1,9 @@
 //! What was measured, in a form that adds up across threads and across generators.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
 use crate::workload::Kind;
@@ -17,6 +19,10 @@ pub struct Tally {
     pub busiest_depot: ByKind,
     /// By when they ended.
     pub ticks: Vec<Tick>,
+    /// By the second in which each request was sent, and timed from then. Timed from when it was due, a request
+    /// for a healthy group would bear the wait of the one before it.
+    #[serde(default)]
+    pub groups: BTreeMap<GroupId, Vec<Latencies>>,
     pub hops: Histogram,
     /// How late the generator itself was, for requests that had nothing to wait for.
     pub lag_micros: Histogram,
@@ -86,6 +92,10 @@ impl Tally {
         }
     }
 
+    pub fn record_group(&mut self, group: GroupId, sent: Duration, latency: Duration, failed: bool) {
+        grown(self.groups.entry(group).or_default(), sent.as_secs() as usize).record(latency, failed);
+    }
+
     pub fn record_wrong(&mut self, wrong: &str) {
         self.wrong_answers += 1;
         keep_example(&mut self.wrong_examples, wrong);
@@ -100,6 +110,11 @@ impl Tally {
             tick.answered += theirs.answered;
             tick.errors += theirs.errors;
             tick.slowest = tick.slowest.max(theirs.slowest);
+        }
+        for (&group, seconds) in &other.groups {
+            for (index, theirs) in seconds.iter().enumerate() {
+                grown(self.groups.entry(group).or_default(), index).add(theirs);
+            }
         }
         self.busiest_depot.add(&other.busiest_depot);
         self.hops.add(&other.hops);
@@ -139,16 +154,23 @@ fn grown<T: Default>(items: &mut Vec<T>, index: usize) -> &mut T {
 
 impl ByKind {
     fn record(&mut self, sample: &Sample) {
-        let latencies = &mut self.0[sample.kind as usize];
-        latencies.micros.record(sample.latency.as_micros() as u64);
-        latencies.errors += u64::from(sample.failed);
+        self.0[sample.kind as usize].record(sample.latency, sample.failed);
     }
 
     pub fn add(&mut self, other: &ByKind) {
-        for (ours, theirs) in self.0.iter_mut().zip(&other.0) {
-            ours.micros.add(&theirs.micros);
-            ours.errors += theirs.errors;
-        }
+        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| ours.add(theirs));
+    }
+}
+
+impl Latencies {
+    fn record(&mut self, latency: Duration, failed: bool) {
+        self.micros.record(latency.as_micros() as u64);
+        self.errors += u64::from(failed);
+    }
+
+    fn add(&mut self, other: &Latencies) {
+        self.micros.add(&other.micros);
+        self.errors += other.errors;
     }
 }
 

@@ -115,7 +115,7 @@ impl Driver for Connection {
             }
             bug => Ok(self.store.serve(op, bug)),
         };
-        self.answers.push(Completion { ticket, result, hops: 1, root_restarts: 0 });
+        self.answers.push(Completion { ticket, result, hops: 1, root_restarts: 0, group: None });
     }
 
     fn wait(&mut self, deadline: Instant, completions: &mut Vec<Completion>) {

@@ -1,5 +1,6 @@
 //! How an operation ended.
 
+use rightlink_tree::GroupId;
 use rightlink_wire::{Failure, Outcome, Route};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,6 +13,8 @@ pub struct Completion {
     pub root_restarts: u32,
     /// The route that came with the successful answer, if one did.
     pub route: Option<Box<Route>>,
+    /// The group that has the key, as far as the client knows.
+    pub group: Option<GroupId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -83,6 +83,8 @@ pub struct Operation<T> {
     pub awaits_slow_attempt: bool,
     pub hops: u32,
     pub root_restarts: u32,
+    /// The group that its latest attempt named.
+    pub group: Option<GroupId>,
     /// Sent and not yet answered, oldest first.
     pub open: SmallVec<[Attempt; 1]>,
     /// Some attempt may have been applied, and no answer can now say otherwise.
@@ -102,6 +104,7 @@ impl<T> Operation<T> {
             awaits_slow_attempt: false,
             hops: 0,
             root_restarts: 0,
+            group: None,
             open: SmallVec::new(),
             uncertain: false,
             setbacks: None,

@@ -79,8 +79,8 @@ impl<T> Router<T> {
     /// goes to any machine, and perhaps to several.
     pub fn submit(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
         if let Err(reason) = op.validate() {
-            let completion =
-                Completion { result: Err(Error::Invalid(reason)), hops: 0, root_restarts: 0, route: None };
+            let result = Err(Error::Invalid(reason));
+            let completion = Completion { result, hops: 0, root_restarts: 0, route: None, group: None };
             return self.effects.push(Effect::Done(tag, completion));
         }
         self.allowance.earn();
@@ -311,6 +311,7 @@ impl<T> Router<T> {
         }
         let connection = self.connections.sent(now, peer, request, slot);
         let group = route.map(|(group, _)| group);
+        operation.group = group;
         self.effects.push(Effect::Send(connection, Request { id: request, group, any_replica, op }));
         self.await_answer(now, slot, peer);
     }
@@ -362,8 +363,9 @@ impl<T> Router<T> {
         {
             self.session.settle(id);
         }
+        let group = route.as_ref().map(|route| route.group).or(operation.group);
         let completion =
-            Completion { result, hops: operation.hops, root_restarts: operation.root_restarts, route };
+            Completion { result, hops: operation.hops, root_restarts: operation.root_restarts, route, group };
         self.effects.push(Effect::Done(operation.tag, completion));
     }
 }

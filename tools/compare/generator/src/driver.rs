@@ -46,7 +46,7 @@ impl<S: Store> Driver for StoreDriver<S> {
             let result = answer.unwrap_or_else(|_| Err(anyhow!("no answer within the timeout")));
             let result = result.map_err(|error| Failed::Unknown(format!("{error:#}")));
             // Nobody listens once the run has given up.
-            let _ = completed.send(Completion { ticket, result, hops: 1, root_restarts: 0 });
+            let _ = completed.send(Completion { ticket, result, hops: 1, root_restarts: 0, group: None });
         });
     }
 
