@@ -42,6 +42,7 @@ with the protocol, so the tests rely only on the scripts.
 | `ServeDamagedPage` | the keys of a damaged page are "absent" | 3 | 1 |
 | `SickLeaderStays` | writes stall behind a hung disk | 3 | 74 |
 
+`SickLeaderStays` has since stopped harming writes, and is caught by reads.
 `RaftDuringInstall` was added after that run. Its script shows a write acknowledged on a snapshot that is only in memory.
 
 ## The hard ones

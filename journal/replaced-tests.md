@@ -89,3 +89,12 @@ dropped now fails every test that waits. No limit, timing, workload or assertion
 |---|---|---|
 | `a_flawed_backup_is_rejected_before_anything_is_written` (`1044213`, changed in `d2862a7`) | It needs seven parts to damage, and backed up a tree whose upper levels were not yet posted. It failed on an index, before any fault | The backup tests that fill a cluster first wait for its tree to converge. The records, the nine flaws and the assertions are the same |
 | The check of the backup runs by hand ([backup](backup.md#under-faults)) | It demanded every old value, while its own load overwrote some | Same load, seed and kinds of fault. It still counts them, and shows that none was unchanged at the source, none is missing, and each has the source's last value |
+
+## Changed with the system, and not yet read by anyone else
+
+A leader [no longer waits for its own disk](failover.md), and two tests had relied on that wait.
+
+| Test | Why it no longer worked | What it does now |
+|---|---|---|
+| `shipped-abandoned-split` | It hung the leader's disk to keep it from applying a put until it was cut off. The leader now applied the put at once, and the split was never abandoned | It hangs the followers' disks instead, and cuts all that the leader sends, to the client too, before they sync. Every demand is unchanged |
+| The planted `SickLeaderStays` | Its harm was writes that stalled behind a hung disk, and they no longer do | The new `disk-hung-under-reads` must show harm: reads of leaves on that disk are refused. `shipped-hung-disk` is unchanged, and still demands that the leader gives way |

@@ -57,7 +57,7 @@ mod hunt {
             Bug::VoteForOlderLog => "rule9-witness-falls-silent",
             Bug::FreePageEarly => "disk-crash-after-mending",
             Bug::ServeDamagedPage => "disk-flipped-bit-met-by-read",
-            Bug::SickLeaderStays => "shipped-hung-disk",
+            Bug::SickLeaderStays => "disk-hung-under-reads",
             Bug::RaftDuringInstall => "rule6-snapshot-only-in-memory",
         }
     }

@@ -362,25 +362,33 @@ impl Consensus {
         }
     }
 
-    /// The next entry that is committed and synced here. The caller must apply it at once.
+    /// The next entry that is committed. The caller must apply it at once.
+    ///
+    /// It is on a majority of disks, which need not include the leader's. So the leader does not wait for its own,
+    /// and a slow disk delays nobody while the others keep up. A change of membership does wait.
     pub fn next_committed(&mut self) -> Option<(Index, Payload)> {
         let log = &self.raft.raft_log;
-        let index = Some(log.applied + 1).filter(|&next| next <= log.committed.min(log.persisted))?;
+        let index =
+            Some(log.applied + 1).filter(|&next| next <= log.committed && next < log.unstable.offset)?;
         let entry = convert::entry_out(log.store.get(index).expect("unapplied entries are kept"));
+        if index > log.persisted && !(self.leads() && matches!(entry.payload, Payload::Commands(_))) {
+            return None;
+        }
         if let Payload::Membership(next) = &entry.payload {
             for change in convert::changes(&self.membership, next) {
                 self.raft.apply_conf_change(&change).expect("each change is of one machine");
             }
             self.membership = (**next).clone();
         }
-        self.raft.commit_apply(index);
+        // The library's own way to say this insists on the local disk.
+        self.raft.raft_log.applied = index;
         self.applied_term = entry.term;
         Some((Index(index), entry.payload))
     }
 
-    /// See [`Tail::trim`]. Entries after `keep_after` stay in any case.
+    /// See [`Tail::trim`]. Entries after `keep_after` stay in any case, and so do those that are not synced.
     pub fn trim(&mut self, unwanted: Index, keep_after: Option<Index>, budget: usize) {
-        let applied = self.applied().index;
+        let applied = self.applied().index.min(self.last_synced().index);
         let applied = keep_after.map_or(applied, |index| index.min(applied));
         self.raft.mut_store().trim(unwanted, applied, budget);
     }

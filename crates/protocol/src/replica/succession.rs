@@ -10,7 +10,8 @@ use crate::{MachineId, Moment, Time};
 
 /// Writes wait while the lead is handed over, so an attempt that stalls is given up.
 const HAND_OVER_LIMIT: Duration = Duration::from_millis(150);
-/// How long the roster's choice must have been ready before it gets the lead back.
+/// How long the roster's choice must have been ready before it gets the lead back, and a doubtful heir before it
+/// gets it at all.
 const STEADY: Duration = Duration::from_secs(2);
 /// A successor may be this many entries behind.
 const NEAR: u64 = 64;
@@ -79,13 +80,19 @@ impl Succession {
             can_succeed(member, core, env)
                 && !(fit && (env.log.is_swamped(env.now) || is_too_busy(member, core, env)))
         });
-        let due = env.now + if fit { STEADY } else { Duration::ZERO };
         self.heir = heir.map(|heir| match self.heir {
             Some((same, since)) if same == heir && (fit || !env.health.retiring) => (heir, since),
-            _ => (heir, due),
+            _ if fit || is_doubtful(heir, core, env) => (heir, env.now + STEADY),
+            _ => (heir, env.now),
         });
         self.heir.filter(|&(_, due)| env.now >= due).map(|(heir, _)| heir)
     }
+}
+
+/// Whether `heir` may be no better than this machine. When all disks are saturated, each looks well now and then.
+fn is_doubtful(heir: MachineId, core: &Core, env: &Env) -> bool {
+    let was_slow_lately = core.mates.live(heir, env).is_some_and(|mate| !mate.fit_to_lead);
+    was_slow_lately && !env.health.disk_full && !env.health.retiring
 }
 
 /// What this machine bears now, and what `member` would bear if it led the group.
