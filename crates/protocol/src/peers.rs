@@ -13,6 +13,11 @@ use crate::{MachineId, Start, Time};
 const SILENCE: Duration = Duration::from_millis(300);
 /// How much longer a machine waits for others, in multiples of its own lateness, and at most.
 const LENIENCE: (u32, Duration) = (4, Duration::from_secs(2));
+/// A leader is replaced after a silence of this much, plus one and a half times the longest from which it has lately
+/// come back. So one that speaks all the time is missed soon, and one that stutters is given longer.
+const LEAST_PATIENCE: Duration = Duration::from_millis(160);
+const MOST_PATIENCE: Duration = Duration::from_millis(450);
+const LATELY: Duration = Duration::from_secs(2);
 /// A machine that was removed is answered for this long, so that it can finish its searches and hear the news.
 const FAREWELL: Duration = Duration::from_secs(5);
 const ENVELOPE_WEIGHT: usize = 1 << 20;
@@ -31,6 +36,8 @@ struct Peer {
     start: Option<Start>,
     challenge: Option<u64>,
     heard_at: Option<Time>,
+    /// Its longest recent silence, and when that ended.
+    longest_gap: (Duration, Time),
     /// Its connection has closed since.
     closed: bool,
 }
@@ -38,7 +45,19 @@ struct Peer {
 impl Peers {
     pub fn hear(&mut self, now: Time, from: MachineId) {
         let peer = self.by_id.entry(from).or_default();
+        // A silence that was too long to wait out is an outage, and says nothing about the next.
+        let gap = peer.heard_at.map(|at| now - at).filter(|&gap| gap < MOST_PATIENCE && !peer.closed);
+        let (longest, ended) = peer.longest_gap;
+        if let Some(gap) = gap.filter(|&gap| gap >= longest || now - ended >= LATELY) {
+            peer.longest_gap = (gap, now);
+        }
         (peer.heard_at, peer.closed) = (Some(now), false);
+    }
+
+    /// How long to wait for a leader on `machine` that has fallen silent.
+    pub fn patience_with(&self, machine: MachineId) -> Duration {
+        let gap = self.by_id.get(&machine).map_or(Duration::ZERO, |peer| peer.longest_gap.0);
+        (LEAST_PATIENCE + gap * 3 / 2).min(MOST_PATIENCE) + self.lenience
     }
 
     pub fn known(&self) -> impl Iterator<Item = MachineId> {

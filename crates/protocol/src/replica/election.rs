@@ -10,9 +10,9 @@ use crate::consensus::{Kind, RaftMessage};
 use crate::env::Env;
 use crate::{MachineId, Time};
 
-/// A replica that has heard its leader this recently ignores candidates. Otherwise a machine that is cut
-/// off from the leader alone could depose it again and again.
-const LOYALTY: Duration = Duration::from_millis(200);
+/// For this share of its patience after it has heard its leader, a replica ignores candidates. Otherwise a machine
+/// that is cut off from the leader alone could depose it again and again.
+const LOYALTY: f32 = 0.75;
 /// Members campaign one after another, this far apart, so that they do not split the vote.
 const STAGGER: Duration = Duration::from_millis(15);
 const FIRST_RETRY: Duration = Duration::from_millis(10);
@@ -23,7 +23,7 @@ const LONGEST_VOTE: Duration = Duration::from_secs(2);
 
 pub struct Election {
     group: GroupId,
-    leader_heard_at: Option<Time>,
+    loyal_until: Time,
     campaign_at: Time,
     pre_votes: u32,
     votes: u32,
@@ -34,7 +34,7 @@ impl Election {
     pub fn new(group: GroupId, env: &mut Env) -> Election {
         let mut election = Election {
             group,
-            leader_heard_at: None,
+            loyal_until: Time::ZERO,
             campaign_at: env.now,
             pre_votes: 0,
             votes: 0,
@@ -48,7 +48,11 @@ impl Election {
 
     /// Gives another replica the time to lead.
     pub fn defer(&mut self, env: &Env) {
-        self.campaign_at = env.now + env.peers.silence() + self.turn(None, env);
+        self.wait(env.peers.silence(), None, env);
+    }
+
+    fn wait(&mut self, patience: Duration, leader: Option<MachineId>, env: &Env) {
+        self.campaign_at = env.now + patience + self.turn(leader, env);
         (self.pre_votes, self.votes) = (0, 0);
     }
 
@@ -59,15 +63,16 @@ impl Election {
         STAGGER * if env.health.is_fit(env.now) { ahead } else { ahead + 8 }
     }
 
-    fn hear_leader(&mut self, env: &Env) {
-        self.leader_heard_at = Some(env.now);
-        self.defer(env);
+    fn hear_leader(&mut self, leader: MachineId, env: &Env) {
+        let patience = env.peers.patience_with(leader);
+        self.loyal_until = env.now + patience.mul_f32(LOYALTY);
+        self.wait(patience, Some(leader), env);
     }
 
     /// The leader's connection closed, or it says that it no longer leads. There is nothing to wait for.
     pub fn lose_leader(&mut self, leader: MachineId, core: &mut Core, env: &Env) {
         core.consensus.follow(core.consensus.term(), None);
-        self.leader_heard_at = None;
+        self.loyal_until = Time::ZERO;
         self.campaign_at = env.now + self.turn(Some(leader), env);
     }
 
@@ -77,7 +82,7 @@ impl Election {
             if (standing.term, Some(from)) != (term, leader) {
                 core.consensus.follow(standing.term, Some(from));
             }
-            self.hear_leader(env);
+            self.hear_leader(from, env);
         } else if leader == Some(from) && standing.term >= term {
             self.lose_leader(from, core, env);
         } else if standing.term > term && core.consensus.membership().includes(from) {
@@ -88,7 +93,9 @@ impl Election {
     /// Notes what a message says about the election, and returns whether Raft should see it.
     pub fn admits(&mut self, from: MachineId, message: &RaftMessage, core: &Core, env: &mut Env) -> bool {
         match message.kind {
-            Kind::Append | Kind::Heartbeat if message.term >= core.consensus.term() => self.hear_leader(env),
+            Kind::Append | Kind::Heartbeat if message.term >= core.consensus.term() => {
+                self.hear_leader(from, env)
+            }
             Kind::TimeoutNow if env.health.retiring => return false,
             Kind::PreVote | Kind::Vote if self.is_loyal(from, core, env) => return false,
             // A candidate with an older log cannot win this vote, so this replica should stand instead.
@@ -96,7 +103,7 @@ impl Election {
                 self.campaign_at = self.campaign_at.min(env.now + self.turn(Some(from), env));
             }
             Kind::Vote | Kind::SuccessorVote if message.position >= core.consensus.last() => {
-                self.leader_heard_at = None;
+                self.loyal_until = Time::ZERO;
                 // Everyone hears this at once. Without jitter they would all stand together, every time.
                 self.campaign_at = env.now + jittered(backoff(FIRST_VOTE, self.votes + 1, LONGEST_VOTE), env);
             }
@@ -107,9 +114,7 @@ impl Election {
 
     fn is_loyal(&self, candidate: MachineId, core: &Core, env: &Env) -> bool {
         let follows_another = core.consensus.leader().is_some_and(|leader| leader != candidate);
-        core.consensus.leads()
-            || (follows_another
-                && self.leader_heard_at.is_some_and(|at| env.now - at < LOYALTY + env.peers.lenience()))
+        core.consensus.leads() || (follows_another && env.now < self.loyal_until)
     }
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
