@@ -82,6 +82,7 @@ struct Machine {
     dials: u32,
     /// Connections lost or refused since it last answered a request.
     failures: u32,
+    answered_at: Time,
     patience: Duration,
     demand: Demand,
     /// The requests whose answers someone is waiting for, by id.
@@ -143,6 +144,7 @@ impl Connections {
                 state: State::Closed { redial_at: Time::ZERO },
                 dials: 0,
                 failures: 0,
+                answered_at: Time::ZERO,
                 patience: MIN_PATIENCE,
                 demand: Demand::default(),
                 awaited: BTreeMap::new(),
@@ -210,6 +212,14 @@ impl Connections {
         wanted: impl Fn(Peer) -> bool,
         effects: &mut Vec<Effect<T>>,
     ) -> Choice {
+        if let Some(leader) = members.map(|members| members.leader).filter(|&leader| wanted(leader))
+            && self.is_probably_innocent(leader)
+        {
+            if !self.machine(leader).is_dialing_briskly() {
+                self.dial(now, leader, effects);
+            }
+            return Choice::Await(leader);
+        }
         for tier in members.iter().flat_map(|m| [std::slice::from_ref(&m.leader), &m.replicas]) {
             let peers = self.rotation(tier.len()).map(|i| tier[i]).filter(|&peer| wanted(peer));
             if let Some(choice) = self.choose_among(now, peers.clone(), effects) {
@@ -224,6 +234,16 @@ impl Connections {
         self.choose_among(now, peers, effects).unwrap_or(Choice::Nobody)
     }
 
+    /// Whether `peer` is one of several machines to have just lost their connections, and none is left. The fault
+    /// is then likelier the network's, and thousands of clients are dialing at once. One dial each is enough.
+    fn is_probably_innocent(&self, peer: Peer) -> bool {
+        let machine = self.machine(peer);
+        machine.failures == 1
+            && (matches!(machine.state, State::Closed { .. }) || machine.is_dialing_briskly())
+            && !self.machines.iter().any(|m| matches!(m.state, State::Open { .. }))
+            && self.machines.iter().filter(|m| m.failures == 1).count() > 1
+    }
+
     fn choose_among<T>(
         &mut self,
         now: Time,
@@ -231,7 +251,11 @@ impl Connections {
         effects: &mut Vec<Effect<T>>,
     ) -> Option<Choice> {
         let find = |test: &dyn Fn(&Machine) -> bool| peers.clone().find(|&peer| test(self.machine(peer)));
-        if let Some(peer) = find(&|m| matches!(m.state, State::Open { .. })) {
+        // A connection that has been idle may lead to a machine that has since frozen.
+        let staleness =
+            |&peer: &Peer| (now - self.machine(peer).answered_at).as_millis() / MIN_PATIENCE.as_millis();
+        let open = peers.clone().filter(|&peer| matches!(self.machine(peer).state, State::Open { .. }));
+        if let Some(peer) = open.min_by_key(staleness) {
             return Some(Choice::Ask(peer));
         }
         if let Some(peer) = find(&|m| m.failures == 0 && m.is_dialing_briskly()) {
@@ -319,7 +343,7 @@ impl Connections {
             machine.patience =
                 (2 * (now - since)).max(machine.patience / 2).clamp(MIN_PATIENCE, MAX_PATIENCE);
         }
-        machine.failures = 0;
+        (machine.failures, machine.answered_at) = (0, now);
         let slot = machine.awaited.remove(&request);
         let quiet_since = (!machine.awaited.is_empty()).then_some(now);
         self.set_state(peer, State::Open { quiet_since });

@@ -31,6 +31,17 @@ fn a_closed_connection_moves_its_requests_at_once() {
 }
 
 #[test]
+fn a_client_that_loses_all_its_connections_dials_once() {
+    // Its first request went to another machine, so it has two.
+    let mut world = World::new(1, 3, 1);
+    assert!(world.run(put("a")).is_ok() && world.run(put("a")).is_ok());
+    (0..3).for_each(|machine| world.kill(machine));
+    (world.moods, world.dials) = (vec![Mood::Serves(1); 3], 0);
+    assert_eq!(world.run(put("a")).completion.hops, 1);
+    assert_eq!(world.dials, 1);
+}
+
+#[test]
 fn a_silent_machine_is_passed_over() {
     let mut world = World::warm(3);
     world.moods[0] = Mood::Frozen;
