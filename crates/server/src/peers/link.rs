@@ -5,11 +5,14 @@
 //! until it has the other's. No envelope is lost that way, and nobody is alarmed.
 
 use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rightlink_protocol::MachineId;
 use rightlink_wire::{Hello, MAX_PEER_FRAME, WireError, frame};
+use rustix::io::fcntl_dupfd_cloexec;
 use socket2::SockRef;
 
 use super::Me;
@@ -18,6 +21,10 @@ use crate::stream::{Input, Stream};
 /// TCP doubles its wait after each loss, so a connection that outlived a long partition would stay silent
 /// long after it. We give up after this long and dial afresh, which keeps every wait to a second or less.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+/// Linux closes the sockets of a dead process from the highest number down, and takes 50 ms for 3,000. The links
+/// are the oldest, so the election would begin only when every client had been cut off. A second number, above
+/// those of the clients, puts a link first.
+const ABOVE_CLIENTS: Range<i32> = 16_000..16_128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -59,6 +66,8 @@ pub struct Link {
     pub last_used: Instant,
     said_goodbye: bool,
     heard_goodbye: bool,
+    /// Absent if those numbers are taken, or the process may not open that many files.
+    _high_number: Option<OwnedFd>,
 }
 
 impl Link {
@@ -74,7 +83,19 @@ impl Link {
     fn new(now: Instant, peer: MachineId, stream: Stream, stage: Stage) -> io::Result<Link> {
         stream.socket().set_nodelay(true)?;
         SockRef::from(stream.socket()).set_tcp_user_timeout(Some(GIVE_UP_AFTER))?;
-        Ok(Link { peer, stream, stage, born: now, last_used: now, said_goodbye: false, heard_goodbye: false })
+        let _high_number = fcntl_dupfd_cloexec(stream.socket(), ABOVE_CLIENTS.start)
+            .ok()
+            .filter(|number| ABOVE_CLIENTS.contains(&number.as_raw_fd()));
+        Ok(Link {
+            peer,
+            stream,
+            stage,
+            born: now,
+            last_used: now,
+            said_goodbye: false,
+            heard_goodbye: false,
+            _high_number,
+        })
     }
 
     /// Sends our greeting if the dial has got through, and says whether it has.
