@@ -57,7 +57,8 @@ impl Peers {
     /// How long to wait for a leader on `machine` that has fallen silent.
     pub fn patience_with(&self, machine: MachineId) -> Duration {
         let gap = self.by_id.get(&machine).map_or(Duration::ZERO, |peer| peer.longest_gap.0);
-        (LEAST_PATIENCE + gap * 3 / 2).min(MOST_PATIENCE) + self.lenience
+        // A crowded computer shows in both measures.
+        (LEAST_PATIENCE + gap * 3 / 2).min(MOST_PATIENCE).max(LEAST_PATIENCE + self.lenience)
     }
 
     pub fn known(&self) -> impl Iterator<Item = MachineId> {
