@@ -29,6 +29,8 @@ const MAX_PATIENCE: Duration = Duration::from_secs(2);
 const SILENT_LIFE: Duration = Duration::from_secs(2);
 /// How long requests wait for a dial, before they go to another machine.
 const DIAL_PATIENCE: Duration = Duration::from_millis(100);
+/// The same, if another connection is open. After a failure thousands of clients dial the new leader at once.
+const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(10);
 const DIAL_LIFE: Duration = Duration::from_secs(2);
 /// Beyond this many connections, only a machine that is in demand gets one.
 const FREE_CONNECTIONS: usize = 2;
@@ -65,7 +67,8 @@ enum State {
     },
     Dialing {
         since: Time,
-        slow: bool,
+        /// `None` once it has run out.
+        patience: Option<Duration>,
     },
     /// `quiet_since` is when the machine last spoke or began to owe an answer, if it owes one.
     Open {
@@ -94,8 +97,7 @@ impl Machine {
     fn due(&self) -> Time {
         match self.state {
             State::Closed { .. } | State::Open { quiet_since: None } => Time::NEVER,
-            State::Dialing { since, slow: false } => since + DIAL_PATIENCE,
-            State::Dialing { since, slow: true } => since + DIAL_LIFE,
+            State::Dialing { since, patience } => since + patience.unwrap_or(DIAL_LIFE),
             State::Open { quiet_since: Some(since) } => since + self.patience,
             State::Silent { quiet_since } => quiet_since + self.patience + SILENT_LIFE,
         }
@@ -105,8 +107,12 @@ impl Machine {
         matches!(self.state, State::Closed { redial_at } if redial_at <= now)
     }
 
+    fn is_open(&self) -> bool {
+        matches!(self.state, State::Open { .. })
+    }
+
     fn is_dialing_briskly(&self) -> bool {
-        matches!(self.state, State::Dialing { slow: false, .. })
+        matches!(self.state, State::Dialing { patience: Some(_), .. })
     }
 }
 
@@ -166,7 +172,7 @@ impl Connections {
         if !self.machine(leader).may_dial(now) || self.machine(leader).failures > 0 {
             return None;
         }
-        let open = (0..).map(Peer).zip(&self.machines).filter(|(_, m)| matches!(m.state, State::Open { .. }));
+        let open = (0..).map(Peer).zip(&self.machines).filter(|(_, m)| m.is_open());
         if open.clone().count() < FREE_CONNECTIONS {
             return None;
         }
@@ -200,11 +206,11 @@ impl Connections {
             self.dial(now, peer, effects);
         }
         // A replica that is slow or has stopped owes more and more answers, and so gets no more reads.
-        let open = replicas.filter(|&peer| matches!(self.machine(peer).state, State::Open { .. }));
+        let open = replicas.filter(|&peer| self.machine(peer).is_open());
         open.min_by_key(|&peer| self.machine(peer).awaited.len()).filter(|&peer| peer != members.leader)
     }
 
-    /// The leader, or else another replica, or else any machine, among those that are `wanted`.
+    /// Among the machines that are `wanted`: the leader, or else one that is connected, or else a replica, or else any.
     pub fn choose<T>(
         &mut self,
         now: Time,
@@ -220,14 +226,19 @@ impl Connections {
             }
             return Choice::Await(leader);
         }
-        for tier in members.iter().flat_map(|m| [std::slice::from_ref(&m.leader), &m.replicas]) {
-            let peers = self.rotation(tier.len()).map(|i| tier[i]).filter(|&peer| wanted(peer));
-            if let Some(choice) = self.choose_among(now, peers.clone(), effects) {
+        if let Some(Members { leader, replicas }) = members {
+            let leader = Some(*leader).into_iter().filter(|&peer| wanted(peer));
+            if let Some(choice) = self.choose_or_redial(now, leader, effects) {
                 return choice;
             }
-            // A replica that failed before is dialed again, but no request waits for it.
-            if let Some(peer) = peers.into_iter().find(|&peer| self.machine(peer).may_dial(now)) {
-                self.dial(now, peer, effects);
+            // Any machine can find the new leader. A replica that was dialed for that would be the wrong one
+            // every other time. But once a connected machine has been of no use, so may the rest be.
+            let replicas = self.rotation(replicas.len()).map(|i| replicas[i]).filter(|&peer| wanted(peer));
+            let all_untried = self.everyone().all(|peer| wanted(peer) || !self.machine(peer).is_open());
+            let others = self.everyone().filter(|_| all_untried);
+            let open = self.choose_open(now, replicas.clone()).or_else(|| self.choose_open(now, others));
+            if let Some(choice) = open.or_else(|| self.choose_or_redial(now, replicas, effects)) {
+                return choice;
             }
         }
         let peers = self.everyone().filter(|&peer| wanted(peer));
@@ -240,8 +251,34 @@ impl Connections {
         let machine = self.machine(peer);
         machine.failures == 1
             && (matches!(machine.state, State::Closed { .. }) || machine.is_dialing_briskly())
-            && !self.machines.iter().any(|m| matches!(m.state, State::Open { .. }))
+            && !self.has_open()
             && self.machines.iter().filter(|m| m.failures == 1).count() > 1
+    }
+
+    fn has_open(&self) -> bool {
+        self.machines.iter().any(Machine::is_open)
+    }
+
+    fn choose_open(&self, now: Time, peers: impl Iterator<Item = Peer>) -> Option<Choice> {
+        // A connection that has been idle may lead to a machine that has since frozen.
+        let staleness =
+            |&peer: &Peer| (now - self.machine(peer).answered_at).as_millis() / MIN_PATIENCE.as_millis();
+        let open = peers.filter(|&peer| self.machine(peer).is_open());
+        open.min_by_key(staleness).map(Choice::Ask)
+    }
+
+    /// A replica that failed before is dialed again, but no request waits for it.
+    fn choose_or_redial<T>(
+        &mut self,
+        now: Time,
+        mut peers: impl Iterator<Item = Peer> + Clone,
+        effects: &mut Vec<Effect<T>>,
+    ) -> Option<Choice> {
+        let choice = self.choose_among(now, peers.clone(), effects);
+        if let Some(peer) = peers.find(|&peer| choice.is_none() && self.machine(peer).may_dial(now)) {
+            self.dial(now, peer, effects);
+        }
+        choice
     }
 
     fn choose_among<T>(
@@ -251,12 +288,8 @@ impl Connections {
         effects: &mut Vec<Effect<T>>,
     ) -> Option<Choice> {
         let find = |test: &dyn Fn(&Machine) -> bool| peers.clone().find(|&peer| test(self.machine(peer)));
-        // A connection that has been idle may lead to a machine that has since frozen.
-        let staleness =
-            |&peer: &Peer| (now - self.machine(peer).answered_at).as_millis() / MIN_PATIENCE.as_millis();
-        let open = peers.clone().filter(|&peer| matches!(self.machine(peer).state, State::Open { .. }));
-        if let Some(peer) = open.min_by_key(staleness) {
-            return Some(Choice::Ask(peer));
+        if let Some(choice) = self.choose_open(now, peers.clone()) {
+            return Some(choice);
         }
         if let Some(peer) = find(&|m| m.failures == 0 && m.is_dialing_briskly()) {
             return Some(Choice::Await(peer));
@@ -295,7 +328,8 @@ impl Connections {
 
     fn dial<T>(&mut self, now: Time, peer: Peer, effects: &mut Vec<Effect<T>>) {
         self.machine_mut(peer).dials += 1;
-        self.set_state(peer, State::Dialing { since: now, slow: false });
+        let patience = if self.has_open() { BRIEF_DIAL_PATIENCE } else { DIAL_PATIENCE };
+        self.set_state(peer, State::Dialing { since: now, patience: Some(patience) });
         effects.push(Effect::Connect(self.id(peer), self.machine(peer).address.clone()));
     }
 
@@ -373,8 +407,8 @@ impl Connections {
             return None;
         }
         Some(match self.machine(peer).state {
-            State::Dialing { since, slow: false } => {
-                self.set_state(peer, State::Dialing { since, slow: true });
+            State::Dialing { since, patience: Some(_) } => {
+                self.set_state(peer, State::Dialing { since, patience: None });
                 Lapse::SlowDial(peer)
             }
             State::Open { quiet_since: Some(quiet_since) } => {
