@@ -78,7 +78,7 @@ that was killed three times.
 | Second | 7 | 15; 10 | 43 | 0 |
 
 The first run's check called those 43 lost. It had forgotten that the load overwrites. The second sorted them: no key was missing, and each of the 43 had
-the value that the source ended with ([the change](replaced-tests.md#still-to-be-read-by-a-second-person)). Another 29 records were in neither the source's first scan nor its last. Each
+the value that the source ended with ([the change](replaced-tests.md#a-third-reading)). Another 29 records were in neither the source's first scan nor its last. Each
 was a new key with its first value, overwritten after the backup had passed.
 
 A backup to a full disk stopped with the reason, and finished once there was room. A restore from a read-only mount worked.

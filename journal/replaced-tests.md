@@ -78,17 +78,24 @@ agreed every time, and misses were dropped in 84,277 of the legal ones. With "be
 
 `87715b9`, `e1465f6` and `4d3a9ed` only add seeds to the simulator.
 
-### Still to be read by a second person
+## A third reading
 
-**`at_rest` counts replicas exactly.** The process tests wait with it until "no replica is left over". It divided the replicas by three and
-dropped the remainder, so 73 replicas passed for 24 groups. `three_machines_grow_to_twelve…` then found seven on one machine, in three
-of four runs on a crowded box. The wait now multiplies. It accepts no state that it did not accept before, and a replica that is never
-dropped now fails every test that waits. No limit, timing, workload or assertion changed.
+**`at_rest` counts replicas exactly** (`9c42bdf`). *Wrong, and now stricter.* The process tests wait with it until "no replica is left over". It
+divided the replicas by three and dropped the remainder, so 73 replicas passed for 24 groups. `three_machines_grow_to_twelve…` then found
+seven on one machine, in three of four runs on a crowded box. The wait now multiplies. Whatever it accepts the old one accepted too, and it
+already waited out three leftovers, so only one or two were overlooked. The deadline and the demand for exactly six are the same.
 
-| Test | Why its author thinks that it was wrong | The change |
-|---|---|---|
-| `a_flawed_backup_is_rejected_before_anything_is_written` (`1044213`, changed in `d2862a7`) | It needs seven parts to damage, and backed up a tree whose upper levels were not yet posted. It failed on an index, before any fault | The backup tests that fill a cluster first wait for its tree to converge. The records, the nine flaws and the assertions are the same |
-| The check of the backup runs by hand ([backup](backup.md#under-faults)) | It demanded every old value, while its own load overwrote some | Same load, seed and kinds of fault. It still counts them, and shows that none was unchanged at the source, none is missing, and each has the source's last value |
+**`a_flawed_backup_is_rejected_before_anything_is_written`** (`1044213`, changed in `d2862a7`). *Wrong, and replaced by one as strict.* It needs
+seven parts to damage, and backed up a tree whose upper levels were not yet posted. No number of parts is promised, and it failed on an index
+before any fault. It now waits for the tree to converge, which also checks the tree. The records, the nine flaws and the assertions are the same.
+The wait went into the other tests that fill a cluster too, so only the test under load still backs up a tree that has not converged. By hand,
+five backups straight after an import were each restored exactly.
+
+**The check of the backup runs by hand** ([backup](backup.md#under-faults)). *Wrong, but its replacement could not be read.* It demanded every old
+value while its own load overwrote some, and a backup may hold either. Its author's second check excused a record only if it had the source's
+last value, which is sound as told. But neither script was kept, so the reader made the first demand again, of a load that overwrites nothing:
+three million records on five nodes, 20,000 operations a second, 25 kills and freezes during the backup and its load, and three kills of the backup.
+It was restored into nine nodes through seven faults and two kills of its own. **No old record was missing or different**, and none was invented.
 
 ## Changed with the system, and not yet read by anyone else
 
