@@ -1,5 +1,6 @@
 //! `rightlink local up`, `start` and `down`
 
+use std::io::{self, IsTerminal};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -13,6 +14,7 @@ use rightlink_wire::Address;
 use crate::failure::{Exit, Result};
 use crate::founding::{self, Shape};
 use crate::output::{self, count, note};
+use crate::target::Target;
 
 const DEFAULT_NODES: usize = 3;
 const DEFAULT_BASE_PORT: u16 = 7400;
@@ -60,10 +62,10 @@ struct Wishes {
     shape: Shape,
 }
 
-pub async fn run(Args { dir, action }: Args) -> Result {
+pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
     let opened = LocalCluster::open(&dir, &this_program()?);
     match action {
-        Action::Up(wishes) => announce(&up(&dir, opened, &wishes).await?),
+        Action::Up(wishes) => announce(&up(&dir, opened, &wishes).await?, target),
         Action::Start { node } => start(&opened?, node.into()).await,
         Action::Down => {
             let local = opened?;
@@ -109,7 +111,8 @@ async fn up(
     if wishes.over(local.settings()) != *local.settings() {
         return Err(Exit::BadInput.because(format!(
             "{} holds a cluster with other settings (see local.json there). Nothing was changed. Give only \
-             --dir to restart it, or add a node with `rightlink local start`.",
+             --dir to restart it, or add a node with `rightlink local start`. To begin afresh, run `rightlink \
+             local down` and remove the directory.",
             dir.display()
         )));
     }
@@ -189,11 +192,16 @@ pub fn addresses(local: &LocalCluster, nodes: &[usize]) -> Vec<Address> {
 }
 
 /// Stdout is a line for the shell, so that `eval $(rightlink local up)` works.
-fn announce(local: &LocalCluster) -> Result {
+fn announce(local: &LocalCluster, target: &Target) -> Result {
     const SEEDS: usize = 5;
     let addresses = local.addresses();
-    note(format!("The cluster is serving on {}. To use it:", count(addresses.len(), "node")));
+    let scheme = if local.settings().secure { "https" } else { "http" };
+    let (nodes, console) = (count(addresses.len(), "node"), format!("{scheme}://{}/", addresses[0]));
+    let lead = if io::stdout().is_terminal() { "\nTo use it:" } else { "" };
+    note(format!("The cluster is serving on {nodes}, and its console is at {console}{lead}"));
+    // The shell may still hold the certificate of an earlier cluster, which this one would not take.
+    let tls = local.admin_dir().or(target.tls_dir().map(|_| PathBuf::new()));
     let quoted = |dir: PathBuf| format!(" RIGHTLINK_TLS='{}'", dir.to_string_lossy().replace('\'', r"'\''"));
-    let (seeds, tls) = (addresses[..addresses.len().min(SEEDS)].join(","), local.admin_dir().map(quoted));
-    output::line(format!("export RIGHTLINK_CLUSTER={seeds}{}", tls.unwrap_or_default()))
+    let seeds = addresses[..addresses.len().min(SEEDS)].join(",");
+    output::line(format!("export RIGHTLINK_CLUSTER={seeds}{}", tls.map(quoted).unwrap_or_default()))
 }

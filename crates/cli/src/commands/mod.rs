@@ -117,7 +117,7 @@ impl Command {
     pub fn run(self, target: &Target) -> Result {
         match self {
             Command::Demo(args) => block_on(demo::run(args)),
-            Command::Local(args) => block_on(local::run(args)),
+            Command::Local(args) => block_on(local::run(target, args)),
             Command::Node(args) => node::run(target, args),
             Command::Cert(args) => block_on(cert::run(target, args)),
             Command::Init(args) => block_on(init::run(target, args)),

@@ -139,6 +139,14 @@ fn one_machine_is_a_cluster_too_with_a_warning() {
     assert_eq!(cluster.run("get 1/1/P").succeeds(), "v\n");
 }
 
+#[test]
+fn a_cluster_without_tls_makes_the_shell_forget_an_earlier_certificate() {
+    let cluster = Cluster::up(1, "");
+    let export = format!("export RIGHTLINK_CLUSTER={}", cluster.local.address(0));
+    assert_eq!(cluster.local_command("up").succeeds(), format!("{export}\n"));
+    assert_eq!(cluster.local_command("up --tls earlier").succeeds(), format!("{export} RIGHTLINK_TLS=''\n"));
+}
+
 /// A machine that greets, takes the request and never answers may be carrying it out.
 #[test]
 fn a_write_that_is_never_answered_has_an_unknown_outcome() {

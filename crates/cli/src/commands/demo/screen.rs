@@ -108,7 +108,7 @@ impl Screen {
             String::new(),
             row("Lost", losses(story)),
             row("Answers", format!("{} wrong, {} failed", tally(story.wrong), HumanCount(story.failed))),
-            String::new(),
+            row("", styled(BAD, refusals(census))),
         ];
         let mut events = story.events[story.events.len().saturating_sub(EVENTS)..].iter().map(dated);
         // Above the machines, which may be more than fit. The room is kept, so that they do not jump.
@@ -122,6 +122,16 @@ fn losses(story: &Story) -> String {
     let Some(audit) = story.audit else { return "not counted yet".into() };
     let (sought, ago) = (count(audit.sought, "acknowledged record"), audit.began.elapsed().as_secs());
     format!("{} of {sought}, all read back {ago} s ago", tally(story.lost as u64))
+}
+
+/// Why requests fail, for a visitor who has killed two machines of a group.
+fn refusals(census: &Census) -> String {
+    match census.tree_groups().iter().filter(|group| group.is_unavailable() && !group.is_electing()).count() {
+        0 => String::new(),
+        groups => {
+            format!("No majority in {}: those keys are refused until it is back", count(groups, "group"))
+        }
+    }
 }
 
 fn machines(census: &Census) -> impl Iterator<Item = String> {
