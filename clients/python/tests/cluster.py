@@ -14,7 +14,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
-from rightlink import Client
+from rightlink import Client, Incomplete, Key, Refused
 
 PROGRAM = Path(__file__).parents[3] / "target/debug/rightlink"
 # Long enough for a busy machine with two cores. Only a hang can miss it.
@@ -32,6 +32,16 @@ def rightlink(*words: object) -> str:
     ran = subprocess.run([PROGRAM, *map(str, words)], capture_output=True, text=True)
     assert ran.returncode == 0, ran.stderr
     return ran.stdout
+
+
+def insist(client: Client, records: dict[Key, bytes]) -> None:
+    """A refusal changed nothing, so it is safe to write again under a new id. An unknown outcome fails the test."""
+    while records:
+        try:
+            return client.put_many(records)
+        except Incomplete as incomplete:
+            assert all(type(error) is Refused for error in incomplete.failures.values()), incomplete
+            records = {key: records[key] for key in incomplete.failures}
 
 
 def lease_ports(count: int) -> socket.socket:

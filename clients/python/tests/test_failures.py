@@ -8,12 +8,12 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 import pytest
-from cluster import PATIENCE_S, Cluster, until
+from cluster import PATIENCE_S, Cluster, insist, until
 from grpc import StatusCode
 from plain import REFUSED, failure, plain
 from taps import Taps
 
-from rightlink import Client, Incomplete, Key, OutcomeUnknown, Refused
+from rightlink import Client, Key, OutcomeUnknown, Refused
 
 
 def test_a_retry_through_another_machine_does_not_undo_a_newer_write(cluster: Cluster) -> None:
@@ -32,16 +32,6 @@ def test_a_retry_through_another_machine_does_not_undo_a_newer_write(cluster: Cl
         put.result()
     assert len(taps.sightings) > 1, "the put was sent to a second machine"
     assert other.get(key) == b"the second value"
-
-
-def insist(client: Client, records: dict[Key, bytes]) -> None:
-    """A refusal changed nothing, so it is safe to write again under a new id. An unknown outcome fails the test."""
-    while records:
-        try:
-            return client.put_many(records)
-        except Incomplete as incomplete:
-            assert all(type(error) is Refused for error in incomplete.failures.values()), incomplete
-            records = {key: records[key] for key in incomplete.failures}
 
 
 def test_no_write_is_lost_or_repeated_while_machines_die_and_freeze(cluster: Cluster) -> None:

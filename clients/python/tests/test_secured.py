@@ -83,6 +83,16 @@ def test_a_stranger_is_not_let_in(secured: Cluster, tmp_path: Path) -> None:
         assert failure(lambda: caller.call("Get", key=FOREIGN))[0] == StatusCode.UNAVAILABLE
 
 
+def test_a_client_without_a_certificate_is_told_what_it_lacks(secured: Cluster) -> None:
+    def is_told() -> bool:
+        with pytest.raises(Refused) as raised:
+            Client(secured.addresses, timeout=1).get(FOREIGN)
+        return "give the client `tls`" in str(raised.value)
+
+    # On a busy machine the second may be over before any answer has come.
+    until("a machine has answered", is_told)
+
+
 def test_a_revoked_client_is_shut_out_until_its_files_are_replaced(secured: Cluster) -> None:
     tls = secured.issue("stolen", "reader")
     client = Client(secured.addresses, timeout=5, tls=tls)

@@ -27,6 +27,9 @@ def failure_of(error: grpc.RpcError, address: str) -> Failure:
     trailers: dict[str, str | bytes] = {each.key: each.value for each in error.trailing_metadata() or ()}
     outcome = trailers.get("rightlink-outcome")
     message = error.details() if outcome else f"{address} did not answer ({error.details()})."
+    # All that gRPC's library tells of a machine's reply to a caller without TLS is that it was HTTP/1.
+    if not outcome and "http1.x" in str(message):
+        message = f"{address} does not take plain gRPC. If its cluster has TLS, give the client `tls`."
     return Failure(code=error.code().value[0], message=message, refused=outcome == "refused")
 
 

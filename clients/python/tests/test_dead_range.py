@@ -1,0 +1,83 @@
+"""One group has lost its majority, and the others have not."""
+
+import itertools
+
+import pytest
+from cluster import Cluster, insist, until
+from grpc import StatusCode
+from plain import REFUSED, failure, plain
+
+from rightlink import Incomplete, Key, Refused
+
+
+def fill(cluster: Cluster) -> dict[Key, bytes]:
+    """Until every machine has a share of the records."""
+    client, starts = cluster.client(), itertools.count(0, 100)
+    records: dict[Key, bytes] = {}
+
+    def is_spread() -> bool:
+        start = next(starts)
+        more = {Key(depot, start + time, "P"): b"before" for depot in range(1, 25) for time in range(100)}
+        insist(client, more)
+        records.update(more)
+        return all(node["records"] > len(records) / 4 for node in cluster.json("status")["nodes"])
+
+    until("every machine holds records", is_spread)
+    return records
+
+
+def pin(cluster: Cluster, keys: list[Key]) -> dict[Key, set[str]]:
+    """The machines of each key, once moves have stopped."""
+    cluster.run("hold", "moves", "1h")
+    looks: list[dict[Key, set[str]]] = [{}]
+
+    def is_still() -> bool:
+        is_idle = not any(group["handoffs"] for group in cluster.json("status")["group_details"])
+        looks.append({key: set(cluster.json("locate", key)["replicas"]) for key in keys})
+        return is_idle and looks[-1] == looks[-2]
+
+    until("the last handoff ended", is_still)
+    return looks[-1]
+
+
+def test_a_dead_range_is_refused_while_the_others_serve() -> None:
+    with Cluster(nodes=6) as cluster:
+        cluster.up("--leaf-records", 16)
+        records = fill(cluster)
+        sample = sorted(records)[:: len(records) // 41]
+        machines = pin(cluster, sample)
+        victims = set(sorted(machines[sample[-1]])[:2])
+        dead = [key for key in sample if victims <= machines[key]]
+        healthy = [key for key in sample if key not in dead]
+        assert healthy
+        for victim in victims:
+            cluster.kill(cluster.addresses.index(victim))
+
+        # Lookups come first. Until a leader has missed its followers, a write to it is rightly unknown.
+        callers = [plain(address) for address in cluster.addresses if address not in victims]
+        codes = [StatusCode.UNAVAILABLE.value[0] if key in dead else 0 for key in sample]
+        for caller in callers:
+            results = caller.call("Batch", operations=[{"get": {"key": key}} for key in sample]).results
+            assert [result.failure.code for result in results] == codes
+            assert [result.value for result in results] == [b"" if key in dead else b"before" for key in sample]
+        for caller in callers:
+            assert failure(lambda: caller.call("Delete", key=dead[0])) == (StatusCode.UNAVAILABLE, REFUSED)
+            results = caller.call("Batch", operations=[{"put": {"key": key}} for key in sample]).results
+            assert [result.failure.refused for result in results] == [key in dead for key in sample]
+            assert [result.failure.code for result in results] == codes
+
+        # A new client has no stamp, and asks for one by way of its first key.
+        client = cluster.client()
+        with pytest.raises(Incomplete) as raised:
+            client.put_many(dict.fromkeys([dead[0], *healthy], b"during"))
+        assert {key: type(error) for key, error in raised.value.failures.items()} == {dead[0]: Refused}
+        records.update(dict.fromkeys(healthy, b"during"))
+        assert all(list(client.scan(key, key + b"\0")) == [(key, b"during")] for key in healthy)
+        scan = client.scan()
+        rows: list[tuple[Key, bytes]] = []
+        with pytest.raises(Refused):
+            rows.extend(scan)
+
+        # The scan has skipped nothing, and no write that was refused comes to pass.
+        cluster.heal()
+        assert rows + list(scan) == sorted(records.items())
