@@ -17,12 +17,13 @@ use crate::{Args, BenchError, Report};
 /// Requests that a pipelined client may have under way.
 const PIPELINE_DEPTH: usize = 4096;
 /// Operations a second that leave a thread idle about half the time.
-const RATE_PER_THREAD: u64 = 35_000;
-const PIPELINED_RATE_PER_THREAD: u64 = 150_000;
+/// About 40% of a core. At 70%, a slow moment of the generator passed for one of the store.
+const RATE_PER_THREAD: u64 = 22_000;
+const PIPELINED_RATE_PER_THREAD: u64 = 80_000;
 const GRAIN: Duration = Duration::from_micros(100);
 const COARSE_GRAIN: Duration = Duration::from_micros(250);
 /// From this many operations a second, a thread has something to do in every grain.
-const BEAT_FROM_RATE: u64 = 20_000;
+const BEAT_FROM_RATE: u64 = 12_000;
 /// So that a storm of reconnections waits for the store, and not for us.
 const CLIENTS_PER_THREAD: usize = 1500;
 const TLS_CLIENTS_PER_THREAD: usize = 300;
