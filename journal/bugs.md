@@ -410,3 +410,14 @@ benchmark. Fix: P-256 and X25519. [tls](tls.md) has that, and what the attacks o
 - **Causes**, each of which hid the next. The alarmed scrub read only 1,280 leaves a second. Given more, every tick looked at every wound and walked every leaf. And each request
   for a cure was weighed as a megabyte, so it got an envelope of its own, and taking it off the queue copied the rest.
 - **Fix.** The scrub goes as fast as the mending can follow, and names the leaves that it found damaged. The staged loss is now mended in 15 s.
+
+## A large cluster that was once overloaded never recovered
+
+On 1,000 nodes, a stalled disk made some groups look down. Each survey then sought 2,000 leaders, thirty times a second each, and those two million
+questions a second made more groups look down. No answer was wrong, and none came. Found by the first preload at that size. Fix: what a machine spends
+on surveys and on seeking leaders is bounded ([one-box](one-box.md)).
+
+## A bulk load with tiny leaves swamped the homes of their parents
+
+Each posted fact cost a pass over its parent's children, so posts timed out, were sent again, and filled the log's queue. Clients' writes to that group were
+refused as overloaded. Found by a profile of the same preload. Fix: the test is now a comparison of digests, and a leader has at most 2,048 facts in flight.
