@@ -152,7 +152,9 @@ impl Driver {
         }
         self.host.clients.flush();
         self.pacer.rest(taken, self.host.clients.connections());
-        if let Phase::Member(member) = &mut self.phase {
+        if let Phase::Member(member) = &mut self.phase
+            && !self.host.events.was_full()
+        {
             member.rest();
         }
         Ok(())

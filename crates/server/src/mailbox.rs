@@ -73,6 +73,11 @@ impl EventLoop {
         self.events.iter().filter(|event| event.token() != BELL)
     }
 
+    /// Whether the last wait may have left sockets that were ready.
+    pub fn was_full(&self) -> bool {
+        self.events.iter().count() == EVENTS_PER_TURN
+    }
+
     /// Calls `turn` over and over on a new thread, until the [`Worker`] is dropped and once more.
     pub fn spawn(
         mut self,
