@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
+use std::os::fd::OwnedFd;
 use std::process::{Child, Command};
 use std::sync::{Arc, Mutex};
 
@@ -38,6 +39,12 @@ impl Demo {
         Demo::start(Command::new(BINARY).stdout(sink.try_clone().unwrap()).stderr(sink), source)
     }
 
+    fn on_terminal(keyboard: &File, terminal: &OwnedFd) -> Demo {
+        let (mut command, end) = (Command::new("setsid"), || terminal.try_clone().unwrap());
+        command.args(["--ctty", BINARY]).stdin(end()).stdout(end()).stderr(end());
+        Demo::start(&mut command, keyboard.try_clone().unwrap())
+    }
+
     fn output(&self) -> String {
         String::from_utf8_lossy(&self.output.lock().unwrap()).into()
     }
@@ -70,6 +77,14 @@ impl Drop for Demo {
             let _ = self.process.wait();
         }
     }
+}
+
+fn open_terminal() -> (File, OwnedFd) {
+    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
+    let keyboard = File::from(openpt(flags).unwrap());
+    unlockpt(&keyboard).unwrap();
+    let terminal = ioctl_tiocgptpeer(&keyboard, flags).unwrap();
+    (keyboard, terminal)
 }
 
 fn ctrl_c(pid: Pid) {
@@ -105,14 +120,9 @@ async fn a_record_that_is_really_gone_is_counted_as_lost() {
 
 #[tokio::test]
 async fn on_a_terminal_a_key_kills_a_machine_and_another_gives_the_terminal_back() {
-    let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
-    let keyboard = File::from(openpt(flags).unwrap());
-    unlockpt(&keyboard).unwrap();
-    let terminal = ioctl_tiocgptpeer(&keyboard, flags).unwrap();
-    let (modes, end) = (tcgetattr(&terminal).unwrap().local_modes, || terminal.try_clone().unwrap());
-    let mut command = Command::new("setsid");
-    command.args(["--ctty", BINARY]).stdin(end()).stdout(end()).stderr(end());
-    let mut demo = Demo::start(&mut command, keyboard.try_clone().unwrap());
+    let (keyboard, terminal) = open_terminal();
+    let modes = tcgetattr(&terminal).unwrap().local_modes;
+    let mut demo = Demo::on_terminal(&keyboard, &terminal);
     let press = |key| (&keyboard).write_all(&[key]).unwrap();
 
     demo.says("all read back").await;
@@ -123,4 +133,13 @@ async fn on_a_terminal_a_key_kills_a_machine_and_another_gives_the_terminal_back
     assert_eq!(demo.end(|_| press(b'q')), Some(0));
     demo.says("1 kill. The last audit").await;
     assert_eq!(tcgetattr(&terminal).unwrap().local_modes, modes);
+}
+
+#[tokio::test]
+async fn a_visitor_who_kills_a_majority_is_told_why_requests_fail() {
+    let (mut keyboard, terminal) = open_terminal();
+    let demo = Demo::on_terminal(&keyboard, &terminal);
+    demo.says("all read back").await;
+    keyboard.write_all(b"kk").unwrap();
+    demo.says("No majority in 6 groups").await;
 }
