@@ -97,11 +97,15 @@ last value, which is sound as told. But neither script was kept, so the reader m
 three million records on five nodes, 20,000 operations a second, 25 kills and freezes during the backup and its load, and three kills of the backup.
 It was restored into nine nodes through seven faults and two kills of its own. **No old record was missing or different**, and none was invented.
 
-## Changed with the system, and not yet read by anyone else
+### Changed with the system
 
-A leader [no longer waits for its own disk](failover.md), and two tests had relied on that wait.
+A leader [no longer waits for its own disk](failover.md), and two tests had relied on that wait (`e4185a6`).
 
 | Test | Why it no longer worked | What it does now |
 |---|---|---|
 | `shipped-abandoned-split` | It hung the leader's disk to keep it from applying a put until it was cut off. The leader now applied the put at once, and the split was never abandoned | It hangs the followers' disks instead, and cuts all that the leader sends, to the client too, before they sync. Every demand is unchanged |
 | The planted `SickLeaderStays` | Its harm was writes that stalled behind a hung disk, and they no longer do | The new `disk-hung-under-reads` must show harm: reads of leaves on that disk are refused. `shipped-hung-disk` is unchanged, and still demands that the leader gives way |
+
+*Both are as strict.* The old `shipped-abandoned-split` now stops at its `await`, having missed its moment, and not at a wrong answer. The new one's
+trace shows the old leader proposing a split that reaches nobody, and its successor proposing another. With `SickLeaderStays` planted,
+`shipped-hung-disk` still fails, so nothing that was caught now passes. The two new scripts pass with 200 timings each.
