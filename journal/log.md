@@ -60,6 +60,8 @@ Two holes were found by asking "and if it dies again just now?":
   next. Such a mark is handed over once, and erased before the log is written.
 - A repair destroys the evidence of damage. So damage is first noted in the stamp, and stays until a checkpoint.
 
+Since checkpoints became rarer, the file's room is reserved and no longer filled with zeros: see [checkpoints.md](checkpoints.md).
+
 ## Surprises
 
 - Through the cache, `/proc/self/io` counted 36 to 468 bytes a byte, where the device saw 2.3 to 3.4. We think

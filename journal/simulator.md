@@ -75,8 +75,10 @@ The profile is flat, and the two slow seeds that we profiled were only large.
 
 ## A hundred thousand seeds
 
-We wanted 100,000 with no violation, and have not got there. The first complete run had seven. **The latest, of 0..100000 at `151c2f7`, had one:**
-in seed 42977 a healthy leaf was refused, for a group that had lost its majority. It has since been fixed (see `bugs.md`). Between the two, 30,000 seeds at `30f44f0` found seed 26556 (see `bugs.md`).
+**Seeds 0..100000 ran with no violation at `3089a5d`:** 149 million operations under 5 million faults, in 387 simulated hours. So did 100000..190000 at `4729903`.
+
+It took a while to get there. The first complete run had seven. The next, at `151c2f7`, had one: in seed 42977 a healthy leaf was refused, for a group that had lost its
+majority. Between the two, 30,000 seeds at `30f44f0` found seed 26556. All are in `bugs.md`.
 
 | Commit | Seeds | Failed | Of those, the test was wrong |
 |---|---|--:|--:|

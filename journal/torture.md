@@ -31,6 +31,13 @@ torture, but not one hour on one cluster.
 | 20270101 | 423 | 11,451,294 | 476,245 | 50,751 | 2,047,410 | linearizable, tree sound |
 | 20270102 | 435 | 11,512,168 | 460,932 | 50,861 | 2,065,542 | linearizable, tree sound |
 
+**Longer.** Since then, on one cluster at a time:
+
+| Seed | Commit | Minutes | Faults | Answered | Verdict |
+|---|---|---|---|---|---|
+| 20270103 | `4729903` | 40 of 60 | 547 | 15,812,210 | **Failed:** a truncated file was not mended within a minute (see `bugs.md`). The history was linearizable |
+| 20270104 | `3089a5d` | 47 | 578 | 18,210,818 | Linearizable, tree sound |
+
 **Limits.** A seed repeats the operations and the deck of faults, but not the timing. `kill -9` loses no unsynced write,
 so this is no test of a power cut. There is no slow, hung or full disk here. A run that is itself killed with SIGKILL
 leaves its nodes running.
