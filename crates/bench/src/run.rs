@@ -112,8 +112,13 @@ fn read_back<D: Driver>(
         }
     });
     let seconds = began.elapsed().as_secs_f64();
-    tally.read_back =
-        Some(ReadBack { written: written.records(), sampled: sample.records(), seconds, gave_up });
+    tally.read_back = Some(ReadBack {
+        written: written.records(),
+        inserted: workload.inserted(),
+        sampled: sample.records(),
+        seconds,
+        gave_up,
+    });
 }
 
 /// Adds the wrong answers to `tally`, and returns the failure at which the sweep gave up, if it did.

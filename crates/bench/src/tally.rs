@@ -41,6 +41,8 @@ pub struct Tally {
 pub struct ReadBack {
     /// The keys to which a write was acknowledged.
     pub written: u64,
+    /// Those of them that the run inserted. The others are preloaded keys that it overwrote.
+    pub inserted: u64,
     /// The rows of the scans over the preload.
     pub sampled: u64,
     pub seconds: f64,
@@ -128,6 +130,7 @@ impl Tally {
         if let Some(theirs) = other.read_back {
             let ours = self.read_back.get_or_insert_default();
             ours.written += theirs.written;
+            ours.inserted += theirs.inserted;
             ours.sampled += theirs.sampled;
             ours.seconds = ours.seconds.max(theirs.seconds);
             ours.gave_up = ours.gave_up.take().or(theirs.gave_up);

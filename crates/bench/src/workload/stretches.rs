@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rightlink_tree::Fences;
 
-use super::depot::{MARKED_PAST, Slot};
+use super::depot::{Depot, MARKED_PAST, Slot};
 use super::record::Edition;
 use super::{Task, Workload};
 use crate::args::Shard;
@@ -75,6 +75,15 @@ impl Workload {
             let written = slots.filter(move |&slot| self.depots[index].was_written(slot));
             Stretch { to_scatter: None, tasks: Box::new(written.map(move |slot| self.get(index, slot))) }
         })
+    }
+
+    /// How many of this run's inserts have been acknowledged.
+    pub fn inserted(&self) -> u64 {
+        let of = |depot: &Depot| {
+            let words = Slot::NOW.word()..=depot.slots().end.word();
+            words.map(|word| u64::from(depot.inserted.word(word).count_ones())).sum::<u64>()
+        };
+        self.depots.iter().map(of).sum()
     }
 
     fn past_records(&self) -> u64 {

@@ -55,6 +55,12 @@ fn reading_back_finds_what_no_request_of_the_run_asked_for() {
     let report = store.bench(&format!("{only_writes} --read-back 0"));
     assert_eq!((report.read_back.unwrap().written, report.wrong_answers), (store.snapshot().len() as u64, 0));
 
+    let store = Store::default();
+    let read_back = store.bench(&format!("{only_writes} --preload 1000 --read-back 0")).read_back.unwrap();
+    assert!(
+        read_back.inserted < read_back.written && read_back.inserted + 1000 == store.snapshot().len() as u64
+    );
+
     let (store, sample) = (Store::default(), "--seed 5 --depots 1 --duration 0s --read-back 1");
     let report = store.bench(&format!("{sample} --preload 5000"));
     assert_eq!((report.read_back.unwrap().sampled, report.wrong_answers), (5000, 0));
