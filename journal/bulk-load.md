@@ -45,3 +45,6 @@ of those, and a leader with four cores all 85,000. Balance knew nothing of that:
 Machines now report their cores. They count only for an edge with over three times a machine's mean rate (`load/bid.rs`). Weighing every
 request by them was rejected on paper, since a large machine would then take four times its share of a bulk load, and has no larger disk.
 Followers are not looked at, so large machines should be given zones of their own, which makes them each other's mates in a new cluster.
+
+That was tried only on one box, where 18 of 300 processes had four cores and the rest one: the busiest edges were on those within 12 s. The
+large run that it was meant for did not take place, for want of machines.
