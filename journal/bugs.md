@@ -421,3 +421,11 @@ on surveys and on seeking leaders is bounded ([one-box](one-box.md)).
 
 Each posted fact cost a pass over its parent's children, so posts timed out, were sent again, and filled the log's queue. Clients' writes to that group were
 refused as overloaded. Found by a profile of the same preload. Fix: the test is now a comparison of digests, and a leader has at most 2,048 facts in flight.
+
+## The scrub trusted pages that it had just read
+
+- **Symptom.** Twelve damaged pages were still unknown 30 s after the rest had been mended.
+- **Found by** simulator seed 216957, at `a0e79d3`.
+- **Cause.** A page that has been read stays at hand for a second, and the scrub passed over it for that long. Damage came just after one pass, and the alarmed pass that
+  followed was now quick enough to end within the second. We first blamed the alarm being for one group only. Raising it for all changed nothing.
+- **Fix.** The scrub always asks the disk.

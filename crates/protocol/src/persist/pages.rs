@@ -100,9 +100,11 @@ impl Pages {
         result
     }
 
-    /// Has the page read, only to see whether it is damaged.
+    /// Has the page read, only to see whether it is damaged. That it was sound a moment ago says nothing.
     pub fn verify(&mut self, id: PageId) {
-        let _ = self.request([id].into_iter());
+        if !self.unstored.contains_key(&id) && !self.damaged.contains(&id) && self.reading.insert(id) {
+            self.to_read.push(id);
+        }
     }
 
     /// A page that [`Pages::request`] has just found at hand.
@@ -197,5 +199,22 @@ impl Pages {
         if self.unsubmitted_bytes >= stage_bytes {
             request(self.submit(StoreWrite::default()));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_page_that_is_still_at_hand_is_verified_on_the_disk() {
+        let (mut pages, mut reads) = (Pages::default(), 0);
+        let page = pages.adopt(PageId(1));
+        for _ in 0..2 {
+            pages.verify(page.id());
+            pages.poll(usize::MAX, |request| reads += usize::from(matches!(request, DiskRequest::Read(_))));
+            pages.handle_read(Time::ZERO, page.id(), Some(Records::default()));
+        }
+        assert_eq!(reads, 2);
     }
 }
