@@ -20,15 +20,24 @@ type event struct {
 	start, end    int64
 	attempts      int
 	args          []string
+	grpc          bool
 }
 
 func parse(line string) event {
 	f := strings.Fields(line)
-	e := event{kind: f[0], outcome: f[3], args: f[5:]}
+	e := event{outcome: f[3], args: f[5:]}
+	e.kind, e.grpc = strings.CutPrefix(f[0], "grpc-")
 	e.start, _ = strconv.ParseInt(f[1], 10, 64)
 	e.end, _ = strconv.ParseInt(f[2], 10, 64)
 	e.attempts, _ = strconv.Atoi(f[4])
 	return e
+}
+
+func (e event) way() string {
+	if e.grpc {
+		return "grpc "
+	}
+	return ""
 }
 
 // zone is a write with the reads that saw it. If firstEnd < lastStart, the key held that value all the
@@ -50,6 +59,7 @@ type judge struct {
 	writes     map[[2]string]*zone
 	keys       []string
 	born       []int64 // when each of the keys was first sent; until then it is plainly absent
+	bars       []event
 	counts     map[string]int
 	violations []string
 }
@@ -188,7 +198,7 @@ func (o *outage) note(e event) {
 		} else if o.end < e.end && e.end < o.end+2*grace {
 			o.after = append(o.after, e)
 		}
-	} else if e.kind != "route" && e.kind != "again" && o.start+grace <= e.start && e.end <= o.end {
+	} else if slices.Contains([]string{"put", "get", "up", "down", "by"}, e.kind) && o.start+grace <= e.start && e.end <= o.end {
 		o.operations = append(o.operations, e)
 	}
 }
@@ -228,7 +238,7 @@ func (j *judge) during(o *outage) {
 			}
 			healthy = moved[slice]
 		}
-		j.counts[fmt.Sprintf("in outages, majority %v: %s", healthy, e.outcome)]++
+		j.counts[fmt.Sprintf("in outages, %smajority %v: %s", e.way(), healthy, e.outcome)]++
 		if healthy && e.outcome != ok && !gaveUp {
 			j.fail("healthy range not served", e, o.before[was])
 		} else if !healthy && e.outcome == ok {
@@ -241,8 +251,10 @@ func (j *judge) during(o *outage) {
 func check(lines func(func(string)), outages []*outage) *judge {
 	j := &judge{registers: map[string]*register{}, writes: map[[2]string]*zone{}, counts: map[string]int{}}
 	lines(func(line string) {
-		if strings.HasPrefix(line, "put ") {
+		if kind, _, _ := strings.Cut(line, " "); kind == "put" || kind == "grpc-put" {
 			j.write(parse(line))
+		} else if kind == "barred" {
+			j.bars = append(j.bars, parse(line))
 		}
 	})
 	sort.Strings(j.keys)
@@ -253,15 +265,17 @@ func check(lines func(func(string)), outages []*outage) *judge {
 	j.counts["keys"] = len(j.keys)
 	lines(func(line string) {
 		e := parse(line)
-		j.counts[e.kind+" "+e.outcome]++
+		j.counts[e.way()+e.kind+" "+e.outcome]++
 		if e.kind == "put" && e.attempts > 1 {
-			j.counts["put "+e.outcome+", after several attempts"]++
+			j.counts[e.way()+"put "+e.outcome+", after several attempts"]++
 		}
 		for _, o := range outages {
 			o.note(e)
 		}
 		if e.kind == "by" {
 			j.counts["by "+e.args[0]]++
+		} else if e.kind == "as" {
+			j.trespass(e)
 		}
 		if e.outcome == ok && e.kind == "get" {
 			j.read(e.args[0], e.args[1], e)

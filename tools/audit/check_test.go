@@ -37,6 +37,14 @@ func TestVerdicts(t *testing.T) {
 		routes + "get 5000000 5000001 ok 1 a -":                       "served without a majority",
 		routes + "get 5000000 5000001 refused 1 b -":                  "healthy range not served",
 
+		"grpc-put 1 2 ok 1 a x;get 3 4 ok 1 a -":             "lost or stale",
+		ab + "grpc-up 3 4 ok 1 a z b":                        "lost or stale",
+		"grpc-put 1 2 refused 1 a x;grpc-get 3 4 ok 1 a x":   "refused but applied",
+		routes + "grpc-get 5000000 5000001 refused 1 b -":    "healthy range not served",
+		"as 3 4 ok 1 ann put p;barred 1 9 ok 0 ann get put":  "barred but served",
+		"as 3 4 ok 1 ann put p;barred 5 9 ok 0 ann get put":  "",
+		"as 3 4 refused 1 ann put p;barred 1 9 ok 0 ann put": "",
+
 		routes + served + swapped:                                             "",
 		routes + denied + swapped:                                             "",
 		routes + served + kept:                                                "served without a majority",

@@ -3,11 +3,13 @@ package main
 // A client written from docs/protocol.md and rightlink.proto alone.
 
 import (
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"io"
 	"math/rand"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -100,6 +102,9 @@ func exchange(c net.Conn, p proto, patience time.Duration) (message, error) {
 // client has one request under way at a time.
 type client struct {
 	machines []string
+	tls      *tls.Config
+	grpc     bool
+	web      *http.Transport
 	patience time.Duration // for a first attempt; it doubles after each silence
 	conns    map[string]net.Conn
 	id       uint64
@@ -118,6 +123,12 @@ func (c *client) connect(addr string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.tls != nil {
+		config := c.tls.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(addr)
+		config.NextProtos = []string{"rightlink"}
+		conn = tls.Client(conn, config)
+	}
 	hello, err := exchange(conn, proto{}.num(1, 1), 300*time.Millisecond)
 	if err != nil || hello.has(4) {
 		conn.Close()
@@ -129,6 +140,9 @@ func (c *client) connect(addr string) (net.Conn, error) {
 
 // call follows part 2 of the protocol. Unless repeatable, it stops at the first "Perhaps".
 func (c *client) call(body proto, repeatable bool) (reply message, outcome string, attempts int) {
+	if c.grpc {
+		return c.callGRPC(body, repeatable)
+	}
 	outcome = refused
 	patience, said := c.patience, map[string]bool{}
 	order, spread := rand.Perm(len(c.machines)), c.spread

@@ -1,3 +1,3 @@
 module rightlink/audit
 
-go 1.22
+go 1.24

@@ -42,6 +42,8 @@ func main() {
 	first := flag.Int("first-depot", 1001, "the first of the depots, which must be empty and used by nobody else")
 	depots := flag.Int("depots", 24, "how many depots")
 	sabotage := flag.Bool("sabotage", false, "send late copies without their ids, which the check must notice")
+	identity := flag.String("tls", "", "the `directory` of an admin's certificate, if the cluster has TLS")
+	intruders := flag.String("intruders", "", "`directories`, with commas between, of certificates that try everything")
 	outagesPath := flag.String("outages", "", "a `file` of lines: START END ADDR,... (microseconds since 1970)")
 	if flag.Parse(); *path == "" {
 		flag.Usage()
@@ -50,6 +52,7 @@ func main() {
 
 	if *cluster != "" {
 		r := &recorder{machines: strings.Split(*cluster, ","), first: *first, depots: *depots, sabotage: *sabotage}
+		r.identity, r.intruders = credentials(*identity), strings.FieldsFunc(*intruders, func(c rune) bool { return c == ',' })
 		r.began, r.out = time.Now(), bufio.NewWriter(must(os.Create(*path)))
 		signals := make(chan os.Signal, 1)
 		signal.Notify(signals, syscall.SIGTERM, os.Interrupt)

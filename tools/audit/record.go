@@ -4,21 +4,24 @@ package main
 //
 //	KIND START END OUTCOME ATTEMPTS ARGUMENTS...
 //
+// where KIND begins with "grpc-" if it went that way, and
 // with times in microseconds since 1970 by one monotonic clock, keys in hex, and "-" for nothing:
 //
 //	put, again  KEY VALUE   (a delete is a put of "-"; "again" is a late copy of an earlier put)
 //	get         KEY VALUE
 //	up, down    FROM TO CURSOR [KEY VALUE]...   (one page of a scan)
 //	route       FROM TO REPLICA,...
-//	by          ROLE REPLICA,...   (who served the operation on the line before)
+//	by          ROLE REPLICA,...   (who served the operation that began at START)
 
 import (
 	"bufio"
+	"crypto/tls"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"math/rand"
 	"net"
+	"path/filepath"
 	"sort"
 	"strings"
 	"sync"
@@ -32,6 +35,8 @@ type recorder struct {
 	machines      []string
 	first, depots int
 	sabotage      bool
+	identity      *tls.Config
+	intruders     []string // directories of certificates
 	began         time.Time
 	stop          atomic.Bool
 
@@ -68,24 +73,34 @@ type worker struct {
 
 func (r *recorder) worker(name int) *worker {
 	w := &worker{recorder: r, name: name, session: rand.Uint64(), lag: uint64(name % 2 * 200)}
-	w.client = client{machines: r.machines, conns: map[string]net.Conn{}, patience: 1500 * time.Millisecond}
+	w.client = client{machines: r.machines, conns: map[string]net.Conn{}, patience: 1500 * time.Millisecond, tls: r.identity}
+	if w.grpc = name/4%2 == 1; w.grpc {
+		w.patience = fullPatience
+	}
 	if name%4 == 3 {
 		w.patience = 4 * time.Millisecond // so that attempts overlap even on a good day
 	}
 	return w
 }
 
+// note records something that has just ended.
+func (w *worker) note(kind string, start int64, outcome string, attempts int, arguments ...string) {
+	end := w.now()
+	if w.grpc {
+		kind = "grpc-" + kind
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	fmt.Fprintln(w.out, kind, start, end, outcome, attempts, strings.Join(arguments, " "))
+}
+
 // do sends one request and records it, with the arguments that describe gives.
 func (w *worker) do(kind string, body proto, repeatable bool, describe func(message) []string) string {
 	start := w.now()
 	reply, outcome, attempts := w.call(body, repeatable)
-	end := w.now()
-	arguments := strings.Join(describe(reply), " ")
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	fmt.Fprintln(w.out, kind, start, end, outcome, attempts, arguments)
+	w.note(kind, start, outcome, attempts, describe(reply)...)
 	if w.servedBy != nil && kind != "route" && kind != "again" {
-		fmt.Fprintln(w.out, "by", start, end, outcome, attempts, w.servedBy[0], w.servedBy[1])
+		w.note("by", start, outcome, attempts, w.servedBy...)
 	}
 	return outcome
 }
@@ -223,11 +238,21 @@ func (w *worker) step() {
 	case n < 85:
 		w.get(w.known())
 	case n < 93:
-		w.scan(w.known(), w.key(w.depots, 0, ""), false, 1+rand.Intn(20), 1+rand.Intn(3))
+		w.browse(w.known(), w.key(w.depots, 0, ""), false)
 	case n < 96:
-		w.scan(w.key(0, 0, ""), w.known(), true, 1+rand.Intn(20), 1+rand.Intn(3))
+		w.browse(w.key(0, 0, ""), w.known(), true)
 	default:
-		w.scan(w.key(depot, 0, ""), w.key(depot+1, 0, ""), true, 1+rand.Intn(20), 1+rand.Intn(3))
+		w.browse(w.key(depot, 0, ""), w.key(depot+1, 0, ""), true)
+	}
+}
+
+func (w *worker) browse(from, to string, reverse bool) {
+	if !w.grpc {
+		w.scan(from, to, reverse, 1+rand.Intn(20), 1+rand.Intn(3))
+	} else if rand.Intn(50) == 0 {
+		w.stream(from, to, reverse, 1+rand.Intn(4000)) // long enough to cross groups
+	} else {
+		w.stream(from, to, reverse, 1+rand.Intn(40))
 	}
 }
 
@@ -273,7 +298,16 @@ func (r *recorder) run(clients int, pause time.Duration) (readBack bool) {
 	for i := 1; i <= clients; i++ {
 		go repeat(r.worker(i).step, pause)
 	}
+	for i, dir := range r.intruders {
+		w := r.worker(clients + 1 + i)
+		w.tls, w.grpc = credentials(dir), false
+		all.Add(1)
+		go repeat(func() { w.intrude(filepath.Base(dir)) }, pause)
+	}
 	all.Wait()
 	w, from, to := r.worker(0), r.key(0, 0, ""), r.key(r.depots, 0, "")
+	if clients > 0 {
+		r.worker(4).stream(from, to, false, 0)
+	}
 	return w.scan(from, to, false, 0, 1e5) && w.scan(from, to, true, 0, 1e5)
 }
