@@ -266,8 +266,8 @@ func check(lines func(func(string)), outages []*outage) *judge {
 	lines(func(line string) {
 		e := parse(line)
 		j.counts[e.way()+e.kind+" "+e.outcome]++
-		if e.kind == "put" && e.attempts > 1 {
-			j.counts[e.way()+"put "+e.outcome+", after several attempts"]++
+		if e.attempts > 1 && (e.kind == "put" || e.grpc && (e.kind == "up" || e.kind == "down")) {
+			j.counts[e.way()+e.kind+" "+e.outcome+", after several attempts"]++
 		}
 		for _, o := range outages {
 			o.note(e)

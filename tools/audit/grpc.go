@@ -24,9 +24,10 @@ const codeOK, codeUnavailable, notSent, noStatus = "0", "14", "not sent", "none"
 const fullPatience = 3 * time.Second // a range with no majority is refused in about two
 
 type status struct {
-	code    string
-	refused bool
-	cursor  string
+	code     string
+	refused  bool
+	cursor   string
+	advanced bool // a scan got further before it failed
 }
 
 func (c *client) fetch(ctx context.Context, method, addr, path string, header http.Header, body io.Reader) (*http.Response, error) {
@@ -77,7 +78,7 @@ func (c *client) rpc(addr, method string, body proto, patience time.Duration, ea
 	for _, h := range []http.Header{response.Trailer, response.Header} {
 		if code := h.Get("Grpc-Status"); code != "" {
 			cursor := must(base64.RawStdEncoding.DecodeString(strings.TrimRight(h.Get("Rightlink-Cursor-Bin"), "=")))
-			return status{code, h.Get("Rightlink-Outcome") == refused, string(cursor)}
+			return status{code: code, refused: h.Get("Rightlink-Outcome") == refused, cursor: string(cursor)}
 		}
 	}
 	return status{code: noStatus}
@@ -125,6 +126,9 @@ func (c *client) persist(repeatable bool, attempt func(addr string, patience tim
 		if s.code == notSent {
 			continue
 		}
+		if s.advanced { // what the others said was about an earlier range
+			clear(said)
+		}
 		if attempts++; s.code == codeOK {
 			return ok, attempts
 		} else if !s.refused {
@@ -151,11 +155,12 @@ func (c *client) callGRPC(body proto, repeatable bool) (reply message, outcome s
 // stream scans up to limit rows, or all for 0, and carries on from the last cursor on another machine if it must.
 // A machine may read ahead, so each page counts as read at some time since its call began.
 func (w *worker) stream(from, to string, reverse bool, limit int) {
-	kind, bound, began, done := "up", &from, w.now(), false
+	kind, bound, began, done, calls := "up", &from, w.now(), false, 0
 	if reverse {
 		kind, bound = "down", &to
 	}
 	outcome, attempts := w.persist(true, func(addr string, patience time.Duration) status {
+		calls++
 		start, body := w.now(), proto{}.str(1, from).str(2, to).num(4, uint64(limit))
 		if reverse {
 			body = body.num(3, 1)
@@ -169,15 +174,16 @@ func (w *worker) stream(from, to string, reverse bool, limit int) {
 				words = append(words, show(decode([]byte(row)).str(1)), decode([]byte(row)).str(2))
 			}
 			limit = max(0, limit-len(m.strs[1]))
-			w.note(kind, start, ok, 1, words...)
+			w.note(kind, start, ok, calls, words...)
 		}
+		was := *bound
 		s := w.rpc(addr, "Scan", body, patience, page)
 		if s.code == codeOK && !done { // which says that nothing follows
 			page(message{})
 		} else if s.cursor != "" && s.cursor != *bound && !done { // which says that nothing lies before it
 			page(decode(proto{}.str(2, s.cursor)))
 		}
-		if done {
+		if s.advanced = *bound != was; done {
 			s.code = codeOK
 		}
 		return s

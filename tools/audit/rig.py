@@ -12,8 +12,8 @@ def sh(script):
 
 
 class Rig:
-    def __init__(self, program, audit, secure):
-        self.program, self.audit, self.secure = program, audit, secure
+    def __init__(self, program, audit, secure, zones):
+        self.program, self.audit, self.secure, self.zones = program, audit, secure, zones
         self.nodes, self.spaces, self.children, self.members = {}, {}, [], set()
         self.faults, self.surprises, self.extra, self.backups = {}, [], [], []
         self.began, self.clusters = time.time(), []
@@ -118,6 +118,7 @@ class Rig:
                 if not os.path.exists(how[1]):
                     self.issue(f"m{i}", "machine", "--host", self.host(i))
             node = [self.program, "node", "--dir", f"n{i}", "--listen", self.addr(i), "--cache-mb=4", *how]
+            node += [f"--zone=z{i % 3}"] if self.zones else []
             self.nodes[i] = self.spawn(self.inside(i) + node + ["--join", self.addrs(self.members - {i})], f"n{i}.log")
 
     def send(self, number, *some):
@@ -136,8 +137,10 @@ class Rig:
             sh(" ".join(self.inside(i)) + f" nft 'add table ip cut; add chain ip cut c {{ type filter hook input priority 0; }}; add rule ip cut c {rule}'")
 
     def cut(self, *some):
-        self.deafen(some, self.members - set(some))
-        self.deafen(self.members - set(some), some)
+        """Cuts each off from all others, since two that heard each other would still be a majority."""
+        for i in some:
+            self.deafen([i], self.members - {i})
+            self.deafen(self.members - {i}, [i])
 
     def heal(self):
         for i in self.spaces:
