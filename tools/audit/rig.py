@@ -1,6 +1,6 @@
 """Real nodes, each in a network namespace of its own, and the ways to break them. `faults` tells the stories."""
 
-import glob, json, os, random, shutil, signal, subprocess, time
+import glob, json, os, random, shutil, signal, struct, subprocess, time
 
 
 def now():
@@ -16,7 +16,7 @@ class Rig:
         self.program, self.audit, self.secure, self.zones = program, audit, secure, zones
         self.nodes, self.spaces, self.children, self.members = {}, {}, [], set()
         self.faults, self.surprises, self.extra, self.backups = {}, [], [], []
-        self.began, self.clusters = time.time(), []
+        self.began, self.clusters, self.wrapper = time.time(), [], []
         self.outages = open("outages", "w", buffering=1)
         sh("ip link set lo up; ip link add hub type bridge; ip addr add 192.168.77.254/24 dev hub; ip link set hub up")
         if secure:
@@ -119,7 +119,7 @@ class Rig:
                     self.issue(f"m{i}", "machine", "--host", self.host(i))
             node = [self.program, "node", "--dir", f"n{i}", "--listen", self.addr(i), "--cache-mb=4", *how]
             node += [f"--zone=z{i % 3}"] if self.zones else []
-            self.nodes[i] = self.spawn(self.inside(i) + node + ["--join", self.addrs(self.members - {i})], f"n{i}.log")
+            self.nodes[i] = self.spawn(self.inside(i) + self.wrapper + node + ["--join", self.addrs(self.members - {i})], f"n{i}.log")
 
     def send(self, number, *some):
         for i in some:
@@ -152,6 +152,31 @@ class Rig:
             for data in glob.glob(f"n{i}/data-*"):
                 for mark in glob.glob(f"/dev/shm/rightlink-{os.getuid()}/{data.split('data-')[1]}.mark"):
                     os.remove(mark)
+
+    def make_disks_volatile(self, lying):
+        sh(f"cc -O2 -shared -fPIC -o disk.so {os.path.dirname(os.path.abspath(__file__))}/volatile/disk.c")
+        self.wrapper = ["env", "LD_PRELOAD=" + os.path.abspath("disk.so")] + ["DISK_LIES=1"] * lying
+
+    def drop_unsynced(self, i, share):
+        """Undoes this share of the sectors that were written and not synced, and says how many writes had any."""
+        writes = 0
+        for path in glob.glob(f"n{i}/data-*/*.undo"):
+            undo, entries = open(path, "rb").read(), []
+            os.remove(path)
+            next, end = struct.unpack_from("QQ", undo.ljust(16, b"\0"))
+            while next < end:
+                at, length = struct.unpack_from("QQ", undo, next)
+                entries.append((at, undo[next + 16 : next + 16 + length]))
+                next += 16 + length
+            for at, old in reversed(entries):
+                writes += 1
+                with open(path.removesuffix(".undo"), "r+b") as file:
+                    end = min(at + len(old), os.fstat(file.fileno()).st_size)
+                    for sector in range(at - at % 512, end, 512):
+                        if random.random() < share:
+                            file.seek(low := max(sector, at))
+                            file.write(old[low - at : max(low, min(sector + 512, end)) - at])
+        return writes
 
     def wipe(self, *some):
         for i in some:
