@@ -129,7 +129,14 @@ async fn watch(fleet: &Fleet, leaving: &BTreeSet<MachineId>, patience: Duration)
         ))
     };
     loop {
-        let census = Census::take(fleet).await.map_err(|failure| give_up(&failure.to_string()))?;
+        // Even if every machine is restarting, the drain goes on when they are back.
+        let Ok(census) = Census::take(fleet).await else {
+            if moved_at.elapsed() >= patience {
+                return Err(give_up("No machine answers."));
+            }
+            founding::pause(100).await;
+            continue;
+        };
         let left = Remainder::of(&census, leaving);
         if left == Remainder::default() {
             return Ok(());
