@@ -24,10 +24,9 @@ const codeOK, codeUnavailable, notSent, noStatus = "0", "14", "not sent", "none"
 const fullPatience = 3 * time.Second // a range with no majority is refused in about two
 
 type status struct {
-	code     string
-	refused  bool
-	cursor   string
-	advanced bool // a scan got further before it failed
+	code    string
+	refused bool
+	cursor  string
 }
 
 func (c *client) fetch(ctx context.Context, method, addr, path string, header http.Header, body io.Reader) (*http.Response, error) {
@@ -126,9 +125,6 @@ func (c *client) persist(repeatable bool, attempt func(addr string, patience tim
 		if s.code == notSent {
 			continue
 		}
-		if s.advanced { // what the others said was about an earlier range
-			clear(said)
-		}
 		if attempts++; s.code == codeOK {
 			return ok, attempts
 		} else if !s.refused {
@@ -176,14 +172,13 @@ func (w *worker) stream(from, to string, reverse bool, limit int) {
 			limit = max(0, limit-len(m.strs[1]))
 			w.note(kind, start, ok, calls, words...)
 		}
-		was := *bound
 		s := w.rpc(addr, "Scan", body, patience, page)
 		if s.code == codeOK && !done { // which says that nothing follows
 			page(message{})
 		} else if s.cursor != "" && s.cursor != *bound && !done { // which says that nothing lies before it
 			page(decode(proto{}.str(2, s.cursor)))
 		}
-		if s.advanced = *bound != was; done {
+		if done {
 			s.code = codeOK
 		}
 		return s
