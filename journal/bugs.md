@@ -429,3 +429,15 @@ refused as overloaded. Found by a profile of the same preload. Fix: the test is 
 - **Cause.** A page that has been read stays at hand for a second, and the scrub passed over it for that long. Damage came just after one pass, and the alarmed pass that
   followed was now quick enough to end within the second. We first blamed the alarm being for one group only. Raising it for all changed nothing.
 - **Fix.** The scrub always asks the disk.
+
+## A slow store made a new member fetch snapshots for ever
+
+- **Symptom.** A dead machine's successor took one snapshot after another, and was not a voter after 30 s.
+- **Found by** simulator seed 244574, at `552d5b3`.
+- **Cause.** Quiet leaves were sent to the store as fast as they came, each batch in a write of its own. On a slow disk hundreds queued, and the checkpoint that installs a
+  snapshot waited seconds behind them. After three, the leader forgot the transfer and dropped the log that followed it.
+- **Fix.** Pages gather while the store is busy. The leader also keeps that log for up to 30 s. With only the second change, the seed still failed.
+
+## `drain` gave up when every machine restarted
+
+The command stopped watching at the first lost connection, and said both that nothing was changed and that the drain would go on. Found by the outside check. It now waits for as long as `--patience`.

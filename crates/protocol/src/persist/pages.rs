@@ -196,7 +196,8 @@ impl Pages {
 
     pub fn poll(&mut self, stage_bytes: usize, mut request: impl FnMut(DiskRequest)) {
         self.to_read.drain(..).map(DiskRequest::Read).for_each(&mut request);
-        if self.unsubmitted_bytes >= stage_bytes {
+        // Each write costs several syncs, so behind a slow one they gather. A checkpoint would wait for them all.
+        if self.unsubmitted_bytes >= stage_bytes && self.submitted.is_empty() {
             request(self.submit(StoreWrite::default()));
         }
     }

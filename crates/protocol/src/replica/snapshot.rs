@@ -22,6 +22,8 @@ use crate::{Index, MachineId, Moment, Term, Time};
 
 const ASK_AGAIN: Duration = Duration::from_millis(200);
 const GIVE_UP: Duration = Duration::from_secs(3);
+/// A replica asks for nothing while its disk takes a snapshot in. If the log went on without it, it would need another.
+const LONGEST_SAVING: Duration = Duration::from_secs(30);
 /// Small, cold leaves fill a chunk slowly. It goes as it is after this long, well before the replica gives up.
 const LONGEST_FILLING: Duration = Duration::from_millis(500);
 const UNSTORED_BYTES: usize = 16 << 20;
@@ -85,8 +87,11 @@ impl Snapshots {
 
     pub fn tick(&mut self, core: &Core, env: &mut Env) {
         let consensus = &core.consensus;
-        // One that is finished stays as long, which gives its member the time to fetch the log that followed.
-        self.outflows.retain(|_, outflow| env.now - outflow.asked_at < GIVE_UP);
+        // One that is finished stays, which gives its member the time to save it and fetch the log that followed.
+        self.outflows.retain(|&member, outflow| {
+            let is_saving = outflow.export.is_finished() && consensus.matched(member) <= outflow.as_of.index;
+            env.now - outflow.asked_at < if is_saving { LONGEST_SAVING } else { GIVE_UP }
+        });
         for member in consensus.membership().members() {
             if consensus.needs_snapshot(member) && core.mates.live(member, env).is_some() {
                 core.send(
