@@ -1,21 +1,22 @@
 # Results
 
-Every run behind the README's table, the bad ones too. [baseline.md](baseline.md) has those against the baseline and the echo.
+Every run behind the README's table, the bad ones too. [baseline.md](baseline.md) has those against the baseline and the echo,
+and [failover.md](failover.md) the latest failures. The fourth and fifth sittings are the current ones.
 
-All were made on a 32-core AMD EPYC virtual machine that ran nothing else; each of the three sittings had a fresh one. Unless a line
+All were made on a 32-core AMD EPYC virtual machine that ran nothing else; each sitting had a fresh one. Unless a line
 says otherwise: three nodes share 8 cores and one disk, the generator has the other 24, syncs are real, settings are the defaults, and the load
 is the standard workload, open loop, on a fresh cluster. Times are in ms, and percentiles are those of the slowest kind of operation.
 No run gave a wrong answer.
 
-This machine is slow at system calls. A bare TCP echo costs 18 µs on it, where the targets assumed 4.5, so 8 cores could not
+This machine is slow at system calls. A bare TCP echo costs 16 to 18 µs on it, where the targets assumed 4.5, so 8 cores could not
 even echo 500,000 unpipelined requests a second at that cost.
 
 "Lag" is the p99 of the generator's own delay, which counts in every latency. Where it is large, the run says little about the store.
 
 ## First sitting: etcd, PostgreSQL and the baseline (`aa90251`)
 
-Three sweeps of `tools/compare/run --duration 4s --warm-up 2s`, with fewer rates than its own. The rows are in
-[compare.csv](../docs/figures/compare.csv), and the set-up in [rivals.md](rivals.md).
+Three sweeps of `tools/compare/run --duration 4s --warm-up 2s`, with fewer rates than its own. The rows and the picture are in
+the history of `docs/figures`, and the set-up in [rivals.md](rivals.md).
 
 | | Highest rate tried with a median p99 within 10 ms | p99 there | CPU, µs | Next rate | p99 there |
 |---|---|---|---|---|---|
@@ -126,7 +127,94 @@ have not explained. The first run of inserts at 500,000 had one election more th
 | Baseline | 2.2, 2.2, 2.4 | 6.8, 7.2, 7.2 | 19.6, 19.7, 19.7 | 162, 163, 168 |
 | `e129d5b` | 3.3, 3.2, 3.3 | 6.9, 7.0, 6.5 | 17.2, 16.9, 16.9 | 403, 375, 385 |
 
-## Not measured here
+## Things tried in between (`f7d9acf`)
 
-Restarting a node that holds 5 GB; a silent cut and a hung disk; the p99 of ranges that a failed machine did not lead; bursts, late uploads, odd clocks, hot keys,
-long scans and random keys.
+Single exploratory runs on the same kind of machine, with a generator that had too few threads.
+
+| p99 | Unchanged | I/O threads at a lower priority | Shorter time slices for the machine's and the log's threads | Both |
+|---|---|---|---|---|
+| 950,000 pipelined, 2 million records first | 20.9 | 14.7 | 16.6 | 15.5 |
+| 280,000 unpipelined | 49.4 | 28.9 | 41.0 | 41.0 |
+
+At 950,000 the median stayed at 7.4 to 7.8, and the unchanged build spent 6.2 µs an operation. We judged the differences to be within the noise, and kept neither change.
+
+- A build with fat LTO did not finish in 170 s, and was not measured.
+- A node with 128 MiB of cache peaked at 561 MiB during a full-speed preload of 10 million records. **The memory bound does not hold during a bulk load.**
+
+## Fourth sitting (`f38fb45`)
+
+No run had a warm-up, so each first window includes the new cluster's start. Neither this sitting nor the next includes `eacbf08`, which changed when pages are written.
+
+### Ten minutes
+
+9,000 unpipelined clients at 200,000 a second. All were served: median 4.5, p99 9.8, p99.9 20, longest stall 81, lag 0.3, and 29.4 µs of CPU each. There was no needless
+election and no restart from the root. Every window, as p99/p99.9, a minute to a row:
+
+```
+16.6/45   6.5/9    6.9/10   6.9/9    6.4/8    7.3/9
+ 8.0/11   8.6/11   8.3/11   6.5/8    7.0/9    6.9/14
+ 6.6/8    6.5/9    6.7/15   6.5/14   7.2/28  14.8/38
+ 9.1/12   8.7/12  18.4/25  10.9/16  10.9/15  13.6/34
+ 8.4/11   8.8/17   9.6/47   9.5/22   8.1/15   7.3/11
+12.7/27  10.0/16   8.6/26   7.0/14   8.6/38   7.8/15
+ 7.7/12   7.0/12   7.0/23   8.4/31   8.0/27   8.8/33
+ 7.1/16   8.3/11   7.0/10   6.9/10   8.4/12   8.1/10
+ 8.4/12  12.0/24  14.8/20   9.3/45   9.8/26   7.8/10
+ 8.7/12   9.0/11   8.5/13   8.0/28   9.5/14   8.5/19
+```
+
+The third sitting's creep is gone, but nine windows are over 10 ms and one is on the line. We did not try a lower rate. Memory peaked at 1,520 MiB, with a cache of 1,024.
+Each replica wrote 19,139 MB for 4,680 inserted, or 4.1 times, and kept 4,681.
+
+### Pipelined
+
+One run each, from 12 clients. Written and kept are MB on each replica.
+
+| Offered | Seconds | Served | Median | p99 | p99 of each window | Failed | Lag | CPU, µs | MiB | Written | Kept |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 500,000 | 6 | 495,000 | 3.8 | 5,014 | | 28,946 | 1.2 | 10.7 | 408 | 257 | 174 |
+| 700,000 | 30 | 700,000 | 5.2 | 18.0 | 9.3, 27.0, 14.7 | 0 | 0.5 | 8.6 | 1,297 | 2,027 | 877 |
+| 850,000 | 30 | 849,000 | 5.6 | 19.8 | 11.2, 10.4, 58.4 | 20,795 | 0.4 | 7.0 | 1,351 | 2,494 | 1,049 |
+| 1,200,000 | 8 | 1,077,000 | 34 | 5,014 | | 789,873 | 1.0 | 5.3 | 828 | 804 | 409 |
+| 2,400,000 | 8 | 1,023,000 | 2,982 | 5,014 | | 7,044,724 | 1.3 | 6.0 | 1,051 | 1,238 | 543 |
+| 300,000, 64 MiB of cache | 70 | 300,000 | 2.9 | 6.0 | 5.6, 5.0, 5.9, 6.7, 6.1, 6.5, 6.0 | 0 | 0.6 | 18.8 | 320 | 2,180 | 889 |
+
+- At 500,000 waits grew to 529 ms in the first 0.6 s, and none passed 43 ms after the first second. The fifth sitting has three more such starts.
+- At 850,000 one wait reached 299 ms. We did not record when or why its requests failed.
+- At 2,400,000 the rate held, but the excess was not refused early enough to keep the rest quick: in a typical tenth of a second the slowest took 2.6 s.
+- The runs at 700,000 and 300,000 each inserted 819 MB, and that at 850,000 about 995: 2.5, 2.7 and 2.5 times were written. The small cache's data passed ten times its
+  size only in the last 13 s, and the system's file cache was not limited.
+
+### One depot, the echo, and one client
+
+500,000 a second on one depot for 6 s, from 64 connections, after 100,000 records. Inserts and overwrites took turns. Nothing failed or restarted from the root, and the lag was at most 0.7.
+
+| | Median of writes | p99 of writes | p99 of lookups | p99 of scans |
+|---|---|---|---|---|
+| Inserts | 4.5, 6.3, 5.1 | 8.8, 12.2, 9.7 | 7.0, 9.4, 7.6 | 7.1, 9.5, 7.6 |
+| Overwrites | 5.7, 4.9, 5.2 | 10.7, 9.7, 9.3 | 7.3, 7.3, 6.8 | 7.4, 7.5, 7.0 |
+
+The echo and Rightlink took turns, each offered 200,000 a second by 9,000 unpipelined clients. The echo cost 16.4, 16.3 and 16.3 µs over 6 s, and by its own count served 176,000 to 180,000 a second.
+Rightlink cost 26.6, 28.5 and 27.9 over 8 s, with a p99 of 16.3, 17.9 and 12.2.
+
+One client, 200 operations a second for 4 s, median/p99: lookup 0.64/1.55, scan 0.65/1.83, insert 1.43/2.42. That is slower than in the second sitting, and we do not know why.
+
+## Fifth sitting: etcd, PostgreSQL and the baseline again (`552d5b3`)
+
+Three whole sweeps of `tools/compare/run --duration 4s --warm-up 2s`, with fewer rates than its own, and with mimalloc in the rivals' generator. Every row is in [compare.csv](../docs/figures/compare.csv).
+
+| | Highest rate tried with a median p99 within 10 ms | p99 there | CPU, µs | Next rate | p99 there | Most served, median |
+|---|---|---|---|---|---|---|
+| Rightlink, pipelined | 700,000 | 7.2, 9.4, 12.5 | 8.3 | 850,000 | 10.1, 11.8, 13.3 | all of 1,000,000 |
+| Rightlink, 9,000 clients | 100,000 | 5.5, 5.4, 5.6 | 37.8 | 200,000 | 7.3, 10.9, 13.2 | all of 250,000 |
+| Baseline, pipelined | 300,000 | 5.9, 6.5, 7.4 | 19.4 | 500,000 | 15, 52, 87 | 672,000 |
+| PostgreSQL | 40,000 | 5.4, 6.7, 8.1 | 149 | 50,000 | 20, 18, 301 | 53,000 |
+| etcd | 18,000 | 7.6, 9.0, 10.4 | 322 | 25,000 | 13, 15, 24 | 56,000 |
+
+- The new allocator did not move the rate at which either rival holds 10 ms.
+- Most points got worse from sweep to sweep. In the third, the virtual machine waited 15 s for its host's cores, against 1.4 and 2.6.
+- One run of Rightlink at 300,000 had a p99 of 20, with a lag of 13.5.
+- No measured request failed. Seven warm-ups of Rightlink or its baseline had requests refused; we did not record which.
+
+**A cold start**, 500,000 pipelined for 6 s with no warm-up, before each sweep. Two runs had no failure, and a p99 of 6.8 and 7.8. In the other, waits rose to 494 ms and fell back after 0.8 s,
+20,606 requests failed (the sampled error was a refusal for overload), and p99 was 360. With the fourth sitting's, that is two bad starts in four.

@@ -64,9 +64,9 @@ We began with the leader alone, which would have cost etcd a quarter of its peak
 
 ## What the comparison leaves out
 
-- The rivals' generator used glibc's allocator when these runs were made, and Rightlink's used mimalloc. Against Rightlink's own gRPC, that
+- The rivals' generator used glibc's allocator when the settings above were chosen, and Rightlink's used mimalloc. Against Rightlink's own gRPC, that
   generator later stopped near 55,000 a second, and with mimalloc reached 100,000 ([grpc](grpc.md)). So it may have lowered the rivals' peaks.
-  They have not been measured again.
+  Measured again with mimalloc, they held 10 ms at the same rates as before ([results](results.md), fifth sitting). The README shows those runs.
 - Runs are short, start empty and fit in memory. PostgreSQL pays for no checkpoint and etcd for no compaction,
   while Rightlink's background work runs as usual.
 - Each insert is its own transaction. An application that gathered many scanners' inserts into one would get more
