@@ -441,3 +441,8 @@ refused as overloaded. Found by a profile of the same preload. Fix: the test is 
 ## `drain` gave up when every machine restarted
 
 The command stopped watching at the first lost connection, and said both that nothing was changed and that the drain would go on. Found by the outside check. It now waits for as long as `--patience`.
+
+## Damage in one group did not alarm the others
+
+A machine mended the pages that requests had met, while another group's scrub rested for 30 s with damage of its own. Found by simulator seed 314536, at `eacbf08`. So the guess that was wrong
+for seed 216957 was a bug all the same. Any damaged page now alarms every scrub on the machine.

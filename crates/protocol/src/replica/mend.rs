@@ -69,6 +69,8 @@ pub struct Mender {
     looked_for: Vec<PageId>,
     /// How far that look has come, if it is under way.
     looking_from: Option<Key>,
+    /// How many damaged pages the machine had met at the last tick.
+    damage_seen: u64,
     has_ticked: bool,
     /// What peers have asked for since the last tick that is still being read from disk.
     wanted: Vec<(MachineId, PageId, Fences, Unread)>,
@@ -120,7 +122,9 @@ impl Mender {
         }
         self.rewrite_untidy(core, env);
         self.find_wounds(core, env);
-        self.scrub.is_alarmed |= !self.wounds.is_empty();
+        // The groups share one file, so damage to any of them is a warning to all.
+        let seen_before = std::mem::replace(&mut self.damage_seen, env.counters.pages_damaged);
+        self.scrub.is_alarmed |= self.damage_seen > seen_before || !self.wounds.is_empty();
         let members = core.consensus.membership().members();
         let peers: Vec<_> =
             members.filter_map(|member| Some((member, core.mates.live(member, env)?.committed))).collect();
