@@ -109,3 +109,16 @@ A leader [no longer waits for its own disk](failover.md), and two tests had reli
 *Both are as strict.* The old `shipped-abandoned-split` now stops at its `await`, having missed its moment, and not at a wrong answer. The new one's
 trace shows the old leader proposing a split that reaches nobody, and its successor proposing another. With `SickLeaderStays` planted,
 `shipped-hung-disk` still fails, so nothing that was caught now passes. The two new scripts pass with 200 timings each.
+
+## The outside check's own corrections
+
+It corrected itself three times after failures ([its findings](../docs/promises.md#findings)). Each was then read by someone else.
+
+| Change | Verdict | Since |
+|---|---|---|
+| Two machines are cut off singly, not together | Sound. Together they were still a majority | No story now cuts off a connected pair |
+| A stream that advances forgets earlier refusals | **Weaker:** it could hide a healthy machine's wrong refusal | Undone |
+| The drain of a dead machine is faulted only once it has been accepted | **Weaker:** a fault during the request was no longer tried | The race is back. A refusal is excused only if a mate of the dead machine was the victim, the reason is a lost majority, and nothing changed. The second try is faulted too |
+
+Our first repair of the last excused any refusal, and its reader sent it back. The second was judged as strict. It can still fail on a rightful refusal, and does not insist that the second try meets its fault.
+The same commit as the first two also gave `storm` more data and moved a backup's fault by 0.1 s, so that faults would fall during the work.

@@ -77,6 +77,9 @@ The profile is flat, and the two slow seeds that we profiled were only large.
 
 **Seeds 0..100000 ran with no violation at `3089a5d`:** 149 million operations under 5 million faults, in 387 simulated hours. So did 100000..190000 at `4729903`.
 
+Later changes brought three more failures among some tens of thousands of new seeds: 216957, 244574 and 314536. Each was a repair that did not finish in time, and none was a wrong answer. All are fixed as of
+`eee849e`, which has not had a hundred thousand yet. **Seed 339951 fails there:** a healthy leaf is refused while another group has no majority.
+
 It took a while to get there. The first complete run had seven. The next, at `151c2f7`, had one: in seed 42977 a healthy leaf was refused, for a group that had lost its
 majority. Between the two, 30,000 seeds at `30f44f0` found seed 26556. All are in `bugs.md`.
 

@@ -37,6 +37,8 @@ torture, but not one hour on one cluster.
 |---|---|---|---|---|---|
 | 20270103 | `4729903` | 40 of 60 | 547 | 15,812,210 | **Failed:** a truncated file was not mended within a minute (see `bugs.md`). The history was linearizable |
 | 20270104 | `3089a5d` | 47 | 578 | 18,210,818 | Linearizable, tree sound |
+| 20270103, after the fix | `f7d9acf` | **60** | 741 | 23,076,734 | Linearizable, tree sound |
+| 20270105 | `552d5b3` | 15 | 284 | 5,771,528 | Linearizable, tree sound |
 
 **Limits.** A seed repeats the operations and the deck of faults, but not the timing. `kill -9` loses no unsynced write,
 so this is no test of a power cut. There is no slow, hung or full disk here. A run that is itself killed with SIGKILL
