@@ -4,7 +4,7 @@ All figures here are single runs of 9 to 13 s on a busy 32-core Xeon box: 3 node
 600,000 operations a second over 12 pipelined clients. The repeated runs on a quiet machine are in [results.md](results.md).
 
 **The problem.** The median was 4.4 ms and p99 was 17.5. The slowest request of each tenth of a second showed a spike every 0.6 s. We logged every
-turn and every sync above 3 ms, and they were all checkpoints. Each stopped the machine's thread for 4 to 7 ms while it saved 2,000 nodes, and then kept
+turn and every sync above 3 ms, and nearly all fell during checkpoints. Each stopped the machine's thread for 4 to 7 ms while it saved 2,000 nodes, and then kept
 the disk busy for 100 ms with 19 MB. A group's three replicas log the same bytes, so all three did it in the same instant.
 
 We had been about to make checkpoints rarer, to write fewer bytes. That alone would have made each spike four times as long.
@@ -26,16 +26,16 @@ We had been about to make checkpoints rarer, to write fewer bytes. That alone wo
 | Quiet for 64 entries at least | 750 pages, 10 MB, every 2 s | 3 ms | |
 | Quiet for 16 | 400 pages, 5 MB, every 2 s | 2 to 3 ms | 7.1 ms in the last 3 s |
 
-We had guessed that 64 entries were 60 ms. They were nearer 200, and a new leaf waits twice, since its last stragglers arrive after it has joined the queue.
+We had guessed that 64 entries were 60 ms. From what was left over, they must have been longer, and a new leaf waits twice, since its last stragglers arrive after it has joined the queue.
 
-Over 80 s at 300,000 a second with 256 MiB of cache, a replica then wrote 2.6 bytes for each one inserted. It had been 3.2 over 30 s and 4.2 over
-ten minutes.
+Over 80 s at 300,000 a second with 256 MiB of cache, a replica then wrote 2.6 bytes for each one inserted. It had been 3.2 over 30 s. **Over ten minutes the gain is
+gone:** 4.1, against 4.2 before.
 
 ## The price
 
 - A restart replays up to 64 MB of log, and the log's file grows to twice that.
-- A longer log took longer to fill with zeros, and clients waited about 5 ms for each megabyte. The room is now reserved instead. Each sync of the first lap then has
-  metadata to save, which we did not measure by itself.
+- A longer log takes longer to fill with zeros, and we suspected that of some stalls of about 5 ms. The room is now reserved instead. Each sync of the first lap then has
+  metadata to save. We measured neither effect by itself.
 
 ## Not tried
 

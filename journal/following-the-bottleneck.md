@@ -100,7 +100,7 @@ They made the whole of the tail. See [checkpoints.md](checkpoints.md).
 ## 9. The first two seconds, again
 
 The first few dozen leaves are already a sample of where keys land. So a group that holds every key, and is flooded, deals them out in even runs at once
-(`replica/balance/deal.rs`). Pipelined at 600,000, the start's queue went from about 1.3 s to 0.15 s long.
+(`replica/balance/deal.rs`). Pipelined at 600,000, the start's queue went from about 1.3 s long to between 0.15 and 0.5 s.
 
 It did less for 9,000 clients, most of which must then dial another machine at the same moment. On the EPYC at 200,000 to 300,000 their queue still reached half a second.
 A cluster that has data does not start in this way, and neither does one whose load rises over a few seconds.
@@ -109,7 +109,7 @@ A cluster that has data does not start in this way, and neither does one whose l
 
 Each was 1 to 5% of a thread's profile (`ffa81e7`). Together they let 900,000 be served in full, at 2.9 µs on the machine threads.
 
-- An edge dragged the next depot's first few records along for ever. They spoilt its common prefix, so every hint was the same and every insert visited eight records.
+- An edge dragged the next depot's first few records along for ever. We think that they spoilt its common prefix, so that the hints told nothing apart: inserts were visiting records.
   A stranger is now cut off, however small.
 - The prefetch remembers where it found each leaf, so that it is looked up once.
 - Encoding a reply cloned its bytes, which made the library allocate a counter for each.

@@ -18,7 +18,7 @@ thread, and a slab can serve another size or thread only once it is empty.
 
 These are single runs on a busy box, and the last had a 330 ms queue at its start, which is in its peak.
 
-**Chosen:** the last. Touching ahead is most of what separates it from the third line. We kept that because, on these virtual machines, the first touch of a huge page stops a thread
-for 7 ms, and p99 comes first. It is a fixed cost, whereas the waste grew with the cache. [results.md](results.md) has the default cache over ten minutes.
+**Chosen:** the last. We take touching ahead, with its huge pages, to be most of what separates it from the third line. We kept that because, on these virtual machines, the first touch of a huge page stops a thread
+for 7 ms, and p99 comes first. With the default cache, a node is now 496 MiB over it after ten minutes, which still misses the target ([results.md](results.md)).
 
 **Not tried:** `jemalloc`, and a pool of our own for leaves.

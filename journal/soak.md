@@ -2,7 +2,7 @@
 
 `tools/soak`: three nodes with 128 MiB of cache each, 100,000 operations a second for an hour, and a retention of one minute. So the data turns over 60 times.
 
-**Memory, disk and the tree are flat, in all three runs. p99 has not yet been shown to be**, because no run has had a machine to itself. No answer was wrong, and each tree was sound at the end.
+**Memory, disk and the tree are flat, in all three runs. p99 has not yet been shown to be**. Two runs shared a busy box, and the one that had a machine to itself was short of cores. No answer was wrong, and each tree was sound at the end.
 
 ## The latest (`f7d9acf`, 9,000 clients)
 
