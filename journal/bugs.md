@@ -446,3 +446,11 @@ The command stopped watching at the first lost connection, and said both that no
 
 A machine mended the pages that requests had met, while another group's scrub rested for 30 s with damage of its own. Found by simulator seed 314536, at `eacbf08`. So the guess that was wrong
 for seed 216957 was a bug all the same. Any damaged page now alarms every scrub on the machine.
+
+## A group that was electing during a survey was taken to hold nothing
+
+- **Symptom.** A healthy leaf was refused in the name of the dead group that it had moved from, 70 ms after its own group had elected a leader.
+- **Found by** simulator seed 339951, at `eee849e`.
+- **Cause.** Old copies of a dead leader's pulses kept arriving, so its followers took 1.4 s to replace it. The survey had waited its half second for that group
+  long before, and from then on answered "nobody" at once.
+- **Fix.** While a group that may be alive has not answered at all, each search waits half a second of its own before it believes that.

@@ -159,7 +159,7 @@ impl Search {
             None if self.root_restarts >= RESTARTS_BEFORE_SURVEY => None,
             None => return Err(self.restart(guide.env)),
         };
-        match guide.survey.find(dead_end, level, point, guide.env) {
+        match guide.survey.find(dead_end, level, point, self.began, guide.env) {
             Finding::Pending => Err(Next::Wait(PAUSE)),
             Finding::HeldBy(fact) if !self.surveyed.contains(&fact.group) => {
                 guide.env.moments |= Moment::SurveyFollowed;

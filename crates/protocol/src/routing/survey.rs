@@ -26,7 +26,8 @@ const ASK_AGAIN: Duration = Duration::from_millis(100);
 /// keep them from their pulses, and more groups would seem dead.
 const FIRST_ASKS_A_TICK: usize = 96;
 const REPEATS_A_ROUND: usize = 32;
-/// Searches wait this long for groups that have not answered. Late answers are still taken.
+/// Searches wait this long for groups that have not answered. Late answers are still taken. For a live group that
+/// has not answered at all, each search waits this long anew: it may be just about to elect a leader.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// A handoff from the dead group may have been in its receiver's log when the survey came, so the survey is
 /// repeated while it is in use, at ever longer intervals.
@@ -65,6 +66,8 @@ pub struct Survey {
     taken: BTreeMap<GroupId, BTreeMap<GroupId, HandoffNumber>>,
     /// With those whose answer is known to be out of date.
     unanswered: BTreeSet<GroupId>,
+    /// Those that have not answered once since the latest cause.
+    unheard: BTreeSet<GroupId>,
     unasked: BTreeSet<GroupId>,
     /// Each kind of question goes round the groups, so that a survey that begins again starves none.
     last_asked: Option<GroupId>,
@@ -76,7 +79,14 @@ pub struct Survey {
 }
 
 impl Survey {
-    pub fn find(&mut self, cause: Option<GroupId>, level: Level, point: Point<'_>, env: &mut Env) -> Finding {
+    pub fn find(
+        &mut self,
+        cause: Option<GroupId>,
+        level: Level,
+        point: Point<'_>,
+        search_began: Time,
+        env: &mut Env,
+    ) -> Finding {
         let found = self.findings.get(&level).and_then(|findings| findings.covering(point)).cloned();
         // A holder that has died may have passed the key on since it answered.
         let dead_holder =
@@ -84,13 +94,15 @@ impl Survey {
         if self.causes.insert(cause) | dead_holder.is_some_and(|group| self.causes.insert(Some(group))) {
             (self.life, self.wait_until) = (FIRST_LIFE, env.now + PATIENCE);
             self.begin(env);
+            self.unheard = self.unanswered.clone();
         } else if env.now >= self.stale_at {
             self.life = (self.life * 2).min(LONGEST_LIFE);
             self.begin(env);
         }
         match found.filter(|fact| !self.unanswered.contains(&fact.group) || env.now >= self.wait_until) {
             Some(fact) if dead_holder.is_none() => Finding::HeldBy(Fact { version: Version(0), ..fact }),
-            _ if env.now < self.wait_until && self.awaits_any(env) => Finding::Pending,
+            _ if env.now < self.wait_until && any_may_answer(&self.unanswered, env) => Finding::Pending,
+            _ if env.now < search_began + PATIENCE && any_may_answer(&self.unheard, env) => Finding::Pending,
             _ => Finding::Nobody,
         }
     }
@@ -145,10 +157,6 @@ impl Survey {
         self.unanswered.len() <= REPEATS_A_ROUND
     }
 
-    fn awaits_any(&self, env: &mut Env) -> bool {
-        self.unanswered.iter().any(|&group| env.leader_of(group) != Target::Down)
-    }
-
     /// A group that the survey could not ask. A key that nobody else holds is probably there.
     pub fn absentee(&self, env: &mut Env) -> Option<GroupId> {
         self.unanswered.iter().copied().find(|&group| env.leader_of(group) == Target::Down)
@@ -156,6 +164,7 @@ impl Survey {
 
     pub fn handle_holdings(&mut self, group: GroupId, holdings: Holdings, roster: &Roster) {
         if self.unanswered.remove(&group) {
+            self.unheard.remove(&group);
             // If it dies again, that is a new cause.
             self.causes.remove(&Some(group));
             self.answers += 1;
@@ -211,6 +220,10 @@ impl Survey {
             self.ask_again(env);
         }
     }
+}
+
+fn any_may_answer(groups: &BTreeSet<GroupId>, env: &mut Env) -> bool {
+    groups.iter().any(|&group| !env.roster.has_removed_group(group) && env.leader_of(group) != Target::Down)
 }
 
 /// The groups that follow `last`, going round.
