@@ -111,17 +111,22 @@ impl Env {
     pub fn answer(&mut self, query: Query, answer: Answer) {
         match (&query.asker, answer) {
             (&Asker::Client { client, id, .. }, Answer::Done { outcome, found: None }) => {
-                self.replies.push((client, self.response(id, outcome)));
+                self.reply(client, id, outcome);
             }
             (_, answer) => self.answered.push((query, answer)),
         }
     }
 
     #[inline]
+    pub fn reply(&mut self, client: ClientId, id: u64, outcome: Outcome) {
+        self.replies.push((client, self.response(id, outcome)));
+    }
+
+    #[inline]
     pub fn response(&self, id: u64, outcome: Outcome) -> Response {
         // A machine that fails may be cut off, with a clock that has fallen behind what the groups remember.
         let stamp = self.clock.issue(self.now).filter(|_| !matches!(outcome, Outcome::Failed(_)));
-        Response { id, stamp, forwards: 0, root_restarts: 0, route: None, outcome }
+        Response { stamp, ..Response::plain(id, outcome) }
     }
 
     pub fn is_held(&self, chore: Chore) -> bool {

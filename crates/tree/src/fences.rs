@@ -109,6 +109,11 @@ impl Fences {
         Point::below(self.high.key().map(|high| &high[..]))
     }
 
+    /// The low key, and the high key if there is one.
+    pub fn bounds(&self) -> impl Iterator<Item = &Key> {
+        [&self.low].into_iter().chain(self.high.key())
+    }
+
     /// Whether `point` lies to the right of these fences, so that a search for it must move right.
     pub fn is_beyond(&self, point: Point<'_>) -> bool {
         self.high.is_passed_by(point)

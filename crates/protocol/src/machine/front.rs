@@ -1,29 +1,46 @@
-//! The machine's replies to its clients.
+//! A client's request: who takes it on, and how the reply gets back.
 
 use rightlink_tree::{Fences, GroupId, Point};
-use rightlink_wire::{Op, Outcome, Page, Response, Route, Write};
+use rightlink_wire::{FailureKind, Op, Outcome, Page, Request, Response, Route, Write};
 
 use super::Machine;
 use crate::env::Env;
 use crate::message::Message;
-use crate::query::{Answer, Asker, Found, Query};
+use crate::query::{Answer, Ask, Asker, Found, Query};
 use crate::routing::{Finished, Owner};
-use crate::{ClientId, MachineId};
-
-/// A range that holds no keys has no place in the tree to be sent to.
-pub fn answer_if_empty(op: &Op) -> Option<Outcome> {
-    match op {
-        Op::Scan(scan) if scan.is_empty() => Some(Outcome::Page(Page::default())),
-        Op::Write { write: Write::Clear { from, to: Some(to) }, .. } if to <= from => {
-            Some(Outcome::Cleared { cursor: None })
-        }
-        _ => None,
-    }
-}
+use crate::{ClientId, MachineId, Time};
 
 impl Machine {
-    pub(super) fn reply(&mut self, client: ClientId, id: u64, outcome: Outcome) {
-        self.env.replies.push((client, self.env.response(id, outcome)));
+    /// Every request gets exactly one reply.
+    pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
+        self.env.now = now;
+        self.beat.stir(now);
+        let Request { id, group, any_replica, op } = request;
+        if let Err(problem) = op.validate() {
+            return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
+        }
+        if let Op::Admin(request) = op {
+            return self.handle_admin(client, id, &request);
+        }
+        if let Some(outcome) = answer_if_empty(&op) {
+            return self.env.reply(client, id, outcome);
+        }
+
+        let query = |op, knows_route| Query {
+            asker: Asker::Client { client, id, knows_route },
+            ask: Ask::Op(op),
+            arrived: now,
+        };
+        let is_shared_read = any_replica && matches!(op, Op::Get { .. } | Op::Scan(_));
+        // It is a search that gives a write its id, and that knows the path to a key.
+        let needs_search = matches!(op, Op::Write { id: None, .. } | Op::Locate { .. });
+        if is_shared_read && let Some(replica) = group.and_then(|group| self.replicas.get_mut(group)) {
+            replica.handle_shared_read(query(op, true), &mut self.env);
+        } else if !needs_search && let Some((replica, knows_route)) = self.replicas.leading_for(group, &op) {
+            replica.handle_query(query(op, knows_route), &mut self.env);
+        } else {
+            self.search(Owner::Client(client, id), Ask::Op(op));
+        }
     }
 
     /// Passes on what this machine's replicas have answered.
@@ -46,37 +63,48 @@ impl Machine {
         self.env.answered = answered;
     }
 
+    /// Passes on the outcomes of this machine's searches.
     pub(super) fn deliver_finished(&mut self) {
-        for Finished { owner, mut outcome, found, last_group, forwards, root_restarts } in
-            self.searches.take_finished()
-        {
-            let (client, id) = match owner {
-                Owner::Client(client, id) => (client, id),
+        for finished in self.searches.take_finished() {
+            match finished.owner {
+                Owner::Client(client, id) => {
+                    let response = self.response_after_search(id, finished);
+                    self.env.replies.push((client, response));
+                }
                 Owner::Errand(group, errand) => {
                     if let Some(replica) = self.replicas.get_mut(group) {
-                        replica.handle_errand(errand, !matches!(outcome, Outcome::Failed(_)));
+                        replica.handle_errand(errand, !matches!(finished.outcome, Outcome::Failed(_)));
                         self.env.wake_at(self.env.now);
                     }
-                    continue;
                 }
-            };
-            if let (Outcome::Located { path }, Some((found, _))) = (&mut outcome, &found) {
-                *path = self
-                    .copies
-                    .descend(Point::At(&found.leaf.fences.low))
-                    .chain([&found.leaf])
-                    .cloned()
-                    .collect();
             }
-            self.env.counters.searches += 1;
-            self.env.counters.forwards += u64::from(forwards);
-            let mut response =
-                Response { forwards, root_restarts, ..response(id, outcome, found, &self.env) };
-            if let (Outcome::Failed(_), Some(group)) = (&response.outcome, last_group) {
-                response.route = introduction(group, &self.env).map(Box::new);
-            }
-            self.env.replies.push((client, response));
         }
+    }
+
+    fn response_after_search(&mut self, id: u64, finished: Finished) -> Response {
+        let Finished { mut outcome, found, last_group, forwards, root_restarts, .. } = finished;
+        self.env.counters.searches += 1;
+        self.env.counters.forwards += u64::from(forwards);
+        if let (Outcome::Located { path }, Some((found, _))) = (&mut outcome, &found) {
+            let above = self.copies.descend(Point::At(&found.leaf.fences.low));
+            *path = above.chain([&found.leaf]).cloned().collect();
+        }
+        let mut response = Response { forwards, root_restarts, ..response(id, outcome, found, &self.env) };
+        if let (Outcome::Failed(_), Some(group)) = (&response.outcome, last_group) {
+            response.route = introduction(group, &self.env).map(Box::new);
+        }
+        response
+    }
+}
+
+/// A range that holds no keys has no place in the tree to be sent to.
+fn answer_if_empty(op: &Op) -> Option<Outcome> {
+    match op {
+        Op::Scan(scan) if scan.is_empty() => Some(Outcome::Page(Page::default())),
+        Op::Write { write: Write::Clear { from, to: Some(to) }, .. } if to <= from => {
+            Some(Outcome::Cleared { cursor: None })
+        }
+        _ => None,
     }
 }
 

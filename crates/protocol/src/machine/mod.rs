@@ -1,10 +1,14 @@
 //! One machine: events in, effects out.
 //!
-//! [`Machine`] owns the parts and carries what they have for each other. It decides nothing itself.
+//! [`Machine`] owns the parts and carries what they have for each other. It decides nothing itself. This file has
+//! its life: the start, the poll and the tick. Clients come in by [`front`], other machines by [`mail`], and
+//! operators by [`operator`].
 
 mod beat;
 mod farewell;
 mod front;
+mod inspection;
+mod mail;
 mod operator;
 mod replicas;
 #[cfg(test)]
@@ -15,10 +19,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
+use rightlink_wire::{Address, Response};
 
 use self::beat::Beat;
-use self::operator::Inspections;
+use self::inspection::Inspections;
 use self::replicas::Replicas;
 use self::upkeep::Upkeep;
 use crate::admin::{Chore, NodeReport};
@@ -26,13 +30,13 @@ use crate::clock::Clock;
 use crate::dated::TimeOfDay;
 use crate::env::Env;
 use crate::gossip::{self, Gossiper};
-use crate::message::{Envelope, Message};
+use crate::message::Envelope;
 use crate::persist::Cache;
 use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::Recovery;
-use crate::query::{Answer, Ask, Asker, Outlook, Query};
-use crate::roster::{Change, Roster};
-use crate::routing::{Copies, Guide, Holdings, Owner, RelayMessage, Relays, Searches, Survey};
+use crate::query::Ask;
+use crate::roster::Roster;
+use crate::routing::{Copies, Guide, Owner, Relays, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, Recovered};
 use crate::traffic::Traffic;
 use crate::{ClientId, Index, Limits, MachineId, Moments, Start, Term, Time};
@@ -127,155 +131,6 @@ impl Machine {
             beat: Beat::new(now),
             env,
         }
-    }
-
-    /// Every request gets exactly one reply.
-    pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
-        self.env.now = now;
-        self.beat.stir(now);
-        let Request { id, group, any_replica, op } = request;
-        if let Err(problem) = op.validate() {
-            return self.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
-        }
-        if let Op::Admin(request) = op {
-            return self.handle_admin(client, id, &request);
-        }
-        if let Some(outcome) = front::answer_if_empty(&op) {
-            return self.reply(client, id, outcome);
-        }
-        if let Some(group) = group.filter(|_| any_replica && matches!(op, Op::Get { .. } | Op::Scan(_)))
-            && let Some(replica) = self.replicas.get_mut(group)
-        {
-            let asker = Asker::Client { client, id, knows_route: true };
-            return replica
-                .handle_shared_read(Query { asker, ask: Ask::Op(op), arrived: now }, &mut self.env);
-        }
-        let can_go_direct = !matches!(op, Op::Write { id: None, .. } | Op::Locate { .. });
-        match self.replicas.leading_for(group, &op).filter(|_| can_go_direct) {
-            Some((replica, knows_route)) => {
-                let asker = Asker::Client { client, id, knows_route };
-                replica.handle_query(Query { asker, ask: Ask::Op(op), arrived: now }, &mut self.env);
-            }
-            None => self.search(Owner::Client(client, id), Ask::Op(op)),
-        }
-    }
-
-    pub fn handle_envelope(&mut self, now: Time, envelope: Envelope) {
-        let Envelope { from, from_start, to_start, clock, messages } = envelope;
-        self.env.now = now;
-        self.env.clock.hear(now, clock);
-        self.env.peers.hear(now, from);
-        let (mut challenged, mut prompted) = (false, false);
-        for message in messages {
-            let is_present_start = self.env.peers.start_of(from) == Some(from_start);
-            match message {
-                Message::Echo(echo) => {
-                    if self.env.peers.handle_echo(from, from_start, echo) {
-                        self.replicas.handle_restart(from, &mut self.env);
-                    }
-                }
-                Message::Pulse(_) | Message::Replica(..) if !is_present_start => {
-                    if !std::mem::replace(&mut challenged, true) {
-                        self.env.peers.challenge(from, &mut self.env.rng);
-                    }
-                }
-                Message::Pulse(standings) if standings.is_empty() => {}
-                // Rule 9: a vote or an acknowledgment for an earlier start means nothing to this one. Only a
-                // pulse makes the sender ask which start this is, and it may share no group that would send one.
-                Message::Pulse(_) | Message::Replica(..) if to_start != Some(self.env.start) => {
-                    if !std::mem::replace(&mut prompted, true) {
-                        self.env.send(from, Message::Pulse(Vec::new()));
-                    }
-                }
-                message => self.handle_message(from, message),
-            }
-        }
-    }
-
-    fn handle_message(&mut self, from: MachineId, message: Message) {
-        let env = &mut self.env;
-        if !message.is_routine() {
-            self.beat.stir(env.now);
-        }
-        match message {
-            Message::Challenge(challenge) => env.send(from, Message::Echo(challenge)),
-            Message::Echo(_) => {}
-            Message::Pulse(standings) => self.replicas.handle_pulse(from, standings, env),
-            Message::Replica(group, message) => match self.replicas.get_mut(group) {
-                Some(replica) => replica.handle_message(from, message, env),
-                None => message.answer_without_replica(from, group, env),
-            },
-            Message::Handoff { from: other, to, message } => match self.replicas.get_mut(to) {
-                Some(replica) => replica.handle_handoff((from, other), message, env),
-                None => env.send(from, Message::Outlook(to, Outlook::NoMajority)),
-            },
-            Message::Query { ticket, group, ask, followed } => {
-                let query =
-                    Query { asker: Asker::Search { machine: from, ticket, followed }, ask, arrived: env.now };
-                match self.replicas.get_mut(group) {
-                    Some(replica) => replica.handle_query(query, env),
-                    None => env.answer(query, Answer::NotLeader(Outlook::NoMajority)),
-                }
-            }
-            Message::Answer { ticket, answer } => {
-                self.with_searches(|searches, guide| searches.handle_answer(from, ticket, answer, guide));
-            }
-            Message::Farewell => env.petition(Change::Told(from)),
-            Message::WhoLeads(group) => {
-                env.send(from, Message::Outlook(group, self.replicas.outlook(group, env)))
-            }
-            Message::Outlook(group, outlook) => {
-                env.whereabouts.hear(group, from, outlook, env.now, &env.roster)
-            }
-            Message::Survey(group) => {
-                if let Ok(state) = self.replicas.current_state(group, env) {
-                    env.send(from, Message::Holdings(group, Holdings::of(state)));
-                }
-            }
-            Message::Holdings(group, holdings) => self.survey.handle_holdings(group, holdings, &env.roster),
-            Message::Relay(_) if env.is_held(Chore::Relays) => {}
-            Message::Relay(message) => self.handle_relay(from, message),
-            Message::Gossip(gossip) => {
-                if let Some(digest) = gossip.digest.filter(|_| !env.is_held(Chore::Relays)) {
-                    self.relays.handle_digest(from, digest, &self.copies, env);
-                }
-                self.gossiper.handle(from, gossip, env);
-            }
-            Message::WantRoster { since } => Gossiper::send_roster(from, since, env),
-            Message::WhichEdition(start) => Upkeep::name_edition(from, start, &self.replicas, env),
-            Message::Edition(start, edition) if start == env.start => env.confirmed_edition = Some(edition),
-            Message::Edition(..) => {}
-            Message::Amendment(amendment) => self.amend_roster(*amendment),
-            Message::Roster(roster) => self.adopt_roster(*roster),
-        }
-    }
-
-    fn handle_relay(&mut self, from: MachineId, message: RelayMessage) {
-        let env = &mut self.env;
-        match message {
-            RelayMessage::Facts { facts, onward } => {
-                self.relays.handle_facts(facts, &onward, &mut self.copies, env)
-            }
-            RelayMessage::Compare(parts) => Relays::handle_compare(from, parts, &self.copies, env),
-            RelayMessage::Subscribe { group, fences, digest } => {
-                match self.replicas.current_state(group, env) {
-                    Ok(state) => self.relays.handle_subscribe(from, &fences, digest, &state.nodes, env),
-                    Err(outlook) => env.send(from, Message::Outlook(group, outlook)),
-                }
-            }
-        }
-    }
-
-    /// A connection to `peer` was closed or refused, so its process is probably gone.
-    pub fn handle_link_closed(&mut self, now: Time, peer: MachineId) {
-        if peer == self.env.me {
-            return;
-        }
-        self.env.now = now;
-        self.env.peers.close(peer);
-        self.replicas.handle_link_closed(peer, &mut self.env);
-        self.searches.handle_link_closed(peer);
-        self.link_closed = true;
     }
 
     pub fn handle_disk(&mut self, now: Time, event: DiskEvent) {
@@ -383,20 +238,10 @@ impl Machine {
         let news = self.env.whereabouts.take_found() | std::mem::take(&mut self.link_closed);
         self.with_searches(|searches, guide| searches.poll(news, guide));
         self.deliver_finished();
-        self.poll_inspections();
+        self.inspections.poll(&mut self.env);
         let env = &mut self.env;
         let ask_at = env.whereabouts.poll(env.now, &env.roster, &mut env.peers);
         env.wake_at(ask_at);
-    }
-
-    fn post_envelopes(&mut self, effects: &mut Vec<Effect>) {
-        let Env { me, start, peers, roster, counters, clock, now, .. } = &mut self.env;
-        peers.flush(roster, |to, address, to_start, messages| {
-            counters.envelopes_sent += 1;
-            let envelope =
-                Envelope { from: *me, from_start: *start, to_start, clock: clock.read(*now), messages };
-            effects.push(Effect::Send { to, address: address.clone(), envelope });
-        });
     }
 
     fn search(&mut self, owner: Owner, ask: Ask) {
@@ -445,6 +290,6 @@ impl Machine {
     /// Every node of every replica as it stands, without reading the disk. A leaf that is not in memory
     /// is reported as unreadable.
     pub fn inspect(&self) -> Vec<(GroupId, Index, Vec<NodeReport>)> {
-        self.replicas.iter().map(|replica| operator::inspect(replica.core())).collect()
+        self.replicas.iter().map(|replica| inspection::inspect(replica.core())).collect()
     }
 }

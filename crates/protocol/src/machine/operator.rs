@@ -1,118 +1,102 @@
 //! The machine's answers to operators' tools.
 
-use std::hash::Hasher;
-use std::sync::Arc;
-
-use rightlink_tree::{Fences, GroupId, Key, Level, MAX_KEY_BYTES, Records};
+use rightlink_tree::{Fences, GroupId, Level, MAX_KEY_BYTES};
 use rightlink_wire::{FailureKind, Outcome};
 
 use super::Machine;
-use crate::admin::{AdminReply, AdminRequest, ContentsReport, MachineStatus, Move, NodeReport};
-use crate::persist::{Pages, Unread};
+use crate::admin::{AdminReply, AdminRequest, MachineStatus, Move};
 use crate::query::Ask;
-use crate::replica::Core;
 use crate::roster::{Change, ROSTER_GROUP};
 use crate::routing::Owner;
-use crate::state::{Body, Node};
-use crate::{ClientId, Index, codec};
+use crate::{ClientId, codec};
 
-/// Bound the pause that one page of a `check` causes.
-const NODES_A_PAGE: usize = 1024;
-const BYTES_A_PAGE: usize = 2 << 20;
+/// Bounds the pause that one page of a `check` causes.
 const COPIES_A_PAGE: usize = 32;
-const MAX_INSPECTIONS: usize = 256;
 
-/// Pages of nodes that wait for their leaves to be read.
-#[derive(Default)]
-pub struct Inspections(Vec<Inspection>);
-
-struct Inspection {
-    asker: (ClientId, u64),
-    group: GroupId,
-    applied: Index,
-    nodes: Vec<Node>,
-    next: Option<Key>,
+/// What follows from a request that is in order.
+enum Sequel {
+    Reply(AdminReply),
+    /// Some group's leader must answer it.
+    Search(Ask),
+    /// It is answered once its leaves have been read.
+    Inspecting,
 }
 
 impl Machine {
     pub(super) fn handle_admin(&mut self, client: ClientId, id: u64, request: &[u8]) {
-        let roster = |machine: &Machine| AdminReply::Roster(Box::new((*machine.env.roster).clone())).into();
-        let invalid = |problem: String| Outcome::failed(FailureKind::Invalid, problem);
-        let outcome = match codec::decode(request) {
-            Err(_) => invalid("the operator's request is malformed".into()),
-            Ok(AdminRequest::Roster) => roster(self),
-            Ok(AdminRequest::Found(founding)) if founding.cluster == self.env.roster.cluster => {
-                AdminReply::Done.into()
-            }
-            Ok(AdminRequest::Found(_)) => {
-                invalid(format!("this machine already belongs to cluster {}", self.env.roster.cluster))
+        let request = codec::decode(request).map_err(|_| invalid("the operator's request is malformed"));
+        match request.and_then(|request| self.obey(request, (client, id))) {
+            Ok(Sequel::Reply(reply)) => self.env.reply(client, id, reply.into()),
+            Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id), ask),
+            Ok(Sequel::Inspecting) => {}
+            Err(failure) => self.env.reply(client, id, failure),
+        }
+    }
+
+    fn obey(&mut self, request: AdminRequest, asker: (ClientId, u64)) -> Result<Sequel, Outcome> {
+        let roster = &self.env.roster;
+        let own_roster = || Sequel::Reply(AdminReply::Roster(Box::new((**roster).clone())));
+        let change = |change| Sequel::Search(Ask::Roster(change));
+        let done = Sequel::Reply(AdminReply::Done);
+        Ok(match request {
+            AdminRequest::Roster => own_roster(),
+            AdminRequest::Found(founding) if founding.cluster == roster.cluster => done,
+            AdminRequest::Found(_) => {
+                return Err(invalid(format!("this machine already belongs to cluster {}", roster.cluster)));
             }
             // A machine that lost its disk gets its old number back even while the roster group is down.
-            Ok(AdminRequest::Join(applicant)) if self.env.roster.machine_at(&applicant.address).is_some() => {
-                roster(self)
+            AdminRequest::Join(applicant) if roster.machine_at(&applicant.address).is_some() => own_roster(),
+            AdminRequest::Join(applicant) => change(Change::Join(applicant)),
+            AdminRequest::Set(setting) => change(Change::Set(setting)),
+            AdminRequest::Drain(machine) => change(Change::Drain(machine)),
+            AdminRequest::CancelDrain(machine) => change(Change::CancelDrain(machine)),
+            AdminRequest::Status => Sequel::Reply(AdminReply::Status(Box::new(self.status()))),
+            AdminRequest::Nodes { group, level, keys } => {
+                self.begin_inspection(asker, group, level, &keys)?
             }
-            Ok(AdminRequest::Join(applicant)) => {
-                return self.change_roster(client, id, Change::Join(applicant));
-            }
-            Ok(AdminRequest::Set(setting)) => return self.change_roster(client, id, Change::Set(setting)),
-            Ok(AdminRequest::Drain(machine)) => {
-                return self.change_roster(client, id, Change::Drain(machine));
-            }
-            Ok(AdminRequest::CancelDrain(machine)) => {
-                return self.change_roster(client, id, Change::CancelDrain(machine));
-            }
-            Ok(AdminRequest::Status) => AdminReply::Status(Box::new(self.status())).into(),
-            Ok(AdminRequest::Nodes { group, level, keys }) => match self.replicas.get(group) {
-                None => invalid(format!("this machine has no replica of group {group}")),
-                Some(_) if self.inspections.0.len() >= MAX_INSPECTIONS => {
-                    Outcome::failed(FailureKind::Overloaded, "too many checks are under way")
-                }
-                Some(replica) => {
-                    return self.inspections.0.push(Inspection::new(
-                        (client, id),
-                        replica.core(),
-                        level,
-                        &keys,
-                    ));
-                }
-            },
-            Ok(AdminRequest::Copies { level, keys }) => self.copies_over(level, &keys).into(),
-            Ok(AdminRequest::Hold(chore, span)) => {
+            AdminRequest::Copies { level, keys } => Sequel::Reply(self.copies_over(level, &keys)),
+            AdminRequest::Move(wish) => self.check_move(wish)?,
+            AdminRequest::Scatter(keys) => check_scatter(keys)?,
+            AdminRequest::Hold(chore, span) => {
                 self.env.holds.insert(chore, self.env.now + span);
-                AdminReply::Done.into()
+                done
             }
-            Ok(AdminRequest::Vouch) => {
+            AdminRequest::Vouch => {
                 self.replicas.vouch();
-                AdminReply::Done.into()
+                done
             }
-            Ok(AdminRequest::AcceptLoss(groups)) => {
+            AdminRequest::AcceptLoss(groups) => {
                 self.replicas.accept_loss(&groups);
-                AdminReply::Done.into()
+                done
             }
-            Ok(AdminRequest::Move(wish)) => match self.obstacle_to(&wish) {
-                Some(obstacle) => invalid(obstacle),
-                None => return self.search(Owner::Client(client, id), Ask::Move(wish)),
-            },
-            Ok(AdminRequest::Scatter(keys)) => {
-                let longest = keys.low.len().max(keys.high.key().map_or(0, |high| high.len()));
-                if !keys.is_empty() && longest <= MAX_KEY_BYTES + 1 {
-                    return self.search(Owner::Client(client, id), Ask::Scatter(keys));
-                }
-                invalid("the range to scatter is empty, or has a bound that is longer than any key".into())
-            }
+        })
+    }
+
+    fn begin_inspection(
+        &mut self,
+        asker: (ClientId, u64),
+        group: GroupId,
+        level: Level,
+        keys: &Fences,
+    ) -> Result<Sequel, Outcome> {
+        let Some(replica) = self.replicas.get(group) else {
+            return Err(invalid(format!("this machine has no replica of group {group}")));
         };
-        self.reply(client, id, outcome);
-    }
-
-    fn obstacle_to(&self, wish: &Move) -> Option<String> {
-        if wish.to == ROSTER_GROUP || !self.env.roster.groups.contains_key(&wish.to) {
-            return Some(format!("there is no group {} that could hold nodes", wish.to));
+        if self.inspections.is_full() {
+            return Err(Outcome::failed(FailureKind::Overloaded, "too many checks are under way"));
         }
-        (wish.level > self.copies.root_level()).then(|| format!("the tree has no level {}", wish.level.0))
+        self.inspections.begin(asker, replica.core(), level, keys);
+        Ok(Sequel::Inspecting)
     }
 
-    fn change_roster(&mut self, client: ClientId, id: u64, change: Change) {
-        self.search(Owner::Client(client, id), Ask::Roster(change));
+    fn check_move(&self, wish: Move) -> Result<Sequel, Outcome> {
+        if wish.to == ROSTER_GROUP || !self.env.roster.groups.contains_key(&wish.to) {
+            return Err(invalid(format!("there is no group {} that could hold nodes", wish.to)));
+        }
+        if wish.level > self.copies.root_level() {
+            return Err(invalid(format!("the tree has no level {}", wish.level.0)));
+        }
+        Ok(Sequel::Search(Ask::Move(wish)))
     }
 
     pub fn status(&self) -> MachineStatus {
@@ -138,77 +122,15 @@ impl Machine {
             all.by_ref().take(COPIES_A_PAGE).map(|fences| self.copies.copy_of(level, fences)).collect();
         AdminReply::Copies { copies, next: all.next().map(|fences| fences.low.clone()) }
     }
-
-    pub(super) fn poll_inspections(&mut self) {
-        let read = self.inspections.0.extract_if(.., |inspection| inspection.read(&mut self.env.pages));
-        for Inspection { asker: (client, id), group, applied, nodes, next } in read.collect::<Vec<_>>() {
-            let nodes = nodes.iter().map(|node| report(node, group)).collect();
-            self.reply(client, id, AdminReply::Nodes { applied, nodes, next }.into());
-        }
-    }
 }
 
-impl Inspection {
-    fn new(asker: (ClientId, u64), core: &Core, level: Level, keys: &Fences) -> Inspection {
-        let (mut nodes, mut bytes, mut next) = (Vec::new(), 0, None);
-        for node in core.state.nodes.overlapping(level, keys) {
-            if nodes.len() >= NODES_A_PAGE || bytes >= BYTES_A_PAGE {
-                next = Some(node.fences().low.clone());
-                break;
-            }
-            bytes += node.bytes();
-            nodes.push(node.clone());
-        }
-        Inspection { asker, group: core.state.group(), applied: core.consensus.applied().index, nodes, next }
+fn check_scatter(keys: Fences) -> Result<Sequel, Outcome> {
+    if keys.is_empty() || keys.bounds().any(|bound| bound.len() > MAX_KEY_BYTES + 1) {
+        return Err(invalid("the range to scatter is empty, or has a bound that is longer than any key"));
     }
-
-    /// Returns whether every leaf is now in memory or known to be damaged.
-    fn read(&mut self, pages: &mut Pages) -> bool {
-        let mut all_read = true;
-        for node in &mut self.nodes {
-            if let Body::Leaf(leaf) = &mut node.body {
-                all_read &= !matches!(leaf.fetch(pages), Err(Unread::Reading(_)));
-            }
-        }
-        all_read
-    }
+    Ok(Sequel::Search(Ask::Scatter(keys)))
 }
 
-pub fn inspect(core: &Core) -> (GroupId, Index, Vec<NodeReport>) {
-    let group = core.state.group();
-    (group, core.consensus.applied().index, core.state.nodes.iter().map(|node| report(node, group)).collect())
-}
-
-fn report(node: &Node, group: GroupId) -> NodeReport {
-    NodeReport {
-        fact: node.header.fact(group),
-        right: node.header.right,
-        is_root: node.header.is_root,
-        unposted: node.duties.unposted,
-        unlinked: node.duties.unlinked,
-        leaving: node.leaving,
-        changed_at: node.changed_at,
-        contents: match &node.body {
-            Body::Interior(children) => {
-                ContentsReport::Interior { children: children.iter().cloned().collect() }
-            }
-            Body::Leaf(leaf) => leaf.image().map_or(ContentsReport::Unreadable, summarise),
-        },
-    }
-}
-
-fn summarise(records: &Arc<Records>) -> ContentsReport {
-    let mut digest = xxhash_rust::xxh3::Xxh3Default::new();
-    for record in records.iter() {
-        for field in [record.key, record.value.unwrap_or_default()] {
-            digest.write(&(field.len() as u32).to_le_bytes());
-            digest.write(field);
-        }
-    }
-    let keys = records
-        .iter()
-        .next()
-        .zip(records.iter().next_back())
-        .map(|(first, last)| (first.key.into(), last.key.into()));
-    ContentsReport::Leaf { records: records.len() as u64, digest: digest.finish(), keys }
+fn invalid(problem: impl Into<String>) -> Outcome {
+    Outcome::failed(FailureKind::Invalid, problem)
 }

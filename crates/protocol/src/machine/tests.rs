@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fences, Key, Level};
+use rightlink_wire::{Op, Request};
 
 use super::*;
 use crate::admin::{AdminRequest, Move};
+use crate::message::Message;
 use crate::ops::handoff::{HandoffMessage, Run};
 use crate::roster::{Applicant, FIRST_GROUP, Settings};
 use crate::state::HandoffNumber;

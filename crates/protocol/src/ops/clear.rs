@@ -29,7 +29,7 @@ pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState, l
 
 /// Replaces the keys in `fences`, which the group serves, with one empty leaf.
 pub fn empty(fences: &Fences, at: Index, nodes: &mut Nodes) {
-    for bound in [Some(&fences.low), fences.high.key()].into_iter().flatten() {
+    for bound in fences.bounds() {
         let straddling =
             nodes.serving(Level::LEAF, Point::At(bound)).filter(|node| node.fences().low != *bound);
         if let Some(key) = straddling.map(Node::key) {

@@ -49,7 +49,7 @@ impl Scatterer {
         if !is_vacant || env.is_held(Chore::Moves) {
             return env.answer(query, done());
         }
-        for bound in [Some(&keys.low), keys.high.key()].into_iter().flatten() {
+        for bound in keys.bounds() {
             proposals.push(&Command::Cut(bound.clone()));
         }
         let (run, receiver) = (Run { level: Level::LEAF, fences: keys }, draw(env).unwrap_or(nodes.group()));
