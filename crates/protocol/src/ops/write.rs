@@ -5,14 +5,16 @@ use std::time::Duration;
 use rightlink_tree::{Level, Point, Record};
 use rightlink_wire::{FailureKind, Outcome, Stamp, WriteId};
 
-use super::{Applied, Command};
+use super::{Applied, Command, Proposals};
 use crate::dated::TimeOfDay;
+use crate::env::Env;
 use crate::planted::planted;
 use crate::state::{Body, GroupState, Nodes, Sessions, Verdict};
-use crate::{Index, Moment};
+use crate::{Index, Moment, Time};
 
 /// Beyond this many sessions, the older half is forgotten early.
 const MAX_SESSIONS: usize = 200_000;
+const SWEEPS_A_SESSION_LIFE: u32 = 60;
 
 pub fn apply(id: &WriteId, change: Record<'_>, at: Index, state: &mut GroupState) -> Applied {
     let point = Point::At(change.key);
@@ -62,8 +64,31 @@ pub fn once(
     }
 }
 
+/// The leader's half: has the ids of clients that have stopped writing forgotten.
+pub struct Sweeper {
+    sweep_at: Time,
+}
+
+impl Sweeper {
+    pub fn new(env: &Env) -> Sweeper {
+        Sweeper { sweep_at: env.now + env.limits.session_life / SWEEPS_A_SESSION_LIFE }
+    }
+
+    pub fn tick(&mut self, sessions: &Sessions, proposals: &mut Proposals, env: &mut Env) {
+        // A power cut sets the clock back to its last checkpoint, and a stamp below the floor is of no use.
+        env.clock.hear(env.now, sessions.floor());
+        if env.now >= self.sweep_at {
+            *self = Sweeper::new(env);
+            if let Some(command) = forget_sessions(sessions, env.clock.read(env.now), env.limits.session_life)
+            {
+                proposals.push(&command);
+            }
+        }
+    }
+}
+
 /// The command that forgets idle sessions, if there are any.
-pub fn forget_sessions(sessions: &Sessions, now: Stamp, life: Duration) -> Option<Command<'static>> {
+fn forget_sessions(sessions: &Sessions, now: Stamp, life: Duration) -> Option<Command<'static>> {
     let ago = |span: Duration| Stamp(now.0.saturating_sub(span.as_millis() as u64));
     let mut before = ago(life);
     if sessions.stamps().len() > MAX_SESSIONS {

@@ -3,38 +3,43 @@
 //! [`Replica`] only directs traffic. Each concern has a module that owns its state: [`election`], [`rejoin`],
 //! [`snapshot`], [`mend`], [`proxy`], [`watch`], and for as long as the replica leads, [`leader`].
 
+mod admission;
+mod apply;
 mod balance;
+mod chores;
 mod election;
 mod leader;
 mod mates;
 mod membership;
 mod mend;
+mod message;
 mod proxy;
+mod read_queue;
 mod rejoin;
 mod rounds;
 mod serve;
 mod snapshot;
+mod status;
 mod succession;
 mod watch;
 
 use std::borrow::Cow;
 use std::time::Duration;
 
-use rightlink_tree::{GroupId, Level, VISITS};
-use serde::{Deserialize, Serialize};
+use rightlink_tree::GroupId;
 
 use self::election::Election;
 use self::leader::Leader;
 pub use self::mates::Standing;
 use self::mates::{Ability, Mates};
-use self::mend::{MendMessage, Mender};
+use self::mend::Mender;
+pub use self::message::ReplicaMessage;
 use self::proxy::Proxy;
-use self::rejoin::{Proof, RejoinMessage, Report};
-use self::rounds::Round;
+use self::rejoin::Proof;
+
 use self::snapshot::{Intake, SnapshotMessage};
 use self::watch::Watch;
-use crate::admin::{RepairStatus, ReplicaStatus};
-use crate::consensus::{Ballot, Consensus, Kind, Payload, Position, RaftMessage};
+use crate::consensus::{Ballot, Consensus, Kind, Position, RaftMessage};
 use crate::env::Env;
 use crate::load::Burden;
 use crate::message::Message;
@@ -44,39 +49,10 @@ use crate::persist::recovery::RecoveredReplica;
 use crate::planted::planted;
 use crate::query::{Answer, ErrandId, Outlook, Query};
 use crate::state::GroupState;
-use crate::{MachineId, Moment, Term, codec, ops};
+use crate::{MachineId, Moment, Term};
 
 /// The most log that a leader keeps for a member to go on from, once that has its snapshot.
 const SEQUEL_BYTES: usize = 128 << 20;
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ReplicaMessage {
-    Raft(RaftMessage),
-    /// Is this still the newest term that you know?
-    Confirm(Term, Round),
-    Confirmed(Term, Round),
-    /// This is the newest term that I know. If you lead in it, what is committed?
-    AskCommitted(Term, Round),
-    Committed(Round, Position),
-    Rejoin(RejoinMessage),
-    Snapshot(SnapshotMessage),
-    Mend(MendMessage),
-}
-
-impl ReplicaMessage {
-    /// A crash can take a group's voters back to before they applied a member's removal. They then need the word
-    /// of a machine that has dropped its replica, and that word is what a wiped disk would give.
-    ///
-    /// A group that was removed gets no word. It has no successors to name, so an old disk could bring it back.
-    pub fn answer_without_replica(self, from: MachineId, group: GroupId, env: &mut Env) {
-        if let ReplicaMessage::Rejoin(RejoinMessage::Ask(number)) = self
-            && !env.roster.has_removed_group(group)
-        {
-            let report = RejoinMessage::Report(number, Box::new(Report::blank(group, env)));
-            env.send(from, Message::Replica(group, ReplicaMessage::Rejoin(report)));
-        }
-    }
-}
 
 /// What every role of a replica works on.
 pub struct Core {
@@ -163,9 +139,13 @@ impl Replica {
         self.leader.is_some()
     }
 
+    /// The other machine that it takes for the leader.
+    fn followed(&self, env: &Env) -> Option<MachineId> {
+        self.core.consensus.leader().filter(|&leader| leader != env.me)
+    }
+
     pub fn outlook(&self, env: &Env) -> Outlook {
-        let followed = self.core.consensus.leader().filter(|&leader| leader != env.me);
-        match (&self.leader, followed) {
+        match (&self.leader, self.followed(env)) {
             (Some(leader), _) if leader.is_serving() => Outlook::Leading,
             (None, Some(leader)) if self.core.mates.live(leader, env).is_some() => Outlook::Following(leader),
             _ if self.proof.ability() > Ability::Asking
@@ -206,17 +186,17 @@ impl Replica {
         match message {
             ReplicaMessage::Raft(message) => self.handle_raft(from, message, env),
             ReplicaMessage::Confirm(term, round) => {
-                if self.is_proven() && term == self.core.consensus.term() {
-                    self.core.send(from, ReplicaMessage::Confirmed(term, round), env);
+                if self.is_proven() {
+                    rounds::confirm(from, term, round, &self.core, env);
+                }
+            }
+            ReplicaMessage::Confirmed(term, round) => {
+                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
+                    leader.rounds.handle_confirmed(from, round);
                 }
             }
             ReplicaMessage::AskCommitted(term, round) => {
-                let consensus = &self.core.consensus;
-                let is_majority =
-                    consensus.membership().has_majority(|voter| voter == from || voter == env.me);
-                if self.core.is_current() && term == consensus.term() && is_majority {
-                    self.core.send(from, ReplicaMessage::Committed(round, consensus.last_committed()), env);
-                }
+                proxy::tell_committed(from, term, round, &self.core, env)
             }
             ReplicaMessage::Committed(round, committed) => self.proxy.handle_committed(round, committed),
             ReplicaMessage::Rejoin(message) => self.proof.handle(from, message, &mut self.core, env),
@@ -229,11 +209,6 @@ impl Replica {
             ReplicaMessage::Snapshot(message) => {
                 if self.proof.ability() > Ability::Asking && self.leader.is_none() {
                     self.intake.handle(from, message, &mut self.core, env);
-                }
-            }
-            ReplicaMessage::Confirmed(term, round) => {
-                if let Some(leader) = self.leader.as_mut().filter(|leader| leader.term == term) {
-                    leader.rounds.handle_confirmed(from, round);
                 }
             }
         }
@@ -346,12 +321,11 @@ impl Replica {
             }
         }
         self.change_role(env);
-        let followed = self.core.consensus.leader().filter(|&leader| leader != env.me);
-        let followed = followed.filter(|_| self.is_proven() && !self.intake.is_installing());
+        let followed = self.followed(env).filter(|_| self.is_proven() && !self.intake.is_installing());
         if followed.is_some() {
             self.proxy.hasten(&mut self.core);
         }
-        self.apply_committed(env);
+        apply::all_committed(&mut self.core, self.leader.as_mut(), env);
         self.change_role(env);
         self.proxy.poll(followed, &mut self.core, env);
         if let Some(leader) = &mut self.leader {
@@ -384,36 +358,6 @@ impl Replica {
         }
     }
 
-    fn apply_committed(&mut self, env: &mut Env) {
-        while let Some((index, payload)) = self.core.consensus.next_committed() {
-            let Payload::Commands(commands) = payload else {
-                self.core.consensus.keep_membership(&mut env.log);
-                env.pulse_now = true;
-                continue;
-            };
-            let waiters = self.leader.as_mut().map(|leader| leader.take_waiters(index));
-            let (mut encoded, mut waiters) = (&commands[..], waiters.into_iter().flatten());
-            let mut commands = Vec::with_capacity(VISITS);
-            while !encoded.is_empty() {
-                while !encoded.is_empty() && commands.len() < VISITS {
-                    commands.push(codec::decode_next(&mut encoded).expect("a leader encoded it"));
-                }
-                ops::prefetch(&commands, &mut self.core.state);
-                for command in commands.drain(..) {
-                    let applied = ops::apply(command, index, &mut self.core.state, &env.limits);
-                    if let (Some(leader), Some(waiter)) = (&mut self.leader, waiters.next()) {
-                        leader.handle_applied(waiter, applied, &self.core, env);
-                    }
-                }
-            }
-            self.core.state.end_entry();
-            let moments = self.core.state.nodes.take_moments();
-            if self.leader.is_some() {
-                env.moments |= moments;
-            }
-        }
-    }
-
     pub fn awaits_checkpoint(&self) -> bool {
         self.intake.awaits_checkpoint()
     }
@@ -426,8 +370,8 @@ impl Replica {
         let Core { consensus, state, .. } = &mut self.core;
         self.mender.tidy(checkpoint.put_nodes(&mut state.nodes, env));
         let (saved, forgetful) = (consensus.save(), self.proof.is_forgetful());
-        let summary = Some((saved.applied, consensus.last(), saved.ballot, forgetful));
-        if std::mem::replace(&mut self.checkpointed, summary) != summary {
+        let summary = (saved.applied, consensus.last(), saved.ballot, forgetful);
+        if self.checkpointed.replace(summary) != Some(summary) {
             checkpoint.put(&Row::Group {
                 group: state.group(),
                 saved,
@@ -440,44 +384,5 @@ impl Replica {
 
     pub fn handle_checkpoint_durable(&mut self, env: &mut Env) {
         self.intake.handle_checkpoint_durable(&mut self.core, env);
-    }
-
-    pub fn status(&self, env: &Env) -> ReplicaStatus {
-        let Core { consensus, state, .. } = &self.core;
-        let leads = self.outlook(env) == Outlook::Leading;
-        ReplicaStatus {
-            group: state.group(),
-            term: consensus.term(),
-            leader: consensus.leader(),
-            serving: leads && self.core.is_current(),
-            proof: self.proof.status(&self.core, env),
-            voters: consensus.membership().voters.clone(),
-            learners: consensus.membership().learners.clone(),
-            applied: consensus.applied().index,
-            nodes: state.nodes.count_by_level(),
-            records: state.nodes.total().records as u64,
-            bytes: state.nodes.total().bytes as u64,
-            unposted: state.nodes.with_duties().len() as u64,
-            handoffs: state.ledger.handoffs.outgoing().len() as u64,
-            damaged_pages: self.mender.damaged() as u64,
-            load: env.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
-            repair: self.repair_status(env),
-        }
-    }
-
-    fn repair_status(&self, env: &Env) -> RepairStatus {
-        const RUNS_SHOWN: usize = 256;
-        let is_stranded = self.outlook(env) == Outlook::NoMajority;
-        let extents =
-            self.core.state.nodes.extents().take_while(|&(level, _)| is_stranded && level == Level::LEAF);
-        let mut stranded: Vec<_> = extents.map(|(_, run)| run).collect();
-        let stranded_runs = stranded.len() as u64;
-        stranded.truncate(RUNS_SHOWN);
-        RepairStatus {
-            silences: self.watch.silences(),
-            fetched_bytes: self.intake.fetched_bytes(),
-            stranded_runs,
-            stranded,
-        }
     }
 }

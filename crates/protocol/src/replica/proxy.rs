@@ -4,102 +4,98 @@
 //! that the follower knew no later term, and the answer that the leader knew none. If those two are a
 //! majority, no later leader had acknowledged anything. The follower then applies that much, and reads.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::rounds::Round;
+use super::read_queue::{ReadQueue, Round};
 use super::{Core, ReplicaMessage, serve};
 use crate::consensus::Position;
 use crate::env::Env;
 use crate::ops::read::Miss;
 use crate::planted::planted;
 use crate::query::{Answer, Query};
-use crate::{MachineId, Moment, Time};
+use crate::{MachineId, Moment, Term, Time};
 
-const MAX_READS: usize = 32_768;
-const ROUNDS_IN_FLIGHT: usize = 4;
 /// A follower that is this slow leaves its reads to the leader.
 const PATIENCE: Duration = Duration::from_millis(50);
 
-struct Batch {
-    round: Round,
-    began: Time,
+struct Question {
+    asked_at: Time,
+    /// The leader's answer.
     committed: Option<Position>,
-    reads: Vec<Query>,
 }
 
+/// The follower's half.
 pub struct Proxy {
-    latest: Round,
-    /// Reads that arrived after the latest round began.
-    next: Vec<Query>,
-    begun: VecDeque<Batch>,
-    waiting: usize,
+    queue: ReadQueue<Question>,
 }
 
 impl Proxy {
     pub fn new(env: &mut Env) -> Proxy {
         // An answer may still be on its way to an earlier replica of this group on this machine.
-        Proxy { latest: Round::random(&mut env.rng), next: Vec::new(), begun: VecDeque::new(), waiting: 0 }
+        Proxy { queue: ReadQueue::after(Round::random(&mut env.rng)) }
     }
 
     pub fn push(&mut self, read: Query, env: &mut Env) {
-        if self.waiting >= MAX_READS {
-            return env.answer(read, Answer::NotHere);
-        }
-        self.waiting += 1;
-        self.next.push(read);
+        if self.queue.is_full() { env.answer(read, Answer::NotHere) } else { self.queue.push(read) }
     }
 
     pub fn is_idle(&self) -> bool {
-        self.waiting == 0
+        self.queue.is_empty()
     }
 
     pub fn handle_committed(&mut self, round: Round, committed: Position) {
-        if let Some(batch) = self.begun.iter_mut().find(|batch| batch.round == round) {
-            batch.committed = Some(committed);
+        if let Some(question) = self.queue.note_of(round) {
+            question.committed = Some(committed);
         }
     }
 
     /// Followers otherwise hear of a commit only with the next entry or pulse.
     pub fn hasten(&self, core: &mut Core) {
-        for committed in self.begun.iter().filter_map(|batch| batch.committed) {
+        for committed in self.queue.rounds().filter_map(|(_, question)| question.committed) {
             core.consensus.learn_committed(committed);
         }
     }
 
     /// `leader` is the one that this replica follows, if it is fit to vouch for its term.
     pub fn poll(&mut self, leader: Option<MachineId>, core: &mut Core, env: &mut Env) {
-        while let Some(batch) = self.begun.front() {
-            let is_applied =
-                |at: Position| at.index <= core.consensus.applied().index || planted!(FollowerReadsUnapplied);
-            let is_ready = batch.committed.is_some_and(is_applied) || planted!(FollowerReadsUnasked);
-            if !is_ready && leader.is_some() && env.now - batch.began < PATIENCE {
+        while let Some(question) = self.oldest() {
+            if leader.is_some() && question.is_settled(core) {
+                serve::each_read(self.queue.end_oldest(), core, |query, core| read(query, core, env));
+            } else if leader.is_none() || env.now - question.asked_at >= PATIENCE {
+                self.queue.end_oldest().into_iter().for_each(|query| env.answer(query, Answer::NotHere));
+            } else {
                 break;
             }
-            let reads = self.begun.pop_front().expect("just seen").reads;
-            self.waiting -= reads.len();
-            if is_ready && leader.is_some() {
-                serve::each_read(reads, core, |query, core| read(query, core, env));
-            } else {
-                reads.into_iter().for_each(|query| env.answer(query, Answer::NotHere));
-            }
         }
-        if !self.next.is_empty() && self.begun.len() < ROUNDS_IN_FLIGHT {
-            self.begin(leader, core, env);
+        if let Some(round) = self.queue.begin(Question { asked_at: env.now, committed: None }) {
+            match leader {
+                Some(leader) => {
+                    core.send(leader, ReplicaMessage::AskCommitted(core.consensus.term(), round), env)
+                }
+                None => env.wake_at(env.now),
+            }
         }
     }
 
-    fn begin(&mut self, leader: Option<MachineId>, core: &Core, env: &mut Env) {
-        self.latest = self.latest.next();
-        let room = Vec::with_capacity(self.next.len());
-        let reads = std::mem::replace(&mut self.next, room);
-        self.begun.push_back(Batch { round: self.latest, began: env.now, committed: None, reads });
-        match leader {
-            Some(leader) => {
-                core.send(leader, ReplicaMessage::AskCommitted(core.consensus.term(), self.latest), env)
-            }
-            None => env.wake_at(env.now),
-        }
+    fn oldest(&self) -> Option<&Question> {
+        self.queue.rounds().next().map(|(_, question)| question)
+    }
+}
+
+impl Question {
+    /// Whether it is answered, and this replica has applied all that the leader had committed.
+    fn is_settled(&self, core: &Core) -> bool {
+        let is_applied =
+            |at: Position| at.index <= core.consensus.applied().index || planted!(FollowerReadsUnapplied);
+        self.committed.is_some_and(is_applied) || planted!(FollowerReadsUnasked)
+    }
+}
+
+/// The leader's half. `term` is the newest that the follower knew when it asked.
+pub fn tell_committed(follower: MachineId, term: Term, round: Round, core: &Core, env: &mut Env) {
+    let is_majority = core.consensus.membership().has_majority(|voter| voter == follower || voter == env.me);
+    if core.is_current() && term == core.consensus.term() && is_majority {
+        core.send(follower, ReplicaMessage::Committed(round, core.consensus.last_committed()), env);
     }
 }
 

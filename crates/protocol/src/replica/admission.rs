@@ -1,0 +1,86 @@
+//! What a leader takes on. Work is refused before anything is done for it, so a refusal always means that nothing
+//! changed.
+
+use rightlink_wire::{FailureKind, Op, Write, WriteId};
+
+use super::rounds::Rounds;
+use super::{Core, membership};
+use crate::admin::Chore;
+use crate::env::Env;
+use crate::ops::Proposals;
+use crate::persist::checkpoint::Checkpoints;
+use crate::query::{Answer, Ask};
+
+/// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
+const STAMP_LEAD: u64 = 60_000;
+
+pub struct Admission {
+    /// As of the last tick.
+    majority_has_room: bool,
+}
+
+impl Admission {
+    pub fn new() -> Admission {
+        Admission { majority_has_room: true }
+    }
+
+    pub fn tick(&mut self, core: &Core, env: &Env) {
+        self.majority_has_room = core.mates.majority_has_room(core, env);
+    }
+
+    #[inline]
+    pub fn refusal(
+        &self,
+        ask: &Ask,
+        rounds: &Rounds,
+        proposals: &Proposals,
+        core: &Core,
+        env: &Env,
+    ) -> Option<Answer> {
+        let is_overloaded = match ask {
+            Ask::Op(Op::Write { id, write }) => {
+                if let Some((kind, reason)) = self.obstacle_to_write(*id, write, core, env) {
+                    return Some(Answer::failed(kind, reason));
+                }
+                proposals.is_backlog() || Checkpoints::is_backlog(env)
+            }
+            Ask::Op(_) => rounds.is_full(),
+            _ => proposals.is_backlog(),
+        };
+        is_overloaded.then(|| {
+            Answer::failed(FailureKind::Overloaded, "the group's leader has more work than it can queue")
+        })
+    }
+
+    /// Clients take `DiskFull` as final, and soon give up on `Overloaded`. So a trouble that only this machine has is
+    /// called `Busy`: the others will serve as soon as one of them leads.
+    #[inline]
+    fn obstacle_to_write(
+        &self,
+        id: Option<WriteId>,
+        write: &Write,
+        core: &Core,
+        env: &Env,
+    ) -> Option<(FailureKind, &'static str)> {
+        let needs_room = matches!(write, Write::Put { .. });
+        if id.is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
+            Some((FailureKind::Busy, "the write's stamp is ahead of the cluster's clock"))
+        } else if needs_room && !self.majority_has_room {
+            Some((FailureKind::DiskFull, "the disks of the key's group are full"))
+        } else if needs_room && env.health.disk_full {
+            Some((FailureKind::Busy, "the leader's disk is full, and it is handing over"))
+        } else if Checkpoints::is_backlog(env) && core.mates.majority_is_well(core, env) {
+            Some((FailureKind::Busy, "the leader's disk has fallen behind, and it is handing over"))
+        } else {
+            None
+        }
+    }
+
+    /// Whether the group can take nodes from another.
+    pub fn is_open(&self, core: &Core, env: &Env) -> bool {
+        !env.is_held(Chore::Moves)
+            && env.roster.is_open(core.state.group())
+            && membership::is_whole(core, env)
+            && self.majority_has_room
+    }
+}

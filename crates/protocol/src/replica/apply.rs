@@ -1,0 +1,51 @@
+//! From committed entries to changes of the state, the same on every replica.
+
+use rightlink_tree::VISITS;
+
+use super::Core;
+use super::leader::Leader;
+use crate::consensus::Payload;
+use crate::env::Env;
+use crate::ops::{self, Command};
+use crate::{Index, codec};
+
+pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, env: &mut Env) {
+    while let Some((index, payload)) = core.consensus.next_committed() {
+        match payload {
+            Payload::Commands(encoded) => entry(index, &encoded, core, leader.as_deref_mut(), env),
+            // Raft has applied it already.
+            Payload::Membership(_) => {
+                core.consensus.keep_membership(&mut env.log);
+                env.pulse_now = true;
+            }
+        }
+    }
+}
+
+/// The leader that proposed the entry has a waiter for each command, and answers it with the state just after that one.
+fn entry(index: Index, mut encoded: &[u8], core: &mut Core, mut leader: Option<&mut Leader>, env: &mut Env) {
+    let mut waiters = leader.as_mut().map_or_else(Vec::new, |leader| leader.take_waiters(index)).into_iter();
+    let mut commands = Vec::with_capacity(VISITS);
+    while !encoded.is_empty() {
+        decode_some(&mut encoded, &mut commands);
+        ops::prefetch(&commands, &mut core.state);
+        for command in commands.drain(..) {
+            let applied = ops::apply(command, index, &mut core.state, &env.limits);
+            if let (Some(leader), Some(waiter)) = (&mut leader, waiters.next()) {
+                leader.handle_applied(waiter, applied, core, env);
+            }
+        }
+    }
+    core.state.end_entry();
+    let moments = core.state.nodes.take_moments();
+    if leader.is_some() {
+        env.moments |= moments;
+    }
+}
+
+/// As many as can have their leaves fetched side by side.
+fn decode_some<'a>(encoded: &mut &'a [u8], commands: &mut Vec<Command<'a>>) {
+    while !encoded.is_empty() && commands.len() < VISITS {
+        commands.push(codec::decode_next(encoded).expect("a leader encoded it"));
+    }
+}

@@ -1,0 +1,170 @@
+//! The work on the tree that falls to a group's leader, and that no client waits for.
+//!
+//! Each chore is the leader's half of an operation in [`crate::ops`], or a part of [`super::balance`]. It looks at the
+//! replicated state and proposes commands, so the next leader can begin afresh. Wherever `is_open` is passed, it says
+//! that the group can take nodes from another.
+
+use rightlink_tree::{Fences, GroupId, Level, Point};
+use rightlink_wire::Outcome;
+
+use super::Core;
+use super::balance::{Balancer, Scatterer};
+use crate::admin::{Chore, Move};
+use crate::ops::write::Sweeper;
+use crate::state::Nodes;
+
+use crate::MachineId;
+use crate::env::Env;
+use crate::message::Message;
+use crate::ops::expire::Expirer;
+use crate::ops::handoff::{Courier, HandoffMessage};
+use crate::ops::merge::Merger;
+use crate::ops::post::Poster;
+use crate::ops::retire::Executor;
+use crate::ops::split::Splitter;
+use crate::ops::{Command, Proposals};
+use crate::query::{Answer, Ask, Asker, ErrandId, Query};
+
+pub struct Chores {
+    splitter: Splitter,
+    poster: Poster,
+    merger: Merger,
+    expirer: Expirer,
+    sweeper: Sweeper,
+    courier: Courier,
+    executor: Executor,
+    balancer: Balancer,
+    scatterer: Scatterer,
+}
+
+impl Chores {
+    pub fn new(env: &Env) -> Chores {
+        Chores {
+            splitter: Splitter::default(),
+            poster: Poster::default(),
+            merger: Merger::default(),
+            expirer: Expirer::default(),
+            sweeper: Sweeper::new(env),
+            courier: Courier::default(),
+            executor: Executor::default(),
+            balancer: Balancer::new(env.now),
+            scatterer: Scatterer::default(),
+        }
+    }
+
+    /// What should follow at once on a change of the state.
+    pub fn poll(&mut self, proposals: &mut Proposals, core: &mut Core, env: &mut Env) {
+        self.splitter.poll(&mut core.state.nodes, proposals, env);
+        self.balancer.poll(&core.state.nodes, &mut self.courier, env);
+        self.scatterer.poll(&core.state.nodes, &mut self.courier, env);
+        self.courier.poll(&core.state, env);
+        self.executor.poll(&mut core.state, &mut self.courier, env);
+    }
+
+    /// What gains by being gathered, or is in no hurry.
+    pub fn tick(&mut self, is_open: bool, proposals: &mut Proposals, core: &mut Core, env: &mut Env) {
+        self.executor.tick(&core.state, proposals, env);
+        if !env.is_held(Chore::Posts) {
+            self.poster.tick(&core.state.nodes, env);
+        }
+        for (run, receiver, bid) in self.balancer.tick(is_open, proposals, core, env) {
+            self.courier.offer(run, receiver, Some(bid), &core.state.nodes, env);
+        }
+        if !env.is_held(Chore::Moves) && !proposals.is_backlog() {
+            self.merger.tick(&mut core.state.nodes, proposals, env);
+            if let Some(vouched) = core.mates.vouched_time(core, env).filter(|_| env.is_roster_confirmed()) {
+                self.expirer.tick(vouched, &mut core.state.nodes, proposals, env);
+            }
+        }
+        self.sweeper.tick(&core.state.ledger.sessions, proposals, env);
+    }
+
+    /// Every client's request is counted, for the sake of balance.
+    #[inline]
+    pub fn count(&mut self, point: Point<'_>, is_write: bool, nodes: &Nodes, env: &mut Env) {
+        self.balancer.count(point, is_write, nodes, env);
+    }
+
+    /// Whether the group is too busy for this machine, and has no edge to give.
+    pub fn wants_relief(&self) -> bool {
+        self.balancer.is_stuck()
+    }
+
+    /// Whether the node at `point` may be on its way here.
+    pub fn expects(&self, level: Level, point: Point<'_>) -> bool {
+        self.courier.expects(level, point)
+    }
+
+    pub fn handle_errand(&mut self, id: ErrandId, delivered: bool, proposals: &mut Proposals) {
+        self.poster.handle_errand(id, delivered, proposals);
+    }
+
+    pub fn handle_move(&mut self, wish: &Move, nodes: &Nodes, env: &mut Env) -> Outcome {
+        self.courier.offer_as_wished(wish, nodes, env)
+    }
+
+    pub fn handle_scatter(
+        &mut self,
+        keys: Fences,
+        query: Query,
+        nodes: &Nodes,
+        proposals: &mut Proposals,
+        env: &mut Env,
+    ) {
+        self.scatterer.begin(keys, query, nodes, proposals, env);
+    }
+
+    /// The answer only ends the search. If the node is welcome, its leader hears so as it would of an offer.
+    pub fn handle_plea(&mut self, query: Query, is_open: bool, nodes: &Nodes, env: &mut Env) {
+        if let (Ask::Adopt(node), Asker::Search { machine, .. }) = (&query.ask, &query.asker)
+            && is_open
+            && let Some(run) = self.merger.adopt(node, nodes, env)
+        {
+            self.courier.accept(run, (*machine, node.group), nodes.group(), env);
+        }
+        env.answer(query, Answer::Rest(Vec::new()));
+    }
+
+    pub fn handle_handoff(
+        &mut self,
+        from: (MachineId, GroupId),
+        message: HandoffMessage,
+        is_open: bool,
+        proposals: &mut Proposals,
+        core: &Core,
+        env: &mut Env,
+    ) {
+        let (group, handoffs) = (core.state.group(), &core.state.ledger.handoffs);
+        if !core.is_current() || !handoffs.can_judge(from.1, &env.roster) {
+            return;
+        }
+        match message {
+            HandoffMessage::Offer(run, bid) => {
+                if is_open && bid.is_none_or(|bid| self.balancer.accepts(&bid, group, env)) {
+                    self.courier.accept(run, from, group, env);
+                }
+            }
+            HandoffMessage::Closing => {
+                let message = HandoffMessage::Cleared(handoffs.cleared(from.1));
+                env.send(from.0, Message::Handoff { from: group, to: from.1, message });
+            }
+            HandoffMessage::Cleared(number) => self.executor.handle_cleared(from.1, number),
+            HandoffMessage::Ready(_) if env.is_held(Chore::Moves) => {}
+            HandoffMessage::Ready(run) if self.merger.gives_up(&run, &core.state.nodes) => {
+                proposals.push(&Command::LetGo(run, from.1));
+            }
+            HandoffMessage::Ready(run) => {
+                self.courier.handle_ready(run, from.1, &core.state.nodes, proposals, env)
+            }
+            HandoffMessage::Parcel(parcel) => {
+                self.courier.handle_parcel(parcel, from.0, &core.state, proposals, env)
+            }
+            HandoffMessage::Taken(number) => self.courier.handle_taken(from.1, number, proposals),
+        }
+    }
+
+    /// The queries that it has not answered.
+    pub fn abandon(self) -> impl Iterator<Item = Query> {
+        self.scatterer.abandon()
+    }
+}

@@ -1,0 +1,50 @@
+//! What a replica tells operators of itself.
+
+use rightlink_tree::Level;
+
+use super::{Core, Replica};
+use crate::admin::{RepairStatus, ReplicaStatus};
+use crate::env::Env;
+use crate::query::Outlook;
+
+const RUNS_SHOWN: usize = 256;
+
+impl Replica {
+    pub fn status(&self, env: &Env) -> ReplicaStatus {
+        let Core { consensus, state, .. } = &self.core;
+        let leads = self.outlook(env) == Outlook::Leading;
+        ReplicaStatus {
+            group: state.group(),
+            term: consensus.term(),
+            leader: consensus.leader(),
+            serving: leads && self.core.is_current(),
+            proof: self.proof.status(&self.core, env),
+            voters: consensus.membership().voters.clone(),
+            learners: consensus.membership().learners.clone(),
+            applied: consensus.applied().index,
+            nodes: state.nodes.count_by_level(),
+            records: state.nodes.total().records as u64,
+            bytes: state.nodes.total().bytes as u64,
+            unposted: state.nodes.with_duties().len() as u64,
+            handoffs: state.ledger.handoffs.outgoing().len() as u64,
+            damaged_pages: self.mender.damaged() as u64,
+            load: env.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
+            repair: self.repair_status(env),
+        }
+    }
+
+    fn repair_status(&self, env: &Env) -> RepairStatus {
+        let is_stranded = self.outlook(env) == Outlook::NoMajority;
+        let extents =
+            self.core.state.nodes.extents().take_while(|&(level, _)| is_stranded && level == Level::LEAF);
+        let mut stranded: Vec<_> = extents.map(|(_, run)| run).collect();
+        let stranded_runs = stranded.len() as u64;
+        stranded.truncate(RUNS_SHOWN);
+        RepairStatus {
+            silences: self.watch.silences(),
+            fetched_bytes: self.intake.fetched_bytes(),
+            stranded_runs,
+            stranded,
+        }
+    }
+}
