@@ -1,4 +1,4 @@
-//! Handoff (Rules 8 and 10), as in the protocol's `ops/handoff.rs`.
+//! Handoff (Rules 8 and 10), as in the protocol's `ops/handoff/`.
 //!
 //! Each step is one entry in one group's log. Two leaves of one key each pass between three groups, alone
 //! or as a run. A parcel stays on the network for good, and may be delivered at any later time, any number

@@ -17,7 +17,8 @@ pub struct Limits {
     pub backlog_bytes: usize,
     /// Pages that no checkpoint is about to take are written once they come to this much.
     pub stage_bytes: usize,
-    /// A node that so many log entries have passed by is seldom at an edge, and may be saved ahead of its checkpoint.
+    /// A node that so many log entries have passed by is seldom at an edge. It may be saved ahead of its checkpoint,
+    /// and lent to a scan.
     pub quiet_entries: u64,
     pub snapshot_chunk_bytes: usize,
     /// A run is out of service while it moves, so runs are kept small and a large move is many of them.

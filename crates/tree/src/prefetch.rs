@@ -48,6 +48,11 @@ pub fn prefetch_bytes(bytes: &[u8]) {
     [0, 64].into_iter().for_each(|line| prefetch_index(bytes, line));
 }
 
+#[inline]
+pub(crate) fn prefetch_record(packed: &[u8], offset: usize) {
+    RECORD_LINES.iter().for_each(|line| prefetch_index(packed, offset + line));
+}
+
 /// Asks for what these visits will touch, each at its key.
 pub fn prefetch_visits(visits: &[(&Records, &[u8], Visit)]) {
     let mut searches: SmallVec<[_; VISITS]> = visits
@@ -75,17 +80,16 @@ impl Bisection<'_> {
     #[inline]
     fn finish(&self) {
         let (slots, packed) = (self.leaf.slots(), self.leaf.packed());
-        let record =
-            |offset: usize| RECORD_LINES.iter().for_each(|line| prefetch_index(packed, offset + line));
+
         let found = self.first + usize::from(slots[self.first].hint < self.hint);
         match self.visit {
             Visit::Read(rows) => {
-                slots.get(found).inspect(|slot| record(slot.offset as usize));
+                slots.get(found).inspect(|slot| prefetch_record(packed, slot.offset as usize));
                 let last = slots.get(found + rows - 1).filter(|_| rows > 1);
                 last.inspect(|slot| prefetch_index(packed, slot.offset as usize));
             }
             Visit::Write => {
-                record(packed.len());
+                prefetch_record(packed, packed.len());
                 prefetch_index(slots, slots.len());
             }
         }

@@ -3,11 +3,12 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use prefetch_index::prefetch_index;
+
 use serde::{Deserialize, Serialize};
 
 use crate::hints::{Hint, Prefix};
 use crate::key::Bytewise;
+use crate::prefetch::prefetch_record;
 use crate::{Fences, Record};
 
 /// A copy has room for one more record in so many, or the first late upload would have it moved.
@@ -120,12 +121,10 @@ impl Records {
         start..to.map_or(self.len(), |to| self.position(to).max(start))
     }
 
-    /// Has the processor fetch these records all at once. A scan that copied them
-    /// one by one would wait for memory once for each.
-    pub fn warm(&self, positions: Range<usize>) {
-        let lines =
-            self.sorted[positions].iter().flat_map(|slot| [0, 64, 128].map(|line| slot.offset + line));
-        lines.for_each(|offset| prefetch_index(&self.packed, offset as usize));
+    /// Has the processor fetch these records all at once. A scan that copied them one by one would wait for
+    /// memory once for each.
+    pub fn prefetch(&self, positions: Range<usize>) {
+        self.sorted[positions].iter().for_each(|slot| prefetch_record(&self.packed, slot.offset as usize));
     }
 
     pub fn within<'a>(
@@ -193,7 +192,7 @@ impl Records {
     /// Like [`Records::clip`], but the copy can grow to `bytes` without moving.
     pub fn clip_with_room(&self, fences: &Fences, bytes: usize) -> Records {
         let inside = self.positions(&fences.low, fences.high.key().map(|high| &high[..]));
-        self.warm(inside.clone());
+        self.prefetch(inside.clone());
         let typical = self.bytes().div_ceil(self.len().max(1)).max(1);
         let bytes = bytes.max((inside.len() + inside.len() / LATECOMERS) * typical);
         let mut clipped = Records::with_capacity(bytes / typical, bytes);

@@ -106,7 +106,7 @@ impl Rows {
         match &self.source {
             Source::Packed(packed) => packed.clone(),
             Source::Lent(leaf, first) => {
-                leaf.warm(*first..first + self.len);
+                leaf.prefetch(*first..first + self.len);
                 let mut packed = Vec::with_capacity(self.packed_len());
                 leaf.pack_into(*first..first + self.len, &mut packed);
                 packed.into()

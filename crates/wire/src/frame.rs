@@ -38,7 +38,6 @@ pub fn write(out: &mut Vec<u8>, payload: impl FnOnce(&mut Vec<u8>)) {
 }
 
 pub(crate) fn write_message(out: &mut Vec<u8>, message: &impl prost::Message) {
-    out.reserve(HEADER_BYTES + message.encoded_len());
     write(out, |out| message.encode_raw(out));
 }
 

@@ -5,7 +5,7 @@ use rightlink_tree::{Fences, Header, Key, Level, Point};
 use rightlink_wire::{Outcome, WriteId};
 
 use super::{Applied, split, write};
-use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes};
+use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes, Verdict};
 use crate::{Index, Limits};
 
 pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
@@ -20,11 +20,16 @@ pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState, l
     }
     let cleared =
         |upto: Option<&Key>| Outcome::Cleared { cursor: upto.map(|key| Bytes::copy_from_slice(key)) };
-    // How far the first attempt got is not remembered, so a repeat reports no progress.
-    Applied::Done(write::once(id, &fences.low, cleared(Some(&fences.low)), state, |state| {
-        empty(&here, at, &mut state.nodes);
-        cleared(here.high.key().filter(|_| here.high < fences.high))
-    }))
+    // Every attempt finds its leaf by the low key, so that is the key with which the id must travel.
+    Applied::Done(match state.ledger.sessions.admit(id, &fences.low) {
+        Verdict::New => {
+            empty(&here, at, &mut state.nodes);
+            cleared(here.high.key().filter(|_| here.high < fences.high))
+        }
+        // How far the first attempt got is not remembered, so a repeat reports no progress.
+        Verdict::AlreadyApplied => write::repeat(id, cleared(Some(&fences.low)), state),
+        Verdict::TooOld => write::too_old(state),
+    })
 }
 
 /// Replaces the keys in `fences`, which the group serves, with one empty leaf.

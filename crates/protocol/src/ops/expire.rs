@@ -53,7 +53,11 @@ impl Expiry {
             }
             Expiry::Keys(keys) => {
                 nodes.note(Moment::KeysExpired);
-                keys.iter().for_each(|key| write::change_leaf(Record { key, value: None }, at, nodes));
+                for key in &keys {
+                    nodes.edit(Level::LEAF, Point::At(key), at, |leaf| {
+                        write::change_leaf(Record { key, value: None }, leaf)
+                    });
+                }
             }
         }
         Applied::Reshaped(|counters| &mut counters.expiries)

@@ -135,7 +135,7 @@ impl Merger {
     }
 
     fn plead(&mut self, node: Fact, env: &mut Env) {
-        self.pleas.push((Run { level: node.level, fences: node.fences.clone() }, env.now + PATIENCE));
+        self.pleas.push((Run::of(&node), env.now + PATIENCE));
         env.errands.push(Errand { group: node.group, id: ErrandId(env.rng.u64(..)), ask: Ask::Adopt(node) });
     }
 
@@ -146,7 +146,7 @@ impl Merger {
         (fits && node.group != nodes.group()).then(|| {
             env.moments |= Moment::AdoptionAgreed;
             self.adopted.insert((node.level, node.fences.low.clone()), env.now + PATIENCE);
-            Run { level: node.level, fences: node.fences.clone() }
+            Run::of(node)
         })
     }
 

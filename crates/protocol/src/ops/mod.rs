@@ -71,7 +71,7 @@ pub fn prefetch(commands: &[Command<'_>], state: &mut GroupState) {
         Command::Write { id, key, .. } => Some((id.session, *key)),
         _ => None,
     });
-    state.ledger.sessions.warm(writes.clone().map(|(session, _)| session));
+    state.ledger.sessions.prefetch(writes.clone().map(|(session, _)| session));
     state.nodes.prefetch(writes.map(|(_, key)| (key, Visit::Write)));
 }
 

@@ -1,11 +1,13 @@
 //! Lookups and scans. The caller has confirmed that this replica's state is current.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rightlink_tree::{Key, Point, Record, Records, Rows, RowsBuilder};
+use rightlink_tree::{Fences, Key, Point, Record, Records, Rows, RowsBuilder};
 use rightlink_wire::{Outcome, Page, Scan};
 
+use crate::Limits;
 use crate::persist::{Cache, Pages, Unread};
 use crate::planted::planted;
 use crate::state::{Node, Nodes};
@@ -13,9 +15,7 @@ use crate::state::{Node, Nodes};
 /// Bounds the work of one page, when leaves are tiny or empty.
 const LEAVES_A_PAGE: usize = 256;
 /// The processor has only so many fetches under way at once.
-const ROWS_WARMED: usize = 32;
-/// A write to a leaf that is lent has to copy it. That is unlikely once so many log entries have passed it by.
-const QUIET_ENTRIES: u64 = 16;
+const ROWS_PREFETCHED: usize = 32;
 
 /// Why a read has no outcome.
 pub enum Miss {
@@ -28,6 +28,7 @@ pub struct Reader<'a> {
     pub nodes: &'a mut Nodes,
     pub pages: &'a mut Pages,
     pub cache: &'a mut Cache,
+    pub limits: &'a Limits,
 }
 
 impl Reader<'_> {
@@ -39,41 +40,26 @@ impl Reader<'_> {
     /// One page, from as many of this group's neighbouring leaves as it takes. If `patient`, a leaf that is
     /// on disk makes the whole page wait; otherwise the page ends before it.
     pub fn scan(&mut self, scan: &Scan, patient: bool) -> Result<Outcome, Miss> {
-        let mut page = PageBuilder::new(scan);
-        let (mut cursor, edited_at): (Option<Key>, _) = (None, self.nodes.edited_at());
+        let (mut page, mut cursor) = (PageBuilder::new(scan), None::<Key>);
+        let quiet_since = self.nodes.edited_at().0.checked_sub(self.limits.quiet_entries);
         for _ in 0..LEAVES_A_PAGE {
-            let (from, to) = match cursor.as_deref() {
-                Some(cursor) if scan.reverse => (&scan.from[..], Some(cursor)),
-                cursor => (cursor.unwrap_or(&scan.from), scan.to.as_deref()),
+            let (from, to) = rest_of(scan, cursor.as_deref());
+            let point = if scan.reverse { Point::below(to) } else { Point::At(from) };
+            let (node, records) = match self.leaf(point) {
+                Ok(leaf) => leaf,
+                Err(miss) if cursor.is_none() => return Err(miss),
+                Err(miss @ Miss::Unread(_)) if patient => return Err(miss),
+                Err(_) => break,
             };
-            let (node, records) =
-                match self.leaf(if scan.reverse { Point::below(to) } else { Point::At(from) }) {
-                    Ok(leaf) => leaf,
-                    Err(miss) if cursor.is_none() || (patient && matches!(miss, Miss::Unread(_))) => {
-                        return Err(miss);
-                    }
-                    Err(_) => break,
-                };
-            let fences = node.fences();
             // Most scans end far beyond the leaf, and need no second search of it.
-            let positions = records.positions(from, to.filter(|to| fences.high.is_above(to)));
-            let is_quiet = node.changed_at.0 + QUIET_ENTRIES <= edited_at.0;
-            if is_quiet && !scan.reverse && page.is_filled_by_rows(positions.len(), records) {
-                let rows = positions.start..positions.start + page.max_rows;
-                let cursor = Some(cursor_after(records.at(rows.end - 1).key));
-                return Ok(page_of(Rows::lent(records.clone(), rows), cursor, scan));
-            }
-            let first = positions.len().min(page.rows_wanted()).min(ROWS_WARMED);
-            let start = if scan.reverse { positions.end - first } else { positions.start };
-            records.warm(start..start + first);
-            let rows = records.slice(positions);
-            cursor = match if scan.reverse { page.fill(rows.rev()) } else { page.fill(rows) } {
-                Some(last) if scan.reverse => Some(last.into()),
-                Some(last) => Some(cursor_after(last)),
-                // The fence was read together with the rows, so no split can slip a key in between.
-                None if scan.reverse => Some(fences.low.clone()),
-                None if planted!(ScanSkipsFenceKey) => fences.high.key().map(|high| Key::after(high)),
-                None => fences.high.key().cloned(),
+            let positions = records.positions(from, to.filter(|to| node.fences().high.is_above(to)));
+            let is_quiet = quiet_since.is_some_and(|since| node.changed_at.0 <= since);
+            cursor = if scan.reverse {
+                page.take_leftwards(records, positions, node.fences())
+            } else if is_quiet && page.is_filled_by_rows(positions.len(), records) {
+                return Ok(lend(records, positions.start..positions.start + page.max_rows, scan));
+            } else {
+                page.take_rightwards(records, positions, node.fences())
             };
             if cursor.as_ref().is_none_or(|cursor| !has_keys_beyond(scan, cursor)) || page.is_full() {
                 break;
@@ -88,6 +74,22 @@ impl Reader<'_> {
             _ => Err(Miss::Elsewhere),
         }
     }
+}
+
+/// The bounds of what the scan has yet to cover.
+fn rest_of<'a>(scan: &'a Scan, cursor: Option<&'a [u8]>) -> (&'a [u8], Option<&'a [u8]>) {
+    if scan.reverse {
+        (&scan.from, cursor.or(scan.to.as_deref()))
+    } else {
+        (cursor.unwrap_or(&scan.from), scan.to.as_deref())
+    }
+}
+
+/// A page that leaves the copying of its rows to whoever sends it. A write to the leaf meanwhile would have to copy
+/// all of that, so only a quiet leaf is lent.
+fn lend(leaf: &Arc<Records>, rows: Range<usize>, scan: &Scan) -> Outcome {
+    let cursor = cursor_after(leaf.at(rows.end - 1).key);
+    page_of(Rows::lent(leaf.clone(), rows), Some(cursor), scan)
 }
 
 fn cursor_after(last: &[u8]) -> Key {
@@ -117,10 +119,6 @@ impl PageBuilder {
         PageBuilder { rows: RowsBuilder::default(), max_rows, max_bytes }
     }
 
-    fn rows_wanted(&self) -> usize {
-        self.max_rows - self.rows.rows()
-    }
-
     /// Whether so many rows of `leaf` would make the whole page, whatever their sizes.
     fn is_filled_by_rows(&self, rows: usize, leaf: &Records) -> bool {
         self.rows.rows() == 0 && rows >= self.max_rows && leaf.bytes() < self.max_bytes
@@ -128,6 +126,27 @@ impl PageBuilder {
 
     fn is_full(&self) -> bool {
         self.rows.rows() >= self.max_rows || self.rows.bytes() >= self.max_bytes
+    }
+
+    /// Takes the rows at `positions` until it is full, and returns the cursor.
+    fn take_rightwards(&mut self, leaf: &Records, positions: Range<usize>, fences: &Fences) -> Option<Key> {
+        leaf.prefetch(positions.start..positions.start + self.rows_to_prefetch(&positions));
+        match self.fill(leaf.slice(positions)) {
+            Some(last) => Some(cursor_after(last)),
+            None if planted!(ScanSkipsFenceKey) => fences.high.key().map(|high| Key::after(high)),
+            // The fence was read together with the rows, so no split can slip a key in between.
+            None => fences.high.key().cloned(),
+        }
+    }
+
+    /// The same, for a reverse scan.
+    fn take_leftwards(&mut self, leaf: &Records, positions: Range<usize>, fences: &Fences) -> Option<Key> {
+        leaf.prefetch(positions.end - self.rows_to_prefetch(&positions)..positions.end);
+        Some(self.fill(leaf.slice(positions).rev()).map_or_else(|| fences.low.clone(), Key::from))
+    }
+
+    fn rows_to_prefetch(&self, positions: &Range<usize>) -> usize {
+        positions.len().min(self.max_rows - self.rows.rows()).min(ROWS_PREFETCHED)
     }
 
     /// Returns the last key taken, if the page filled up.

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId};
 
-use super::handoff::{self, Courier, HandoffMessage, Run};
+use super::handoff::{self, Giver, HandoffMessage, Run};
 use super::{Applied, Command, Proposals};
 use crate::admin::Chore;
 use crate::env::Env;
@@ -62,7 +62,7 @@ pub fn forget(gone: GroupId, edition: u64, at: Index, state: &mut GroupState) ->
 
 /// The leader's half.
 #[derive(Default)]
-pub struct Executor {
+pub struct Retirement {
     is_retiring: bool,
     heir: Option<(GroupId, Time)>,
     offered: Option<(Run, Time)>,
@@ -75,7 +75,7 @@ pub struct Executor {
     repeat_at: Time,
 }
 
-impl Executor {
+impl Retirement {
     pub fn tick(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
         self.is_retiring = env.roster.stage_of(state.group()) == Some(Stage::Retiring);
         let is_empty = self.is_retiring && state.nodes.iter().next().is_none();
@@ -120,7 +120,7 @@ impl Executor {
     }
 
     /// Offers the next run as soon as the last has arrived and the machine's throttle allows.
-    pub fn poll(&mut self, state: &mut GroupState, courier: &mut Courier, env: &mut Env) {
+    pub fn poll(&mut self, state: &mut GroupState, giver: &mut Giver, env: &mut Env) {
         if !self.is_retiring || !state.ledger.handoffs.outgoing().is_empty() || env.is_held(Chore::Moves) {
             return;
         }
@@ -139,7 +139,7 @@ impl Executor {
         if (run.load(&mut state.nodes, env) || waited >= LOAD_PATIENCE)
             && let Some(heir) = self.heir(env)
         {
-            courier.offer(run.clone(), heir, None, &state.nodes, env);
+            giver.offer(run.clone(), heir, None, &state.nodes, env);
             (self.offered, self.loading_since) = (Some((run, env.now)), None);
             self.offer_at = env.throttle.spend(env.now, bytes);
         }

@@ -9,7 +9,7 @@ use super::{Applied, Command, Proposals};
 use crate::dated::TimeOfDay;
 use crate::env::Env;
 use crate::planted::planted;
-use crate::state::{Body, GroupState, Nodes, Sessions, Verdict};
+use crate::state::{Body, GroupState, Node, Sessions, Verdict};
 use crate::{Index, Moment, Time};
 
 /// Beyond this many sessions, the older half is forgotten early.
@@ -17,51 +17,44 @@ const MAX_SESSIONS: usize = 200_000;
 const SWEEPS_A_SESSION_LIFE: u32 = 60;
 
 pub fn apply(id: &WriteId, change: Record<'_>, at: Index, state: &mut GroupState) -> Applied {
-    let point = Point::At(change.key);
     // Check the fences now, not on arrival: the leaf may have moved while this write waited in the log.
-    if !state.nodes.serves(Level::LEAF, point) && !planted!(WriteIgnoresFences) {
+    let Some(leaf) = state.nodes.open(Level::LEAF, Point::At(change.key)) else {
         state.nodes.note(Moment::WriteMissedLeaf);
-        return Applied::Elsewhere;
-    }
-    Applied::Done(once(id, change.key, Outcome::Written, state, |state| {
-        change_leaf(change, at, &mut state.nodes);
-        Outcome::Written
-    }))
+        return if planted!(WriteIgnoresFences) {
+            Applied::Done(Outcome::Written)
+        } else {
+            Applied::Elsewhere
+        };
+    };
+    Applied::Done(match state.ledger.sessions.admit(id, change.key) {
+        Verdict::New => {
+            leaf.edit(at, |leaf| change_leaf(change, leaf));
+            Outcome::Written
+        }
+        Verdict::AlreadyApplied => repeat(id, Outcome::Written, state),
+        Verdict::TooOld => too_old(state),
+    })
 }
 
-/// Does nothing if the group does not serve the key.
-pub fn change_leaf(change: Record<'_>, at: Index, nodes: &mut Nodes) {
-    nodes.edit(Level::LEAF, Point::At(change.key), at, |node| {
-        if change.value.is_some() && TimeOfDay::of_key(change.key).is_none() {
-            node.note_undated(change.key);
-        }
-        let Body::Leaf(leaf) = &mut node.body else { unreachable!("the lowest level holds only leaves") };
-        leaf.write(change);
-    });
+pub fn change_leaf(change: Record<'_>, node: &mut Node) {
+    if change.value.is_some() && TimeOfDay::of_key(change.key).is_none() {
+        node.note_undated(change.key);
+    }
+    let Body::Leaf(leaf) = &mut node.body else { unreachable!("the lowest level holds only leaves") };
+    leaf.write(change);
 }
 
-/// Rule 8: carries out `write` unless an attempt with the same id has been, or may have been. `key` is
-/// the one by which every attempt finds its leaf.
-pub fn once(
-    id: &WriteId,
-    key: &[u8],
-    if_repeated: Outcome,
-    state: &mut GroupState,
-    write: impl FnOnce(&mut GroupState) -> Outcome,
-) -> Outcome {
-    match state.ledger.sessions.admit(id, key) {
-        Verdict::New => write(state),
-        Verdict::AlreadyApplied if planted!(ApplyRetryAgain) => write(state),
-        Verdict::AlreadyApplied => {
-            let moved = state.ledger.sessions.is_inherited(id);
-            state.nodes.note(if moved { Moment::RetryAcrossMove } else { Moment::RetryAbsorbed });
-            if_repeated
-        }
-        Verdict::TooOld => {
-            state.nodes.note(Moment::WriteTooOld);
-            Outcome::failed(FailureKind::Forgotten, "the write's id is older than its group remembers")
-        }
-    }
+/// Rule 8: an attempt with this id has been applied, so this one only gets its answer.
+pub fn repeat(id: &WriteId, outcome: Outcome, state: &mut GroupState) -> Outcome {
+    let moved = state.ledger.sessions.is_inherited(id);
+    state.nodes.note(if moved { Moment::RetryAcrossMove } else { Moment::RetryAbsorbed });
+    outcome
+}
+
+/// Rule 8: an attempt with this id may have been applied, so this one must not be.
+pub fn too_old(state: &mut GroupState) -> Outcome {
+    state.nodes.note(Moment::WriteTooOld);
+    Outcome::failed(FailureKind::Forgotten, "the write's id is older than its group remembers")
 }
 
 /// The leader's half: has the ids of clients that have stopped writing forgotten.

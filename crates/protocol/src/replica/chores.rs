@@ -17,10 +17,10 @@ use crate::MachineId;
 use crate::env::Env;
 use crate::message::Message;
 use crate::ops::expire::Expirer;
-use crate::ops::handoff::{Courier, HandoffMessage};
+use crate::ops::handoff::{Giver, HandoffMessage, Receiver};
 use crate::ops::merge::Merger;
 use crate::ops::post::Poster;
-use crate::ops::retire::Executor;
+use crate::ops::retire::Retirement;
 use crate::ops::split::Splitter;
 use crate::ops::{Command, Proposals};
 use crate::query::{Answer, Ask, Asker, ErrandId, Query};
@@ -31,8 +31,9 @@ pub struct Chores {
     merger: Merger,
     expirer: Expirer,
     sweeper: Sweeper,
-    courier: Courier,
-    executor: Executor,
+    giver: Giver,
+    receiver: Receiver,
+    retirement: Retirement,
     balancer: Balancer,
     scatterer: Scatterer,
 }
@@ -45,8 +46,9 @@ impl Chores {
             merger: Merger::default(),
             expirer: Expirer::default(),
             sweeper: Sweeper::new(env),
-            courier: Courier::default(),
-            executor: Executor::default(),
+            giver: Giver::default(),
+            receiver: Receiver::default(),
+            retirement: Retirement::default(),
             balancer: Balancer::new(env.now),
             scatterer: Scatterer::default(),
         }
@@ -55,20 +57,21 @@ impl Chores {
     /// What should follow at once on a change of the state.
     pub fn poll(&mut self, proposals: &mut Proposals, core: &mut Core, env: &mut Env) {
         self.splitter.poll(&mut core.state.nodes, proposals, env);
-        self.balancer.poll(&core.state.nodes, &mut self.courier, env);
-        self.scatterer.poll(&core.state.nodes, &mut self.courier, env);
-        self.courier.poll(&core.state, env);
-        self.executor.poll(&mut core.state, &mut self.courier, env);
+        self.balancer.poll(&core.state.nodes, &mut self.giver, env);
+        self.scatterer.poll(&core.state.nodes, &mut self.giver, env);
+        self.receiver.poll(&core.state, env);
+        self.giver.poll(&core.state, env);
+        self.retirement.poll(&mut core.state, &mut self.giver, env);
     }
 
     /// What gains by being gathered, or is in no hurry.
     pub fn tick(&mut self, is_open: bool, proposals: &mut Proposals, core: &mut Core, env: &mut Env) {
-        self.executor.tick(&core.state, proposals, env);
+        self.retirement.tick(&core.state, proposals, env);
         if !env.is_held(Chore::Posts) {
             self.poster.tick(&core.state.nodes, env);
         }
         for (run, receiver, bid) in self.balancer.tick(is_open, proposals, core, env) {
-            self.courier.offer(run, receiver, Some(bid), &core.state.nodes, env);
+            self.giver.offer(run, receiver, Some(bid), &core.state.nodes, env);
         }
         if !env.is_held(Chore::Moves) && !proposals.is_backlog() {
             self.merger.tick(&mut core.state.nodes, proposals, env);
@@ -92,7 +95,7 @@ impl Chores {
 
     /// Whether the node at `point` may be on its way here.
     pub fn expects(&self, level: Level, point: Point<'_>) -> bool {
-        self.courier.expects(level, point)
+        self.receiver.expects(level, point)
     }
 
     pub fn handle_errand(&mut self, id: ErrandId, delivered: bool, proposals: &mut Proposals) {
@@ -100,7 +103,7 @@ impl Chores {
     }
 
     pub fn handle_move(&mut self, wish: &Move, nodes: &Nodes, env: &mut Env) -> Outcome {
-        self.courier.offer_as_wished(wish, nodes, env)
+        self.giver.offer_as_wished(wish, nodes, env)
     }
 
     pub fn handle_scatter(
@@ -120,7 +123,7 @@ impl Chores {
             && is_open
             && let Some(run) = self.merger.adopt(node, nodes, env)
         {
-            self.courier.accept(run, (*machine, node.group), nodes.group(), env);
+            self.receiver.accept(run, (*machine, node.group), nodes.group(), env);
         }
         env.answer(query, Answer::Rest(Vec::new()));
     }
@@ -141,25 +144,25 @@ impl Chores {
         match message {
             HandoffMessage::Offer(run, bid) => {
                 if is_open && bid.is_none_or(|bid| self.balancer.accepts(&bid, group, env)) {
-                    self.courier.accept(run, from, group, env);
+                    self.receiver.accept(run, from, group, env);
                 }
             }
             HandoffMessage::Closing => {
                 let message = HandoffMessage::Cleared(handoffs.cleared(from.1));
                 env.send(from.0, Message::Handoff { from: group, to: from.1, message });
             }
-            HandoffMessage::Cleared(number) => self.executor.handle_cleared(from.1, number),
+            HandoffMessage::Cleared(number) => self.retirement.handle_cleared(from.1, number),
             HandoffMessage::Ready(_) if env.is_held(Chore::Moves) => {}
             HandoffMessage::Ready(run) if self.merger.gives_up(&run, &core.state.nodes) => {
                 proposals.push(&Command::LetGo(run, from.1));
             }
             HandoffMessage::Ready(run) => {
-                self.courier.handle_ready(run, from.1, &core.state.nodes, proposals, env)
+                self.giver.handle_ready(run, from.1, &core.state.nodes, proposals, env)
             }
             HandoffMessage::Parcel(parcel) => {
-                self.courier.handle_parcel(parcel, from.0, &core.state, proposals, env)
+                self.receiver.handle_parcel(parcel, from.0, &core.state, proposals, env)
             }
-            HandoffMessage::Taken(number) => self.courier.handle_taken(from.1, number, proposals),
+            HandoffMessage::Taken(number) => self.giver.handle_taken(from.1, number, proposals),
         }
     }
 

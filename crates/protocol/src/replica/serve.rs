@@ -50,7 +50,8 @@ fn visit(query: &Query) -> Option<(&[u8], Visit)> {
 
 /// Serves a read whose round has been confirmed.
 pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
-    let mut reader = Reader { nodes: &mut state.nodes, pages: &mut env.pages, cache: &mut env.cache };
+    let mut reader =
+        Reader { nodes: &mut state.nodes, pages: &mut env.pages, cache: &mut env.cache, limits: &env.limits };
     match &query.ask {
         Ask::Op(Op::Get { key }) => reader.get(key),
         Ask::Op(Op::Scan(scan)) => reader.scan(scan, patient),

@@ -28,7 +28,7 @@ impl Export {
                 && let Err(unread) = leaf.fetch(pages)
             {
                 for leaf in self.unread.iter().take(READ_AHEAD).filter_map(Node::leaf) {
-                    let _ = leaf.prefetch(pages);
+                    let _ = leaf.request_pages(pages);
                 }
                 return Err(unread);
             }

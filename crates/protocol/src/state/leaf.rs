@@ -155,13 +155,13 @@ impl Leaf {
     }
 
     /// Asks for the pages that [`Leaf::fetch`] needs, and says whether they are all at hand.
-    pub fn prefetch(&self, pages: &mut Pages) -> Result<(), Unread> {
+    pub fn request_pages(&self, pages: &mut Pages) -> Result<(), Unread> {
         if self.image.is_some() { Ok(()) } else { pages.request(self.pages()) }
     }
 
     /// The leaf's records, or what they are waiting for.
     pub fn fetch(&mut self, pages: &mut Pages) -> Result<&Arc<Records>, Unread> {
-        self.prefetch(pages)?;
+        self.request_pages(pages)?;
         if self.image.is_none() {
             let read = |layer: &Layer<Page>| match layer.clip {
                 Some(_) => pages.share(layer.page.id()),

@@ -194,7 +194,14 @@ impl Nodes {
         }
     }
 
-    /// Changes the node that has authority over `point`, as the log entry `at`. Its fences must stay.
+    /// The node that has authority over `point`, ready to be changed.
+    #[inline]
+    pub fn open(&mut self, level: Level, point: Point<'_>) -> Option<Opened<'_>> {
+        let slot = covering_slot(&mut self.levels, level, point).filter(|slot| !slot.node.leaving)?;
+        Some(Opened { slot, index: &mut self.index })
+    }
+
+    /// See [`Opened::edit`].
     pub fn edit<R>(
         &mut self,
         level: Level,
@@ -202,10 +209,7 @@ impl Nodes {
         at: Index,
         change: impl FnOnce(&mut Node) -> R,
     ) -> Option<R> {
-        let slot = covering_slot(&mut self.levels, level, point).filter(|slot| !slot.node.leaving)?;
-        (slot.node.changed_at, self.index.edited_at) = (at, at);
-        self.index.mark_unsaved(slot);
-        Some(self.index.track(&mut slot.node, change))
+        Some(self.open(level, point)?.edit(at, change))
     }
 
     /// Changes how the leaf at `point` is stored, but not what it holds.
@@ -311,6 +315,21 @@ impl Nodes {
 
     pub fn take_news(&mut self) -> Vec<Fact> {
         std::mem::take(&mut self.news)
+    }
+}
+
+pub struct Opened<'a> {
+    slot: &'a mut Slot,
+    index: &'a mut Indexes,
+}
+
+impl Opened<'_> {
+    /// Changes the node, as the log entry `at`. Its fences must stay.
+    #[inline]
+    pub fn edit<R>(self, at: Index, change: impl FnOnce(&mut Node) -> R) -> R {
+        (self.slot.node.changed_at, self.index.edited_at) = (at, at);
+        self.index.mark_unsaved(self.slot);
+        self.index.track(&mut self.slot.node, change)
     }
 }
 

@@ -9,6 +9,8 @@ use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::planted::planted;
+
 /// A client that never settles its writes loses the oldest ids beyond this many blocks of them.
 const MAX_BLOCKS: usize = 1 << 14;
 const BLOCK: u64 = u64::BITS as u64;
@@ -71,7 +73,7 @@ impl Sessions {
     }
 
     /// Looks at these sessions side by side, so that [`Sessions::admit`] finds them in the processor's cache.
-    pub fn warm(&self, sessions: impl Iterator<Item = SessionId>) {
+    pub fn prefetch(&self, sessions: impl Iterator<Item = SessionId>) {
         sessions.filter_map(|session| self.by_id.get(&session)).for_each(prefetch);
     }
 
@@ -162,7 +164,7 @@ impl Session {
         if self.applied.len() > MAX_BLOCKS {
             self.settle_below(self.applied[MAX_BLOCKS / 2].first);
         }
-        if is_new { Verdict::New } else { Verdict::AlreadyApplied }
+        if is_new || planted!(ApplyRetryAgain) { Verdict::New } else { Verdict::AlreadyApplied }
     }
 
     /// Returns the bits that were not set before.

@@ -8,7 +8,7 @@ use rightlink_tree::{Fences, GroupId, Level, Point};
 
 use crate::admin::Chore;
 use crate::env::Env;
-use crate::ops::handoff::{Courier, Run};
+use crate::ops::handoff::{Giver, Run};
 use crate::state::Nodes;
 
 /// One machine serves this many requests in a window with ease.
@@ -24,12 +24,12 @@ pub struct Dealer {
 
 impl Dealer {
     /// `requests` have arrived in this window.
-    pub fn poll(&mut self, requests: u64, nodes: &Nodes, courier: &mut Courier, env: &mut Env) {
+    pub fn poll(&mut self, requests: u64, nodes: &Nodes, giver: &mut Giver, env: &mut Env) {
         if self.unoffered.is_none() && requests >= FLOOD {
             self.unoffered = deal(nodes, env);
         }
         if let Some(runs) = &mut self.unoffered {
-            runs.retain(|(run, to)| requests >= FLOOD && !courier.offer(run.clone(), *to, None, nodes, env));
+            runs.retain(|(run, to)| requests >= FLOOD && !giver.offer(run.clone(), *to, None, nodes, env));
         }
     }
 }

@@ -26,7 +26,7 @@ use crate::Time;
 use crate::admin::Chore;
 use crate::env::Env;
 use crate::load::{Bid, Load, Reason, Scale};
-use crate::ops::handoff::{Courier, Run};
+use crate::ops::handoff::{Giver, Run};
 use crate::ops::{Command, Proposals};
 use crate::roster::ROSTER_GROUP;
 use crate::state::{GroupState, Nodes};
@@ -98,8 +98,8 @@ impl Balancer {
         }
     }
 
-    pub fn poll(&mut self, nodes: &Nodes, courier: &mut Courier, env: &mut Env) {
-        self.dealer.poll(self.heat.requests(), nodes, courier, env);
+    pub fn poll(&mut self, nodes: &Nodes, giver: &mut Giver, env: &mut Env) {
+        self.dealer.poll(self.heat.requests(), nodes, giver, env);
     }
 
     /// Whether only another leader, or copying, can relieve this one. A new leader costs less.

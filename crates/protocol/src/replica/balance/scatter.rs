@@ -12,7 +12,7 @@ use rightlink_wire::FailureKind;
 
 use crate::admin::{AdminReply, Chore};
 use crate::env::Env;
-use crate::ops::handoff::{Courier, Run};
+use crate::ops::handoff::{Giver, Run};
 use crate::ops::{Command, Proposals};
 use crate::query::{Answer, Query};
 use crate::state::Nodes;
@@ -57,7 +57,7 @@ impl Scatterer {
     }
 
     /// A wish is answered once its keys have arrived, so that the first writes do not queue here.
-    pub fn poll(&mut self, nodes: &Nodes, courier: &mut Courier, env: &mut Env) {
+    pub fn poll(&mut self, nodes: &Nodes, giver: &mut Giver, env: &mut Env) {
         for mut wish in std::mem::take(&mut self.wishes) {
             let is_cut = wish.run.is_whole_in(nodes);
             let has_left = nodes.covering(Level::LEAF, Point::At(&wish.run.fences.low)).is_none();
@@ -67,7 +67,7 @@ impl Scatterer {
                 env.answer(wish.query, Answer::failed(FailureKind::Busy, "no group took the keys in time"));
             } else {
                 if is_cut && !wish.is_offered {
-                    wish.is_offered = courier.offer(wish.run.clone(), wish.receiver, None, nodes, env);
+                    wish.is_offered = giver.offer(wish.run.clone(), wish.receiver, None, nodes, env);
                 }
                 self.wishes.push(wish);
             }

@@ -1,0 +1,164 @@
+//! Moving a run of nodes from one group to another, so that at most one serves them at any time (Rule 10).
+//!
+//! ```text
+//! giver                          receiver
+//!   ── Offer ───────────────────►
+//!   ◄──────────────────── Ready ──
+//!   logs LetGo
+//!   ── Parcel n ────────────────►  logs TakeOver, if n is the next from this giver
+//!   ◄────────────────── Taken n ──
+//!   logs Arrived, and drops the nodes
+//! ```
+//!
+//! Only the two log entries matter for safety. After `LetGo` there is no way back: whoever leads the giver
+//! sends the parcel until it is taken. This file has what every replica does with those entries, and [`Giver`] and
+//! [`Receiver`] are the two leaders.
+
+mod giver;
+mod receiver;
+
+use rightlink_tree::{Fact, Fences, GroupId, Level, Link, Point, Version};
+use serde::{Deserialize, Serialize};
+
+pub use self::giver::Giver;
+pub use self::receiver::Receiver;
+use super::Applied;
+use crate::env::Env;
+use crate::load::Bid;
+use crate::message::Message;
+use crate::planted::planted;
+use crate::state::{Duties, GroupState, HandoffNumber, Leaf, Node, NodeImage, Nodes, Outgoing, Sessions};
+use crate::{Index, Limits, Moment};
+
+/// Neighbouring nodes of one level.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub level: Level,
+    pub fences: Fences,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Parcel {
+    giver: GroupId,
+    number: HandoffNumber,
+    forwarding: Fact,
+    nodes: Vec<NodeImage>,
+    /// Without these, a retry that followed the leaves would be applied a second time.
+    sessions: Sessions,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum HandoffMessage {
+    /// An operator's wish needs no bid, and nor does a group that is retiring.
+    Offer(Run, Option<Bid>),
+    Ready(Run),
+    Parcel(Box<Parcel>),
+    /// All handoffs up to this one.
+    Taken(HandoffNumber),
+    /// See [`super::retire`].
+    Closing,
+    Cleared(HandoffNumber),
+}
+
+impl Run {
+    pub fn of(fact: &Fact) -> Run {
+        Run { level: fact.level, fences: fact.fences.clone() }
+    }
+
+    /// Whether the run is whole nodes that the group serves. They may have split since it was chosen.
+    pub fn is_whole_in(&self, nodes: &Nodes) -> bool {
+        let served = nodes
+            .extent(self.level, Point::At(&self.fences.low))
+            .is_some_and(|run| run.encloses(&self.fences));
+        served && nodes.overlapping(self.level, &self.fences).all(|node| self.fences.encloses(node.fences()))
+    }
+
+    fn bytes_in(&self, nodes: &Nodes) -> usize {
+        nodes.overlapping(self.level, &self.fences).map(Node::bytes).sum()
+    }
+
+    /// One node may always move, however large.
+    fn fits(&self, bytes: usize, nodes: &Nodes) -> bool {
+        self.bytes_in(nodes) <= bytes || nodes.overlapping(self.level, &self.fences).count() == 1
+    }
+
+    /// Brings the run's leaves into memory, and says whether they all are.
+    pub fn load(&self, nodes: &mut Nodes, env: &mut Env) -> bool {
+        let unread = nodes
+            .overlapping(self.level, &self.fences)
+            .filter(|node| node.leaf().is_some_and(|leaf| leaf.image().is_none()));
+        let lows: Vec<_> = unread.map(|node| node.fences().low.clone()).collect();
+        let mut fetch = |low| {
+            nodes.fetch(Point::At(low), &mut env.pages, &mut env.cache).is_some_and(|(_, read)| read.is_ok())
+        };
+        lows.iter().filter(|low| !fetch(low)).count() == 0
+    }
+}
+
+pub fn let_go(run: &Run, receiver: GroupId, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
+    if !run.is_whole_in(&state.nodes) || receiver == state.group() {
+        return Applied::Nothing;
+    }
+    let mut newest = Version::default();
+    for node in state.nodes.remove_overlapping(run.level, &run.fences) {
+        newest = newest.max(node.header.version);
+        state.nodes.insert(Node { leaving: true, changed_at: at, ..node });
+    }
+    let forwarding =
+        Fact { level: run.level, fences: run.fences.clone(), version: newest.next(), group: receiver };
+    state.ledger.handoffs.give(forwarding, limits.forwarding_facts_kept);
+    state.nodes.note(Moment::LetGo);
+    Applied::Reshaped(|counters| &mut counters.handoffs)
+}
+
+pub fn take_over(parcel: Parcel, at: Index, state: &mut GroupState) -> Applied {
+    let Parcel { giver, number, forwarding, nodes, sessions } = parcel;
+    if !state.ledger.handoffs.take(giver, number) && !planted!(TakeAnyHandoff) {
+        return Applied::Nothing;
+    }
+    state.nodes.note(Moment::TakenOver);
+    // If these keys left here and have come back, their handoff arrived, even if its receipt did not.
+
+    drop_nodes(state, Moment::NodesReturned, |left| {
+        left.forwarding.level == forwarding.level && left.forwarding.fences.overlaps(&forwarding.fences)
+    });
+    state.ledger.sessions.merge(if planted!(ForgetWriteIdsOnMove) { Sessions::default() } else { sessions });
+    settle_in(nodes.into_iter().map(|image| image.map_leaf(Leaf::new)), &forwarding, at, &mut state.nodes);
+    Applied::Nothing
+}
+
+/// Makes this group the home of a run that was let go of with `forwarding`.
+pub fn settle_in(run: impl IntoIterator<Item = Node>, forwarding: &Fact, at: Index, nodes: &mut Nodes) {
+    let link = Link { version: forwarding.version.next(), group: nodes.group() };
+    for Node { mut header, body, undated, .. } in run {
+        header.version = link.version;
+        if header.fences.high < forwarding.fences.high {
+            header.right = Some(link);
+        }
+        if header.level > Level::LEAF {
+            nodes.note(if header.is_root { Moment::RootMoved } else { Moment::InteriorMoved });
+        }
+        let unlinked = header.fences.low == forwarding.fences.low && !header.fences.low.is_empty();
+        let duties = Duties { unposted: !header.is_root, unlinked };
+        nodes.insert(Node { duties, undated, ..Node::new(header, body, at) });
+    }
+}
+
+pub fn drop_arrived(receiver: GroupId, number: HandoffNumber, state: &mut GroupState) -> Applied {
+    drop_nodes(state, Moment::HandoffConfirmed, |outgoing| {
+        outgoing.forwarding.group == receiver && outgoing.number <= number
+    });
+    Applied::Nothing
+}
+
+fn drop_nodes(state: &mut GroupState, moment: Moment, arrived: impl Fn(&Outgoing) -> bool) {
+    for Outgoing { forwarding, .. } in state.ledger.handoffs.confirm(arrived) {
+        state.nodes.note(moment);
+        let dropped = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
+        assert!(dropped.iter().all(|node| node.leaving), "a handoff's clean-up met a live node");
+    }
+}
+
+pub fn send(from: GroupId, to: GroupId, message: HandoffMessage, env: &mut Env) -> bool {
+    env.send_to_leader(to, Message::Handoff { from, to, message })
+}
