@@ -36,3 +36,8 @@ impl Sub for Time {
         Duration::from_micros(self.micros.saturating_sub(earlier.micros))
     }
 }
+
+/// `first`, doubled so many times, but no longer than `longest`.
+pub fn doubled(first: Duration, times: u32, longest: Duration) -> Duration {
+    (first * (1 << times.min(16))).min(longest)
+}

@@ -4,10 +4,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use crate::time::doubled;
+
 /// Doubles from `first` up to `limit`. Up to half is taken off at random, so that clients that failed
 /// together do not come back together.
 pub fn backoff(first: Duration, limit: Duration, earlier_tries: u32, rng: &mut Rng) -> Duration {
-    let micros = (first * (1 << earlier_tries.min(16))).min(limit).as_micros() as u64;
+    let micros = doubled(first, earlier_tries, limit).as_micros() as u64;
     Duration::from_micros(rng.u64(micros / 2..=micros))
 }
 

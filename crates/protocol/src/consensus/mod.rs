@@ -24,6 +24,8 @@ use crate::{Index, MachineId, Term};
 
 const APPEND_BYTES: u64 = 512 << 10;
 const APPENDS_IN_FLIGHT: usize = 64;
+/// Under load no member is ever level with its leader. One that lacks so many entries counts as caught up.
+const NEAR: u64 = 64;
 
 pub struct Consensus {
     group: GroupId,
@@ -261,13 +263,12 @@ impl Consensus {
         Index(self.raft.prs().get(raft_id(member)).map_or(0, |progress| progress.matched))
     }
 
-    pub fn needs_snapshot(&self, member: MachineId) -> bool {
-        self.raft.prs().get(raft_id(member)).is_some_and(|progress| progress.next_idx <= self.base().index.0)
+    pub fn is_near(&self, member: MachineId, index: Index) -> bool {
+        self.matched(member).0 + NEAR >= index.0
     }
 
-    /// A leader has applied the entry at `position`. A log that has that entry has all before it too.
-    pub fn commit_if_logged(&mut self, position: Position) {
-        self.raft.raft_log.maybe_commit(position.index.0, position.term.0);
+    pub fn needs_snapshot(&self, member: MachineId) -> bool {
+        self.raft.prs().get(raft_id(member)).is_some_and(|progress| progress.next_idx <= self.base().index.0)
     }
 
     /// Tells `leader` that this replica has everything that it knows to be committed.

@@ -8,6 +8,7 @@ use rightlink_tree::GroupId;
 use super::{Core, Standing};
 use crate::consensus::{Kind, RaftMessage};
 use crate::env::Env;
+use crate::time::doubled;
 use crate::{MachineId, Time};
 
 /// For this share of its patience after it has heard its leader, a replica ignores candidates. Otherwise a machine
@@ -105,7 +106,7 @@ impl Election {
             Kind::Vote | Kind::SuccessorVote if message.position >= core.consensus.last() => {
                 self.loyal_until = Time::ZERO;
                 // Everyone hears this at once. Without jitter they would all stand together, every time.
-                self.campaign_at = env.now + jittered(backoff(FIRST_VOTE, self.votes + 1, LONGEST_VOTE), env);
+                self.campaign_at = env.now + jittered(doubled(FIRST_VOTE, self.votes + 1, LONGEST_VOTE), env);
             }
             _ => {}
         }
@@ -119,25 +120,22 @@ impl Election {
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
         let is_candidate = core.consensus.is_candidate();
-        let became_candidate = !std::mem::replace(&mut self.was_candidate, is_candidate) && is_candidate;
+        let became_candidate = is_candidate && !self.was_candidate;
+        self.was_candidate = is_candidate;
         if core.consensus.leads() || !core.consensus.may_lead(env.me) || env.health.retiring {
             return;
         }
         if became_candidate {
-            self.campaign_at = env.now + jittered(backoff(FIRST_VOTE, self.votes, LONGEST_VOTE), env);
+            self.campaign_at = env.now + jittered(doubled(FIRST_VOTE, self.votes, LONGEST_VOTE), env);
             self.votes += 1;
         } else if env.now >= self.campaign_at {
             core.consensus.campaign();
             self.campaign_at =
-                env.now + jittered(backoff(FIRST_RETRY, self.pre_votes, LONGEST_PRE_VOTE), env);
+                env.now + jittered(doubled(FIRST_RETRY, self.pre_votes, LONGEST_PRE_VOTE), env);
             self.pre_votes += 1;
         }
         env.wake_at(self.campaign_at);
     }
-}
-
-fn backoff(first: Duration, attempts: u32, longest: Duration) -> Duration {
-    (first * (1 << attempts.min(10))).min(longest)
 }
 
 fn jittered(span: Duration, env: &mut Env) -> Duration {

@@ -11,10 +11,7 @@
 use super::{Ability, Core};
 use crate::consensus::{Membership, Payload};
 use crate::env::Env;
-use crate::{MachineId, Moment};
-
-/// A learner may be this many entries behind when it is promoted.
-const NEAR: u64 = 64;
+use crate::{Index, MachineId, Moment};
 
 /// Whether every machine that the roster lists is a voter.
 pub fn is_whole(core: &Core, env: &Env) -> bool {
@@ -51,8 +48,9 @@ fn next_step(listed: &[MachineId], core: &Core, env: &Env) -> Option<Membership>
     let is_ready = |member| {
         let proven = core.mates.live(member, env).is_some_and(|mate| mate.ability == Ability::Proven);
         // Until it has acknowledged something, its standing may be that of a replica which it has dropped.
-        let matched = core.consensus.matched(member).0;
-        member == env.me || (proven && matched > 0 && matched + NEAR >= core.consensus.committed().0)
+        let has_acknowledged = core.consensus.matched(member) > Index(0);
+        member == env.me
+            || (proven && has_acknowledged && core.consensus.is_near(member, core.consensus.committed()))
     };
     if let Some(unwanted) = next.learners.iter().position(|learner| !listed.contains(learner)) {
         next.learners.remove(unwanted);

@@ -1,31 +1,26 @@
-//! The upkeep of a replica's pages: finding damaged ones, replacing them from a peer, and rewriting leaves
-//! that are spread over too many.
+//! Replacing damaged pages with a peer's records.
+//!
+//! A request or the [`Scrub`] meets a damaged page. Each leaf that needs it is a *wound*. A peer sends its records for
+//! that leaf's fences, and they take the page's place once this replica has applied as much as the peer had.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rightlink_tree::{Fences, High, Key, Level, Point, Records};
+use rightlink_tree::{Fences, Key, Level, Point, Records};
 use serde::{Deserialize, Serialize};
 
+use super::scrub::Scrub;
+use super::tidy::Tidier;
 use super::{Core, ReplicaMessage};
 use crate::env::Env;
 use crate::persist::Unread;
-use crate::state::{Leaf, Node, NodeKey};
+use crate::state::{Leaf, Node, NodeKey, Nodes};
 use crate::storage::PageId;
-use crate::{Index, MachineId, Moment, Time};
+use crate::{Index, MachineId, Moment};
 
-/// At twenty ticks a second, the scrub reads 5 GB in about twenty minutes.
-const SCRUBS_A_TICK: usize = 8;
-/// After damage has been found, the rest of it must be found before another replica fails. Then the scrub keeps
-/// pace with the mending, in leaves and in bytes.
-const ALARMED_SCRUBS_A_TICK: usize = 2 * MENDS_A_TICK;
-/// The scrub rests for this many times as long as a pass took.
-const REST_FACTOR: u32 = 10;
-const TIDIES_A_TICK: usize = 32;
-const MAX_UNTIDY: usize = 1 << 16;
 /// A truncated file leaves tens of thousands of wounds. These bound what is asked for in one tick.
-const MENDS_A_TICK: usize = 512;
-const MEND_BYTES_A_TICK: usize = 1 << 20;
+pub const MENDS_A_TICK: usize = 512;
+pub const MEND_BYTES_A_TICK: usize = 1 << 20;
 /// Each tick looks at every wound, so more would only slow the mending.
 const MAX_WOUNDS: usize = 4 * MENDS_A_TICK;
 /// Among how many leaves one tick looks for the damaged pages that requests have met. When there are more than a
@@ -74,7 +69,7 @@ pub struct Mender {
     has_ticked: bool,
     /// What peers have asked for since the last tick that is still being read from disk.
     wanted: Vec<(MachineId, PageId, Fences, Unread)>,
-    untidy: VecDeque<Key>,
+    tidier: Tidier,
     scrub: Scrub,
 }
 
@@ -89,27 +84,13 @@ struct Wound {
     cure: Option<(Index, Arc<Records>)>,
 }
 
-#[derive(Default)]
-struct Scrub {
-    next: Key,
-    /// The keys whose pages were asked for last, and the last of those pages.
-    reading: Option<(Fences, PageId)>,
-    began: Option<Time>,
-    rest_until: Time,
-    /// Damage has been found since the last pass began. It seldom comes alone, so another follows at once.
-    is_alarmed: bool,
-    /// This pass has met damage, or follows one that did.
-    is_hurried: bool,
-}
-
 impl Mender {
     pub fn damaged(&self) -> usize {
         self.wounds.keys().map(|(page, _)| page).collect::<BTreeSet<_>>().len()
     }
 
     pub fn tidy(&mut self, leaves: Vec<NodeKey>) {
-        let room = MAX_UNTIDY.saturating_sub(self.untidy.len());
-        self.untidy.extend(leaves.into_iter().take(room).map(|(_, low)| low));
+        self.tidier.add(leaves);
     }
 
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
@@ -120,19 +101,24 @@ impl Mender {
         {
             self.look(&verified, usize::MAX, core, env);
         }
-        self.rewrite_untidy(core, env);
+        self.tidier.tick(&mut core.state.nodes, env);
         self.find_wounds(core, env);
         // The groups share one file, so damage to any of them is a warning to all.
         let seen_before = std::mem::replace(&mut self.damage_seen, env.counters.pages_damaged);
-        self.scrub.is_alarmed |= self.damage_seen > seen_before || !self.wounds.is_empty();
+        if self.damage_seen > seen_before || !self.wounds.is_empty() {
+            self.scrub.alarm();
+        }
+        self.ask_for_cures(core, env);
+    }
+
+    fn ask_for_cures(&mut self, core: &Core, env: &mut Env) {
         let members = core.consensus.membership().members();
         let peers: Vec<_> =
             members.filter_map(|member| Some((member, core.mates.live(member, env)?.committed))).collect();
         // Newest first, since a cure also replaces all the pages beneath the one that it is for.
         let mut bytes = 0;
-        for (&(page, _), wound) in
-            self.wounds.iter_mut().rev().filter(|(_, wound)| wound.cure.is_none()).take(MENDS_A_TICK)
-        {
+        let uncured = self.wounds.iter_mut().rev().filter(|(_, wound)| wound.cure.is_none());
+        for (&(page, _), wound) in uncured.take(MENDS_A_TICK) {
             if bytes >= MEND_BYTES_A_TICK {
                 break;
             }
@@ -143,23 +129,6 @@ impl Mender {
                 wound.asks += 1;
                 let want = MendMessage::Want { page, fences: wound.fences.clone(), since: wound.since };
                 core.send(peer, ReplicaMessage::Mend(want), env);
-            }
-        }
-    }
-
-    fn rewrite_untidy(&mut self, core: &mut Core, env: &mut Env) {
-        for low in
-            self.untidy.drain(..self.untidy.len().min(TIDIES_A_TICK)).collect::<Vec<_>>().into_iter().rev()
-        {
-            let nodes = &mut core.state.nodes;
-            if !nodes.covering(Level::LEAF, Point::At(&low)).and_then(Node::leaf).is_some_and(Leaf::is_untidy)
-            {
-                continue;
-            }
-            match nodes.fetch(Point::At(&low), &mut env.pages, &mut env.cache) {
-                Some((_, Ok(_))) => nodes.rearrange(Point::At(&low), Leaf::tidy),
-                Some((_, Err(Unread::Reading(_)))) => self.untidy.push_front(low),
-                _ => {}
             }
         }
     }
@@ -205,10 +174,9 @@ impl Mender {
                 }
             }
             MendMessage::Records { page, fences, as_of, records } => {
-                if let Some(wound) = self
-                    .wounds
-                    .get_mut(&(page, fences.low.clone()))
-                    .filter(|wound| wound.fences == fences && as_of >= wound.since)
+                if let Some(wound) = self.wounds.get_mut(&(page, fences.low.clone()))
+                    && wound.fences == fences
+                    && as_of >= wound.since
                 {
                     wound.cure.get_or_insert((as_of, records));
                 }
@@ -220,11 +188,8 @@ impl Mender {
         match gather(&fences, core, env) {
             Some(Ok(records)) => {
                 let (as_of, records) = (core.consensus.applied().index, Arc::new(records));
-                core.send(
-                    to,
-                    ReplicaMessage::Mend(MendMessage::Records { page, fences, as_of, records }),
-                    env,
-                );
+                let cure = MendMessage::Records { page, fences, as_of, records };
+                core.send(to, ReplicaMessage::Mend(cure), env);
             }
             Some(Err(unread @ Unread::Reading(_))) => self.wanted.push((to, page, fences, unread)),
             _ => {}
@@ -234,46 +199,56 @@ impl Mender {
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
         let read: Vec<_> = self.wanted.extract_if(.., |(.., unread)| !env.pages.is_still(*unread)).collect();
         read.into_iter().for_each(|(to, page, fences, _)| self.supply(to, page, fences, core, env));
-        let applied = core.consensus.applied().index;
-        let (mut treated, has_ticked) = (BTreeSet::new(), std::mem::take(&mut self.has_ticked));
+        self.treat_wounds(core, env);
+    }
+
+    fn treat_wounds(&mut self, core: &mut Core, env: &mut Env) {
+        let (applied, has_ticked) = (core.consensus.applied().index, std::mem::take(&mut self.has_ticked));
+        let mut treated = BTreeSet::new();
         self.wounds.retain(|&(page, _), wound| {
             // There may be thousands, and a poll comes with every request.
-            if wound.cure.is_none() && !has_ticked {
-                return true;
-            }
-            let nodes = &mut core.state.nodes;
-            let uses_page = |node: &&Node| node.leaf().is_some_and(|leaf| leaf.pages().any(|id| id == page));
-            // A left neighbour that shares the page may have grown into these fences. The cure lacks its keys.
-            let is_part = |node: &&Node| wound.fences.low <= node.fences().low;
-            let hurt: Vec<&Node> =
-                nodes.overlapping(Level::LEAF, &wound.fences).filter(is_part).filter(uses_page).collect();
-            let in_memory = hurt.iter().all(|node| node.leaf().and_then(Leaf::image).is_some());
-            // Records from this replica's future would show writes that it has not applied.
-            let cure = wound
-                .cure
-                .take_if(|(as_of, _)| *as_of <= applied)
-                .map(|(_, records)| env.pages.save(records));
-            if !in_memory && cure.is_none() {
-                return true;
-            }
-            for fences in hurt.into_iter().map(|node| node.fences().clone()).collect::<Vec<_>>() {
-                nodes.rearrange(Point::At(&fences.low), |leaf| match &cure {
-                    Some(sound) => leaf.mend(page, sound, fences.clone()),
-                    None => leaf.flatten(),
-                });
-            }
-            treated.insert(page);
-            false
-        });
-        treated.retain(|&page| {
-            self.wounds.range((page, Key::first())..).next().is_none_or(|(next, _)| next.0 != page)
+            let is_worth_a_look = wound.cure.is_some() || has_ticked;
+            let is_healed = is_worth_a_look && wound.treat(page, applied, &mut core.state.nodes, env);
+            treated.extend(is_healed.then_some(page));
+            !is_healed
         });
         for page in treated {
-            env.pages.write_off(page);
-            env.counters.pages_repaired += 1;
-            env.moments |= Moment::PageMended;
-            self.looked_for.clear();
+            if !self.has_wound_from(page) {
+                env.pages.write_off(page);
+                env.counters.pages_repaired += 1;
+                env.moments |= Moment::PageMended;
+                self.looked_for.clear();
+            }
         }
+    }
+
+    fn has_wound_from(&self, page: PageId) -> bool {
+        self.wounds.range((page, Key::first())..).next().is_some_and(|((next, _), _)| *next == page)
+    }
+}
+
+impl Wound {
+    /// Frees its leaves of `page`, by the cure or by their own records in memory. Returns whether it could.
+    fn treat(&mut self, page: PageId, applied: Index, nodes: &mut Nodes, env: &mut Env) -> bool {
+        let uses_page = |node: &&Node| node.leaf().is_some_and(|leaf| leaf.pages().any(|id| id == page));
+        // A left neighbour that shares the page may have grown into these fences. The cure lacks its keys.
+        let is_part = |node: &&Node| self.fences.low <= node.fences().low;
+        let hurt: Vec<&Node> =
+            nodes.overlapping(Level::LEAF, &self.fences).filter(is_part).filter(uses_page).collect();
+        let in_memory = hurt.iter().all(|node| node.leaf().and_then(Leaf::image).is_some());
+        // Records from this replica's future would show writes that it has not applied.
+        let cure = self.cure.take_if(|(as_of, _)| *as_of <= applied);
+        let sound = cure.map(|(_, records)| env.pages.save(records));
+        if !in_memory && sound.is_none() {
+            return false;
+        }
+        for fences in hurt.into_iter().map(|node| node.fences().clone()).collect::<Vec<_>>() {
+            nodes.rearrange(Point::At(&fences.low), |leaf| match &sound {
+                Some(sound) => leaf.mend(page, sound, fences.clone()),
+                None => leaf.flatten(),
+            });
+        }
+        true
     }
 }
 
@@ -290,51 +265,4 @@ fn gather(fences: &Fences, core: &mut Core, env: &mut Env) -> Option<Result<Reco
         next = node.fences().high.key().cloned();
     }
     Some(unread.map_or(Ok(gathered), Err))
-}
-
-impl Scrub {
-    /// Reads pages that nobody is asking for, so that damage is found while other replicas are still sound.
-    /// Returns the keys whose pages have been read since the last call.
-    fn tick(&mut self, core: &Core, env: &mut Env) -> Option<Fences> {
-        // Clients' reads queue behind these, so a slow disk sets the pace.
-        if self.reading.as_ref().is_some_and(|(_, last)| env.pages.is_still(Unread::Reading(*last))) {
-            return None;
-        }
-        let verified = self.reading.take().map(|(keys, _)| keys);
-        if env.now >= self.rest_until || self.is_alarmed {
-            self.read_on(core, env);
-        }
-        verified
-    }
-
-    fn read_on(&mut self, core: &Core, env: &mut Env) {
-        self.is_hurried |= self.is_alarmed;
-        if self.began.is_none() {
-            (self.is_alarmed, self.rest_until) = (false, env.now);
-        }
-        let began = *self.began.get_or_insert(env.now);
-        let mut keys = Fences::new(&self.next, None);
-        let mut leaves = core.state.nodes.overlapping(Level::LEAF, &keys);
-        let most = if self.is_hurried { ALARMED_SCRUBS_A_TICK } else { SCRUBS_A_TICK };
-        let (mut bytes, mut last) = (0, None);
-        for leaf in leaves.by_ref().take(most).filter_map(Node::leaf) {
-            last = leaf.pages().inspect(|&page| env.pages.verify(page)).last().or(last);
-            bytes += leaf.size().bytes;
-            if bytes >= 2 * MEND_BYTES_A_TICK {
-                break;
-            }
-        }
-        match leaves.next() {
-            Some(node) => {
-                self.next = node.fences().low.clone();
-                keys.high = High::Key(self.next.clone());
-            }
-            None => {
-                let rest_until =
-                    env.now + ((env.now - began) * REST_FACTOR).max(env.limits.shortest_scrub_rest);
-                *self = Scrub { rest_until, is_alarmed: self.is_alarmed, ..Scrub::default() };
-            }
-        }
-        self.reading = last.map(|last| (keys, last));
-    }
 }

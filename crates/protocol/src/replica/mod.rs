@@ -17,10 +17,12 @@ mod proxy;
 mod read_queue;
 mod rejoin;
 mod rounds;
+mod scrub;
 mod serve;
 mod snapshot;
 mod status;
 mod succession;
+mod tidy;
 mod watch;
 
 use std::borrow::Cow;

@@ -225,23 +225,14 @@ impl Inquiry {
         Witnesses { is_voter: voters.remove(&env.me), voters, tolerated }
     }
 
+    /// Why the reports do not suffice yet.
     fn obstacle(&self, core: &Core, env: &Env) -> Option<ProofStatus> {
-        let Witnesses { voters, is_voter, tolerated } = self.witnesses(core, env);
-        let (heard, mut silent): (Vec<_>, Vec<_>) =
-            voters.iter().partition(|voter| self.reports.contains_key(voter));
-        let lossy = heard.iter().filter(|voter| self.reports[voter].forgetful).count();
-        let forgetful = self.forgetful;
-        if is_voter && voters.is_empty() {
-            // A sole voter adds others on no word but its own, so it may have forgotten that it did.
-            let listed = env.roster.members_of(core.state.group()).iter();
-            silent.extend(listed.filter(|&member| *member != env.me && !self.reports.contains_key(member)));
-        }
-        // If one of the voters has left the group since, they are those of an old disk, and the rest may lag.
-        // That voter may be this machine.
-        let own = if is_voter { successors(core, env) } else { Vec::new() };
-        let successors = heard.iter().flat_map(|voter| &self.reports[voter].successors).chain(&own);
-        let unheard = successors.filter(|&member| *member != env.me && !self.reports.contains_key(member));
-        silent.extend(unheard.filter(|member| !voters.contains(member)).collect::<BTreeSet<_>>());
+        let witnesses = self.witnesses(core, env);
+        let (silent, forgetful) = (self.silent(&witnesses, core, env), self.forgetful);
+        let Witnesses { voters, is_voter, tolerated } = witnesses;
+        let heard = || voters.iter().filter_map(|voter| self.reports.get(voter));
+        let lossy = heard().filter(|report| report.forgetful).count();
+
         // A voter needs them all: the one that stays silent may be the one that holds its forgotten vote.
         // A newcomer has not voted, and needs only enough to meet every majority.
         let has_word = if is_voter {
@@ -253,12 +244,32 @@ impl Inquiry {
             return Some(ProofStatus::AwaitingWord { from: silent, forgetful });
         }
         // Its acknowledgments count once it is promoted, though, so the leader must have dropped them.
-        let newest = heard.iter().map(|voter| (self.reports[voter].term, self.reports[voter].leads)).max();
+        let newest = heard().map(|report| (report.term, report.leads)).max();
         if !is_voter && !newest.is_some_and(|(_, leads)| leads) {
             return Some(ProofStatus::CatchingUp);
         }
         (lossy + usize::from(forgetful && is_voter) > tolerated)
             .then_some(ProofStatus::MajorityForgot { forgetful })
+    }
+
+    /// The machines whose word matters, and that have not given it.
+    fn silent(&self, witnesses: &Witnesses, core: &Core, env: &Env) -> Vec<MachineId> {
+        let Witnesses { voters, is_voter, .. } = witnesses;
+        let is_silent = |machine: &&MachineId| **machine != env.me && !self.reports.contains_key(machine);
+        let mut silent: Vec<MachineId> = voters.iter().filter(is_silent).copied().collect();
+        if *is_voter && voters.is_empty() {
+            // A sole voter adds others on no word but its own, so it may have forgotten that it did.
+            silent.extend(env.roster.members_of(core.state.group()).iter().filter(is_silent));
+        }
+        // If one of the voters has left the group since, they are those of an old disk, and the rest may lag.
+        // That voter may be this machine.
+        let own = if *is_voter { successors(core, env) } else { Vec::new() };
+        let reported =
+            voters.iter().filter_map(|voter| self.reports.get(voter)).flat_map(|report| &report.successors);
+        let successors: BTreeSet<_> =
+            reported.chain(&own).filter(|member| !voters.contains(member)).collect();
+        silent.extend(successors.into_iter().filter(is_silent));
+        silent
     }
 
     fn ask(&self, core: &Core, env: &mut Env) {

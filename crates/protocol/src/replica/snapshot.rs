@@ -216,7 +216,7 @@ impl Intake {
         match (message, &mut *self) {
             (SnapshotMessage::Behind(term, base), Intake::Idle) if term == core.consensus.term() => {
                 // An unproven replica acknowledges only what it knows to be committed, and may have far more.
-                core.consensus.commit_if_logged(base);
+                core.consensus.learn_committed(base);
                 if core.consensus.committed() >= base.index {
                     return core.consensus.acknowledge_committed(from);
                 }

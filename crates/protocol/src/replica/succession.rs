@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use super::{Ability, Core};
+use super::{Ability, Core, Standing};
 use crate::env::Env;
 use crate::load::is_clear_gain;
 use crate::planted::planted;
@@ -13,8 +13,6 @@ const HAND_OVER_LIMIT: Duration = Duration::from_millis(150);
 /// How long the roster's choice must have been ready before it gets the lead back, and a doubtful heir before it
 /// gets it at all.
 const STEADY: Duration = Duration::from_secs(2);
-/// A successor may be this many entries behind.
-const NEAR: u64 = 64;
 /// Makes the test for keeping the lead a little easier than the one by which it came, so that it stays.
 const HOME_ADVANTAGE: f32 = 0.9;
 
@@ -62,12 +60,15 @@ impl Succession {
 
     /// Writes wait during an attempt, so one that failed is not repeated at once.
     fn relief_due(&self, wants_relief: bool, core: &Core, env: &mut Env) -> Option<MachineId> {
-        let heir =
-            (wants_relief && env.now - self.handing_over_since >= STEADY).then(|| relief(core, env))??;
+        if !wants_relief || env.now - self.handing_over_since < STEADY {
+            return None;
+        }
+        let heir = relief(core, env)?;
         env.moments |= Moment::LeadShed;
         Some(heir)
     }
 
+    /// A fit leader gives way only to a member that the roster lists before it. An unfit one gives way to any.
     fn heir_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {
         let listed = env.roster.members_of(core.state.group());
         let fit = (env.health.is_fit(env.now) || planted!(SickLeaderStays)) && listed.contains(&env.me);
@@ -76,10 +77,8 @@ impl Succession {
             self.heir = None;
         }
         let mut ahead = listed.iter().copied().take_while(|&member| !fit || member != env.me);
-        let heir = ahead.find(|&member| {
-            can_succeed(member, core, env)
-                && !(fit && (env.log.is_swamped(env.now) || is_too_busy(member, core, env)))
-        });
+        let is_worth_it = |member| !env.log.is_swamped(env.now) && !is_too_busy(member, core, env);
+        let heir = ahead.find(|&member| can_succeed(member, core, env) && (!fit || is_worth_it(member)));
         self.heir = heir.map(|heir| match self.heir {
             Some((same, since)) if same == heir && (fit || !env.health.retiring) => (heir, since),
             _ if fit || is_doubtful(heir, core, env) => (heir, env.now + STEADY),
@@ -118,20 +117,19 @@ fn relief(core: &Core, env: &Env) -> Option<MachineId> {
 fn can_succeed(member: MachineId, core: &Core, env: &Env) -> bool {
     let consensus = &core.consensus;
     // A mate whose disk was slow a while ago is still better than a leader whose disk is slow now.
-    let is_better =
-        |mate: &super::Standing| mate.fit_to_lead || (env.health.is_ailing(env.now) && !mate.ailing);
+    let is_better = |mate: &Standing| mate.fit_to_lead || (env.health.is_ailing(env.now) && !mate.ailing);
     let willing =
-        |mate: &super::Standing| mate.ability == Ability::Proven && (is_better(mate) || env.health.retiring);
+        |mate: &Standing| mate.ability == Ability::Proven && (is_better(mate) || env.health.retiring);
     consensus.membership().voters.contains(&member)
         && core.mates.live(member, env).is_some_and(willing)
-        && consensus.matched(member).0 + NEAR >= consensus.last().index.0
+        && consensus.is_near(member, consensus.last().index)
 }
 
 /// While all are up to date, pulses are the only heartbeat.
 fn any_follower_lags(core: &Core, env: &Env) -> bool {
     let consensus = &core.consensus;
     consensus.membership().members().any(|member| {
-        let behind = |mate: &super::Standing| mate.committed < consensus.committed();
+        let behind = |mate: &Standing| mate.committed < consensus.committed();
         core.mates
             .live(member, env)
             .is_some_and(|mate| behind(mate) || consensus.matched(member) < consensus.last().index)
