@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use rightlink_tree::{Fences, High, Key};
+use rightlink_tree::{Fences, High, Key, first_bytes};
 use serde::{Deserialize, Serialize};
 
 const DEPOT_BYTES: usize = 4;
@@ -35,7 +35,7 @@ pub struct Divided {
 impl Divided {
     /// The first depot that has keys at or after `key`.
     pub fn depot_at(key: &[u8], time: TimeOfDay) -> Divided {
-        let depot: [u8; DEPOT_BYTES] = std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+        let depot: [u8; DEPOT_BYTES] = first_bytes(key);
         let cut = Key::from(&[&depot[..], &time.0.to_be_bytes()].concat()[..]);
         let next = u32::from_be_bytes(depot).checked_add(1).map(u32::to_be_bytes);
         Divided {

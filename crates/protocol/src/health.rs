@@ -24,7 +24,7 @@ pub struct Health {
     pub disk_full: bool,
     pub free_bytes: Option<u64>,
     /// The machine is about to be stopped.
-    pub retiring: bool,
+    pub stopping: bool,
     /// When the disk will count as slow, if it stays late.
     slow_at: Option<Time>,
     distrusted_until: Time,
@@ -44,10 +44,10 @@ impl Health {
 
     /// Worse than unfit: it is failing its groups at this moment.
     pub fn is_ailing(&self, now: Time) -> bool {
-        self.disk_full || self.retiring || self.slow_at.is_some_and(|at| now >= at)
+        self.disk_full || self.stopping || self.slow_at.is_some_and(|at| now >= at)
     }
 
     pub fn is_fit(&self, now: Time) -> bool {
-        !self.disk_full && !self.retiring && now >= self.distrusted_until
+        !self.disk_full && !self.stopping && now >= self.distrusted_until
     }
 }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::Point;
+use rightlink_tree::{Point, first_bytes};
 use rightlink_wire::{FailureKind, Op};
 use serde::{Deserialize, Serialize};
 
@@ -108,9 +108,8 @@ impl Place {
 
     /// Any bytes have a place: short keys and bounds are filled up with zeros, and the future has no age.
     fn of_key(key: &[u8], now: TimeOfDay) -> Place {
-        let byte = |at: usize| key.get(at).copied().unwrap_or(0);
-        let depot = u32::from_be_bytes(std::array::from_fn(byte));
-        let micros = u64::from_be_bytes(std::array::from_fn(|at| byte(size_of_val(&depot) + at)));
+        let depot = u32::from_be_bytes(first_bytes(key));
+        let micros = u64::from_be_bytes(first_bytes(key.get(size_of_val(&depot)..).unwrap_or_default()));
         let seconds = now.0.saturating_sub(micros) / 1_000_000;
         Place { depot, age: AGE_BOUNDS_SECONDS.partition_point(|&bound| bound <= seconds) as u8 }
     }

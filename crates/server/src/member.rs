@@ -223,8 +223,8 @@ impl Member {
         self.ration.rest(Instant::now());
     }
 
-    pub fn retire(&mut self, now: Instant) {
-        self.machine.retire(self.time(now));
+    pub fn prepare_to_stop(&mut self, now: Instant) {
+        self.machine.prepare_to_stop(self.time(now));
     }
 
     pub fn is_removed(&self) -> bool {

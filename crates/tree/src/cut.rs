@@ -4,7 +4,7 @@
 //! it should be left nearly full. An edge is seldom the end of its node: the next depot's keys, or one key
 //! with a wrong date, lie beyond it. So the cut follows where inserts have been landing.
 
-use crate::{FactMap, Key, Record, Records};
+use crate::{FactMap, Key, Record, Records, shared_len};
 
 /// How full to leave a node behind an edge. The rest is room for late arrivals.
 const FILL_BEHIND_EDGE: f64 = 0.9;
@@ -66,9 +66,7 @@ fn leaf_edge(records: &Records) -> Option<usize> {
 /// Whether the keys from `edge` on are strangers to those before. An edge that dragged them along would never have
 /// a long prefix, and its hints would tell nothing apart.
 fn is_gap(records: &Records, edge: usize) -> bool {
-    let shared = |a: usize, b: usize| {
-        records.at(a).key.iter().zip(records.at(b).key).take_while(|(a, b)| a == b).count()
-    };
+    let shared = |a: usize, b: usize| shared_len(records.at(a).key, records.at(b).key);
     edge < records.len() && shared(edge - 1, edge) + GAP_BYTES <= shared(edge / 2, edge - 1)
 }
 

@@ -5,8 +5,8 @@
 
 use std::cmp::Ordering;
 
-use crate::Key;
 use crate::key::Bytewise;
+use crate::{Key, first_bytes, shared_len};
 
 /// Never less for a greater key, but different keys may share one.
 pub type Hint = u32;
@@ -23,8 +23,7 @@ impl Prefix {
         }
         // Leave out the ends, which may be another depot's. Then take a byte less, for the keys to come.
         let (low, high) = (key_at(len / 8), key_at(len - 1 - len / 8));
-        let shared = low.iter().zip(high).take_while(|(l, h)| l == h).count();
-        Prefix(low[..shared.saturating_sub(1)].into())
+        Prefix(low[..shared_len(low, high).saturating_sub(1)].into())
     }
 
     #[inline]
@@ -33,10 +32,7 @@ impl Prefix {
         match Bytewise::of(head).cmp(Bytewise::of(&self.0)) {
             Ordering::Less => Hint::MIN,
             Ordering::Greater => Hint::MAX,
-            Ordering::Equal => Hint::from_be_bytes(match tail.first_chunk() {
-                Some(&bytes) => bytes,
-                None => std::array::from_fn(|at| tail.get(at).copied().unwrap_or(0)),
-            }),
+            Ordering::Equal => Hint::from_be_bytes(first_bytes(tail)),
         }
     }
 }

@@ -31,8 +31,7 @@ impl Key {
     /// The shortest key in `(left, right]`.
     pub fn between(left: &[u8], right: &[u8]) -> Key {
         assert!(left < right);
-        let shared = left.iter().zip(right).take_while(|(l, r)| l == r).count();
-        Key::from(&right[..=shared])
+        Key::from(&right[..=shared_len(left, right)])
     }
 }
 
@@ -98,6 +97,21 @@ impl<'de> Deserialize<'de> for Key {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Key, D::Error> {
         <&[u8]>::deserialize(deserializer).map(Key::from)
     }
+}
+
+/// How many bytes two keys begin with alike.
+pub fn shared_len(one: &[u8], other: &[u8]) -> usize {
+    one.iter().zip(other).take_while(|(a, b)| a == b).count()
+}
+
+/// A key's first bytes, filled up with zeros. A greater key never has lesser ones.
+#[inline]
+pub fn first_bytes<const N: usize>(key: &[u8]) -> [u8; N] {
+    key.first_chunk().copied().unwrap_or_else(|| {
+        let mut padded = [0; N];
+        padded[..key.len()].copy_from_slice(key);
+        padded
+    })
 }
 
 /// Bytes in the same order as a slice's. A request is compared with dozens of fences, and they are so short

@@ -4,7 +4,7 @@
 //! guesses a branch wrongly at each of its levels. Here there are two levels, and each is bisected on numbers
 //! that lie together, with no branch at all.
 
-use crate::{Fences, High, Key, Point};
+use crate::{Fences, High, Key, Point, first_bytes};
 
 const CHUNK: usize = 64;
 
@@ -192,11 +192,7 @@ fn last_reached(heads: &[Head], head: Head, has_reached: impl Fn(usize) -> bool)
 
 #[inline]
 fn head_of(key: &[u8]) -> Head {
-    Head::from_be_bytes(key.first_chunk().copied().unwrap_or_else(|| {
-        let mut padded = [0; size_of::<Head>()];
-        padded[..key.len()].copy_from_slice(key);
-        padded
-    }))
+    Head::from_be_bytes(first_bytes(key))
 }
 
 fn parts<V>((key, value): &(Key, V)) -> (&Key, &V) {

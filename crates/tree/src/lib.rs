@@ -22,7 +22,7 @@ pub use fact::{Fact, GroupId, Level, Link, Version};
 pub use fact_map::FactMap;
 pub use fences::{Fences, High, Point};
 pub use header::Header;
-pub use key::Key;
+pub use key::{Key, first_bytes, shared_len};
 pub use key_map::{Finger, KeyMap};
 pub use prefetch::{VISITS, Visit, prefetch, prefetch_bytes, prefetch_visits};
 pub use ranges::RangeSet;

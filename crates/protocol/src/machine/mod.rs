@@ -263,8 +263,8 @@ impl Machine {
     }
 
     /// Hands over every group that this machine leads, and takes none again, ahead of a planned stop.
-    pub fn retire(&mut self, now: Time) {
-        self.env.health.retiring = true;
+    pub fn prepare_to_stop(&mut self, now: Time) {
+        self.env.health.stopping = true;
         self.beat = Beat::new(now);
     }
 

@@ -50,7 +50,7 @@ impl Upkeep {
     }
 
     fn speak_up(&mut self, replicas: &Replicas, env: &mut Env) {
-        if self.content_with == env.roster.edition || env.health.retiring {
+        if self.content_with == env.roster.edition || env.health.stopping {
             return;
         }
         if !env.roster.is_missing(env.me) && !env.roster.owes_a_group(env.me) {

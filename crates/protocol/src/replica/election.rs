@@ -97,7 +97,7 @@ impl Election {
             Kind::Append | Kind::Heartbeat if message.term >= core.consensus.term() => {
                 self.hear_leader(from, env)
             }
-            Kind::TimeoutNow if env.health.retiring => return false,
+            Kind::TimeoutNow if env.health.stopping => return false,
             Kind::PreVote | Kind::Vote if self.is_loyal(from, core, env) => return false,
             // A candidate with an older log cannot win this vote, so this replica should stand instead.
             Kind::PreVote if message.position < core.consensus.last() && self.pre_votes == 0 => {
@@ -122,7 +122,7 @@ impl Election {
         let is_candidate = core.consensus.is_candidate();
         let became_candidate = is_candidate && !self.was_candidate;
         self.was_candidate = is_candidate;
-        if core.consensus.leads() || !core.consensus.may_lead(env.me) || env.health.retiring {
+        if core.consensus.leads() || !core.consensus.may_lead(env.me) || env.health.stopping {
             return;
         }
         if became_candidate {

@@ -80,7 +80,7 @@ impl Succession {
         let is_worth_it = |member| !env.log.is_swamped(env.now) && !is_too_busy(member, core, env);
         let heir = ahead.find(|&member| can_succeed(member, core, env) && (!fit || is_worth_it(member)));
         self.heir = heir.map(|heir| match self.heir {
-            Some((same, since)) if same == heir && (fit || !env.health.retiring) => (heir, since),
+            Some((same, since)) if same == heir && (fit || !env.health.stopping) => (heir, since),
             _ if fit || is_doubtful(heir, core, env) => (heir, env.now + STEADY),
             _ => (heir, env.now),
         });
@@ -91,7 +91,7 @@ impl Succession {
 /// Whether `heir` may be no better than this machine. When all disks are saturated, each looks well now and then.
 fn is_doubtful(heir: MachineId, core: &Core, env: &Env) -> bool {
     let was_slow_lately = core.mates.live(heir, env).is_some_and(|mate| !mate.fit_to_lead);
-    was_slow_lately && !env.health.disk_full && !env.health.retiring
+    was_slow_lately && !env.health.disk_full && !env.health.stopping
 }
 
 /// What this machine bears now, and what `member` would bear if it led the group.
@@ -119,7 +119,7 @@ fn can_succeed(member: MachineId, core: &Core, env: &Env) -> bool {
     // A mate whose disk was slow a while ago is still better than a leader whose disk is slow now.
     let is_better = |mate: &Standing| mate.fit_to_lead || (env.health.is_ailing(env.now) && !mate.ailing);
     let willing =
-        |mate: &Standing| mate.ability == Ability::Proven && (is_better(mate) || env.health.retiring);
+        |mate: &Standing| mate.ability == Ability::Proven && (is_better(mate) || env.health.stopping);
     consensus.membership().voters.contains(&member)
         && core.mates.live(member, env).is_some_and(willing)
         && consensus.is_near(member, consensus.last().index)

@@ -3,7 +3,7 @@
 //! They are kept for each client rather than for each write. A client says with every write which of its
 //! earlier ones it has finished with, so a group remembers only those that are still in flight.
 
-use rightlink_tree::{Fences, prefetch};
+use rightlink_tree::{Fences, first_bytes, prefetch};
 use rightlink_wire::{SessionId, Stamp, WriteId};
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
@@ -143,7 +143,7 @@ impl Reach {
 
 /// A greater key never has a lesser prefix.
 fn prefix(key: &[u8]) -> u64 {
-    u64::from_be_bytes(std::array::from_fn(|at| key.get(at).copied().unwrap_or(0)))
+    u64::from_be_bytes(first_bytes(key))
 }
 
 impl Session {

@@ -20,7 +20,7 @@ pub enum Mischief {
     Crash,
     CrashAll,
     Pause,
-    Retire,
+    PrepareToStop,
     Partition,
     Weather,
     CloseLink,
@@ -45,14 +45,14 @@ pub struct Nemesis {
     /// The machines whose disks have lost something, and have not recovered.
     injured: BTreeSet<MachineId>,
     backed_up: BTreeSet<MachineId>,
-    retired: BTreeSet<MachineId>,
+    stopping: BTreeSet<MachineId>,
 }
 
 impl Nemesis {
     pub fn new(plan: &Plan, workload: &Workload, rng: Rng) -> Nemesis {
-        let (strike_at, due, absent, injured, backed_up, retired) = Default::default();
+        let (strike_at, due, absent, injured, backed_up, stopping) = Default::default();
         let (plan, clients) = (plan.clone(), workload.clients().to_vec());
-        Nemesis { plan, rng, clients, strike_at, due, absent, injured, backed_up, retired }
+        Nemesis { plan, rng, clients, strike_at, due, absent, injured, backed_up, stopping }
     }
 
     pub fn step(&mut self, world: &mut World) -> Result<(), Violation> {
@@ -72,7 +72,7 @@ impl Nemesis {
     }
 
     pub fn finish(self, world: &mut World) -> Result<(), Violation> {
-        self.retired.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::Kill)))?;
+        self.stopping.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::Kill)))?;
         world.heal();
         Ok(())
     }
@@ -120,10 +120,10 @@ impl Nemesis {
             }
             Mischief::Pause if crash == Crash::Vanish => world.inject(Fault::Suspend(victim))?,
             Mischief::Pause => world.inject(Fault::Pause(victim))?,
-            Mischief::Retire => {
-                self.retired.insert(victim);
+            Mischief::PrepareToStop => {
+                self.stopping.insert(victim);
                 self.later(Fault::Crash(victim, Crash::Kill), world);
-                world.inject(Fault::Retire(victim))?;
+                world.inject(Fault::PrepareToStop(victim))?;
             }
             Mischief::Partition => self.partition(victim, world)?,
             Mischief::Weather => world.inject(Fault::Weather(self.weather()))?,

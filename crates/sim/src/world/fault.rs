@@ -18,7 +18,7 @@ pub enum Fault {
     Suspend(MachineId),
     Resume(MachineId),
     /// The machine hands over what it leads, as before a planned stop. A crash and a restart end that.
-    Retire(MachineId),
+    PrepareToStop(MachineId),
 
     /// Nothing more passes from any of the first parties to any of the second.
     CutOneWay(Vec<Party>, Vec<Party>),
@@ -94,7 +94,7 @@ impl World {
             Fault::Pause(machine) => self.pause(machine, None),
             Fault::Suspend(machine) => self.pause(machine, Some(self.now)),
             Fault::Resume(machine) => self.resume(machine),
-            Fault::Retire(machine) => self.retire(machine),
+            Fault::PrepareToStop(machine) => self.prepare_to_stop(machine),
             Fault::CutOneWay(from, to) => self.cut(&from, &to),
             Fault::Cut(one, other) => self.cut_both_ways(&one, &other),
             Fault::Isolate(machine) => self.isolate(machine),

@@ -229,10 +229,10 @@ impl World {
         }
     }
 
-    pub(super) fn retire(&mut self, id: MachineId) {
+    pub(super) fn prepare_to_stop(&mut self, id: MachineId) {
         let now = self.now;
         if let Some(process) = &mut self.host(id).process {
-            process.machine.retire(process.clock.read(now));
+            process.machine.prepare_to_stop(process.clock.read(now));
         }
         self.poll_soon(id);
     }

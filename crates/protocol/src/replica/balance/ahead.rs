@@ -3,7 +3,7 @@
 //! Keys are opaque, so they are read as fractions, and the edge is taken to keep the pace that it had. A cut
 //! that falls short only moves a few live leaves. One that is too far ahead is made again a little later.
 
-use rightlink_tree::Key;
+use rightlink_tree::{Key, first_bytes, shared_len};
 
 /// In windows, from the middle of the last one. The cut and the handoff should be over by then.
 const LEAD: f64 = 1.75;
@@ -19,8 +19,8 @@ pub fn cut(mut writes: Vec<(u32, &Key)>) -> Option<Key> {
     if !medians.is_sorted_by(|newer, older| newer.1 > older.1) {
         return None;
     }
-    let kept = new.iter().zip(old.iter()).take_while(|(a, b)| a == b).count().saturating_sub(CARRY_BYTES);
-    let number = |key: &Key| u64::from_be_bytes(std::array::from_fn(|at| *key.get(kept + at).unwrap_or(&0)));
+    let kept = shared_len(new, old).saturating_sub(CARRY_BYTES);
+    let number = |key: &Key| u64::from_be_bytes(first_bytes(&key[kept..]));
     let pace = (number(new) - number(old)) as f64 / f64::from(old_age - new_age);
     let ahead = number(new).saturating_add((pace * (LEAD + f64::from(new_age - 1))) as u64);
     Some(Key::from(&[&new[..kept], &ahead.to_be_bytes()].concat()[..])).filter(|cut| cut > new)

@@ -16,14 +16,14 @@ const NEWEST_CHILDREN: usize = 32;
 const MAJORITY: usize = 2;
 
 /// Goes round the group's interior nodes, a few at a time.
-pub struct Follower {
+pub struct Tour {
     level: Level,
     from: Key,
 }
 
-impl Follower {
-    pub fn new() -> Follower {
-        Follower { level: Level::LEAF.above(), from: Key::first() }
+impl Tour {
+    pub fn new() -> Tour {
+        Tour { level: Level::LEAF.above(), from: Key::first() }
     }
 
     /// Of the next few nodes, those that would be better off in another group.
@@ -35,9 +35,9 @@ impl Follower {
             match node.map(|node| &node.fences().high) {
                 Some(High::Key(high)) => self.from = high.clone(),
                 _ if level.above().index() < nodes.count_by_level().len() => {
-                    *self = Follower { level: level.above(), from: Key::first() };
+                    *self = Tour { level: level.above(), from: Key::first() };
                 }
-                _ => *self = Follower::new(),
+                _ => *self = Tour::new(),
             }
             let Some(node) = node.filter(|node| !node.header.is_root) else { break };
             let home =

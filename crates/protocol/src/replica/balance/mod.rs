@@ -17,8 +17,8 @@ use std::time::Duration;
 use rightlink_tree::{GroupId, Level, Point};
 
 use self::deal::Dealer;
-use self::heat::Heat;
-use self::interior::Follower;
+use self::heat::{Heat, HeatMap};
+use self::interior::Tour;
 use self::plan::Planner;
 pub use self::scatter::Scatterer;
 use super::Core;
@@ -56,7 +56,7 @@ pub struct Balancer {
     window_began: Time,
     heat: Heat,
     dealer: Dealer,
-    follower: Follower,
+    tour: Tour,
     /// Chosen, and waiting for their cut or their pages.
     preparing: Vec<Offer>,
     /// Made in this window.
@@ -77,7 +77,7 @@ impl Balancer {
             window_began: now,
             heat: Heat::new(),
             dealer: Dealer::default(),
-            follower: Follower::new(),
+            tour: Tour::new(),
             preparing: Vec::new(),
             offered: Vec::new(),
             intake_bytes: 0.0,
@@ -170,13 +170,18 @@ impl Balancer {
         let may_give_cold = env.now - self.gave_cold_at >= rest(scale.relative_fullness(&own), env);
         let may_give_edge = env.now >= self.keeps_edge_until;
         let mut planner = Planner { state, env, scale, offers: Vec::new() };
-        let causes = [Reason::Busier, Reason::Filled, Reason::Fuller].map(|reason| planner.has_cause(reason));
+        let [busier, filled, fuller] =
+            [Reason::Busier, Reason::Filled, Reason::Fuller].map(|reason| planner.has_cause(reason));
         let lopsided = planner.is_lopsided();
-        let heat = causes.contains(&true).then(|| self.heat.map(&own, window, lopsided, &state.nodes));
-        let (heat, [busier, _, fuller]) = (heat.unwrap_or_default(), causes);
+        let heat = if busier || filled || fuller {
+            self.heat.map(&own, window, lopsided, &state.nodes)
+        } else {
+            HeatMap::default()
+        };
 
         self.busier_for = if busier { self.busier_for.saturating_add(1) } else { 0 };
-        if !(may_give_edge && planner.give_heavy_edge(&heat)) && (self.busier_for > BURST || lopsided) {
+        let gave_heavy_edge = may_give_edge && planner.give_heavy_edge(&heat);
+        if !gave_heavy_edge && (self.busier_for > BURST || lopsided) {
             planner.give_spots(&heat, self.settled_for <= PATIENCE);
         }
         let gave_edge = planner.offers.iter().any(|(run, ..)| heat.has_edge_at(&run.fences.high));
@@ -191,7 +196,7 @@ impl Balancer {
             self.gave_cold_at = planner.env.now;
             planner.give_cold_run(&heat);
         }
-        for (run, receiver) in self.follower.look(&state.nodes) {
+        for (run, receiver) in self.tour.look(&state.nodes) {
             planner.give_interior(run, receiver);
         }
         planner.offers

@@ -4,7 +4,7 @@ use rightlink_tree::{Fences, GroupId, Level};
 
 use super::Offer;
 use super::heat::{HeatMap, Spot};
-use super::runs::{self, Candidate, Cutter};
+use super::runs::{self, Candidate, RunFinder};
 use crate::Moment;
 use crate::env::Env;
 use crate::load::{Bid, Load, Reason, Scale};
@@ -16,6 +16,9 @@ const SPOTS_A_WINDOW: usize = 32;
 const LOPSIDED: f32 = 4.0;
 /// Of one machine's groups, whose reports differ a little in age, the less busy one is chosen.
 const TIE_BREAK: f32 = 0.2;
+/// A run is worth so many times as much if it joins the receiver's extent, and if it at least leaves the giver's in one piece.
+const JOINS_EXTENT: f32 = 8.0;
+const KEEPS_EXTENT: f32 = 3.0;
 
 /// Each offer is entered in the known loads at once, so that the next one allows for it.
 pub struct Planner<'a> {
@@ -48,24 +51,28 @@ impl Planner<'_> {
 
     pub fn give_spots(&mut self, heat: &HeatMap, only_edges: bool) {
         let mut spots: Vec<&Spot> = heat.spots.iter().filter(|spot| spot.is_edge || !only_edges).collect();
-        // A spot that is more than half of the difference only makes the receiver the busier one.
+        // A spot that is more than half of the difference only makes the receiver the busier one. Those come last.
         spots.retain(|spot| !(spot.rate <= self.surplus() && self.give_spot(spot, Reason::Busier)));
         spots.iter().rev().for_each(|spot| _ = self.give_spot(spot, Reason::Busier));
     }
 
     fn give_spot(&mut self, spot: &Spot, reason: Reason) -> bool {
         let bid = self.bid(reason, spot.rate, 0);
-        let receiver = self.best_receiver(&bid).filter(|_| self.offers.len() < SPOTS_A_WINDOW);
-        let chosen = receiver
-            .and_then(|to| Some((runs::of_spot(spot, self.run_bytes(), &self.state.nodes)?, to.group)));
-        chosen.map(|(fences, receiver)| self.offer(fences, receiver, bid)).is_some()
+        if self.offers.len() < SPOTS_A_WINDOW
+            && let Some(receiver) = self.best_receiver(&bid)
+            && let Some(fences) = runs::of_spot(spot, self.run_bytes(), &self.state.nodes)
+        {
+            self.offer(fences, receiver.group, bid);
+            return true;
+        }
+        false
     }
 
     /// Gives the run that takes the most requests with it, preferring those that leave extents long.
     pub fn give_warm_run(&mut self, heat: &HeatMap) {
-        let cutter =
-            Cutter { state: self.state, heat, max_bytes: self.run_bytes(), max_rate: self.surplus() };
-        let candidates = cutter.where_warm(&mut self.env.rng);
+        let finder =
+            RunFinder { state: self.state, heat, max_bytes: self.run_bytes(), max_rate: self.surplus() };
+        let candidates = finder.where_warm(&mut self.env.rng);
         self.give_best(candidates, Reason::Busier, |run| run.rate);
     }
 
@@ -74,8 +81,8 @@ impl Planner<'_> {
         let gap =
             own.fullness - self.best_receiver(&self.bid(Reason::Fuller, 0.0, 0)).unwrap_or(own).fullness;
         let max_bytes = self.run_bytes().min((gap / 8.0) as usize);
-        let cutter = Cutter { state: self.state, heat, max_bytes, max_rate: f32::INFINITY };
-        let candidates = cutter.anywhere(&mut self.env.rng);
+        let finder = RunFinder { state: self.state, heat, max_bytes, max_rate: f32::INFINITY };
+        let candidates = finder.anywhere(&mut self.env.rng);
         self.give_best(candidates, Reason::Fuller, |run| run.bytes as f32);
     }
 
@@ -84,8 +91,8 @@ impl Planner<'_> {
             let bid = self.bid(reason, run.rate, run.bytes);
             let neighbour = run.neighbour.and_then(|group| self.env.loads.get(group));
             let (receiver, tidiness) = match neighbour.filter(|load| self.scale.favours(&bid, load)) {
-                Some(neighbour) => (neighbour, 8.0),
-                None => (self.best_receiver(&bid)?, if run.splits_extent { 1.0 } else { 3.0 }),
+                Some(neighbour) => (neighbour, JOINS_EXTENT),
+                None => (self.best_receiver(&bid)?, if run.splits_extent { 1.0 } else { KEEPS_EXTENT }),
             };
             Some((tidiness * worth(&run), run.fences, receiver.group, bid))
         };

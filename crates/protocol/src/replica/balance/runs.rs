@@ -38,14 +38,14 @@ pub fn of_spot(spot: &Spot, max_bytes: usize, nodes: &Nodes) -> Option<Fences> {
 }
 
 /// Finds runs that keep clear of the spots.
-pub struct Cutter<'a> {
+pub struct RunFinder<'a> {
     pub state: &'a GroupState,
     pub heat: &'a HeatMap,
     pub max_bytes: usize,
     pub max_rate: f32,
 }
 
-impl Cutter<'_> {
+impl RunFinder<'_> {
     /// Runs from the ends of some extents.
     pub fn anywhere(&self, rng: &mut fastrand::Rng) -> Vec<Candidate> {
         let extents = self.state.nodes.extents().filter(|(level, _)| *level == Level::LEAF);
@@ -58,7 +58,7 @@ impl Cutter<'_> {
         for (place, _) in rng.choose_multiple(self.heat.diffuse.iter(), TRIES) {
             let Some(extent) = self.state.nodes.extent(Level::LEAF, Point::At(&place.low)) else { continue };
             let onward = Fences { low: place.low.clone(), high: extent.high.clone() };
-            candidates.extend(self.cut(self.state.nodes.overlapping(Level::LEAF, &onward), &extent));
+            candidates.extend(self.run_of(self.state.nodes.overlapping(Level::LEAF, &onward), &extent));
             candidates.extend(self.ends_of(&extent));
         }
         candidates.retain(|candidate| candidate.rate > 0.0);
@@ -67,10 +67,10 @@ impl Cutter<'_> {
 
     fn ends_of(&self, extent: &Fences) -> impl Iterator<Item = Candidate> + use<> {
         let leaves = || self.state.nodes.overlapping(Level::LEAF, extent);
-        self.cut(leaves(), extent).into_iter().chain(self.cut(leaves().rev(), extent))
+        self.run_of(leaves(), extent).into_iter().chain(self.run_of(leaves().rev(), extent))
     }
 
-    fn cut<'a>(&self, leaves: impl Iterator<Item = &'a Node>, extent: &Fences) -> Option<Candidate> {
+    fn run_of<'a>(&self, leaves: impl Iterator<Item = &'a Node>, extent: &Fences) -> Option<Candidate> {
         let mut rate = 0.0;
         let (fences, bytes) = gather(leaves.take(RUN_LEAVES), self.max_bytes, |leaf| {
             rate += self.heat.diffuse_rate_in(leaf);
