@@ -89,6 +89,9 @@ pub enum Command {
     /// Reads every replica that is up, and checks that each level's fences tile the key space, that right links and
     /// parents agree with the nodes, and that replicas hold the same data. It is safe under load: moves between
     /// groups wait meanwhile, and requests do not. Unposted splits and stale copies cost only hops.
+    ///
+    /// A machine that is down does not fail the check while its groups serve. The check names it as not verified,
+    /// and its JSON then has "complete": false.
     Check(check::Args),
     /// Change a setting of the cluster
     Set(set::Args),

@@ -90,6 +90,25 @@ fn an_import_of_several_stretches_at_once_still_keeps_the_last_line() {
 }
 
 #[test]
+fn a_check_names_the_replicas_that_it_could_not_verify() {
+    let cluster = Cluster::up(3, "");
+    let whole = cluster.check();
+    assert!(whole["complete"] == true && whole["unverified"].is_null(), "{whole}");
+    assert!(cluster.run("check").succeeds().ends_with("\nThe tree is sound.\n"));
+
+    cluster.local.kill(&[2]).unwrap();
+    let gap =
+        format!("Not verified: 6 replicas on {}, of group 1, 2, 3, 4, 5 and 6.", cluster.local.address(2));
+    let text = cluster.run("check --settle 60s").succeeds();
+    assert!(text.contains(&gap) && !text.contains("The tree is sound."), "{text}");
+    let ran = cluster.run("check --json --settle 60s");
+    assert!(ran.code == Some(0) && ran.stderr.contains(&gap), "{ran:?}");
+    let partial = ran.json();
+    assert!(partial["ok"] == true && partial["complete"] == false, "{partial}");
+    assert!(partial["unverified"].as_str().unwrap().starts_with(&gap), "{partial}");
+}
+
+#[test]
 fn a_reader_that_leaves_early_is_no_error() {
     let cluster = Cluster::up(3, "");
     cluster.run("put 1/1/P v").succeeds();

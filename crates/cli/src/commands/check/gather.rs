@@ -9,6 +9,7 @@ use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Stage;
 use rightlink_tree::{Fences, GroupId, Level};
+use rightlink_wire::Address;
 
 use crate::failure::{Result, unexpected};
 use crate::level::read_level;
@@ -16,7 +17,9 @@ use crate::level::read_level;
 pub struct Gathered {
     pub evidence: Evidence,
     /// Groups without a leader that could be read. What their other replicas hold may be out of date.
-    pub unreachable: Vec<GroupId>,
+    pub unreachable: BTreeSet<GroupId>,
+    /// The members that gave no replica, or only part of it.
+    pub unread: BTreeSet<(Address, GroupId)>,
 }
 
 struct Reader<'a> {
@@ -52,7 +55,11 @@ pub async fn gather(fleet: &Fleet, census: &Census, slice: &Fences) -> Gathered 
     let reread = reader.levels(blank, 1..=top).await;
 
     let led: BTreeSet<_> = replicas.iter().filter(|replica| replica.leads).map(|r| r.group).collect();
+    let read: BTreeSet<_> = replicas.iter().map(|replica| (replica.machine, replica.group)).collect();
+    let seats = groups.iter().flat_map(|group| group.members.iter().map(|&member| (member, group.id)));
+    let unread = seats.filter(|seat| !read.contains(seat));
     Gathered {
+        unread: unread.map(|(machine, group)| (census.address(machine), group)).collect(),
         unreachable: groups.iter().map(|group| group.id).filter(|group| !led.contains(group)).collect(),
         evidence: Evidence { replicas, reread, copies: copies.into_iter().flatten().collect() },
     }

@@ -71,7 +71,9 @@ pub fn run(target: &Target, args: Args) -> Result {
 
     let verdict = verdicts?.into_iter().reduce(Verdict::and).expect("there is at least one slice");
     if args.json {
-        output::line(verdict.to_json())?
+        output::line(verdict.to_json())?;
+        // A script that reads only `ok` should still leave this in its log.
+        verdict.unverified().iter().for_each(output::note);
     } else {
         output::line(verdict.to_text())?
     }
@@ -123,13 +125,12 @@ async fn until_settled(
 
 async fn read_and_verify(fleet: &Fleet, slice: &Fences) -> Result<Verdict> {
     let census = Census::take(fleet).await?;
-    let gather::Gathered { evidence, unreachable } = gather::gather(fleet, &census, slice).await;
-    let replicas: usize = census.tree_groups().iter().map(|group| group.members.len()).sum();
+    let gather::Gathered { evidence, unreachable, unread } = gather::gather(fleet, &census, slice).await;
     Ok(Verdict {
         report: rightlink_check::verify_slice(&evidence, slice),
         fanout: census.roster.settings.fanout,
-        replicas_unread: replicas.saturating_sub(evidence.replicas.len()),
         stray_replicas: census.stray_replicas(),
         unreachable,
+        unread,
     })
 }

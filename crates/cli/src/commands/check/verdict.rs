@@ -1,9 +1,12 @@
 //! The outcome of a check, for scripts and for people.
 
+use std::collections::BTreeSet;
+
 use indicatif::HumanCount;
 use rightlink_check::{Finding, Report};
 use rightlink_client::ScanKey;
 use rightlink_tree::GroupId;
+use rightlink_wire::Address;
 use serde_json::{Value, json};
 
 use crate::output::{self, count, list};
@@ -11,23 +14,22 @@ use crate::output::{self, count, list};
 pub struct Verdict {
     pub report: Report,
     pub fanout: u32,
-    pub replicas_unread: usize,
     pub stray_replicas: usize,
-    pub unreachable: Vec<GroupId>,
+    pub unreachable: BTreeSet<GroupId>,
+    pub unread: BTreeSet<(Address, GroupId)>,
 }
 
 impl Verdict {
     /// Joins the verdicts on different slices.
     pub fn and(mut self, other: Verdict) -> Verdict {
         self.report.add(other.report);
-        self.replicas_unread = self.replicas_unread.max(other.replicas_unread);
         self.stray_replicas = self.stray_replicas.max(other.stray_replicas);
         self.unreachable.extend(other.unreachable);
-        self.unreachable.sort();
-        self.unreachable.dedup();
+        self.unread.extend(other.unread);
         self
     }
 
+    /// Every key was read from its leader, and nothing that was read is wrong.
     pub fn is_ok(&self) -> bool {
         self.report.is_whole() && self.report.unreadable_leaves == 0 && self.unreachable.is_empty()
     }
@@ -36,6 +38,7 @@ impl Verdict {
         let report = &self.report;
         json!({
             "ok": self.is_ok(),
+            "complete": self.unread.is_empty() && self.unreachable.is_empty(),
             "depth": report.depth(),
             "fanout": self.fanout,
             "leaves": report.leaves(),
@@ -46,10 +49,11 @@ impl Verdict {
             "empty_leaves": report.empty_leaves,
             "nodes_by_level": report.nodes,
             "most_children": report.most_children,
-            "replicas_unread": self.replicas_unread,
+            "replicas_unread": self.unread.len(),
             "stray_replicas": self.stray_replicas,
             "unreachable_groups": self.unreachable,
             "problems": self.problems(),
+            "unverified": self.unverified(),
         })
     }
 
@@ -63,16 +67,36 @@ impl Verdict {
             ("records", HumanCount(report.records).to_string()),
             ("unposted splits", report.unposted_splits.to_string()),
             ("stale copies", report.stale_copies().to_string()),
-            ("replicas not read", self.replicas_unread.to_string()),
+            ("replicas not read", self.unread.len().to_string()),
             ("replicas left over", self.stray_replicas.to_string()),
         ];
-        let problems: Vec<_> = self.problems().iter().map(|problem| format!("! {problem}")).collect();
-        let verdict = match self.replicas_unread {
-            _ if !self.is_ok() => problems.join("\n"),
-            0 => "The tree is sound.".into(),
-            _ => "The tree is sound. Replicas that could not be read were not compared.".into(),
-        };
-        format!("{}\n\n{verdict}", output::table(&rows.map(|(name, value)| [name.into(), value])))
+        let mut verdict: Vec<_> = self.problems().iter().map(|problem| format!("! {problem}")).collect();
+        match (self.is_ok(), self.unverified()) {
+            (true, None) => verdict.push("The tree is sound.".into()),
+            (true, Some(gap)) => {
+                verdict.push(format!("The tree is sound as far as it could be read.\n? {gap}"))
+            }
+            (false, gap) => verdict.extend(gap.map(|gap| format!("? {gap}"))),
+        }
+        format!(
+            "{}\n\n{}",
+            output::table(&rows.map(|(name, value)| [name.into(), value])),
+            verdict.join("\n")
+        )
+    }
+
+    /// What this check cannot speak for.
+    pub fn unverified(&self) -> Option<String> {
+        let (machines, groups): (BTreeSet<_>, BTreeSet<_>) = self.unread.iter().cloned().unzip();
+        (!self.unread.is_empty()).then(|| {
+            format!(
+                "Not verified: {} on {}, of group {}. They could not be read, so they may be damaged or differ \
+                 from the others. See `rightlink status`, and check again when they are back.",
+                count(self.unread.len(), "replica"),
+                list(machines),
+                list(groups),
+            )
+        })
     }
 
     fn problems(&self) -> Vec<String> {
