@@ -33,6 +33,16 @@ tests:
           - { labels: '{alertname="RightlinkMachineNotReady"}', value: 1 }
           - { labels: '{alertname="RightlinkUnderReplicated"}', value: 1 }
 
+  - name: A replica keeps up, though it is always scraped a little behind, and then it slows down
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - { series: 'rightlink_replica_applied_index{instance="a", group="1"}', values: 1000+1000x30 }
+      - { series: 'rightlink_replica_applied_index{instance="b", group="1"}', values: 800+1000x9 10000+200x20 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 12m, exp_samples: [] }
+      - { expr: *firing, eval_time: 18m, exp_samples: [{ labels: '{alertname="RightlinkReplicaBehind"}', value: 1 }] }
+
   - name: One group changes its leader, and then it and the roster lose their majorities
     interval: 1m
     input_series:

@@ -58,6 +58,16 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} runs, but does not do its part" }
 
+      - alert: RightlinkReplicaBehind
+        expr: |
+          count by (job, instance) (
+            rightlink_replica_applied_index
+              < on (job, group) group_left max by (job, group) (rightlink_replica_applied_index offset 1m)
+          )
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is more than a minute behind in {{ $value }} of its groups" }
+
       - alert: RightlinkRosterStopped
         expr: max by (job) (rightlink_replica_serving{group="0"}) == 0
         for: 1m

@@ -4,21 +4,23 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_client::{Error, FailureKind};
-use rightlink_protocol::admin::{
-    AdminReply, AdminRequest, Counters, MachineStatus, ProofStatus, ReplicaStatus,
-};
-use rightlink_protocol::roster::{GroupEntry, ROSTER_GROUP, Roster, Stage};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Counters, MachineStatus, ReplicaStatus};
+use rightlink_protocol::roster::{ROSTER_GROUP, Roster};
 use rightlink_protocol::{MachineId, TimeOfDay};
-use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
 use crate::fleet::{Fleet, NoRoster};
+use crate::group::Group;
+use crate::lag::{self, Lag};
 
-const ELECTION: Duration = Duration::from_millis(200);
+/// An ordinary election is over in this time.
+const SECOND_LOOK_AFTER: Duration = Duration::from_millis(200);
 
 pub struct Census {
     pub roster: Roster,
     pub machines: BTreeMap<MachineId, Presence>,
+    /// Empty unless this census has been [compared](Census::after) with an earlier one.
+    pub lags: Vec<Lag>,
 }
 
 pub enum Presence {
@@ -26,14 +28,6 @@ pub enum Presence {
     /// A process listens at the address, but is waiting to be admitted.
     Waiting,
     Down,
-}
-
-/// One group, and those of its replicas whose machines answered.
-pub struct Group<'a> {
-    pub id: GroupId,
-    pub entry: &'a GroupEntry,
-    pub members: &'a [MachineId],
-    pub replicas: Vec<(MachineId, &'a ReplicaStatus)>,
 }
 
 impl Census {
@@ -50,14 +44,19 @@ impl Census {
         Ok(census)
     }
 
-    /// An ordinary election is over before anyone could read of it.
-    pub async fn take_past_elections(fleet: &Fleet) -> Result<Census, NoRoster> {
-        let census = Census::take(fleet).await?;
-        if !census.groups().iter().any(Group::is_electing) {
-            return Ok(census);
+    /// Looks again at trouble that may be only a moment's: an election, or a replica that seems to be behind.
+    pub async fn take_confirmed(fleet: &Fleet) -> Result<Census, NoRoster> {
+        let first = Census::take(fleet).await?;
+        if !first.groups().iter().any(Group::is_electing) && lag::apparent(&first).is_empty() {
+            return Ok(first);
         }
-        tokio::time::sleep(ELECTION).await;
-        Census::take(fleet).await
+        tokio::time::sleep(SECOND_LOOK_AFTER).await;
+        Ok(Census::take(fleet).await?.after(&first))
+    }
+
+    /// Adds what it takes two censuses to see.
+    pub fn after(self, earlier: &Census) -> Census {
+        Census { lags: lag::confirmed(earlier, &self), ..self }
     }
 
     async fn by(fleet: &Fleet, roster: Roster) -> Census {
@@ -69,7 +68,7 @@ impl Census {
             _ => (id, Presence::Down),
         };
         let machines = roster.machines.keys().zip(replies).map(presence).collect();
-        Census { roster, machines }
+        Census { roster, machines, lags: Vec::new() }
     }
 
     pub fn up(&self) -> impl Iterator<Item = &MachineStatus> {
@@ -98,10 +97,12 @@ impl Census {
 
     /// Every group, the roster's included.
     pub fn groups(&self) -> Vec<Group<'_>> {
-        let groups = self.roster.groups.iter();
-        let mut groups: BTreeMap<_, _> = groups
-            .map(|(&id, entry)| (id, Group { id, entry, members: &entry.members, replicas: Vec::new() }))
-            .collect();
+        let mut groups = BTreeMap::new();
+        for (&id, entry) in &self.roster.groups {
+            let has_laggard = self.lags.iter().any(|lag| lag.group == id);
+            groups
+                .insert(id, Group { id, entry, members: &entry.members, replicas: Vec::new(), has_laggard });
+        }
         for status in self.up() {
             for replica in &status.replicas {
                 if let Some(group) = groups.get_mut(&replica.group) {
@@ -178,76 +179,11 @@ pub fn total(status: &MachineStatus, of: impl Fn(&ReplicaStatus) -> u64) -> u64 
     status.replicas.iter().filter(|replica| replica.group != ROSTER_GROUP).map(of).sum()
 }
 
-/// Whether a machine's replica takes itself to count toward a majority.
-pub fn is_sound(machine: MachineId, replica: &ReplicaStatus) -> bool {
-    replica.voters.contains(&machine) && replica.proof == ProofStatus::Proven
-}
-
 impl Presence {
     pub fn status(&self) -> Option<&MachineStatus> {
         match self {
             Presence::Up(status) => Some(status),
             Presence::Waiting | Presence::Down => None,
         }
-    }
-}
-
-impl<'a> Group<'a> {
-    /// Machines answer at different moments, so two may claim to serve. The later term is the true one.
-    pub fn leader(&self) -> Option<MachineId> {
-        let serving = self.replicas.iter().filter(|(_, replica)| replica.serving);
-        serving.max_by_key(|(_, replica)| replica.term).map(|&(machine, _)| machine)
-    }
-
-    pub fn freshest(&self) -> Option<&'a ReplicaStatus> {
-        self.replicas.iter().map(|&(_, replica)| replica).max_by_key(|replica| replica.applied)
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.freshest().map_or(0, |replica| replica.bytes)
-    }
-
-    /// An unborn group holds no keys, so nothing is refused for its sake.
-    pub fn is_unavailable(&self) -> bool {
-        self.leader().is_none() && self.entry.stage != Stage::Unborn
-    }
-
-    /// By the group's own log, which follows the roster at its own pace.
-    pub fn voters(&self) -> &'a [MachineId] {
-        let logged = self.freshest().map(|replica| &replica.voters[..]);
-        logged.filter(|voters| !voters.is_empty()).unwrap_or(self.members)
-    }
-
-    /// The voters that count toward a majority now.
-    pub fn sound_members(&self) -> usize {
-        let voters = self.replicas.iter().filter(|(machine, _)| self.voters().contains(machine));
-        voters.filter(|&&(machine, replica)| is_sound(machine, replica)).count()
-    }
-
-    pub fn is_electing(&self) -> bool {
-        self.leader().is_none() && self.sound_members() >= self.majority()
-    }
-
-    /// Until a dead voter has been removed, the group cannot spare one of the others, however many they are.
-    pub fn is_under_replicated(&self) -> bool {
-        self.sound_members() < self.members.len().max(self.voters().len())
-    }
-
-    pub fn majority(&self) -> usize {
-        self.voters().len() / 2 + 1
-    }
-
-    /// For how long its leader has not heard a member.
-    pub fn silence_of(&self, member: MachineId) -> Option<Duration> {
-        let (_, leader) = self.replicas.iter().find(|(_, replica)| replica.serving)?;
-        leader.repair.silences.iter().find(|(silent, _)| *silent == member).map(|&(_, span)| span)
-    }
-
-    /// How many bytes its new members have, of how many that they need.
-    pub fn copied(&self) -> (u64, u64) {
-        let arrivals = self.replicas.iter().filter(|(machine, _)| self.entry.arriving().contains(machine));
-        let held =
-            arrivals.map(|(_, replica)| (replica.bytes + replica.repair.fetched_bytes).min(self.bytes()));
-        (held.sum(), self.bytes() * self.entry.arriving().len() as u64)
     }
 }

@@ -6,8 +6,12 @@
 mod census;
 pub mod diagnosis;
 pub mod fleet;
+mod group;
+mod lag;
 pub mod path;
 pub mod words;
 
-pub use census::{Census, Group, Presence, counters_by_name, is_sound, total};
+pub use census::{Census, Presence, counters_by_name, total};
 pub use fleet::Fleet;
+pub use group::{Group, is_sound};
+pub use lag::Lag;

@@ -8,7 +8,7 @@ pub fn count(number: impl TryInto<u64>, noun: &str) -> String {
     let noun = match noun {
         _ if number == 1 => noun.into(),
         "leaf" => "leaves".into(),
-        "copy" => "copies".into(),
+        "log entry" => "log entries".into(),
         _ => format!("{noun}s"),
     };
     format!("{} {noun}", indicatif::HumanCount(number))

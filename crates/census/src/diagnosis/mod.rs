@@ -1,17 +1,20 @@
 //! Says in plain words what is wrong with a cluster, and what to do about it.
 
 mod repairs;
+#[cfg(test)]
+mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use indicatif::HumanBytes;
 use rightlink_client::ScanKey;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{MachineStatus, ProofStatus};
 use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
 
 pub use self::repairs::{activities, obstacle};
-use crate::census::{Census, Group, Presence};
 use crate::words::{count, list};
+use crate::{Census, Group, Lag, Presence};
 
 /// In microseconds. Machines answer at different moments, so smaller differences mean nothing.
 const CLOCK_TOLERANCE: u64 = 60_000_000;
@@ -24,19 +27,8 @@ pub fn problems(census: &Census) -> Vec<String> {
     let mut problems: Vec<_> = stopped.iter().map(|group| outage(census, group)).collect();
     problems.extend(vouching(census, &stopped));
     problems.extend(absences(census));
-    let weak: Vec<_> = serving
-        .iter()
-        .filter(|group| group.entry.stage != Stage::Unborn && group.is_under_replicated())
-        .map(|g| g.id)
-        .collect();
-    if !weak.is_empty() {
-        problems.push(format!(
-            "Serving with a replica missing or still catching up: {} ({}). Nothing is lost, but another \
-             failure there may stop a range.",
-            count(weak.len(), "group"),
-            list(weak)
-        ));
-    }
+    problems.extend(missing_voters(&serving));
+    problems.extend(laggards(census));
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
     problems.extend(wrong_clocks(census));
     problems
@@ -139,6 +131,39 @@ fn absences(census: &Census) -> impl Iterator<Item = String> {
     down.into_iter().chain(waiting)
 }
 
+fn missing_voters(serving: &[&Group]) -> Option<String> {
+    let weak = serving.iter().filter(|group| group.entry.stage != Stage::Unborn && group.lacks_a_voter());
+    let weak: Vec<_> = weak.map(|group| group.id).collect();
+    (!weak.is_empty()).then(|| {
+        format!(
+            "Serving with a replica missing or still catching up: {} ({}). Nothing is lost, but another \
+             failure there may stop a range.",
+            count(weak.len(), "group"),
+            list(&weak)
+        )
+    })
+}
+
+fn laggards(census: &Census) -> impl Iterator<Item = String> {
+    let mut by_machine: BTreeMap<MachineId, Vec<&Lag>> = BTreeMap::new();
+    census.lags.iter().for_each(|lag| by_machine.entry(lag.machine).or_default().push(lag));
+    by_machine.into_iter().map(|(machine, lags)| {
+        let entries = count(lags.iter().map(|lag| lag.entries).sum::<u64>(), "log entry");
+        let bytes = match lags.iter().map(|lag| lag.bytes).sum() {
+            0 => String::new(),
+            bytes => format!(" and about {}", HumanBytes(bytes)),
+        };
+        format!(
+            "{} is behind the other replicas of {} ({}), by {entries}{bytes}. Nothing is lost, but after another \
+             failure there, writes would wait until it has caught up. If it does not gain, look at its disk, \
+             processor and network, or send less.",
+            census.address(machine),
+            count(lags.len(), "group"),
+            list(lags.iter().map(|lag| lag.group)),
+        )
+    })
+}
+
 fn disk_trouble(census: &Census, status: &MachineStatus) -> impl Iterator<Item = String> {
     let address = census.address(status.machine);
     let full = status.disk_full.then(|| format!("The disk of {address} is full. Free some space there."));
@@ -162,108 +187,4 @@ fn wrong_clocks(census: &Census) -> Option<String> {
             addresses(census, wrong)
         )
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use rightlink_protocol::admin::ReplicaStatus;
-    use rightlink_protocol::roster::{Applicant, Roster};
-    use rightlink_protocol::{ClusterId, Index, Start, Term};
-    use rightlink_tree::{GroupId, Level};
-
-    use super::*;
-
-    const MEMBERS: [MachineId; 3] = [MachineId(1), MachineId(2), MachineId(3)];
-
-    fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
-        let replica = ReplicaStatus {
-            group: GroupId(1),
-            term: Term(1),
-            leader: None,
-            serving,
-            proof,
-            voters: MEMBERS.into(),
-            learners: vec![],
-            applied: Index(1),
-            nodes: vec![1],
-            records: 0,
-            bytes: 0,
-            unposted: 0,
-            handoffs: 0,
-            damaged_pages: 0,
-            load: 0,
-            repair: Default::default(),
-        };
-        Presence::Up(Box::new(MachineStatus {
-            busy: 0.0,
-            handicap: 1.0,
-            machine,
-            roster_edition: 1,
-            replicas: vec![replica],
-            root_level: Level::LEAF,
-            cache_bytes: 0,
-            disk_full: false,
-            time_of_day: Default::default(),
-            free_bytes: None,
-            counters: Default::default(),
-            traffic: Default::default(),
-        }))
-    }
-
-    /// One group of three. A machine without a proof is down, and the first leads if `serving`.
-    fn diagnose(proofs: [Option<ProofStatus>; 3], serving: bool) -> String {
-        let applicant = |id: MachineId| Applicant {
-            address: format!("{id}:1").into(),
-            zone: String::new(),
-            start: Start(0),
-        };
-        let mut roster = Roster::found(ClusterId(1), Default::default(), &MEMBERS.map(applicant));
-        roster.groups.retain(|&group, _| group == GroupId(1));
-        let presence = |(id, proof): (MachineId, Option<_>)| {
-            (id, proof.map_or(Presence::Down, |proof| up(id, proof, serving && id == MEMBERS[0])))
-        };
-        let machines = MEMBERS.into_iter().zip(proofs).map(presence).collect();
-        problems(&Census { roster, machines }).join("\n")
-    }
-
-    fn awaiting_third(forgetful: bool) -> Option<ProofStatus> {
-        Some(ProofStatus::AwaitingWord { from: vec![MEMBERS[2]], forgetful })
-    }
-
-    const PROVEN: Option<ProofStatus> = Some(ProofStatus::Proven);
-
-    #[test]
-    fn a_healthy_cluster_has_no_problems() {
-        assert_eq!(diagnose([PROVEN, PROVEN, PROVEN], true), "");
-    }
-
-    #[test]
-    fn a_lost_majority_names_the_machines_to_bring_back() {
-        let text = diagnose([PROVEN, None, None], false);
-        assert!(
-            text.contains("1 of 3 replicas. Bring back m2:1 and m3:1.") && !text.contains("vouch"),
-            "{text}"
-        );
-    }
-
-    #[test]
-    fn after_a_power_cut_the_operator_is_given_the_command() {
-        let text = diagnose([awaiting_third(false), awaiting_third(false), None], false);
-        assert!(text.contains("give your word: `rightlink vouch m1:1 m2:1`"), "{text}");
-    }
-
-    #[test]
-    fn vouching_for_a_forgetful_disk_comes_with_a_warning() {
-        let text = diagnose([PROVEN, awaiting_third(true), None], false);
-        assert!(
-            text.contains("accept the loss") && text.contains("`rightlink vouch --accept-loss 1 m2:1`"),
-            "{text}"
-        );
-    }
-
-    #[test]
-    fn nobody_is_asked_to_vouch_while_the_witnesses_are_up() {
-        let text = diagnose([awaiting_third(false), awaiting_third(false), PROVEN], false);
-        assert!(!text.contains("vouch"), "{text}");
-    }
 }

@@ -8,8 +8,8 @@ use rightlink_protocol::admin::ProofStatus;
 use rightlink_protocol::roster::{Delay, ROSTER_GROUP, Stage};
 
 use super::addresses;
-use crate::census::{Census, Group};
 use crate::words::{count, list};
+use crate::{Census, Group};
 
 /// One line for each thing that is under way or put off.
 pub fn activities(census: &Census) -> Vec<String> {

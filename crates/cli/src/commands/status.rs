@@ -19,7 +19,7 @@ pub struct Args {
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
-    let census = Census::take_past_elections(&target.fleet()?).await?;
+    let census = Census::take_confirmed(&target.fleet()?).await?;
     if args.json { output::line(to_json(&census)) } else { output::line(to_text(&census)) }
 }
 
@@ -37,7 +37,6 @@ fn to_json(census: &Census) -> Value {
             "zone": census.roster.machines[&machine].zone,
             "draining": census.roster.is_draining(machine),
             "replicas": sum(|_| 1),
-            "load": sum(|replica| replica.load),
             "leads": sum(|replica| replica.serving.into()),
             "load": sum(|replica| replica.load),
             "busy": presence.status().map(|status| status.busy),

@@ -133,6 +133,7 @@ impl Page<'_> {
         gauge("silent_members", "Members of its group that it does not hear", &|r| {
             r.repair.silences.len() as u64
         })?;
+        gauge("applied_index", "The last entry of its group's log that it has applied", &|r| r.applied.0)?;
         gauge("records", "Records that it holds", &|r| r.records)?;
         gauge("bytes", "The size of those records", &|r| r.bytes)?;
         gauge("unposted_nodes", "Nodes that have split or moved, and whose parent is yet to hear", &|r| {

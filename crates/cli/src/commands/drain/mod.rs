@@ -41,7 +41,7 @@ pub struct Args {
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
-    let census = Census::take_past_elections(&target.fleet()?).await?;
+    let census = Census::take_confirmed(&target.fleet()?).await?;
     let leaving =
         args.machines.iter().map(|address| identify(&census, address)).collect::<Result<BTreeSet<_>>>()?;
     let staying = census.up().map(|status| status.machine).filter(|machine| !leaving.contains(machine));

@@ -58,7 +58,11 @@ async fn keep_watch(fleet: Fleet, wanted: Arc<Notify>, pictures: watch::Sender<P
         let picture = Census::take(&fleet).await.map_err(Problem::unavailable).map(|census| {
             period = SHORTEST_PERIOD.max(PERIOD_A_MACHINE * census.machines.len() as u32);
             let recent = earlier.take().filter(|&(at, _)| began - at < PERIODS_A_RATE * period);
-            let rates = recent.map(|(at, earlier)| Rates::between(&earlier, &census, began - at));
+            let rates = recent.as_ref().map(|(at, earlier)| Rates::between(earlier, &census, began - *at));
+            let census = match &recent {
+                Some((_, earlier)) => census.after(earlier),
+                None => census,
+            };
             let json = picture::of(&census, rates.as_ref(), period).to_string();
             earlier = Some((began, census));
             json.into()

@@ -1,0 +1,144 @@
+//! Made-up censuses, and what is said of them.
+
+use rightlink_protocol::admin::ReplicaStatus;
+use rightlink_protocol::roster::{Applicant, Roster};
+use rightlink_protocol::{ClusterId, Index, Start, Term};
+use rightlink_tree::{GroupId, Level};
+
+use super::*;
+
+const MEMBERS: [MachineId; 3] = [MachineId(1), MachineId(2), MachineId(3)];
+
+fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
+    let replica = ReplicaStatus {
+        group: GroupId(1),
+        term: Term(1),
+        leader: None,
+        serving,
+        proof,
+        voters: MEMBERS.into(),
+        learners: vec![],
+        applied: Index(1),
+        nodes: vec![1],
+        records: 0,
+        bytes: 0,
+        unposted: 0,
+        handoffs: 0,
+        damaged_pages: 0,
+        load: 0,
+        repair: Default::default(),
+    };
+    Presence::Up(Box::new(MachineStatus {
+        busy: 0.0,
+        handicap: 1.0,
+        machine,
+        roster_edition: 1,
+        replicas: vec![replica],
+        root_level: Level::LEAF,
+        cache_bytes: 0,
+        disk_full: false,
+        time_of_day: Default::default(),
+        free_bytes: None,
+        counters: Default::default(),
+        traffic: Default::default(),
+    }))
+}
+
+/// One group of three. A machine without a proof is down, and the first leads if `serving`.
+fn census(proofs: [Option<ProofStatus>; 3], serving: bool) -> Census {
+    let applicant =
+        |id: MachineId| Applicant { address: format!("{id}:1").into(), zone: String::new(), start: Start(0) };
+    let mut roster = Roster::found(ClusterId(1), Default::default(), &MEMBERS.map(applicant));
+    roster.groups.retain(|&group, _| group == GroupId(1));
+    let presence = |(id, proof): (MachineId, Option<_>)| {
+        (id, proof.map_or(Presence::Down, |proof| up(id, proof, serving && id == MEMBERS[0])))
+    };
+    let machines = MEMBERS.into_iter().zip(proofs).map(presence).collect();
+    Census { roster, machines, lags: Vec::new() }
+}
+
+fn diagnose(proofs: [Option<ProofStatus>; 3], serving: bool) -> String {
+    problems(&census(proofs, serving)).join("\n")
+}
+
+/// A healthy group, whose replicas have applied so many entries and hold so many MiB.
+fn progress(replicas: [(u64, u64); 3]) -> Census {
+    let mut census = census([PROVEN, PROVEN, PROVEN], true);
+    for (presence, (applied, mebibytes)) in census.machines.values_mut().zip(replicas) {
+        let Presence::Up(status) = presence else { unreachable!("all are up") };
+        (status.replicas[0].applied, status.replicas[0].bytes) = (Index(applied), mebibytes << 20);
+    }
+    census
+}
+
+/// Whether the group counts as under-replicated after two looks, and what is said.
+fn judge(first: [(u64, u64); 3], second: [(u64, u64); 3]) -> (bool, String) {
+    let census = progress(second).after(&progress(first));
+    (census.groups()[0].is_under_replicated(), problems(&census).join("\n"))
+}
+
+fn awaiting_third(forgetful: bool) -> Option<ProofStatus> {
+    Some(ProofStatus::AwaitingWord { from: vec![MEMBERS[2]], forgetful })
+}
+
+const PROVEN: Option<ProofStatus> = Some(ProofStatus::Proven);
+
+#[test]
+fn a_healthy_cluster_has_no_problems() {
+    assert_eq!(diagnose([PROVEN, PROVEN, PROVEN], true), "");
+}
+
+#[test]
+fn a_lost_majority_names_the_machines_to_bring_back() {
+    let text = diagnose([PROVEN, None, None], false);
+    assert!(text.contains("1 of 3 replicas. Bring back m2:1 and m3:1.") && !text.contains("vouch"), "{text}");
+}
+
+#[test]
+fn after_a_power_cut_the_operator_is_given_the_command() {
+    let text = diagnose([awaiting_third(false), awaiting_third(false), None], false);
+    assert!(text.contains("give your word: `rightlink vouch m1:1 m2:1`"), "{text}");
+}
+
+#[test]
+fn vouching_for_a_forgetful_disk_comes_with_a_warning() {
+    let text = diagnose([PROVEN, awaiting_third(true), None], false);
+    assert!(
+        text.contains("accept the loss") && text.contains("`rightlink vouch --accept-loss 1 m2:1`"),
+        "{text}"
+    );
+}
+
+#[test]
+fn nobody_is_asked_to_vouch_while_the_witnesses_are_up() {
+    let text = diagnose([awaiting_third(false), awaiting_third(false), PROVEN], false);
+    assert!(!text.contains("vouch"), "{text}");
+}
+
+#[test]
+fn a_replica_that_votes_but_is_far_behind_is_named_and_its_group_counts_as_short() {
+    let (is_short, text) =
+        judge([(3000, 2000), (3000, 2000), (1000, 900)], [(3100, 2050), (3100, 2050), (1100, 924)]);
+    let said = "m3:1 is behind the other replicas of 1 group (1), by 2,000 log entries and about 1.10 GiB.";
+    assert!(is_short && text.starts_with(said), "{text}");
+}
+
+#[test]
+fn a_laggard_is_found_though_retention_keeps_all_replicas_the_same_size() {
+    let (is_short, text) = judge([(9000, 50), (9000, 50), (1000, 50)], [(9500, 50), (9500, 50), (1200, 50)]);
+    assert!(is_short && text.contains("by 8,300 log entries. "), "{text}");
+}
+
+#[test]
+fn a_replica_that_only_answered_earlier_than_its_mates_is_not_behind() {
+    let answered_early =
+        judge([(9000, 900), (9000, 900), (1000, 100)], [(18_000, 1800), (18_000, 1800), (10_000, 1000)]);
+    assert_eq!(answered_early, (false, String::new()));
+}
+
+#[test]
+fn the_usual_lag_of_a_follower_and_a_wrong_estimate_of_size_are_no_trouble() {
+    for replicas in [[(900, 90), (900, 90), (800, 80)], [(900, 90), (900, 10), (900, 200)]] {
+        assert_eq!(judge(replicas, replicas), (false, String::new()));
+    }
+}

@@ -1,0 +1,91 @@
+//! What a census says of one group.
+
+use std::time::Duration;
+
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::{ProofStatus, ReplicaStatus};
+use rightlink_protocol::roster::{GroupEntry, Stage};
+use rightlink_tree::GroupId;
+
+pub struct Group<'a> {
+    pub id: GroupId,
+    pub entry: &'a GroupEntry,
+    pub members: &'a [MachineId],
+    /// Those whose machines answered.
+    pub replicas: Vec<(MachineId, &'a ReplicaStatus)>,
+    pub(crate) has_laggard: bool,
+}
+
+/// Whether a machine's replica takes itself to count toward a majority.
+pub fn is_sound(machine: MachineId, replica: &ReplicaStatus) -> bool {
+    replica.voters.contains(&machine) && replica.proof == ProofStatus::Proven
+}
+
+impl<'a> Group<'a> {
+    /// Machines answer at different moments, so two may claim to serve. The later term is the true one.
+    pub fn leader(&self) -> Option<MachineId> {
+        let serving = self.replicas.iter().filter(|(_, replica)| replica.serving);
+        serving.max_by_key(|(_, replica)| replica.term).map(|&(machine, _)| machine)
+    }
+
+    pub fn freshest(&self) -> Option<&'a ReplicaStatus> {
+        self.replicas.iter().map(|&(_, replica)| replica).max_by_key(|replica| replica.applied)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.freshest().map_or(0, |replica| replica.bytes)
+    }
+
+    /// An unborn group holds no keys, so nothing is refused for its sake.
+    pub fn is_unavailable(&self) -> bool {
+        self.leader().is_none() && self.entry.stage != Stage::Unborn
+    }
+
+    /// By the group's own log, which follows the roster at its own pace.
+    pub fn voters(&self) -> &'a [MachineId] {
+        let logged = self.freshest().map(|replica| &replica.voters[..]);
+        logged.filter(|voters| !voters.is_empty()).unwrap_or(self.members)
+    }
+
+    /// The voters that count toward a majority now.
+    pub fn sound(&self) -> impl Iterator<Item = (MachineId, &'a ReplicaStatus)> {
+        let (voters, replicas) = (self.voters(), self.replicas.iter().copied());
+        replicas.filter(move |&(machine, replica)| voters.contains(&machine) && is_sound(machine, replica))
+    }
+
+    pub fn sound_members(&self) -> usize {
+        self.sound().count()
+    }
+
+    pub fn is_electing(&self) -> bool {
+        self.leader().is_none() && self.sound_members() >= self.majority()
+    }
+
+    /// Until a dead voter has been removed, the group cannot spare one of the others, however many they are.
+    pub fn lacks_a_voter(&self) -> bool {
+        self.sound_members() < self.members.len().max(self.voters().len())
+    }
+
+    /// Whether the loss of one more machine could stop it, for good or until a laggard has caught up.
+    pub fn is_under_replicated(&self) -> bool {
+        self.lacks_a_voter() || self.has_laggard
+    }
+
+    pub fn majority(&self) -> usize {
+        self.voters().len() / 2 + 1
+    }
+
+    /// For how long its leader has not heard a member.
+    pub fn silence_of(&self, member: MachineId) -> Option<Duration> {
+        let (_, leader) = self.replicas.iter().find(|(_, replica)| replica.serving)?;
+        leader.repair.silences.iter().find(|(silent, _)| *silent == member).map(|&(_, span)| span)
+    }
+
+    /// How many bytes its new members have, of how many that they need.
+    pub fn copied(&self) -> (u64, u64) {
+        let arrivals = self.replicas.iter().filter(|(machine, _)| self.entry.arriving().contains(machine));
+        let held =
+            arrivals.map(|(_, replica)| (replica.bytes + replica.repair.fetched_bytes).min(self.bytes()));
+        (held.sum(), self.bytes() * self.entry.arriving().len() as u64)
+    }
+}
