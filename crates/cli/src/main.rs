@@ -1,6 +1,7 @@
 //! The `rightlink` program. Each command is a module of [`commands`]; what several share is beside it.
 
 mod archive;
+mod bulk;
 mod commands;
 mod crew;
 mod divide;
@@ -11,7 +12,6 @@ mod memory;
 mod output;
 mod progress;
 mod record;
-mod scatter;
 mod settings;
 mod target;
 

@@ -21,11 +21,14 @@ pub struct Progress {
 }
 
 impl Progress {
-    /// The job has so many steps, of whatever kind its owner can count beforehand.
-    pub fn begin(doing: &'static str, steps: u64) -> Progress {
-        let style = ProgressStyle::with_template("{prefix} {wide_bar} {percent}%, {msg}, {eta} left");
-        let bar = ProgressBar::new(steps)
-            .with_style(style.expect("the template is a constant"))
+    /// The job has so many steps, of whatever kind its owner can count beforehand, if it can.
+    pub fn begin(doing: &'static str, steps: impl Into<Option<u64>>) -> Progress {
+        let (bar, template) = match steps.into() {
+            Some(steps) => (ProgressBar::new(steps), "{prefix} {wide_bar} {percent}%, {msg}, {eta} left"),
+            None => (ProgressBar::no_length(), "{prefix} {spinner} {msg} in {elapsed}"),
+        };
+        let bar = bar
+            .with_style(ProgressStyle::with_template(template).expect("the template is a constant"))
             .with_prefix(doing)
             .with_message(count(0, "record"))
             .with_finish(ProgressFinish::AndClear);
@@ -54,8 +57,12 @@ impl Progress {
         bar.set_position(steps);
         bar.set_message(count(records, "record"));
         if bar.is_hidden() && frame / FRAMES_A_LINE > shown / FRAMES_A_LINE {
-            let percent = 100 * steps / bar.length().unwrap_or(1).max(1);
-            note(format!("{doing}: {percent}%, {}, {} left", bar.message(), HumanDuration(bar.eta())));
+            note(match bar.length().map(|all| 100 * steps / all.max(1)) {
+                Some(percent) => {
+                    format!("{doing}: {percent}%, {}, {} left", bar.message(), HumanDuration(bar.eta()))
+                }
+                None => format!("{doing}: {}", bar.message()),
+            });
         }
     }
 }

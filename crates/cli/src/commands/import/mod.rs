@@ -7,13 +7,12 @@ mod parse;
 mod source;
 mod stretch;
 
-use std::collections::HashSet;
 use std::path::PathBuf;
+use std::sync::Arc;
 
-use futures::StreamExt;
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
-use indicatif::{ProgressBar, ProgressStyle};
+use futures::{StreamExt, TryFutureExt};
 use rightlink_client::Client;
 use tokio::sync::mpsc;
 
@@ -21,16 +20,14 @@ pub use self::parse::FORMATS;
 use self::parse::{BadLine, Line, Parsed};
 use self::source::Source;
 use self::stretch::{Stretch, stretches};
+use crate::bulk;
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, count, note};
-use crate::scatter::scatter;
+use crate::progress::Progress;
 use crate::target::Target;
 
 /// The stretches that are stored at once. Each has a client and a thread.
 pub const LANES: usize = 4;
-/// The writes that each has in flight, by number and by size.
-const WINDOW: usize = 1024;
-const WINDOW_BYTES: usize = 4 << 20;
 const BAD_LINES_SHOWN: usize = 10;
 
 #[derive(clap::Args)]
@@ -49,9 +46,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
     std::thread::spawn(move || {
         stretches(parse::lines(source.read())).try_for_each(|s| sender.blocking_send(s))
     });
-    let progress = progress_bar(total);
-    let tally = store_all(&clients, input, &progress).await;
-    progress.finish_and_clear();
+    let tally = store_all(&clients, input, Progress::begin("Importing", total).into()).await;
     tally.conclude()
 }
 
@@ -77,7 +72,7 @@ fn validate(lines: impl Iterator<Item = Parsed>) -> Result<u64> {
 }
 
 /// Begins no stretch after a failure, but waits for those under way, so that the tally is complete.
-async fn store_all(clients: &[Client], mut input: mpsc::Receiver<Stretch>, progress: &ProgressBar) -> Tally {
+async fn store_all(clients: &[Client], mut input: mpsc::Receiver<Stretch>, progress: Arc<Progress>) -> Tally {
     let (mut tally, mut under_way) = (Tally::default(), FuturesOrdered::new());
     for client in clients.iter().cycle() {
         let next = if tally.failure.is_none() { input.recv().await } else { None };
@@ -98,30 +93,23 @@ async fn store_all(clients: &[Client], mut input: mpsc::Receiver<Stretch>, progr
     tally
 }
 
-/// Stops sending at the first failure, but waits for what was sent.
-async fn store(client: Client, stretch: Stretch, progress: ProgressBar) -> Tally {
-    if let Some(range) = stretch.own_range {
-        let bytes = stretch.lines.iter().map(|line| line.key.len() + line.value.len()).sum();
-        scatter(&client, &range, bytes).await;
+async fn store(
+    client: Client,
+    Stretch { lines, own_range, bad_line }: Stretch,
+    progress: Arc<Progress>,
+) -> Tally {
+    let records: Vec<_> = lines.iter().map(|line| (&line.key[..], &line.value[..])).collect();
+    if let Some(range) = own_range {
+        bulk::scatter(&client, &range, &records).await;
     }
-    let mut tally = Tally { bad_line: stretch.bad_line, ..Tally::default() };
-    let (mut lines, mut window) = (stretch.lines.into_iter().peekable(), FuturesOrdered::new());
-    let (client, mut keys, mut bytes) = (&client, HashSet::new(), 0);
-    loop {
-        // Writes in flight may be applied in any order, so a repeated key waits for its earlier write.
-        let has_room = window.len() < WINDOW && bytes < WINDOW_BYTES && tally.failure.is_none();
-        if let Some(line) = lines.next_if(|line| has_room && !keys.contains(&line.key)) {
-            keys.insert(line.key.clone());
-            bytes += line.value.len();
-            window.push_back(async move { (client.put(line.key.clone(), line.value.clone()).await, line) });
-            continue;
-        }
-        let Some((outcome, line)) = window.next().await else { return tally };
-        keys.remove(&line.key);
-        bytes -= line.value.len();
-        tally.record(&line, outcome.map_err(Failure::from));
-        progress.inc(1);
-    }
+    let mut tally = Tally { bad_line, ..Tally::default() };
+    let put = |index: usize| client.put(lines[index].key.clone(), lines[index].value.clone()).err_into();
+    let ended = |index, outcome| {
+        tally.record(&lines[index], outcome);
+        progress.advance(1, 1);
+    };
+    bulk::put_all(&records, put, ended).await;
+    tally
 }
 
 #[derive(Default)]
@@ -167,13 +155,4 @@ impl Tally {
             ))),
         }
     }
-}
-
-/// Drawn only if stderr is a terminal.
-fn progress_bar(total: Option<u64>) -> ProgressBar {
-    let (bar, template) = match total {
-        Some(total) => (ProgressBar::new(total), "{wide_bar} {human_pos}/{human_len} records, {eta} left"),
-        None => (ProgressBar::no_length(), "{spinner} {human_pos} records in {elapsed}"),
-    };
-    bar.with_style(ProgressStyle::with_template(template).expect("the template is a constant"))
 }

@@ -4,13 +4,14 @@ use rightlink_client::{Client, Scan};
 use rightlink_tree::Key;
 
 use crate::archive::Part;
+use crate::bulk::Record;
 use crate::crew::Crew;
 use crate::failure::Result;
 
 #[derive(Default)]
 pub struct Difference<'a> {
     /// The part's records whose keys the cluster does not have, in order.
-    pub lacking: Vec<(&'a [u8], &'a [u8])>,
+    pub lacking: Vec<Record<'a>>,
     /// The first of the cluster's keys that the part has not, or has with another value.
     pub stranger: Option<Key>,
 }

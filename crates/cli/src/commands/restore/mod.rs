@@ -10,24 +10,18 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use indicatif::HumanCount;
 use rightlink_client::{Client, Error, ScanKey, ScanRange};
 use rightlink_protocol::TimeOfDay;
 
 use self::compare::compare;
 use crate::archive::{Archive, Entry, Origin};
+use crate::bulk::{self, Record};
 use crate::crew::Crew;
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, count, note};
 use crate::progress::Progress;
-use crate::scatter::scatter;
 use crate::target::Target;
-
-/// The writes that each worker has in flight, by number and by size.
-const WINDOW: usize = 512;
-const WINDOW_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -122,34 +116,24 @@ impl Restore<'_> {
             let part = self.archive.part(entry.checksum)?;
             let lacking = compare(&part, client, &self.crew).await?.lacking;
             progress.advance(entry.records - lacking.len() as u64, 0);
-            scatter(client, &part.fences, lacking.iter().map(|(key, value)| key.len() + value.len()).sum())
-                .await;
+            bulk::scatter(client, &part.fences, &lacking).await;
             self.put_all(&lacking, client, &progress).await?;
             Ok(lacking.len() as u64)
         };
         Ok(self.crew.work(&self.parts, write_part)?.iter().sum())
     }
 
-    /// In key order, so that they arrive as at an edge and leave their leaves nearly full.
-    async fn put_all(&self, records: &[(&[u8], &[u8])], client: &Client, progress: &Progress) -> Result {
-        let (mut window, mut bytes, mut outcome) = (FuturesUnordered::new(), 0, Ok(()));
-        let mut records = records.iter();
-        loop {
-            // After a failure nothing more is sent, but what was sent is awaited, to learn whether it was written.
-            let has_room = outcome.is_ok() && window.len() < WINDOW && bytes < WINDOW_BYTES;
-            if has_room && let Some(&(key, value)) = records.next() {
-                bytes += key.len() + value.len();
-                window.push(async move { (self.put(key, value, client).await, key.len() + value.len()) });
-            } else if let Some((result, size)) = window.next().await {
-                (outcome, bytes) = (outcome.and(result), bytes - size);
-                progress.advance(1, 1);
-            } else {
-                return outcome;
-            }
-        }
+    async fn put_all(&self, records: &[Record<'_>], client: &Client, progress: &Progress) -> Result {
+        let mut failure = None;
+        let ended = |_, outcome: Result| {
+            failure = failure.take().or(outcome.err());
+            progress.advance(1, 1);
+        };
+        bulk::put_all(records, |index| self.put(records[index], client), ended).await;
+        failure.map_or(Ok(()), Err)
     }
 
-    async fn put(&self, key: &[u8], value: &[u8], client: &Client) -> Result {
+    async fn put(&self, (key, value): Record<'_>, client: &Client) -> Result {
         let attempt = async || {
             let result = client.put(Bytes::copy_from_slice(key), Bytes::copy_from_slice(value)).await;
             if matches!(result, Ok(()) | Err(Error::Unknown { .. })) {
