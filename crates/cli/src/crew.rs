@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 use rand::seq::SliceRandom;
 use rightlink_client::{Client, Error, FailureKind};
 
-use crate::failure::{Exit, Failure, Result};
+use crate::failure::{Failure, Result};
 use crate::output::note;
+use crate::runtime::block_on_threads;
 use crate::target::Target;
 
 /// A job of hours should outlast a reboot of two machines, which one request need not.
@@ -35,18 +36,13 @@ impl<'a> Crew<'a> {
         work: impl AsyncFn(&Client, &P) -> Result<T> + Sync,
     ) -> Result<Vec<T>> {
         self.share(pieces, |shift| {
-            let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-            let runtime = runtime.map_err(|error| Exit::Refused.because(format!("cannot begin: {error}")))?;
-            let results = runtime.block_on(async {
+            block_on_threads(0, async {
                 let (client, mut results) = (self.target.client().await?, Vec::new());
                 for piece in shift {
                     results.push(work(&client, piece).await?);
                 }
                 Ok(results)
-            });
-            // Dropping it would wait for a name lookup that has hung.
-            runtime.shutdown_background();
-            results
+            })
         })
     }
 

@@ -37,6 +37,14 @@ impl Failure {
     }
 }
 
+/// The failure of one of several requests that are safe to repeat, after `done` of them have succeeded.
+pub fn partway(done: usize, error: rightlink_client::Error) -> Failure {
+    match done {
+        0 => error.into(),
+        _ => Exit::Unknown.because(format!("{}. Run the same command again.", error.reason())),
+    }
+}
+
 impl From<rightlink_client::Error> for Failure {
     fn from(error: rightlink_client::Error) -> Failure {
         use rightlink_client::Error;

@@ -6,21 +6,21 @@ mod commands;
 mod crew;
 mod divide;
 mod failure;
+mod files;
 mod founding;
 mod level;
 mod memory;
 mod output;
 mod progress;
 mod record;
+mod runtime;
 mod settings;
 mod target;
+mod wait;
 
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
-const FILES_EXPECTED: u64 = 32 * 1024;
 
 const EPILOGUE: &str = "\
 Getting started:
@@ -61,10 +61,7 @@ fn main() -> ExitCode {
 fn run() -> failure::Result {
     let matches = settings::parse(program())?;
     let Cli { command, target } = Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
-    // Many commands hold a socket to each of hundreds of machines. If the limit stays low, they say so then.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    grow_file_table();
+    files::make_room();
     command.run(&target)
 }
 
@@ -75,11 +72,4 @@ fn program() -> clap::Command {
 #[test]
 fn the_command_line_is_consistent() {
     program().debug_assert();
-}
-
-/// The kernel doubles a process's table of files as it fills. Once there are threads, each doubling stops
-/// whoever opens a socket for tens of milliseconds, so it is done now, while there are none.
-fn grow_file_table() {
-    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(FILES_EXPECTED);
-    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), files.saturating_sub(1) as i32);
 }

@@ -1,9 +1,8 @@
-//! Running a machine as a whole process: its logs, limits, signals and panics.
+//! Running a machine as a whole process: its logs, signals and panics.
 
 use std::io::{self, Write};
 use std::{env, mem, panic, thread};
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
@@ -28,7 +27,6 @@ pub enum LogFormat {
 pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
     let _flush_on_return = log_to_stderr(log);
     exit_on_panic();
-    raise_file_limit();
     let cannot_listen = ServerError::while_trying_to("listen for signals");
     let mut signals = Signals::new([SIGTERM, SIGINT]).map_err(&cannot_listen)?;
 
@@ -80,11 +78,4 @@ fn exit_on_panic() {
         let _ = writeln!(io::stderr(), "{advice}");
         signal_hook::low_level::exit(101);
     }));
-}
-
-fn raise_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
-        tracing::warn!("could not raise the limit on open files: {error}");
-    }
 }

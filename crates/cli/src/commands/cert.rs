@@ -10,9 +10,9 @@ use tokio::time::Instant;
 
 use super::set;
 use crate::failure::{Exit, Result};
-use crate::founding;
 use crate::output::{self, list, note};
 use crate::target::{self, Target};
+use crate::wait;
 
 pub const EXAMPLE: &str = "\
 Getting started:
@@ -137,7 +137,7 @@ async fn change_standing(target: &Target, name: String, revoke: bool) -> Result 
         if unaware.is_empty() || Instant::now() > deadline {
             break;
         }
-        founding::pause(unaware.len()).await;
+        wait::pause(unaware.len()).await;
     }
     unaware.extend(census.roster.machines.keys().filter(|&&m| !census.is_up(m)).map(|&m| census.address(m)));
     if !unaware.is_empty() {

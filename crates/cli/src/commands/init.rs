@@ -4,6 +4,7 @@ use crate::failure::{Exit, Result};
 use crate::founding::{self, Shape};
 use crate::output::{self, count};
 use crate::target::Target;
+use crate::wait;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -15,7 +16,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
     let fleet = target.fleet()?;
     let roster = founding::found(&fleet, args.shape).await?;
     let founders: Vec<_> = roster.machines.values().map(|entry| entry.address.clone()).collect();
-    let census = founding::until_serving(&fleet, &founders, || Ok(())).await.map_err(|failure| {
+    let census = wait::until_serving(&fleet, &founders, || Ok(())).await.map_err(|failure| {
         Exit::Unknown.because(format!("cluster {} is founded, but {}", roster.cluster, failure.message))
     })?;
     let (machines, groups) = (count(founders.len(), "machine"), count(census.tree_groups().len(), "group"));

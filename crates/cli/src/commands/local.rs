@@ -15,6 +15,7 @@ use crate::failure::{Exit, Result};
 use crate::founding::{self, Shape};
 use crate::output::{self, count, note};
 use crate::target::Target;
+use crate::wait;
 
 const DEFAULT_NODES: usize = 3;
 const DEFAULT_BASE_PORT: u16 = 7400;
@@ -146,9 +147,9 @@ pub async fn bring_up(local: &LocalCluster) -> Result {
         founding::found(&fleet, Shape { leaf_records, fanout }).await?;
     }
     let all_running = || Ok(started.iter().try_for_each(|&node| local.require_running(node))?);
-    founding::until_serving(&fleet, &addresses(local, &started), all_running).await?;
+    wait::until_serving(&fleet, &addresses(local, &started), all_running).await?;
     if !is_new {
-        founding::let_good_news_spread().await;
+        wait::let_good_news_spread().await;
     }
     Ok(())
 }
@@ -162,7 +163,7 @@ async fn start(local: &LocalCluster, node: usize) -> Result {
 }
 
 async fn until_answering(local: &LocalCluster, fleet: &Fleet, nodes: &[usize]) -> Result {
-    let deadline = Instant::now() + founding::patience(nodes.len());
+    let deadline = Instant::now() + wait::patience(nodes.len());
     let mut silent = nodes.to_vec();
     loop {
         let replies = fleet.probe_all(&addresses(local, &silent), &AdminRequest::Status).await;
@@ -178,7 +179,7 @@ async fn until_answering(local: &LocalCluster, fleet: &Fleet, nodes: &[usize]) -
             let log = local.log_path(node);
             return Err(Exit::Refused.because(format!("node {node} does not answer. See {}.", log.display())));
         }
-        founding::pause(silent.len()).await;
+        wait::pause(silent.len()).await;
     }
 }
 

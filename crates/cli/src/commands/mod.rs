@@ -23,7 +23,8 @@ mod set;
 mod status;
 mod vouch;
 
-use crate::failure::{Exit, Result};
+use crate::failure::Result;
+use crate::runtime::{block_on, block_on_threads};
 use crate::target::Target;
 
 #[derive(clap::Subcommand)]
@@ -143,19 +144,4 @@ impl Command {
             Command::Hold(args) => block_on(hold::run(target, args)),
         }
     }
-}
-
-/// The command runs on this thread and the client's sockets on one other, so a command may block on its output.
-fn block_on<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
-    block_on_threads(1, command)
-}
-
-fn block_on_threads<T>(others: usize, command: impl Future<Output = Result<T>>) -> Result<T> {
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(others).enable_all().build();
-    let runtime =
-        runtime.map_err(|error| Exit::Refused.because(format!("cannot start a thread: {error}")))?;
-    let result = runtime.block_on(command);
-    // Dropping it would wait for a name lookup that has hung.
-    runtime.shutdown_background();
-    result
 }

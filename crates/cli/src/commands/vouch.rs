@@ -5,10 +5,10 @@ use rightlink_protocol::admin::AdminRequest;
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
-use crate::failure::{Exit, Result};
-use crate::founding;
+use crate::failure::{Result, partway};
 use crate::output::note;
 use crate::target::{self, Target};
+use crate::wait;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,16 +31,12 @@ pub async fn run(target: &Target, args: Args) -> Result {
         groups => AdminRequest::AcceptLoss(groups.iter().copied().map(GroupId).collect()),
     };
     for (done, address) in fleet.seeds().iter().enumerate() {
-        let outcome = fleet.ask(address, word.clone()).await;
-        outcome.map_err(|error| match done {
-            0 => error.into(),
-            _ => Exit::Unknown.because(format!("{}. Run the same command again.", error.reason())),
-        })?;
+        fleet.ask(address, word.clone()).await.map_err(|error| partway(done, error))?;
         note(format!("Vouched for the disk of {address}."));
     }
     match tokio::time::timeout(target.timeout, until_all_groups_serve(&fleet)).await {
         Ok(()) => {
-            founding::let_good_news_spread().await;
+            wait::let_good_news_spread().await;
             note("Every group is serving.");
         }
         Err(_) => note("Some groups are still not serving. See `rightlink status`."),
@@ -50,6 +46,6 @@ pub async fn run(target: &Target, args: Args) -> Result {
 
 async fn until_all_groups_serve(fleet: &Fleet) {
     while !Census::take(fleet).await.is_ok_and(|census| census.is_serving()) {
-        founding::pause(fleet.seeds().len()).await;
+        wait::pause(fleet.seeds().len()).await;
     }
 }

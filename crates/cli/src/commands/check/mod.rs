@@ -16,12 +16,12 @@ use rightlink_wire::Address;
 use tokio::sync::oneshot;
 
 use self::verdict::Verdict;
-use super::block_on;
 use crate::crew::Crew;
 use crate::divide::{cuts, divide};
 use crate::failure::{Exit, Result};
 use crate::output;
 use crate::progress::Progress;
+use crate::runtime::block_on;
 use crate::target::Target;
 
 /// Moves are held by lease, so that a check that is killed does not hold them for ever.

@@ -21,6 +21,7 @@ use crate::crew::Crew;
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, count, note};
 use crate::progress::Progress;
+use crate::runtime::block_on;
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -39,7 +40,7 @@ pub fn run(target: &Target, Args { dir, merge, parallel }: Args) -> Result {
     let unchanged = |failure: Failure| failure.and("Nothing was changed.");
     let archive = Archive::open(&dir).map_err(unchanged)?;
     let (origin, parts) = archive.finished().map_err(unchanged)?;
-    let retention = super::block_on(async { Ok(target.fleet()?.any_roster().await?) })?.settings.retention;
+    let retention = block_on(async { Ok(target.fleet()?.any_roster().await?) })?.settings.retention;
     let crew = Crew::new(target, parallel);
     let restore = Restore { archive, parts, crew, has_written: false.into() };
 

@@ -19,6 +19,7 @@ use crate::divide;
 use crate::failure::{Exit, Result};
 use crate::output::{self, count, note};
 use crate::progress::Progress;
+use crate::runtime::block_on;
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -39,7 +40,7 @@ pub fn run(target: &Target, Args { dir, parallel, verify }: Args) -> Result {
         return check(&Archive::open(&dir)?, &crew)
             .map_err(|failure| Exit::Negative.because(failure.message));
     }
-    let (cuts, census) = super::block_on(async {
+    let (cuts, census) = block_on(async {
         let fleet = target.fleet()?;
         let census = Census::take(&fleet).await?;
         Ok((divide::cuts(&fleet, &census).await, census))
