@@ -23,18 +23,18 @@ pub enum Role {
 impl Role {
     /// The error says where the role ends, as the rest of a sentence about the caller.
     pub fn permits(&self, op: &Op) -> Result<(), &'static str> {
-        use AdminRequest::{Copies, Join, Nodes, Roster, Status};
         let require = |allowed: bool, limit| if allowed { Ok(()) } else { Err(limit) };
         match (self, op) {
             (Role::Machine, _) => Ok(()),
-            (Role::Admin, Op::Admin(request)) => {
-                require(!matches!(codec::decode(request), Ok(Join(_))), "may not join as a machine")
-            }
+            (Role::Admin, Op::Admin(request)) => require(
+                !matches!(codec::decode(request), Ok(AdminRequest::Join(_))),
+                "may not join as a machine",
+            ),
             (Role::Admin, _) => Ok(()),
 
             (Role::Reader, Op::Get { .. } | Op::Scan(_) | Op::Locate { .. }) => Ok(()),
             (Role::Reader, Op::Admin(request)) => require(
-                matches!(codec::decode(request), Ok(Roster | Status | Nodes { .. } | Copies { .. })),
+                codec::decode(request).is_ok_and(|request: AdminRequest| request.only_reads()),
                 "may not operate the cluster",
             ),
             (Role::Reader, Op::Write { .. }) => Err("may not write"),

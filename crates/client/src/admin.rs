@@ -46,7 +46,8 @@ impl AdminConnection {
     }
 
     pub async fn call(&mut self, request: AdminRequest) -> Result<AdminReply, Error> {
-        let (deadline, address, writes) = (Instant::now() + self.timeout, &self.address, changes(&request));
+        let (deadline, address, writes) =
+            (Instant::now() + self.timeout, &self.address, !request.only_reads());
         // Taken out while in use, so that after a timeout or a dropped future no later call reads this answer.
         let mut connection = match self.connection.take() {
             Some(connection) => connection,
@@ -70,11 +71,6 @@ impl AdminConnection {
             _ => Err(unreadable()),
         }
     }
-}
-
-fn changes(request: &AdminRequest) -> bool {
-    use AdminRequest::{Copies, Nodes, Roster, Status};
-    !matches!(request, Roster | Status | Nodes { .. } | Copies { .. })
 }
 
 async fn within<T>(deadline: Instant, work: impl Future<Output = std::io::Result<T>>) -> std::io::Result<T> {

@@ -96,7 +96,7 @@ impl Client {
 
     /// The value of the latest write that was acknowledged before this call, or of a later one.
     pub async fn get(&self, key: impl Into<Bytes>) -> Result<Option<Bytes>, Error> {
-        match self.call(Op::Get { key: key.into() }).await?.0 {
+        match self.call(Op::Get { key: key.into() }).await?.outcome {
             // A slice would keep the connection's whole read buffer alive for as long as the caller likes.
             Outcome::Value(value) => Ok(value.as_deref().map(Bytes::copy_from_slice)),
             _ => Err(mismatch(false)),
@@ -131,7 +131,7 @@ impl Client {
         let (mut from, mut begun) = (from.into(), false);
         loop {
             let write = Write::Clear { from: from.clone(), to: to.clone() };
-            match self.call(Op::Write { id: None, write }).await.map(|(outcome, ..)| outcome) {
+            match self.call(Op::Write { id: None, write }).await.map(|answer| answer.outcome) {
                 Ok(Outcome::Cleared { cursor: None }) => return Ok(()),
                 Ok(Outcome::Cleared { cursor: Some(cursor) }) => {
                     reached(&cursor);
@@ -153,7 +153,7 @@ impl Client {
         if scan.is_empty() {
             return Ok(Page::default());
         }
-        match self.call(Op::Scan(scan)).await?.0 {
+        match self.call(Op::Scan(scan)).await?.outcome {
             Outcome::Page(page) => Ok(page),
             _ => Err(mismatch(false)),
         }
@@ -167,7 +167,9 @@ impl Client {
 
     pub async fn locate(&self, key: impl Into<Bytes>) -> Result<Location, Error> {
         match self.call(Op::Locate { key: key.into() }).await? {
-            (Outcome::Located { path }, Some(route), _) => Ok(Location { path, route: *route }),
+            Answer { outcome: Outcome::Located { path }, route: Some(route), .. } => {
+                Ok(Location { path, route: *route })
+            }
             _ => Err(mismatch(false)),
         }
     }
@@ -187,7 +189,7 @@ impl Client {
     /// A put or a delete, for a program that passes on the writes of others. With the `id` that its author
     /// gave it, the write applies at most once however many clients pass it on.
     pub async fn write(&self, id: Option<WriteId>, write: Write) -> Result<(), Error> {
-        match self.call(Op::Write { id, write }).await?.0 {
+        match self.call(Op::Write { id, write }).await?.outcome {
             Outcome::Written => Ok(()),
             _ => Err(mismatch(true)),
         }
@@ -195,12 +197,12 @@ impl Client {
 
     /// A recent stamp for such an id. Only the group of `key` need be up.
     pub async fn stamp(&self, key: impl Into<Bytes>) -> Result<Stamp, Error> {
-        let (.., stamp) = self.call(Op::Locate { key: key.into() }).await?;
+        let Answer { stamp, .. } = self.call(Op::Locate { key: key.into() }).await?;
         let kind = Some(rightlink_wire::FailureKind::Busy);
         stamp.ok_or_else(|| Error::Refused { reason: "the machine is starting".into(), kind })
     }
 
-    async fn call(&self, op: Op) -> Answer {
+    async fn call(&self, op: Op) -> Result<Answer, Error> {
         const STOPPED: &str = "the runtime on which this client was made has stopped";
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();

@@ -21,7 +21,11 @@ use crate::connection::Connection;
 
 const CALLS_PER_TURN: usize = 1024;
 
-pub type Answer = Result<(Outcome, Option<Box<Route>>, Option<Stamp>), Error>;
+pub struct Answer {
+    pub outcome: Outcome,
+    pub route: Option<Box<Route>>,
+    pub stamp: Option<Stamp>,
+}
 
 pub struct Call {
     pub op: Op,
@@ -30,7 +34,7 @@ pub struct Call {
 }
 
 pub struct Caller {
-    pub reply: oneshot::Sender<Answer>,
+    pub reply: oneshot::Sender<Result<Answer, Error>>,
     /// Held here and not by the caller, so that a call still counts after its future is dropped.
     pub _permit: OwnedSemaphorePermit,
 }
@@ -187,7 +191,9 @@ impl Driver {
             }
             Effect::Done(caller, completion) => {
                 let answer = match completion.result {
-                    Ok(outcome) => Ok((outcome, completion.route, self.router.stamp(now))),
+                    Ok(outcome) => {
+                        Ok(Answer { outcome, route: completion.route, stamp: self.router.stamp(now) })
+                    }
                     Err(error) => Err(Error::from_routing(error, self.trouble.as_deref())),
                 };
                 // The caller may have lost interest.

@@ -104,6 +104,13 @@ pub enum AdminReply {
     },
 }
 
+impl AdminRequest {
+    pub fn only_reads(&self) -> bool {
+        use AdminRequest::{Copies, Nodes, Roster, Status};
+        matches!(self, Roster | Status | Nodes { .. } | Copies { .. })
+    }
+}
+
 impl From<&AdminRequest> for Op {
     fn from(request: &AdminRequest) -> Op {
         Op::Admin(codec::encode(request).into())
