@@ -10,6 +10,7 @@ use rightlink_server::WebCaller;
 use tokio::runtime::{Builder, Runtime};
 
 use crate::lanes::Lanes;
+use crate::member::Inquiry;
 use crate::{connection, grpc, http};
 
 #[derive(Clone, Debug)]
@@ -39,7 +40,7 @@ pub(crate) struct Store {
     pub client: Client,
     /// This machine's.
     pub address: String,
-    pub inquiry: http::Inquiry,
+    pub inquiry: Inquiry,
 }
 
 impl Gateway {

@@ -14,6 +14,7 @@ mod gateway;
 mod grpc;
 mod http;
 mod lanes;
+mod member;
 mod tab;
 
 pub use gateway::{Gateway, Options};

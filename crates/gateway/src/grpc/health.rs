@@ -10,7 +10,7 @@ use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
 
 use super::proto::store_server::SERVICE_NAME;
 use crate::gateway::Store;
-use crate::http::Member;
+use crate::member::Member;
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 

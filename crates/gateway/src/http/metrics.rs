@@ -16,8 +16,9 @@ use rightlink_protocol::roster::Stage;
 use rightlink_protocol::traffic::{Kind, LATENCY_BOUNDS_MICROS, MOST_HOPS, Traffic};
 use rightlink_wire::FailureKind;
 
-use super::{Member, Problem};
+use super::Problem;
 use crate::gateway::Store;
+use crate::member::Member;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const MICROS_A_SECOND: f64 = 1e6;

@@ -10,7 +10,6 @@ mod problem;
 mod targets;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use axum::extract::Request;
 use axum::http::{HeaderValue, header};
@@ -19,18 +18,12 @@ use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Router};
 use rightlink_access::Identity;
-use rightlink_client::{Error, FailureKind};
-use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus};
-use rightlink_protocol::codec;
-use rightlink_protocol::roster::Roster;
+use rightlink_protocol::admin::AdminRequest;
 use rightlink_wire::Op;
-use tokio::sync::Mutex;
 
 use self::problem::Problem;
 use crate::gateway::Store;
-
-/// The machine answers from memory, so it takes this long only if its thread is stuck or it is still starting.
-const PATIENCE: Duration = Duration::from_secs(2);
+use crate::member::Member;
 
 pub(crate) fn routes(store: &Store) -> Router {
     Router::new()
@@ -49,7 +42,7 @@ async fn require_sight(
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    caller.admit(&mut Op::Admin(codec::encode(&AdminRequest::Status).into()))?;
+    caller.admit(&mut Op::from(&AdminRequest::Status))?;
     Ok(next.run(request).await)
 }
 
@@ -64,45 +57,7 @@ async fn restrict_browsers(mut response: Response) -> Response {
     response
 }
 
-/// What this machine says of itself. It asks no other.
-#[derive(Clone, Debug)]
-pub(crate) struct Member {
-    status: Arc<MachineStatus>,
-    roster: Arc<Roster>,
-}
-
-type Answer = Result<Option<Member>, Problem>;
-
-/// The machine's last answer about itself, and when it was asked.
-pub(crate) type Inquiry = Arc<Mutex<Option<(Instant, Answer)>>>;
-
-impl Member {
-    /// `None` while the machine waits to join a cluster.
-    ///
-    /// Any caller can make us ask, and each asking takes connections. So there is one at a time, and all who
-    /// were waiting when it began share its answer.
-    pub async fn ask(store: &Store) -> Answer {
-        let arrived = Instant::now();
-        match &mut *store.inquiry.lock().await {
-            Some((asked, answer)) if *asked >= arrived => answer.clone(),
-            last => last.insert((Instant::now(), Member::ask_afresh(store).await)).1.clone(),
-        }
-    }
-
-    async fn ask_afresh(store: &Store) -> Answer {
-        let client = store.client.with_timeout(PATIENCE);
-        let ask = |request| client.admin(&store.address, request);
-        match tokio::join!(ask(AdminRequest::Status), ask(AdminRequest::Roster)) {
-            (Ok(AdminReply::Status(status)), Ok(AdminReply::Roster(roster))) => {
-                Ok(Some(Member { status: status.into(), roster: roster.into() }))
-            }
-            (Err(Error::Refused { kind: Some(FailureKind::Busy), .. }), _) | (Ok(_), Ok(_)) => Ok(None),
-            (Err(error), _) | (_, Err(error)) => Err(Problem::unavailable(error.reason())),
-        }
-    }
-
-    async fn require(store: &Store) -> Result<Member, Problem> {
-        let waiting = || Problem::unavailable("waiting to join a cluster, or for `rightlink init`");
-        Member::ask(store).await?.ok_or_else(waiting)
-    }
+async fn require_member(store: &Store) -> Result<Member, Problem> {
+    let waiting = || Problem::unavailable("waiting to join a cluster, or for `rightlink init`");
+    Member::ask(store).await?.ok_or_else(waiting)
 }

@@ -6,11 +6,11 @@ use axum::extract::State;
 use rightlink_protocol::roster::MachineEntry;
 use serde_json::{Value, json};
 
-use super::{Member, Problem};
+use super::{Problem, require_member};
 use crate::gateway::Store;
 
 pub async fn serve(State(store): State<Store>) -> Result<Json<Value>, Problem> {
     let target =
         |entry: &MachineEntry| json!({ "targets": [entry.address], "labels": { "zone": entry.zone } });
-    Ok(Json(Member::require(&store).await?.roster.machines.values().map(target).collect()))
+    Ok(Json(require_member(&store).await?.roster.machines.values().map(target).collect()))
 }

@@ -1,0 +1,79 @@
+//! What this machine says of itself, for the health checks and the metrics. It asks no other.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use rightlink_client::{Error, FailureKind};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, ReplicaStatus};
+use rightlink_protocol::roster::{Roster, Stage};
+use tokio::sync::Mutex;
+
+use crate::gateway::Store;
+
+/// The machine answers from memory, so it takes this long only if its thread is stuck or it is still starting.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug)]
+pub struct Member {
+    pub status: Arc<MachineStatus>,
+    pub roster: Arc<Roster>,
+}
+
+type Answer = Result<Option<Member>, Error>;
+
+/// The machine's last answer about itself, and when it was asked.
+pub type Inquiry = Arc<Mutex<Option<(Instant, Answer)>>>;
+
+impl Member {
+    /// `None` while the machine waits to join a cluster.
+    ///
+    /// Any caller can make us ask, and each asking takes connections. So there is one at a time, and all who
+    /// were waiting when it began share its answer.
+    pub async fn ask(store: &Store) -> Answer {
+        let arrived = Instant::now();
+        match &mut *store.inquiry.lock().await {
+            Some((asked, answer)) if *asked >= arrived => answer.clone(),
+            last => last.insert((Instant::now(), Member::ask_afresh(store).await)).1.clone(),
+        }
+    }
+
+    async fn ask_afresh(store: &Store) -> Answer {
+        let client = store.client.with_timeout(PATIENCE);
+        let ask = |request| client.admin(&store.address, request);
+        match tokio::join!(ask(AdminRequest::Status), ask(AdminRequest::Roster)) {
+            (Ok(AdminReply::Status(status)), Ok(AdminReply::Roster(roster))) => {
+                Ok(Some(Member { status: status.into(), roster: roster.into() }))
+            }
+            (Err(Error::Refused { kind: Some(FailureKind::Busy), .. }), _) | (Ok(_), Ok(_)) => Ok(None),
+            (Err(error), _) | (_, Err(error)) => Err(error),
+        }
+    }
+
+    /// Its replicas, but for those that no group relies on: of a group that is unborn, or has moved away.
+    pub fn replicas(&self) -> impl Iterator<Item = &ReplicaStatus> {
+        self.status.replicas.iter().filter(|replica| {
+            self.roster.groups.get(&replica.group).is_some_and(|entry| {
+                entry.stage != Stage::Unborn && entry.holders().any(|holder| holder == self.status.machine)
+            })
+        })
+    }
+
+    /// A seat that is changing hands does not count, or every repair would make healthy machines unready.
+    pub fn unreadiness(&self) -> Option<String> {
+        let is_settled = |replica: &&ReplicaStatus| {
+            let (entry, me) = (&self.roster.groups[&replica.group], &self.status.machine);
+            !entry.arriving().contains(me) && !entry.leaving().contains(me)
+        };
+        self.replicas().filter(is_settled).find_map(|replica| {
+            let trouble = match replica.proof {
+                ProofStatus::Proven if replica.leader.is_some() && replica.repair.stranded_runs == 0 => {
+                    return None;
+                }
+                ProofStatus::Proven => "has no leader",
+                ProofStatus::CatchingUp => "is catching up",
+                _ => "has yet to prove that its disk forgot nothing",
+            };
+            Some(format!("its replica of group {} {trouble}. See `rightlink status`", replica.group))
+        })
+    }
+}
