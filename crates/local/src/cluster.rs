@@ -1,4 +1,4 @@
-//! The directory of a local cluster, and the life of its processes.
+//! Starting, finding and stopping the nodes of a local cluster.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -11,33 +11,16 @@ use std::sync::{Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use rightlink_access::{Authority, Identity, Role};
-use serde::{Deserialize, Serialize};
+use crate::certificates::Certificates;
+use crate::settings::SETTINGS_FILE;
+use crate::{LocalError, Settings, Signal, process};
 
-use crate::{LocalError, Signal, ports, process};
-
-const SETTINGS_FILE: &str = "local.json";
-const CERTIFICATES_DIR: &str = "certs";
-const ADMIN: &str = "admin";
 /// Each node is told of this many others, so that it can join with an empty disk even if some are down.
 const SPONSORS: usize = 4;
 const SPAWNING_THREADS: usize = 8;
 /// How long nodes get to stop by themselves before they are killed.
 const GRACE: Duration = Duration::from_secs(5);
 const LOG_LINES_QUOTED: usize = 5;
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
-    /// The founders. Nodes with higher numbers may join later.
-    pub nodes: usize,
-    pub base_port: u16,
-    pub leaf_records: Option<u32>,
-    pub fanout: Option<u32>,
-    pub cache_mb: Option<u64>,
-    /// With TLS, under an authority of its own.
-    #[serde(default)]
-    pub secure: bool,
-}
 
 /// A place for one node other than the loopback interface, such as a network namespace.
 #[derive(Clone, Debug)]
@@ -54,6 +37,8 @@ pub struct LocalCluster {
     dir: PathBuf,
     binary: PathBuf,
     settings: Settings,
+    /// If it is secure.
+    certificates: Option<Certificates>,
     hosts: Vec<Host>,
     /// Kept so that a long-lived parent does not collect zombies.
     children: Mutex<Vec<Child>>,
@@ -63,37 +48,23 @@ impl LocalCluster {
     /// Makes the directory and records the settings. `binary` is the `rightlink` program. Starts nothing.
     pub fn create(dir: &Path, binary: &Path, settings: Settings) -> Result<LocalCluster, LocalError> {
         (0..settings.nodes).try_for_each(|node| settings.require_free_port(node))?;
-        let authority = dir.join(CERTIFICATES_DIR);
-        // It would be taken for ours, and deleted with the cluster.
-        if settings.secure && authority.exists() {
-            return Err(LocalError::io("create", &authority)(std::io::Error::from(ErrorKind::AlreadyExists)));
-        }
-        fs::create_dir_all(dir).map_err(LocalError::io("create", dir))?;
-        let path = dir.join(SETTINGS_FILE);
-        let file = File::create_new(&path).map_err(|error| match error.kind() {
-            ErrorKind::AlreadyExists => LocalError::Exists(dir.into()),
-            _ => LocalError::io("create", &path)(error),
-        })?;
-        serde_json::to_writer_pretty(&file, &settings).map_err(LocalError::io("write", &path))?;
-        file.sync_all().map_err(LocalError::io("sync", &path))?;
-        let cluster = LocalCluster::open(dir, binary)?;
         if settings.secure {
-            let admin = Identity { name: ADMIN.into(), role: Role::Admin };
-            Authority::create(&cluster.authority_dir())?.issue(&admin, &[], Authority::USUAL_LIFE)?;
+            Certificates::of(dir).require_none()?;
         }
+        settings.record_in(dir)?;
+        let cluster = LocalCluster::open(dir, binary)?;
+        cluster.certificates.iter().try_for_each(Certificates::create)?;
         Ok(cluster)
     }
 
     pub fn open(dir: &Path, binary: &Path) -> Result<LocalCluster, LocalError> {
-        let path = dir.join(SETTINGS_FILE);
-        let text = fs::read(&path).map_err(|error| match error.kind() {
-            ErrorKind::NotFound => LocalError::NoCluster(dir.into()),
-            _ => LocalError::io("read", &path)(error),
-        })?;
+        let settings = Settings::read_from(dir)?;
+        let dir = dir.canonicalize().map_err(LocalError::io("resolve", dir))?;
         Ok(LocalCluster {
-            settings: serde_json::from_slice(&text).map_err(LocalError::io("understand", &path))?,
-            dir: dir.canonicalize().map_err(LocalError::io("resolve", dir))?,
+            certificates: settings.secure.then(|| Certificates::of(&dir)),
+            dir,
             binary: binary.into(),
+            settings,
             hosts: Vec::new(),
             children: Mutex::default(),
         })
@@ -125,23 +96,12 @@ impl LocalCluster {
     }
 
     pub fn authority_dir(&self) -> PathBuf {
-        self.dir.join(CERTIFICATES_DIR)
+        Certificates::of(&self.dir).dir
     }
 
     /// The certificate that came with the cluster, if it is secure.
     pub fn admin_dir(&self) -> Option<PathBuf> {
-        self.settings.secure.then(|| self.authority_dir().join(ADMIN))
-    }
-
-    /// Issues the node's certificate, unless it has one.
-    fn certify(&self, node: usize) -> Result<PathBuf, LocalError> {
-        let machine = Identity { name: format!("node-{node}"), role: Role::Machine };
-        let dir = self.authority_dir().join(&machine.name);
-        if !dir.exists() {
-            let hosts = [self.ip(node).to_string(), "localhost".into()];
-            Authority::open(&self.authority_dir())?.issue(&machine, &hosts, Authority::USUAL_LIFE)?;
-        }
-        Ok(dir)
+        self.certificates.as_ref().map(Certificates::admin)
     }
 
     pub fn addresses(&self) -> Vec<String> {
@@ -176,11 +136,14 @@ impl LocalCluster {
         if self.pid(node).is_some() {
             return Ok(());
         }
-        let log = self.log_path(node);
-        let text = String::from_utf8_lossy(&fs::read(&log).unwrap_or_default()).into_owned();
-        let lines: Vec<_> = text.lines().collect();
-        let last_words = lines[lines.len().saturating_sub(LOG_LINES_QUOTED)..].join("\n");
-        Err(LocalError::Exited { node, log, last_words })
+        let last_words = self.end_of_log(node, LOG_LINES_QUOTED);
+        Err(LocalError::Exited { node, log: self.log_path(node), last_words })
+    }
+
+    pub fn end_of_log(&self, node: usize, lines: usize) -> String {
+        let text = String::from_utf8_lossy(&fs::read(self.log_path(node)).unwrap_or_default()).into_owned();
+        let all: Vec<_> = text.lines().collect();
+        all[all.len().saturating_sub(lines)..].join("\n")
     }
 
     /// Starts those of `nodes` that are down, and returns them without waiting for them to listen. If one
@@ -237,8 +200,8 @@ impl LocalCluster {
         for variable in ["RIGHTLINK_TLS", "RIGHTLINK_CONFIG", "RIGHTLINK_ADVERTISE", "RIGHTLINK_JOIN"] {
             command.env_remove(variable);
         }
-        if self.settings.secure {
-            command.arg("--tls").arg(self.certify(node)?);
+        if let Some(certificates) = &self.certificates {
+            command.arg("--tls").arg(certificates.of_node(node, self.ip(node))?);
         } else if node < self.hosts.len() {
             command.arg("--insecure");
         }
@@ -297,8 +260,8 @@ impl LocalCluster {
             remove(&self.log_path(node), fs::remove_file)?;
             remove(&self.pid_path(node), fs::remove_file)?;
         }
-        if self.settings.secure {
-            remove(&self.authority_dir(), fs::remove_dir_all)?;
+        if let Some(certificates) = &self.certificates {
+            remove(&certificates.dir, fs::remove_dir_all)?;
         }
         remove(&self.dir.join(SETTINGS_FILE), fs::remove_file)?;
         // This fails, as it should, if anything else is kept there.
@@ -316,21 +279,5 @@ fn remove<'p>(path: &'p Path, by: fn(&'p Path) -> std::io::Result<()>) -> Result
     match by(path) {
         Err(error) if error.kind() != ErrorKind::NotFound => Err(LocalError::io("remove", path)(error)),
         _ => Ok(()),
-    }
-}
-
-impl Settings {
-    fn address(&self, ip: Ipv4Addr, node: usize) -> String {
-        format!("{ip}:{}", usize::from(self.base_port) + node)
-    }
-
-    fn require_free_port(&self, node: usize) -> Result<(), LocalError> {
-        let port = u16::try_from(node).ok().and_then(|node| self.base_port.checked_add(node));
-        let port = port.filter(|&port| port != 0).ok_or(LocalError::NoSuchPort(node))?;
-        ports::is_free(port).map_err(|source| LocalError::PortInUse {
-            node,
-            address: self.address(Ipv4Addr::LOCALHOST, node),
-            source,
-        })
     }
 }

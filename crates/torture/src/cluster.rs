@@ -128,12 +128,7 @@ impl Cluster {
 
     /// The end of each node's log.
     pub fn last_words(&self) -> String {
-        let tail = |node| {
-            let log = String::from_utf8_lossy(&fs::read(self.local.log_path(node)).unwrap_or_default())
-                .into_owned();
-            let lines: Vec<_> = log.lines().collect();
-            format!("-- node {node}\n{}\n", lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..].join("\n"))
-        };
+        let tail = |node| format!("-- node {node}\n{}\n", self.local.end_of_log(node, LOG_LINES_SHOWN));
         self.nodes().into_iter().map(tail).collect()
     }
 }
