@@ -454,3 +454,18 @@ for seed 216957 was a bug all the same. Any damaged page now alarms every scrub 
 - **Cause.** Old copies of a dead leader's pulses kept arriving, so its followers took 1.4 s to replace it. The survey had waited its half second for that group
   long before, and from then on answered "nobody" at once.
 - **Fix.** While a group that may be alive has not answered at all, each search waits half a second of its own before it believes that.
+
+## `status` took a replica that was far behind for a whole one
+
+A machine fell 1.1 GB behind its mates in a bulk load, and no group was counted as short: a replica needed only to vote and to answer. The loop that
+operations.md gives for an upgrade would have gone on to the next machine. Found on separate machines. `status` now compares how far each replica has applied, twice,
+since machines answer at different moments (`census/src/lag.rs`). The console does the same, and Prometheus has an alert.
+
+## `check` could miss that it had not read a member
+
+It subtracted the replicas that it had read from the number of seats, so a replica that was leaving could make up for a member that was down. Found by reading. It now
+looks for each member, and names those that it could not verify.
+
+## Torture's command for a replay left out `--hot`
+
+So it would have replayed another workload. Found by reading.

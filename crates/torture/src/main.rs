@@ -147,8 +147,17 @@ impl Args {
         let faults: String = self.faults.iter().map(|fault| format!(" --faults {fault}")).collect();
         let faults = if self.disaster { " --disaster" } else { &faults };
         let secure = if self.secure { " --secure" } else { "" };
+        let hot = if self.hot { " --hot" } else { "" };
         format!(
-            "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}"
+            "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}{hot}"
         )
+    }
+}
+
+#[test]
+fn the_command_that_replays_a_run_has_all_that_shaped_it() {
+    for flags in ["--faults kill --faults wipe --secure --hot", "--disaster"] {
+        let command = format!("rightlink-torture --duration 1m30s --seed 7 --nodes 21 --rate 100 {flags}");
+        assert_eq!(Args::parse_from(command.split(' ')).replay(), command);
     }
 }
