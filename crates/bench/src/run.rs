@@ -16,8 +16,7 @@ use crate::{Args, BenchError, Report};
 
 /// Requests that a pipelined client may have under way.
 const PIPELINE_DEPTH: usize = 4096;
-/// Operations a second that leave a thread idle about half the time.
-/// About 40% of a core. At 70%, a slow moment of the generator passed for one of the store.
+/// Operations a second that take about 40% of a core. At 70%, a slow moment of the generator passed for one of the store.
 const RATE_PER_THREAD: u64 = 22_000;
 const PIPELINED_RATE_PER_THREAD: u64 = 80_000;
 const GRAIN: Duration = Duration::from_micros(100);

@@ -49,10 +49,6 @@ pub enum Kind {
     Scan,
 }
 
-impl Kind {
-    pub const ALL: [Kind; 3] = [Kind::Insert, Kind::Lookup, Kind::Scan];
-}
-
 pub struct Workload {
     depots: Vec<Depot>,
     traffic: Traffic,

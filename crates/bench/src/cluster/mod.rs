@@ -1,0 +1,230 @@
+//! Drives Rightlink's own [`Router`], once for each client, so that the load is routed and retried exactly as
+//! an application's would be.
+
+mod links;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use rightlink_access::Credentials;
+use rightlink_protocol::Time;
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::client::{self, Effect, Router};
+use rightlink_tree::Fences;
+use rightlink_wire::{Address, Op};
+
+use self::links::{Links, News, Owner};
+use crate::driver::{Completion, Driver, Failed, Ticket};
+use crate::net::Event;
+use crate::run::Share;
+
+pub struct ClusterDriver {
+    epoch: Instant,
+    timeout: Duration,
+    learns_routes: bool,
+    clients: Vec<Client>,
+    /// Clients to which something has happened since they were last polled.
+    stirred: Vec<usize>,
+    /// May hold times that no longer matter. Polling a router needlessly does no harm.
+    alarms: BinaryHeap<Reverse<(Time, usize)>>,
+    links: Links,
+    /// Why the last connection failed, since the router only learns that it did.
+    last_trouble: Option<String>,
+    events: Vec<(Owner, Event)>,
+    effects: Vec<Effect<Ticket>>,
+}
+
+struct Client {
+    router: Router<Ticket>,
+    alarm: Time,
+    stirred: bool,
+}
+
+impl ClusterDriver {
+    pub fn new(
+        cluster: &[String],
+        timeout: Duration,
+        tls: Option<&Credentials>,
+        share: Share,
+    ) -> io::Result<ClusterDriver> {
+        let machines: Vec<Address> = cluster.iter().map(|address| address.as_str().into()).collect();
+        let client = |_| Client {
+            router: Router::new(fastrand::u64(..), &machines),
+            alarm: Time::NEVER,
+            stirred: false,
+        };
+        Ok(ClusterDriver {
+            epoch: Instant::now(),
+            timeout,
+            learns_routes: true,
+            clients: (0..share.clients).map(client).collect(),
+            stirred: Vec::new(),
+            alarms: BinaryHeap::new(),
+            links: Links::new(tls, share)?,
+            last_trouble: None,
+            events: Vec::new(),
+            effects: Vec::new(),
+        })
+    }
+
+    /// Deals the machines out to the clients, one each, so that every request is a search from that machine.
+    pub fn without_routes(
+        cluster: &[String],
+        timeout: Duration,
+        tls: Option<&Credentials>,
+        share: Share,
+    ) -> io::Result<ClusterDriver> {
+        let mut driver =
+            ClusterDriver { learns_routes: false, ..ClusterDriver::new(&[], timeout, tls, share)? };
+        let machines = cluster.iter().cycle().skip(fastrand::usize(..=cluster.len()));
+        for (client, machine) in driver.clients.iter_mut().zip(machines) {
+            client.router = Router::new(fastrand::u64(..), &[machine.as_str().into()]);
+        }
+        Ok(driver)
+    }
+
+    fn time(&self, instant: Instant) -> Time {
+        Time::ZERO + instant.saturating_duration_since(self.epoch)
+    }
+
+    fn stir(&mut self, client: usize) -> &mut Client {
+        if !std::mem::replace(&mut self.clients[client].stirred, true) {
+            self.stirred.push(client);
+        }
+        &mut self.clients[client]
+    }
+
+    fn poll_routers(&mut self, now: Time, completions: &mut Vec<Completion>) {
+        let mut effects = std::mem::take(&mut self.effects);
+        while let Some(index) = self.stirred.pop() {
+            let client = &mut self.clients[index];
+            client.stirred = false;
+            let wake = client.router.poll(now, &mut effects);
+            if wake < client.alarm {
+                client.alarm = wake;
+                self.alarms.push(Reverse((wake, index)));
+            }
+            for effect in effects.drain(..) {
+                self.carry_out(now, index, effect, completions);
+            }
+        }
+        self.effects = effects;
+    }
+
+    fn carry_out(
+        &mut self,
+        now: Time,
+        client: usize,
+        effect: Effect<Ticket>,
+        completions: &mut Vec<Completion>,
+    ) {
+        let owner = |connection| Owner { client, connection };
+        let (connection, outcome) = match effect {
+            Effect::Done(ticket, done) => return completions.push(self.translate(ticket, done)),
+            Effect::Close(connection) => return self.drop_link(now, owner(connection)),
+            Effect::Connect(connection, address) => {
+                (connection, self.links.connect(now, owner(connection), address))
+            }
+            Effect::Send(connection, request) => {
+                (connection, self.links.send(now, owner(connection), &request))
+            }
+        };
+        if let Err(error) = outcome {
+            self.fail_link(now, owner(connection), &error);
+        }
+    }
+
+    fn translate(&self, ticket: Ticket, done: client::Completion) -> Completion {
+        let result = done.result.map_err(|error| match (error, &self.last_trouble) {
+            (client::Error::Refused(cause @ client::Cause::Unreachable), Some(trouble)) => {
+                Failed::Refused(format!("{cause}: {trouble}"))
+            }
+            (client::Error::Refused(cause), _) => Failed::Refused(cause.to_string()),
+            (client::Error::Invalid(reason), _) => Failed::Refused(reason),
+            (client::Error::Unknown(cause), _) => Failed::Unknown(cause.to_string()),
+        });
+        Completion { ticket, result, hops: done.hops, root_restarts: done.root_restarts, group: done.group }
+    }
+
+    fn receive(&mut self, now: Time, owner: Owner, frame: Bytes) -> io::Result<()> {
+        match self.links.receive(owner, frame)? {
+            Some(News::Connected) => self.stir(owner.client).router.handle_connected(now, owner.connection),
+            Some(News::Response(mut response)) => {
+                response.route.take_if(|_| !self.learns_routes);
+                self.stir(owner.client).router.handle_response(now, owner.connection, response);
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    fn fail_link(&mut self, now: Time, owner: Owner, error: &io::Error) {
+        self.last_trouble = Some(error.to_string());
+        self.drop_link(now, owner);
+    }
+
+    fn drop_link(&mut self, now: Time, owner: Owner) {
+        self.stir(owner.client).router.handle_closed(now, owner.connection);
+        self.links.close(owner);
+    }
+
+    fn handle_events(&mut self, now: Time) {
+        let mut events = std::mem::take(&mut self.events);
+        for (owner, event) in events.drain(..) {
+            let outcome = match event {
+                Event::Frame(frame) => self.receive(now, owner, frame),
+                Event::Closed(error) => Err(error),
+            };
+            if let Err(error) = outcome {
+                self.fail_link(now, owner, &error);
+            }
+        }
+        self.events = events;
+    }
+
+    fn ring_alarms(&mut self, now: Time) {
+        while let Some(&Reverse((at, client))) = self.alarms.peek().filter(|alarm| alarm.0.0 <= now) {
+            self.alarms.pop();
+            if self.clients[client].alarm == at {
+                self.stir(client).alarm = Time::NEVER;
+            }
+        }
+    }
+}
+
+impl Driver for ClusterDriver {
+    fn submit(&mut self, now: Instant, client: usize, ticket: Ticket, op: Op) {
+        let now = self.time(now);
+        let deadline = now + self.timeout;
+        self.stir(client).router.submit(now, op, deadline, ticket);
+    }
+
+    fn scatter(&mut self, now: Instant, client: usize, ticket: Ticket, keys: Fences) -> bool {
+        self.submit(now, client, ticket, Op::from(&AdminRequest::Scatter(keys)));
+        true
+    }
+
+    fn wait(&mut self, mut deadline: Instant, completions: &mut Vec<Completion>) {
+        let now = Instant::now();
+        self.poll_routers(self.time(now), completions);
+        if !completions.is_empty() {
+            deadline = now;
+        } else if let Some(&Reverse((alarm, _))) = self.alarms.peek() {
+            deadline = deadline.min(self.epoch + (alarm - Time::ZERO));
+        }
+        self.links.wait(deadline, &mut self.events);
+        let now = self.time(Instant::now());
+        self.handle_events(now);
+        self.links.park_excess(now);
+        self.ring_alarms(now);
+        self.poll_routers(now, completions);
+    }
+
+    fn disconnect(&mut self) {
+        let now = self.time(Instant::now());
+        self.links.owners().into_iter().for_each(|owner| self.drop_link(now, owner));
+    }
+}
