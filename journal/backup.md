@@ -85,3 +85,16 @@ A backup to a full disk stopped with the reason, and finished once there was roo
 
 We planted four bugs in the commands: no reading before a restore, no check for swapped files, a key skipped between parts, and one skipped between pages. The tests missed
 the last, since none of their keys was ever equal to a cursor. One test's keys now all are, and it catches that too.
+
+## One window for `restore` and `import`
+
+Each had its own. `restore` now uses that of `import` (`cli/src/bulk.rs`), which is 1,024 writes and 4 MiB where its own was 512 and 1 MiB. Two million records went into three nodes, with
+their data in memory, on a box with twice as much work as cores. The runs alternated:
+
+| | Before, seconds | After |
+|---|---|---|
+| `restore` | 6.6, 6.8, 5.4 | 6.2, 4.5, 4.4 |
+| Its own CPU | 7.8, 8.0, 8.5 | 10.0, 9.6, 10.0 |
+| `import` | 11.8, 12.7, 10.2 | 13.7, 11.4, 9.8 |
+
+The figures further up are from before this change.

@@ -461,6 +461,10 @@ A machine fell 1.1 GB behind its mates in a bulk load, and no group was counted 
 operations.md gives for an upgrade would have gone on to the next machine. Found on separate machines. `status` now compares how far each replica has applied, twice,
 since machines answer at different moments (`census/src/lag.rs`). The console does the same, and Prometheus has an alert.
 
+We made it happen on three local nodes, by stopping one for 120 ms in every 124 or so under 40 MB of inserts a second. It was soon 302 MiB behind. The old `status` counted no group
+as short, and the new one five, until the node had caught up. With no node held back, at 100,000 inserts a second on a busy box, none of 55 readings counted any. `/readyz` still
+cannot tell, since it asks no other machine.
+
 ## `check` could miss that it had not read a member
 
 It subtracted the replicas that it had read from the number of seats, so a replica that was leaving could make up for a member that was down. Found by reading. It now
