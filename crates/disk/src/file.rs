@@ -9,6 +9,9 @@ use std::sync::Arc;
 use crate::context::Context;
 use crate::error::{Doing, Result};
 
+/// A sync of the log waits for whatever the device has been given before it. So it is given little at a time.
+pub(crate) const SYNC_BYTES: u64 = 256 << 10;
+
 pub(crate) struct DataFile {
     pub file: File,
     pub path: PathBuf,

@@ -5,8 +5,8 @@
 //! | `log` | Frames of batches, written over space that older frames have used |
 //! | `log.head` | The log's length, and which of its frames count |
 //! | `pages` | Pages of records, wherever there was room |
-//! | `index` | The rows, and the place and checksum of each page, in `redb` |
-//! | `stamp` | How many writes the store has confirmed, so that it cannot slip back unnoticed |
+//! | `index` | The rows, and the place and checksum of each page, in sorted runs |
+//! | `stamp` | Which commit of the index counts, and its checksum |
 //! | `ballast` | Nothing. It is given up when the disk is full |
 //! | `damaged/` | The files that were last found to be unusable |
 //!

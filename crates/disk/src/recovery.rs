@@ -47,12 +47,11 @@ pub(crate) fn recover(context: &Arc<Context>, mark_path: Option<PathBuf>) -> Res
     let (note, stamp) = Note::open::<Stamp>(context, stamp::FILE)?;
     // The stamp is the first file to be written, so if there are others it has been lost.
     let has_data = DATA_FILES.iter().any(|name| context.dir.join(name).exists());
-    let mut stamp = stamp.unwrap_or(Stamp { disk: None, commits: 0, damaged: has_data });
+    let mut stamp = stamp.unwrap_or(Stamp { disk: None, manifest: None, damaged: has_data });
     let (mut found_store, found_log) = match find(context, stamp)? {
         Some(found) => found,
         None => start_empty(context, &note, &mut stamp)?,
     };
-    stamp.commits = found_store.commits();
     stamp.damaged |= found_store.is_cut_short || found_log.is_damaged();
     note.write(&stamp)?;
 
@@ -74,13 +73,13 @@ pub(crate) fn recover(context: &Arc<Context>, mark_path: Option<PathBuf>) -> Res
 /// `None` if there is no store, or it cannot be trusted.
 fn find(context: &Arc<Context>, stamp: Stamp) -> Result<Option<(FoundStore, FoundLog)>> {
     let Some(disk) = stamp.disk else { return Ok(None) };
-    let Some(store) = FoundStore::read(context, disk, stamp.commits)? else { return Ok(None) };
+    let Some(store) = FoundStore::read(context, disk, stamp.manifest)? else { return Ok(None) };
     let log = FoundLog::read(context, disk, store.covered())?;
     Ok(Some((store, log)))
 }
 
 fn start_empty(context: &Arc<Context>, note: &Note, stamp: &mut Stamp) -> Result<(FoundStore, FoundLog)> {
-    *stamp = Stamp { disk: None, commits: 0, damaged: stamp.damaged || stamp.disk.is_some() };
+    *stamp = Stamp { disk: None, manifest: None, damaged: stamp.damaged || stamp.disk.is_some() };
     note.write(stamp)?;
     sync_dir(&context.dir)?;
     set_aside(context)?;

@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Extent {
     pub offset: u64,
     pub len: u64,
@@ -12,6 +14,13 @@ impl Extent {
     pub fn end(self) -> u64 {
         self.offset + self.len
     }
+}
+
+/// Where some bytes are, and their checksum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub extent: Extent,
+    pub sum: u64,
 }
 
 #[derive(Debug, Default)]

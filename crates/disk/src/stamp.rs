@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::space::Place;
+
 pub(crate) const FILE: &str = "stamp";
 
 /// Drawn when the files are created, and kept in each, so that one from another directory is noticed.
@@ -12,9 +14,8 @@ pub(crate) struct DiskId(pub u64);
 pub(crate) struct Stamp {
     /// `None` while the other files are being created.
     pub disk: Option<DiskId>,
-    /// How many writes the store has confirmed. When its newest commit is damaged, `redb` takes it for torn
-    /// and quietly goes back to the one before.
-    pub commits: u64,
+    /// The manifest of the index's last commit. `None` before the first.
+    pub manifest: Option<Place>,
     /// Something was lost, and there has been no checkpoint since.
     pub damaged: bool,
 }

@@ -70,6 +70,13 @@ pub struct StoreWrite {
     pub covers: Option<LogSeq>,
 }
 
+impl StoreWrite {
+    /// No row names the pages of such a write yet. So a crash may lose them until a write of another kind follows.
+    pub fn is_only_pages(&self) -> bool {
+        self.free.is_empty() && self.rows.is_empty() && self.covers.is_none()
+    }
+}
+
 #[derive(Clone, Debug)]
 pub enum DiskEvent {
     /// All batches up to this one are synced and marked.

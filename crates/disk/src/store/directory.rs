@@ -5,13 +5,7 @@ use std::sync::Arc;
 
 use rightlink_protocol::storage::PageId;
 
-use crate::space::Extent;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Place {
-    pub extent: Extent,
-    pub sum: u64,
-}
+use crate::space::{Extent, Place};
 
 /// While a read holds this, no page that was stored when the read was asked for is written over.
 #[derive(Clone, Default)]

@@ -1,10 +1,9 @@
-//! The store. A write takes three durable steps: its pages go into free space, one commit of the index
-//! makes them and the rows count, and the stamp records that commit. Only then is old space used again.
+//! The store. A write takes three durable steps: its pages go into free space, the index takes their places and
+//! the rows, and the stamp makes that count. Only then is old space used again.
 
 mod directory;
 mod found;
-mod index;
-mod index_file;
+pub mod index;
 pub mod page;
 mod page_file;
 mod readers;
@@ -62,18 +61,24 @@ impl Store {
             let unpinned = self.directory.lock().unwrap().take_unpinned();
             self.pages.free(unpinned, self.context.room.is_full())?;
             self.tend_room();
+            self.index.merge_some(self.context.room.free_bytes().unwrap_or(u64::MAX))?;
         }
     }
 
     fn write(&mut self, mut write: StoreWrite) -> Result<()> {
         let places = self.pages.write(std::mem::take(&mut write.pages))?;
-        self.index.commit(&places, &write)?;
-        self.stamp.commits = self.index.summary.commits;
-        self.stamp.damaged &= write.covers.is_none();
-        self.note.write(&self.stamp)?;
+        self.index.add_pages(&places);
+        let freed = write.free.clone();
+        if !write.is_only_pages() {
+            self.stamp.damaged &= write.covers.is_none();
+            self.index.commit(write, |manifest| {
+                self.stamp.manifest = Some(manifest);
+                self.note.write(&self.stamp)
+            })?;
+        }
 
-        self.directory.lock().unwrap().change(&places, &write.free);
-        self.context.set_covered(self.index.summary.covered);
+        self.directory.lock().unwrap().change(&places, &freed);
+        self.context.set_covered(self.index.covered());
         self.context.report(DiskEvent::Stored);
         Ok(())
     }

@@ -5,20 +5,17 @@ use std::sync::Arc;
 use rightlink_protocol::storage::PageId;
 use rightlink_tree::Records;
 
-use super::directory::Place;
 use super::page;
 use crate::error::Result;
-use crate::file::{DataFile, os};
+use crate::file::{DataFile, SYNC_BYTES, os};
 use crate::seal::{checksum, seal};
-use crate::space::{Extent, Space};
+use crate::space::{Extent, Place, Space};
 
 const HEADER_BYTES: u64 = 4096;
 /// The disk writes whole blocks, so filling a smaller hole would cost more than it saves.
 const MIN_HOLE_BYTES: u64 = 4096;
 /// Neighbours are written together, up to this size.
 const WRITE_BYTES: usize = 64 << 10;
-/// A sync of the log waits for whatever the device has been given before it. So it is given little at a time.
-const SYNC_BYTES: u64 = 256 << 10;
 /// With more free space than an eighth of the file and this, large holes go back to the file system.
 const SPARE_BYTES: u64 = 16 << 20;
 const LARGE_HOLE_BYTES: u64 = 256 << 10;

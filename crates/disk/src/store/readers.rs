@@ -10,12 +10,13 @@ use std::thread::JoinHandle;
 use rightlink_protocol::storage::{DiskEvent, PageId};
 use rightlink_tree::Records;
 
-use super::directory::{Directory, Pin, Place};
+use super::directory::{Directory, Pin};
 use super::page;
 use crate::context::Context;
 use crate::error::Result;
 use crate::file::{DataFile, os};
 use crate::seal::checksum;
+use crate::space::Place;
 
 const MAX_THREADS: usize = 16;
 /// Another thread is put to work when this many reads are waiting for each one that is working.

@@ -11,10 +11,10 @@ use crate::rig::*;
 const ROUNDS: u64 = 6;
 
 /// What a power cut would have left, and what had been confirmed by then.
-struct Cut {
-    files: Backup,
+pub struct Cut {
+    pub files: Backup,
     logged: u64,
-    stored: u64,
+    pub stored: u64,
 }
 
 /// Watches the syncs, to know which bytes are durable. Each of the other sectors may survive or not.
@@ -48,7 +48,7 @@ impl Power {
 }
 
 /// Runs `work` on a disk that starts with `files`. It must keep the two counts of confirmations up to date.
-fn cuts_during(files: &Backup, work: impl FnOnce(&Rig, &[AtomicU64; 2])) -> Vec<Cut> {
+pub fn cuts_during(files: &Backup, work: impl FnOnce(&Rig, &[AtomicU64; 2])) -> Vec<Cut> {
     let mut rig = Rig::in_memory();
     rig.restore(files);
     let power = Power { durable: files.clone(), cuts: Vec::new(), luck: fastrand::Rng::with_seed(1) };

@@ -87,12 +87,12 @@ fn rows_that_go_bad_under_a_running_disk_are_not_laundered_by_later_commits() {
     };
     let (rig, value) = (Rig::in_memory(), noise(1, 1000));
     let (open, _) = rig.open();
-    // Far more than the cache holds, so that most must be read from the file again.
+    // Far more than an index could keep in memory.
     open.store(rows(0, &value));
     let index = fs::read(rig.path("index")).unwrap();
     let copies = index.windows(16).enumerate().filter(|(_, window)| *window == &value[..16]);
     copies.for_each(|(offset, _)| rig.flip("index", offset, 0));
-    // A new neighbour for every row has each bad one copied, under a fresh checksum.
+    // A new neighbour for every row must not have the bad ones copied under a fresh checksum.
     open.store(rows(1, b""));
     drop(open);
     let (_, recovered) = rig.open();
@@ -108,6 +108,21 @@ fn a_missing_index_or_stamp_is_damage() {
         fs::remove_file(rig.path(name)).unwrap();
         assert!(assert_all_or_nothing(&rig, name));
     }
+}
+
+#[test]
+fn a_stamp_that_has_gone_back_or_is_another_disks_is_noticed() {
+    let (rig, other) = (Rig::in_memory(), Rig::in_memory());
+    let old = three_checkpoints(&rig);
+    let (open, _) = rig.open();
+    (60..90).for_each(|id| open.store(adding(id..=id)));
+    drop(open);
+    fs::write(rig.path("stamp"), &old.0["stamp"]).unwrap();
+    assert!(assert_all_or_nothing(&rig, "old"));
+
+    rig.restore(&old);
+    fs::write(rig.path("stamp"), &three_checkpoints(&other).0["stamp"]).unwrap();
+    assert!(assert_all_or_nothing(&rig, "another's"));
 }
 
 #[test]

@@ -113,6 +113,29 @@ fn a_disk_starts_when_full_again_and_again() {
 
 #[test]
 #[ignore = "mounts a tmpfs"]
+fn a_full_disk_goes_on_committing_though_it_has_no_room_to_merge_all_of_its_index() {
+    let rig = Rig::new();
+    let _small = SmallDisk::under(&rig);
+    let (open, _) = rig.open();
+    let setting = |name: u64, row: &[u8]| StoreWrite {
+        rows: vec![(name.to_be_bytes().to_vec(), Some(row.to_vec()))],
+        ..StoreWrite::default()
+    };
+    let mut large = 0;
+    while !open.full.get() {
+        large += 1;
+        open.store(setting(large, &noise(large, 200_000)));
+    }
+    // Five times the disk.
+    (0..8000).for_each(|round| open.store(setting(0, &noise(round, 10_000))));
+    drop(open);
+    let (_, recovered) = rig.open();
+    assert!(!recovered.damaged && recovered.rows[0].1 == noise(7999, 10_000));
+    assert!((1..=large).all(|name| recovered.rows[name as usize].1 == noise(name, 200_000)));
+}
+
+#[test]
+#[ignore = "mounts a tmpfs"]
 fn a_damaged_store_on_a_full_disk_is_replaced() {
     let rig = Rig::new();
     let small = SmallDisk::under(&rig);

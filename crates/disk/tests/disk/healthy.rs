@@ -62,6 +62,18 @@ fn rows_are_changed_in_order_and_may_be_large_or_empty() {
 }
 
 #[test]
+fn pages_that_come_alone_can_be_read_at_once_and_are_kept_from_the_next_rows_on() {
+    let rig = Rig::new();
+    let (open, _) = rig.open();
+    open.store(StoreWrite { rows: Vec::new(), ..adding(0..10) });
+    assert_eq!(open.read(7), Some(page(7)));
+    open.store(StoreWrite { pages: Vec::new(), ..adding(0..10) });
+    drop(open);
+    let (open, recovered) = rig.open();
+    assert_holds(&open, &recovered, 0..10);
+}
+
+#[test]
 fn space_is_used_again_and_given_back() {
     let rig = Rig::new();
     let (open, _) = rig.open();

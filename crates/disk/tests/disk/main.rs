@@ -9,4 +9,5 @@ mod full;
 mod healthy;
 mod killed;
 mod marks;
+mod merges;
 mod rig;

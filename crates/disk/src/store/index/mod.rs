@@ -1,0 +1,128 @@
+//! The rows, and the places of the pages.
+//!
+//! It is read only at a start, so it is laid out for writing. A commit adds one sorted *run* of its changes, and
+//! a *manifest* of all the runs. It counts once the stamp names that manifest. The stamp holds the checksum of
+//! the manifest, and that those of the runs' blocks. So a torn commit is never looked at, and anything else that
+//! is wrong, old or another disk's is damage.
+
+pub mod entry;
+mod file;
+mod merge;
+mod run;
+
+use std::collections::BTreeMap;
+
+use rightlink_protocol::storage::{LogSeq, PageId, StoreWrite};
+use rightlink_tree::Record;
+use serde::{Deserialize, Serialize};
+
+use self::entry::Contents;
+use self::file::IndexFile;
+use self::merge::Merge;
+use self::run::{Run, RunWriter, Sweep};
+use crate::error::Result;
+use crate::file::DataFile;
+use crate::seal::{seal, unseal};
+use crate::space::Place;
+use crate::stamp::DiskId;
+
+/// After each write, merging reads this much, and so many times what the write added. It must outpace the
+/// commits, though a change goes through several merges.
+const MERGE_PACE: (usize, usize) = (256 << 10, 4);
+
+#[derive(Default, Serialize, Deserialize)]
+struct Manifest {
+    covered: LogSeq,
+    /// Oldest first.
+    runs: Vec<Run>,
+}
+
+pub(super) struct Index {
+    file: IndexFile,
+    manifest: Manifest,
+    /// The entries that the next commit will set, or with `None` remove.
+    changes: BTreeMap<Vec<u8>, Option<Vec<u8>>>,
+    /// What the last commit needs and the next will not.
+    superseded: Vec<Place>,
+    merge: Option<Merge>,
+    /// What the commits have added since merging last had a turn.
+    added_bytes: usize,
+}
+
+impl Index {
+    pub fn create(file: DataFile, disk: DiskId) -> Result<Index> {
+        Ok(Index::new(IndexFile::create(file, disk)?, Manifest::default(), None))
+    }
+
+    /// As of the commit that wrote the manifest `at`. `None` if anything in it is wrong or missing.
+    pub fn open(file: DataFile, disk: DiskId, at: Option<Place>) -> Option<(Index, Contents)> {
+        let mut file = IndexFile::open(file, disk)?;
+        let manifest: Manifest = match at {
+            Some(place) => unseal(&file.read(place)?).ok()?,
+            None => Manifest::default(),
+        };
+        let mut contents = Contents::default();
+        let mut sweep = Sweep::new(&manifest.runs, &file).ok()?;
+        while let Some(entry) = sweep.peek() {
+            contents.add(entry)?;
+            sweep.advance(&file).ok()?;
+        }
+        file.keep_only(manifest.runs.iter().flat_map(Run::blocks).chain(at));
+        Some((Index::new(file, manifest, at), contents))
+    }
+
+    fn new(file: IndexFile, manifest: Manifest, at: Option<Place>) -> Index {
+        let superseded = at.into_iter().collect();
+        Index { file, manifest, changes: BTreeMap::new(), superseded, merge: None, added_bytes: 0 }
+    }
+
+    pub fn covered(&self) -> LogSeq {
+        self.manifest.covered
+    }
+
+    /// Leaves the places for the next commit.
+    pub fn add_pages(&mut self, places: &[(PageId, Place)]) {
+        let entry = |(id, place): &(PageId, Place)| (entry::page_key(*id), Some(entry::page_value(place)));
+        self.changes.extend(places.iter().map(entry));
+    }
+
+    /// Makes all of `write` but its pages durable. `stamp` must make the place of the new manifest durable.
+    pub fn commit(&mut self, write: StoreWrite, stamp: impl FnOnce(Place) -> Result<()>) -> Result<()> {
+        self.changes.extend(write.free.into_iter().map(|id| (entry::page_key(id), None)));
+        self.changes.extend(write.rows.into_iter().map(|(name, row)| (entry::row_key(&name), row)));
+        let mut writer = RunWriter::default();
+        for (key, value) in std::mem::take(&mut self.changes) {
+            let entry = Record { key: &key, value: value.as_deref() };
+            self.added_bytes += entry.packed_len();
+            writer.push(entry, &mut self.file)?;
+        }
+        self.manifest.runs.push(writer.finish(&mut self.file)?);
+        self.manifest.covered = self.manifest.covered.max(write.covers.unwrap_or_default());
+        let place = self.file.write(seal(&self.manifest))?;
+        self.file.sync()?;
+        stamp(place)?;
+        self.file.free(std::mem::replace(&mut self.superseded, vec![place]))
+    }
+
+    /// Merges a little, so that no write waits long however large the index is. `free_bytes` is what the file
+    /// system has left. A merge must never wait for room, since the commit that would make room comes after it.
+    pub fn merge_some(&mut self, free_bytes: u64) -> Result<()> {
+        let budget = MERGE_PACE.0 + MERGE_PACE.1 * std::mem::take(&mut self.added_bytes);
+        let room = self.file.hole_bytes() + free_bytes / 2;
+        let runs = &mut self.manifest.runs;
+        let mut merge = match self.merge.take() {
+            Some(merge) if merge.fits(room) => merge,
+            Some(merge) => return self.file.free(merge.abandon()),
+            None => match merge::choose(runs, room) {
+                Some(first) => Merge::begin(runs, first, &self.file)?,
+                None => return Ok(()),
+            },
+        };
+        if merge.advance(budget, &mut self.file)? {
+            self.superseded.extend(merge.finish(runs, &mut self.file)?);
+        } else {
+            self.merge = Some(merge);
+        }
+        Ok(())
+    }
+}
