@@ -182,6 +182,8 @@ impl Pages {
         let ids = std::mem::take(&mut self.unsubmitted);
         self.unsubmitted_bytes = 0;
         write.pages = ids.iter().map(|id| (*id, self.unstored[id].clone())).collect();
+        // The disk writes whole blocks, and small pages share them only if they come together.
+        write.pages.sort_by_key(|(_, records)| records.bytes());
         if write.covers.is_some() || planted!(FreePageEarly) {
             // Only a checkpoint may free a page: until then, the rows on disk may still name it.
             let mut released = self.released.lock().expect("no holder panics");
