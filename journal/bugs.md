@@ -473,3 +473,10 @@ looks for each member, and names those that it could not verify.
 ## Torture's command for a replay left out `--hot`
 
 So it would have replayed another workload. Found by reading.
+
+## No scan could get past a cut ahead of very long keys
+
+The balancer makes up a key a little ahead of an edge, from the bytes that do not change and eight more. If keys differed only in the last three of 1,024 bytes,
+it had up to 1,028. It became a fence, a page that ended there had it for a cursor, and the request for the next page was refused as invalid, for good.
+No record was lost and no answer was wrong. Found by reading; the simulator's keys are short. `a_scan_gets_past_the_cuts_ahead_of_the_longest_keys` in
+`sim/tests/balance.rs` failed with a cursor of 1,027 bytes. The cut is now no longer than a key.

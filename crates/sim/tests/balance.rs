@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, MachineStatus};
 use rightlink_protocol::roster::Settings;
+use rightlink_protocol::{MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, Ticket, World};
-use rightlink_tree::Fences;
+use rightlink_tree::{Fences, MAX_KEY_BYTES};
 use rightlink_wire::{Op, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -25,6 +25,8 @@ struct Floor {
     /// Each depot as often as it is likely.
     draws: Vec<usize>,
     edges: [u32; DEPOTS],
+    /// What every key begins with.
+    prefix: String,
     in_flight: VecDeque<Ticket>,
     /// Machines that take this share of a second for a thousand requests. The others never say.
     costs: Vec<(MachineId, f32)>,
@@ -37,7 +39,16 @@ impl Floor {
         world.await_groups()?;
         let client = world.add_client(ClientKind::Smart(world.machines()));
         let (rng, draws, in_flight) = (Rng::with_seed(1), (0..DEPOTS).collect(), VecDeque::new());
-        Ok(Floor { world, client, rng, draws, edges: [0; DEPOTS], in_flight, costs: Vec::new() })
+        Ok(Floor {
+            world,
+            client,
+            rng,
+            draws,
+            edges: [0; DEPOTS],
+            prefix: String::new(),
+            in_flight,
+            costs: Vec::new(),
+        })
     }
 
     /// That depot gets 21% of the requests, the next half as many, and so on.
@@ -67,7 +78,7 @@ impl Floor {
         let (depot, is_insert) = (self.draws[self.rng.usize(..self.draws.len())], self.rng.bool());
         self.edges[depot] += u32::from(is_insert);
         let age = if is_insert { 0 } else { self.rng.u32(..=self.edges[depot].min(30)) };
-        let key = Bytes::from(format!("{depot:02}/{:06}", self.edges[depot] - age));
+        let key = Bytes::from(format!("{}{depot:02}/{:06}", self.prefix, self.edges[depot] - age));
         let put =
             |key| Op::Write { id: None, write: Write::Put { key, value: Bytes::from_static(&[7; 100]) } };
         let op = if is_insert { put(key) } else { Op::Get { key } };
@@ -162,6 +173,19 @@ fn a_load_that_scatters_its_stretches_is_spread_with_no_data_moved() -> Result<(
     let moves = floor.moves();
     (0..DEPOTS).try_for_each(|depot| scatter(&mut floor, depot))?;
     assert_eq!(floor.moves(), moves, "keys that were in use have moved");
+    floor.world.check_history()
+}
+
+/// A fence is the cursor of a page that ends at it, and a scan whose bound is too long is invalid.
+#[test]
+fn a_scan_gets_past_the_cuts_ahead_of_the_longest_keys() -> Result<(), Violation> {
+    let mut floor = Floor::new(3)?;
+    floor.prefix = "k".repeat(MAX_KEY_BYTES - "00/000000".len());
+    floor.draws.truncate(12);
+    floor.work(4)?;
+    assert!(floor.world.coverage().reached.contains_key(&Moment::CutAhead));
+    floor.world.read_back(false)?;
+    floor.world.read_back(true)?;
     floor.world.check_history()
 }
 

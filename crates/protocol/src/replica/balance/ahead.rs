@@ -3,7 +3,7 @@
 //! Keys are opaque, so they are read as fractions, and the edge is taken to keep the pace that it had. A cut
 //! that falls short only moves a few live leaves. One that is too far ahead is made again a little later.
 
-use rightlink_tree::{Key, first_bytes, shared_len};
+use rightlink_tree::{Key, MAX_KEY_BYTES, first_bytes, shared_len};
 
 /// In windows, from the middle of the last one. The cut and the handoff should be over by then.
 const LEAD: f64 = 1.75;
@@ -23,7 +23,10 @@ pub fn cut(mut writes: Vec<(u32, &Key)>) -> Option<Key> {
     let number = |key: &Key| u64::from_be_bytes(first_bytes(&key[kept..]));
     let pace = (number(new) - number(old)) as f64 / f64::from(old_age - new_age);
     let ahead = number(new).saturating_add((pace * (LEAD + f64::from(new_age - 1))) as u64);
-    Some(Key::from(&[&new[..kept], &ahead.to_be_bytes()].concat()[..])).filter(|cut| cut > new)
+    let mut cut = [&new[..kept], &ahead.to_be_bytes()].concat();
+    // It becomes a fence, and so a cursor. If that were too long to be sent back, no scan could get past it.
+    cut.truncate(MAX_KEY_BYTES);
+    Some(Key::from(&cut[..])).filter(|cut| cut > new)
 }
 
 #[cfg(test)]
