@@ -35,6 +35,8 @@ pub struct Limits {
     pub balance_window: Duration,
     /// Copying leaves is not worth it for fewer requests a second than this.
     pub warm_rate: f32,
+    /// So many requests in one window are a flood, if they hit a young tree. One machine serves them with ease.
+    pub flood_requests: u64,
     /// How long a retiring group stays once it is empty: for its forwarding facts, and for handoffs that it had
     /// agreed to take.
     pub linger: Duration,
@@ -61,6 +63,7 @@ impl Default for Limits {
             shortest_scrub_rest: Duration::from_secs(60),
             balance_window: Duration::from_millis(250),
             warm_rate: 100.0,
+            flood_requests: 4000,
             linger: Duration::from_secs(2),
             stillborn_after: Duration::from_secs(15),
         }

@@ -29,6 +29,11 @@ pub enum Moment {
     ColdRunOffered,
     InteriorOffered,
     CutAhead,
+    /// A run of a flooded young tree is offered.
+    DealOffered,
+    /// A range that a bulk load has named is offered, and has left.
+    ScatterOffered,
+    Scattered,
     /// A leader hands over because a follower has more time.
     LeadShed,
     OfferAccepted,

@@ -73,7 +73,8 @@ impl Batch {
     pub fn missed(&self) -> Vec<String> {
         let unreached =
             EnumSet::<Moment>::all().iter().filter(|moment| !self.coverage.reached.contains_key(moment));
-        let uncrashed = CRASH_POINTS.iter().filter(|moment| !self.coverage.crashed_at.contains_key(moment));
+        let wanted = CRASH_POINTS | seed::flood::MOMENTS;
+        let uncrashed = wanted.iter().filter(|moment| !self.coverage.crashed_at.contains_key(moment));
         let unreached = unreached.map(|moment| format!("{moment:?}"));
         unreached.chain(uncrashed.map(|moment| format!("a crash at {moment:?}"))).collect()
     }

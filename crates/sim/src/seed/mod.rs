@@ -1,6 +1,7 @@
 //! One seed's run: a cluster, a workload and faults are drawn, and then the cluster is healed and judged.
 
 mod ailment;
+pub(crate) mod flood;
 mod nemesis;
 mod outage;
 mod plan;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_protocol::admin::Chore;
 
+use self::flood::Loader;
 use self::nemesis::Nemesis;
 pub use self::plan::{Plan, Theme};
 use self::plot::Plot;
@@ -41,11 +43,25 @@ pub struct Run {
 
 pub fn run(seed: u64, detail: Detail) -> Run {
     let mut rng = Rng::with_seed(seed);
-    let mut plan = Plan::draw(&mut rng);
+    let mut run = run_cluster(Plan::draw(&mut rng), detail, &mut rng);
+    let mut rng = Rng::with_seed(!seed);
+    if run.verdict.is_ok()
+        && let Some(plan) = flood::draw(&mut rng)
+    {
+        let second = run_cluster(plan, detail, &mut rng);
+        run.verdict = second.verdict;
+        run.coverage.add(&second.coverage);
+        run.simulated += second.simulated;
+        run.trace += &second.trace;
+    }
+    run
+}
+
+fn run_cluster(mut plan: Plan, detail: Detail, rng: &mut Rng) -> Run {
     plan.setup.detail = detail;
     let mut world = World::new(plan.setup.clone());
     world.remark(format_args!("{plan:?}"));
-    let verdict = catch_panic(|| play(&plan, &mut world, &mut rng));
+    let verdict = catch_panic(|| play(&plan, &mut world, rng));
     let simulated = Duration::from_micros(world.now().as_micros());
     Run { verdict, coverage: world.coverage().clone(), simulated, trace: world.trace.take() }
 }
@@ -55,15 +71,21 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
     let mut workload = Workload::new(plan.mix.clone(), world, rng.fork());
     let mut nemesis = Nemesis::new(plan, &workload, rng.fork());
     let mut upkeep = Upkeep::new(plan);
+    let mut loader = (plan.theme == Theme::Flood).then(|| Loader::new(rng.fork()));
     let end = world.now() + plan.length;
     while world.now() < end {
-        workload.step(world)?;
+        match &mut loader {
+            Some(loader) => loader.step(world, &mut workload)?,
+            None => workload.step(world)?,
+        }
         nemesis.step(world)?;
         upkeep.as_mut().map_or(Ok(()), |upkeep| upkeep.step(world))?;
     }
     nemesis.finish(world)?;
     match plan.theme {
-        Theme::Faults => upkeep.map_or(Ok(()), |upkeep| upkeep.finish(world, &mut workload))?,
+        Theme::Faults | Theme::Flood => {
+            upkeep.map_or(Ok(()), |upkeep| upkeep.finish(world, &mut workload))?
+        }
         Theme::Outage => outage::stage(world, &mut workload, rng)?,
         Theme::BeyondPromise => {
             workload.run_for(AFTERMATH, world)?;

@@ -9,7 +9,7 @@ use rightlink_protocol::admin::{AdminRequest, Chore};
 use rightlink_protocol::roster::GroupEntry;
 use rightlink_protocol::{MachineId, Moment, Time};
 
-use super::{CRASHES, INJURIES, Plan, Theme, Workload, millis, pick, roughly};
+use super::{CRASHES, INJURIES, Plan, Theme, Workload, flood, millis, pick, roughly};
 use crate::Violation;
 use crate::world::{ClientNo, Crash, DiskHealth, Fault, Injury, Party, Strike, Weather, World};
 
@@ -192,7 +192,8 @@ impl Nemesis {
 
     fn ambush(&mut self, crash: Crash, world: &mut World) -> Result<(), Violation> {
         for _ in 0..2 {
-            let moment = self.rng.choice(EnumSet::<Moment>::all()).expect("there are moments");
+            let moment =
+                self.rng.choice(EnumSet::<Moment>::all() - flood::MOMENTS).expect("there are moments");
             let strikes = [Strike::Crash(crash), Strike::Crash(crash), Strike::Pause, Strike::Isolate];
             world.inject(Fault::Ambush {
                 moment,

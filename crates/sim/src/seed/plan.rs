@@ -22,6 +22,8 @@ pub enum Theme {
     Outage,
     /// Any number of disks forget, in ways that can be detected. Only wrong answers count.
     BeyondPromise,
+    /// Like `Faults`, but it begins with a flood, and ranges are scattered. Only a seed's second cluster has it.
+    Flood,
 }
 
 #[derive(Clone, Debug)]

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::{AdminRequest, Move};
 use rightlink_protocol::roster::ROSTER_GROUP;
-use rightlink_tree::Level;
+use rightlink_tree::{Fences, Level};
 use rightlink_wire::{Op, Outcome, Scan, Write};
 
 use super::{millis, pick, roughly};
@@ -18,6 +18,7 @@ use crate::{Broken, Violation};
 
 const HOT_KEYS: u32 = 3;
 const MAX_IN_FLIGHT: usize = 48;
+const FLOOD_BURST: usize = 8;
 const GENEROUS: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
@@ -109,12 +110,7 @@ impl Workload {
 
     /// Sends one burst, and lets the time until the next pass.
     pub fn step(&mut self, world: &mut World) -> Result<(), Violation> {
-        for (client, ticket) in std::mem::take(&mut self.in_flight) {
-            match world.take_ended(ticket) {
-                None => self.in_flight.push((client, ticket)),
-                Some(ended) => sequel(ended).into_iter().for_each(|op| self.submit(client, op, world)),
-            }
-        }
+        self.follow_up(world);
         for _ in 0..self.rng.u32(1..=self.mix.burst) {
             let (client, op) = (pick(&self.clients, &mut self.rng), self.next_op());
             self.submit(client, op, world);
@@ -124,6 +120,35 @@ impl Workload {
             self.ask_for_move(world);
         }
         world.run_for(roughly(self.mix.gap, &mut self.rng))
+    }
+
+    /// A burst of nothing but inserts, and hardly a pause.
+    pub fn flood(&mut self, world: &mut World) -> Result<(), Violation> {
+        self.follow_up(world);
+        for _ in 0..FLOOD_BURST {
+            let (client, key) = (pick(&self.clients, &mut self.rng), self.new_key());
+            let put = self.put(key);
+            self.submit(client, put, world);
+        }
+        world.run_for(world.setup().latency + world.setup().sync_time)
+    }
+
+    /// Keys that a depot's edge is about to reach, or now and then some that it has passed.
+    pub fn stretch(&mut self) -> Fences {
+        let depot = self.rng.usize(..self.edges.len());
+        let edge = self.edges[depot];
+        let from = if self.rng.u8(..4) == 0 { self.rng.u32(..=edge) } else { edge + self.rng.u32(..8) };
+        let to = scan_key(depot, from + pick(&[1, 4, 40], &mut self.rng));
+        Fences::new(&scan_key(depot, from), (self.rng.u8(..10) > 0).then_some(&to[..]))
+    }
+
+    fn follow_up(&mut self, world: &mut World) {
+        for (client, ticket) in std::mem::take(&mut self.in_flight) {
+            match world.take_ended(ticket) {
+                None => self.in_flight.push((client, ticket)),
+                Some(ended) => sequel(ended).into_iter().for_each(|op| self.submit(client, op, world)),
+            }
+        }
     }
 
     pub fn run_for(&mut self, span: Duration, world: &mut World) -> Result<(), Violation> {

@@ -6,13 +6,12 @@
 
 use rightlink_tree::{Fences, GroupId, Level, Point};
 
+use crate::Moment;
 use crate::admin::Chore;
 use crate::env::Env;
 use crate::ops::handoff::{Giver, Run};
 use crate::state::Nodes;
 
-/// One machine serves this many requests in a window with ease.
-const FLOOD: u64 = 4000;
 const MOST_RUNS: usize = 16;
 const FEWEST_LEAVES_A_RUN: usize = 3;
 
@@ -25,11 +24,16 @@ pub struct Dealer {
 impl Dealer {
     /// `requests` have arrived in this window.
     pub fn poll(&mut self, requests: u64, nodes: &Nodes, giver: &mut Giver, env: &mut Env) {
-        if self.unoffered.is_none() && requests >= FLOOD {
+        if requests < env.limits.flood_requests {
+            return self.unoffered.iter_mut().for_each(Vec::clear);
+        }
+        if self.unoffered.is_none() {
             self.unoffered = deal(nodes, env);
         }
-        if let Some(runs) = &mut self.unoffered {
-            runs.retain(|(run, to)| requests >= FLOOD && !giver.offer(run.clone(), *to, None, nodes, env));
+        let Some(runs) = &mut self.unoffered else { return };
+        let offered = runs.extract_if(.., |(run, to)| giver.offer(run.clone(), *to, None, nodes, env));
+        if offered.count() > 0 {
+            env.moments |= Moment::DealOffered;
         }
     }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use rightlink_tree::{Fences, GroupId, Level, Point};
 use rightlink_wire::FailureKind;
 
+use crate::Moment;
 use crate::admin::{AdminReply, Chore};
 use crate::env::Env;
 use crate::ops::handoff::{Giver, Run};
@@ -61,13 +62,20 @@ impl Scatterer {
         for mut wish in std::mem::take(&mut self.wishes) {
             let is_cut = wish.run.is_whole_in(nodes);
             let has_left = nodes.covering(Level::LEAF, Point::At(&wish.run.fences.low)).is_none();
-            if has_left || (is_cut && wish.receiver == nodes.group()) {
+            if has_left {
+                env.moments |= Moment::Scattered;
+                env.answer(wish.query, done());
+            } else if is_cut && wish.receiver == nodes.group() {
                 env.answer(wish.query, done());
             } else if env.now - wish.query.arrived >= PATIENCE {
                 env.answer(wish.query, Answer::failed(FailureKind::Busy, "no group took the keys in time"));
             } else {
-                if is_cut && !wish.is_offered {
-                    wish.is_offered = giver.offer(wish.run.clone(), wish.receiver, None, nodes, env);
+                if is_cut
+                    && !wish.is_offered
+                    && giver.offer(wish.run.clone(), wish.receiver, None, nodes, env)
+                {
+                    wish.is_offered = true;
+                    env.moments |= Moment::ScatterOffered;
                 }
                 self.wishes.push(wish);
             }
