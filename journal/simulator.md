@@ -11,6 +11,7 @@ told; `seed` tells it random things. The bugs that it found are in [bugs.md](bug
 3. It heals everything, and demands leaders, proven disks, equal replicas, fresh copies, a put through each machine and a read-back.
 4. Most seeds add an act: a group loses its majority and all others must serve and split; one machine ails for good; a plot; expiry.
 5. The history of every client is checked. One seed in eight loses more disks than is promised, and is judged by this alone.
+6. One seed in four then founds a second cluster, and floods it.
 
 ## Choices
 
@@ -47,6 +48,10 @@ order, and under dense faults little is acknowledged. A plot fixes the order and
 missed too, as the paused leader found the news of its successor waiting when it woke; it is now cut off first. The last two rows
 are still not caught here. For the first of them we rely on the [model](model-checks.md), which covers two of the three. The second has since got
 [two scripts](replaced-tests.md).
+
+**A second cluster for the flood.** No seed reached the deal of a young tree or the scattering of a range. A deal needs every key in one group, which ends with a seed's
+first move, and any new draw at the start would have changed what every seed does. So they get a cluster of their own, with its own dice (`seed/flood.rs`), and the
+old ambushes draw from the old moments only. In seeds 400000..401000, runs were dealt in 217 polls and ranges scattered in 1,657, with 23 and 141 crashes at those instants.
 
 ## Where the test was wrong
 
