@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-
 use serde::{Deserialize, Serialize};
 
 use crate::hints::{Hint, Prefix};

@@ -1,8 +1,7 @@
 //! What passes between machines: each message that arrives goes to the part that it is for.
 
-use super::{Effect, Machine};
-
 use super::upkeep::Upkeep;
+use super::{Effect, Machine};
 use crate::admin::Chore;
 use crate::env::Env;
 use crate::gossip::Gossiper;

@@ -9,11 +9,8 @@ use rightlink_wire::Outcome;
 
 use super::Core;
 use super::balance::{Balancer, Scatterer};
-use crate::admin::{Chore, Move};
-use crate::ops::write::Sweeper;
-use crate::state::Nodes;
-
 use crate::MachineId;
+use crate::admin::{Chore, Move};
 use crate::env::Env;
 use crate::message::Message;
 use crate::ops::expire::Expirer;
@@ -22,8 +19,10 @@ use crate::ops::merge::Merger;
 use crate::ops::post::Poster;
 use crate::ops::retire::Retirement;
 use crate::ops::split::Splitter;
+use crate::ops::write::Sweeper;
 use crate::ops::{Command, Proposals};
 use crate::query::{Answer, Ask, Asker, ErrandId, Query};
+use crate::state::Nodes;
 
 pub struct Chores {
     splitter: Splitter,

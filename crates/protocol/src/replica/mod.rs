@@ -38,7 +38,6 @@ use self::mend::Mender;
 pub use self::message::ReplicaMessage;
 use self::proxy::Proxy;
 use self::rejoin::Proof;
-
 use self::snapshot::{Intake, SnapshotMessage};
 use self::watch::Watch;
 use crate::consensus::{Ballot, Consensus, Kind, Position, RaftMessage};
