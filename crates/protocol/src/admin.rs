@@ -210,7 +210,7 @@ pub struct Counters {
     /// Searches that found no lead on their level and asked the one above.
     pub moves_up: u64,
     pub root_restarts: u64,
-    /// Last-resort queries, each of which asks every group.
+    /// Last-resort queries that this machine made for the others, each of which asks every group.
     pub surveys: u64,
     pub leaf_splits: u64,
     pub interior_splits: u64,

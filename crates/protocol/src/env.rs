@@ -13,8 +13,10 @@ use crate::dated::TimeOfDay;
 use crate::health::Health;
 use crate::load::{Gauge, Loads};
 use crate::message::Message;
+use crate::overlay::Overlay;
 use crate::peers::Peers;
 use crate::persist::{Cache, Log, Pages};
+use crate::petitions::Petitions;
 use crate::query::{Answer, Ask, Asker, Errand, ErrandId, Query};
 use crate::roster::{Change, ROSTER_GROUP, Roster};
 use crate::routing::{Target, Whereabouts};
@@ -42,6 +44,7 @@ pub struct Env {
     pub holds: BTreeMap<Chore, Time>,
 
     pub peers: Peers,
+    pub overlay: Overlay,
     pub whereabouts: Whereabouts,
     pub loads: Loads,
     pub gauge: Gauge,
@@ -54,6 +57,7 @@ pub struct Env {
     pub answered: Vec<(Query, Answer)>,
     pub replies: Vec<(ClientId, Response)>,
     pub errands: Vec<Errand>,
+    pub petitions: Petitions,
     /// Something has changed that this machine's mates should hear before the next tick.
     pub pulse_now: bool,
     /// The earliest time at which some part wants to be polled.
@@ -74,6 +78,10 @@ impl Env {
 
     pub fn leader_of(&mut self, group: GroupId) -> Target {
         self.whereabouts.target(group, self.now, &self.roster, &self.peers)
+    }
+
+    pub fn choose_elder(&mut self) -> Option<MachineId> {
+        self.overlay.choose_elder(self.now, &mut self.peers)
     }
 
     /// The machine that was taken for the group's leader has not answered.
@@ -103,6 +111,12 @@ impl Env {
 
     /// Asks the roster's group for a change. The only answer is a new roster, so ask again until one shows it.
     pub fn petition(&mut self, change: Change) {
+        if !self.petitions.entrust(&change, self.overlay.elders(), self.now) {
+            self.hand_in(change);
+        }
+    }
+
+    pub fn hand_in(&mut self, change: Change) {
         let id = ErrandId(self.rng.u64(..));
         self.errands.push(Errand { group: ROSTER_GROUP, id, ask: Ask::Roster(change) });
     }

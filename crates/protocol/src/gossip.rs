@@ -1,4 +1,4 @@
-//! The overlay along which news reaches every machine, and the rumours that travel on it.
+//! The rumours that travel on the [overlay](crate::overlay): of the roster, of the copies, and of load.
 
 use std::time::Duration;
 
@@ -8,22 +8,14 @@ use serde::{Deserialize, Serialize};
 use crate::env::Env;
 use crate::load::Load;
 use crate::message::Message;
-use crate::roster::Roster;
 use crate::{MachineId, Time};
 
 /// A little under four ticks, or two idle ones.
 const RUMOUR_EVERY: Duration = Duration::from_millis(180);
+/// For each neighbour, the time between announcements. When a zone fails, the roster changes hundreds of times a second.
+const ANNOUNCEMENT: Duration = Duration::from_millis(25);
 /// In milliseconds: how long to wait for a roster that was asked for before asking another machine.
 const ROSTER_PATIENCE: u64 = 100;
-
-/// A machine speaks to those 1, 2, 4, 8… places after it in the roster. So news reaches all `n` machines in
-/// `log n` steps and by many ways, and no machine has more than `log n` neighbours.
-pub fn neighbours(roster: &Roster, me: MachineId) -> Vec<MachineId> {
-    let machines: Vec<MachineId> = roster.machines.keys().copied().collect();
-    let position = machines.partition_point(|&machine| machine < me);
-    let distances = (0..).map(|power| 1 << power).take_while(|&distance| distance < machines.len());
-    distances.map(|distance| machines[(position + distance) % machines.len()]).collect()
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Gossip {
@@ -40,11 +32,15 @@ pub struct Gossiper {
     rumours: usize,
     due_at: Time,
     asked_for_roster: Option<Stamp>,
+    has_new_roster: bool,
+    may_announce_at: Time,
 }
 
 impl Gossiper {
     /// Tells one neighbour, each in turn, what this machine has.
-    pub fn tick(&mut self, neighbours: &[MachineId], digest: Option<u64>, env: &mut Env) {
+    pub fn tick(&mut self, digest: Option<u64>, env: &mut Env) {
+        self.announce_if_due(env);
+        let neighbours = env.overlay.neighbours();
         if !neighbours.is_empty() && env.now >= self.due_at {
             (self.rumours, self.due_at) = (self.rumours + 1, env.now + RUMOUR_EVERY);
             env.loads.expire(env.me, env.clock.read(env.now));
@@ -59,9 +55,17 @@ impl Gossiper {
         }
     }
 
-    pub fn announce_roster(&mut self, neighbours: &[MachineId], env: &mut Env) {
-        self.asked_for_roster = None;
-        neighbours.iter().for_each(|&neighbour| Gossiper::tell_edition(neighbour, env));
+    pub fn announce_roster(&mut self, env: &mut Env) {
+        (self.asked_for_roster, self.has_new_roster) = (None, true);
+        self.announce_if_due(env);
+    }
+
+    fn announce_if_due(&mut self, env: &mut Env) {
+        if env.now >= self.may_announce_at && std::mem::take(&mut self.has_new_roster) {
+            let neighbours = env.overlay.neighbours().to_vec();
+            self.may_announce_at = env.now + ANNOUNCEMENT * neighbours.len() as u32;
+            neighbours.into_iter().for_each(|neighbour| Gossiper::tell_edition(neighbour, env));
+        }
     }
 
     pub fn tell_edition(to: MachineId, env: &mut Env) {
@@ -90,7 +94,7 @@ impl Gossiper {
             }
         } else if gossip.roster_edition < env.roster.edition {
             // The sender may be so far behind that nobody counts it as a neighbour.
-            self.announce_roster(&[from], env);
+            Gossiper::tell_edition(from, env);
         }
     }
 }

@@ -9,8 +9,8 @@ use crate::gossip::Gossip;
 use crate::ops::handoff::HandoffMessage;
 use crate::query::{Answer, Ask, Outlook, Ticket};
 use crate::replica::{ReplicaMessage, Standing};
-use crate::roster::{Amendment, Roster};
-use crate::routing::{Holdings, RelayMessage};
+use crate::roster::{Amendment, Change, Roster};
+use crate::routing::{RelayMessage, SurveyMessage};
 use crate::{MachineId, Start};
 
 /// What one machine sends another at one time. It may be lost or overtaken, and see [`Envelope::may_repeat`].
@@ -51,14 +51,18 @@ pub(crate) enum Message {
     },
     WhoLeads(GroupId),
     Outlook(GroupId, Outlook),
-    Survey(GroupId),
-    Holdings(GroupId, Holdings),
+    /// To an elder in the overlay, which answers `Here`.
+    Hail,
+    Here,
+    Survey(SurveyMessage),
     Relay(RelayMessage),
     Gossip(Gossip),
     WantRoster {
         since: u64,
     },
     Amendment(Box<Amendment>),
+    /// To an elder, for the roster.
+    Petitions(Vec<Change>),
     /// To the roster's leader. The answer echoes the asker's start, since only a new one is of use.
     WhichEdition(Start),
     Edition(Start, u64),
@@ -84,7 +88,12 @@ impl Message {
             }
             _ => matches!(
                 self,
-                Message::Pulse(_) | Message::Gossip(_) | Message::Relay(_) | Message::Survey(_)
+                Message::Pulse(_)
+                    | Message::Gossip(_)
+                    | Message::Relay(_)
+                    | Message::Hail
+                    | Message::Here
+                    | Message::Survey(_)
             ),
         }
     }
@@ -110,9 +119,9 @@ impl Message {
                 facts.iter().map(|fact| 16 + 2 * fact.fences.low.len()).sum()
             }
             Message::Replica(_, ReplicaMessage::Mend(message)) => message.weight(),
+            Message::Survey(message) => message.weight(),
             Message::Replica(_, ReplicaMessage::Snapshot(_))
             | Message::Handoff { message: HandoffMessage::Parcel(_), .. }
-            | Message::Holdings(..)
             | Message::Amendment(_)
             | Message::Roster(_) => BULKY,
             _ => 0,

@@ -110,8 +110,7 @@ impl Ask {
     pub fn place(&self) -> Option<(Level, Point<'_>)> {
         match self {
             Ask::Op(op) => Some((Level::LEAF, op.point()?)),
-            Ask::Descend(level, Aim::At(key)) => Some((*level, Point::At(key))),
-            Ask::Descend(level, Aim::Below(bound)) => Some((*level, Point::below(bound.as_deref()))),
+            Ask::Descend(level, aim) => Some((*level, aim.point())),
             Ask::Post(facts) => facts.first().map(|fact| (fact.level.above(), Point::At(&fact.fences.low))),
             Ask::Relink(fact) | Ask::Adopt(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
             Ask::Move(wish) => Some((wish.level, Point::At(&wish.key))),
@@ -122,6 +121,15 @@ impl Ask {
 
     pub fn is_write(&self) -> bool {
         matches!(self, Ask::Op(Op::Write { .. }))
+    }
+}
+
+impl Aim {
+    pub fn point(&self) -> Point<'_> {
+        match self {
+            Aim::At(key) => Point::At(key),
+            Aim::Below(bound) => Point::below(bound.as_deref()),
+        }
     }
 }
 

@@ -70,6 +70,14 @@ pub struct Failure {
     pub message: String,
     /// The keys that are affected, where that is known.
     pub range: Option<Fences>,
+    /// None of the machine's own groups has a majority that it can hear, so it is a poor judge of the others.
+    pub may_be_cut_off: bool,
+}
+
+impl Failure {
+    pub fn new(kind: FailureKind, message: impl Into<String>) -> Failure {
+        Failure { kind, message: message.into(), range: None, may_be_cut_off: false }
+    }
 }
 
 /// Each kind speaks only of the one attempt that it answers. All but `Forgotten` and `Unknown` promise that
@@ -96,6 +104,6 @@ pub enum FailureKind {
 
 impl Outcome {
     pub fn failed(kind: FailureKind, message: impl Into<String>) -> Outcome {
-        Outcome::Failed(Failure { kind, message: message.into(), range: None })
+        Outcome::Failed(Failure::new(kind, message))
     }
 }

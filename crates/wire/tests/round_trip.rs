@@ -81,11 +81,11 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         page.prop_map(Outcome::Page),
         vec(fact, 0..4).prop_map(|path| Outcome::Located { path }),
         bytes().prop_map(Outcome::Admin),
-        (kind, ".*", option::of(fences())).prop_map(|(kind, message, range)| Outcome::Failed(Failure {
-            kind,
-            message,
-            range
-        })),
+        (kind, ".*", option::of(fences()), any::<bool>()).prop_map(
+            |(kind, message, range, may_be_cut_off)| {
+                Outcome::Failed(Failure { kind, message, range, may_be_cut_off })
+            }
+        ),
     ]
 }
 

@@ -97,12 +97,8 @@ impl Machine {
 impl State {
     fn execute(&mut self, op: Op) -> Outcome {
         if self.dead.as_ref().zip(op.point()).is_some_and(|(dead, point)| dead.covers(point)) {
-            let message = "group 12 has 1 of 3 replicas".into();
-            return Outcome::Failed(Failure {
-                kind: FailureKind::Unavailable,
-                message,
-                range: self.dead.clone(),
-            });
+            let failure = Failure::new(FailureKind::Unavailable, "group 12 has 1 of 3 replicas");
+            return Outcome::Failed(Failure { range: self.dead.clone(), ..failure });
         }
         match op {
             Op::Get { key } => Outcome::Value(self.records.get(&key).cloned()),

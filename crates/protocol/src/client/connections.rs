@@ -38,6 +38,8 @@ const FREE_CONNECTIONS: usize = 2;
 const HOT_SHARE: u32 = 24;
 /// and its group owes the client this many answers. Otherwise a follower would only be slower.
 const HOT_DEPTH: usize = 8;
+/// A machine that may be cut off is asked to forward requests again after this long.
+const SHUN: Duration = Duration::from_secs(10);
 const MIN_REDIAL: Duration = Duration::from_millis(20);
 const MAX_REDIAL: Duration = Duration::from_millis(500);
 
@@ -86,6 +88,7 @@ struct Machine {
     /// Connections lost or refused since it last answered a request.
     failures: u32,
     answered_at: Time,
+    shunned_until: Time,
     patience: Duration,
     demand: Demand,
     /// The requests whose answers someone is waiting for, by id.
@@ -151,6 +154,7 @@ impl Connections {
                 dials: 0,
                 failures: 0,
                 answered_at: Time::ZERO,
+                shunned_until: Time::ZERO,
                 patience: MIN_PATIENCE,
                 demand: Demand::default(),
                 awaited: BTreeMap::new(),
@@ -172,7 +176,7 @@ impl Connections {
         if !self.machine(leader).may_dial(now) || self.machine(leader).failures > 0 {
             return None;
         }
-        let open = (0..).map(Peer).zip(&self.machines).filter(|(_, m)| m.is_open());
+        let open = (0..).map(Peer).zip(&self.machines).filter(|(_, m)| m.is_open() && now >= m.shunned_until);
         if open.clone().count() < FREE_CONNECTIONS {
             return None;
         }
@@ -264,7 +268,7 @@ impl Connections {
         let staleness =
             |&peer: &Peer| (now - self.machine(peer).answered_at).as_millis() / MIN_PATIENCE.as_millis();
         let open = peers.filter(|&peer| self.machine(peer).is_open());
-        open.min_by_key(staleness).map(Choice::Ask)
+        open.min_by_key(|peer| (now < self.machine(*peer).shunned_until, staleness(peer))).map(Choice::Ask)
     }
 
     /// A replica that failed before is dialed again, but no request waits for it.
@@ -382,6 +386,11 @@ impl Connections {
         let quiet_since = (!machine.awaited.is_empty()).then_some(now);
         self.set_state(peer, State::Open { quiet_since });
         slot
+    }
+
+    /// It answers, and sooner than most, but only to refuse.
+    pub fn shun(&mut self, now: Time, peer: Peer) {
+        self.machine_mut(peer).shunned_until = now + SHUN;
     }
 
     pub fn forget(&mut self, peer: Peer, request: u64) {

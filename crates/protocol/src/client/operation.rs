@@ -25,6 +25,8 @@ const MAX_OPEN_ATTEMPTS: usize = 8;
 
 /// One machine's "unavailable" may only mean that it is cut off itself. So many settle the matter.
 const OPINIONS: usize = 3;
+/// So many that say themselves that they may be cut off count as one. A third of all machines can be, with a zone.
+const HEARSAY: usize = 5;
 /// After this two are enough, since a search begun now would end after [`REFUSE_BY`].
 const LAST_OPINION_BY: Duration = Duration::from_millis(650);
 const REFUSE_BY: Duration = Duration::from_millis(1850);
@@ -63,6 +65,8 @@ struct Setbacks {
     count: u32,
     overloads: u32,
     unavailable: SmallVec<[Peer; OPINIONS]>,
+    /// How many of those may be cut off.
+    hearsay: usize,
     first_unavailable: Time,
     /// The machine to pass over next time, if there is another.
     rotate_from: Option<Peer>,
@@ -151,6 +155,7 @@ impl<T> Operation<T> {
                     setbacks.first_unavailable = now;
                 }
                 setbacks.unavailable.push(attempt.peer);
+                setbacks.hearsay += usize::from(failure.may_be_cut_off);
                 pause = Duration::ZERO;
             }
             Unavailable | Busy | Unknown => {}
@@ -188,7 +193,7 @@ impl<T> Operation<T> {
     fn has_heard_enough(&self, now: Time, setbacks: &Setbacks) -> bool {
         let needed = if self.is_late_for_opinions(now) { OPINIONS - 1 } else { OPINIONS };
         setbacks.overloads >= MAX_OVERLOADS
-            || setbacks.unavailable.len() >= needed
+            || setbacks.unavailable.len() - setbacks.hearsay + setbacks.hearsay / HEARSAY >= needed
             || self.contradict_by(now).is_some_and(|by| now >= by.max(self.submitted + REFUSE_BY))
     }
 

@@ -124,6 +124,9 @@ impl<T> Router<T> {
         if let Some(route) = &response.route {
             self.learn(route);
         }
+        if matches!(&response.outcome, Outcome::Failed(failure) if failure.may_be_cut_off) {
+            self.connections.shun(now, peer);
+        }
         if let Some(slot) = self.connections.answered(now, peer, response.id, served) {
             let attempt = self.operations[slot.0].take_attempt(response.id);
             // A new leader that is asked for the right group sees nothing to correct, and sends no route.
@@ -202,7 +205,7 @@ impl<T> Router<T> {
             // The write itself may have gone out since, on a stamp that another response brought.
             _ if operation.open.iter().any(|attempt| attempt.writes) => return,
             _ if self.session.has_stamp(now) => return self.advance(now, slot),
-            _ => Failure { kind: FailureKind::Busy, message: "the machine is starting".into(), range: None },
+            _ => Failure::new(FailureKind::Busy, "the machine is starting"),
         };
         if failure.kind == FailureKind::Overloaded && !self.allowance.spend() {
             operation.accept_overload();

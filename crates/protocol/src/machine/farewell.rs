@@ -7,12 +7,12 @@
 use std::time::Duration;
 
 use super::replicas::Replicas;
+use crate::Time;
 use crate::env::Env;
 use crate::gossip::Gossiper;
 use crate::message::Message;
 use crate::query::Outlook;
 use crate::roster::ROSTER_GROUP;
-use crate::{MachineId, Time};
 
 /// Most of these machines are gone for good, and none is in a hurry.
 const CALL_EVERY: Duration = Duration::from_secs(5);
@@ -35,6 +35,6 @@ impl Herald {
 }
 
 /// The machine is about to stop, so its neighbours take the word to the roster. If that is lost, it is called in vain.
-pub fn bid(neighbours: &[MachineId], env: &mut Env) {
-    neighbours.iter().for_each(|&neighbour| env.send(neighbour, Message::Farewell));
+pub fn bid(env: &mut Env) {
+    env.overlay.neighbours().iter().for_each(|&neighbour| env.peers.send(neighbour, Message::Farewell));
 }

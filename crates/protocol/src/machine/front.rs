@@ -89,6 +89,9 @@ impl Machine {
             let above = self.copies.descend(Point::At(&found.leaf.fences.low));
             *path = above.chain([&found.leaf]).cloned().collect();
         }
+        if let Outcome::Failed(failure) = &mut outcome {
+            failure.may_be_cut_off = self.replicas.has_no_majority(&self.env);
+        }
         let mut response = Response { forwards, root_restarts, ..response(id, outcome, found, &self.env) };
         if let (Outcome::Failed(_), Some(group)) = (&response.outcome, last_group) {
             response.route = introduction(group, &self.env).map(Box::new);

@@ -8,7 +8,7 @@ use crate::gossip::Gossiper;
 use crate::message::{Envelope, Message};
 use crate::query::{Answer, Asker, Outlook, Query};
 use crate::roster::Change;
-use crate::routing::{Holdings, RelayMessage, Relays};
+use crate::routing::{RelayMessage, Relays};
 use crate::{MachineId, Time};
 
 impl Machine {
@@ -73,18 +73,18 @@ impl Machine {
                 self.with_searches(|searches, guide| searches.handle_answer(from, ticket, answer, guide));
             }
             Message::Farewell => env.petition(Change::Told(from)),
+            Message::Petitions(changes) => env.petitions.gather(changes),
             Message::WhoLeads(group) => {
                 env.send(from, Message::Outlook(group, self.replicas.outlook(group, env)))
             }
             Message::Outlook(group, outlook) => {
                 env.whereabouts.hear(group, from, outlook, env.now, &env.roster)
             }
-            Message::Survey(group) => {
-                if let Ok(state) = self.replicas.current_state(group, env) {
-                    env.send(from, Message::Holdings(group, Holdings::of(state)));
-                }
+            Message::Hail => env.send(from, Message::Here),
+            Message::Here => env.overlay.handle_here(from),
+            Message::Survey(message) => {
+                self.survey.handle(from, message, &self.replicas.current_states(env), env)
             }
-            Message::Holdings(group, holdings) => self.survey.handle_holdings(group, holdings, &env.roster),
             Message::Relay(_) if env.is_held(Chore::Relays) => {}
             Message::Relay(message) => self.handle_relay(from, message),
             Message::Gossip(gossip) => {

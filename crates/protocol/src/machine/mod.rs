@@ -29,11 +29,12 @@ use crate::admin::{Chore, NodeReport};
 use crate::clock::Clock;
 use crate::dated::TimeOfDay;
 use crate::env::Env;
-use crate::gossip::{self, Gossiper};
+use crate::gossip::Gossiper;
 use crate::message::Envelope;
 use crate::persist::Cache;
 use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::Recovery;
+use crate::petitions::Petitions;
 use crate::query::Ask;
 use crate::roster::Roster;
 use crate::routing::{Copies, Guide, Owner, Relays, Searches, Survey};
@@ -73,7 +74,6 @@ pub struct Machine {
     survey: Survey,
     gossiper: Gossiper,
     upkeep: Upkeep,
-    neighbours: Vec<MachineId>,
     inspections: Inspections,
     traffic: Traffic,
     link_closed: bool,
@@ -100,6 +100,7 @@ impl Machine {
             moments: Moments::new(),
             holds: BTreeMap::new(),
             peers: Default::default(),
+            overlay: Default::default(),
             whereabouts: Default::default(),
             loads: Default::default(),
             gauge: Default::default(),
@@ -110,9 +111,11 @@ impl Machine {
             answered: Vec::new(),
             replies: Vec::new(),
             errands: Vec::new(),
+            petitions: Petitions::default(),
             pulse_now: true,
             wake: now,
         };
+        env.overlay.follow_roster(&env.roster, me);
         if env.roster.machines.len() == 1 {
             env.clock.hear(now, clock);
         }
@@ -124,7 +127,6 @@ impl Machine {
             survey: Survey::default(),
             gossiper: Gossiper::default(),
             upkeep: Upkeep::default(),
-            neighbours: gossip::neighbours(&env.roster, me),
             inspections: Inspections::default(),
             traffic: Traffic::default(),
             link_closed: false,
@@ -220,10 +222,11 @@ impl Machine {
         env.peers.forget_unlisted(env.now, &env.roster);
         self.replicas.tick(env);
         self.upkeep.tick(&self.replicas, env);
-        self.relays.tick(&self.neighbours, &mut self.copies, env);
-        self.survey.tick(env);
+        Petitions::tick(env);
+        self.relays.tick(&mut self.copies, env);
+        self.survey.tick(&self.replicas.current_states(env), env);
         let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.wide_digest());
-        self.gossiper.tick(&self.neighbours, digest, env);
+        self.gossiper.tick(digest, env);
     }
 
     fn poll_parts(&mut self) {
@@ -235,7 +238,9 @@ impl Machine {
             self.search(Owner::Errand(errand.group, errand.id), errand.ask);
         }
         self.deliver_answers();
-        let news = self.env.whereabouts.take_found() | std::mem::take(&mut self.link_closed);
+        let news = self.env.whereabouts.take_found()
+            | self.survey.take_news()
+            | std::mem::take(&mut self.link_closed);
         self.with_searches(|searches, guide| searches.poll(news, guide));
         self.deliver_finished();
         self.inspections.poll(&mut self.env);

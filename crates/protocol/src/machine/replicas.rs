@@ -79,12 +79,21 @@ impl Replicas {
         self.get(group).map_or(Outlook::NoMajority, |replica| replica.outlook(env))
     }
 
+    /// Whether this machine has replicas, and not one of them hears a majority.
+    pub fn has_no_majority(&self, env: &Env) -> bool {
+        !self.by_group.is_empty() && self.iter().all(|replica| replica.outlook(env) == Outlook::NoMajority)
+    }
+
     /// The group's state, if this machine leads it and has applied all that came before its term.
     pub fn current_state(&self, group: GroupId, env: &Env) -> Result<&GroupState, Outlook> {
         match (self.outlook(group, env), self.get(group).map(Replica::core)) {
             (Outlook::Leading, Some(core)) if core.is_current() => Ok(&core.state),
             (outlook, _) => Err(outlook),
         }
+    }
+
+    pub fn current_states(&self, env: &Env) -> Vec<&GroupState> {
+        self.by_group.keys().filter_map(|&group| self.current_state(group, env).ok()).collect()
     }
 
     pub fn newer_roster(&self, env: &Env) -> Option<Roster> {

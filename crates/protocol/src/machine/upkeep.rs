@@ -13,7 +13,7 @@ use crate::env::Env;
 use crate::message::Message;
 use crate::query::Outlook;
 use crate::roster::{Amendment, Change, ROSTER_GROUP, Roster, Stage};
-use crate::{MachineId, Moment, Start, Time, gossip};
+use crate::{MachineId, Moment, Start, Time};
 
 const REPEAT: Duration = Duration::from_millis(250);
 
@@ -119,10 +119,10 @@ impl Machine {
             env.peers.keep_address(peer, address, env.now);
         }
         env.whereabouts.forget_removed(&env.roster);
-        self.neighbours = gossip::neighbours(&env.roster, env.me);
-        self.gossiper.announce_roster(&self.neighbours, env);
+        env.overlay.follow_roster(&env.roster, env.me);
+        self.gossiper.announce_roster(env);
         if env.roster.has_removed_machine(env.me) {
-            farewell::bid(&self.neighbours, env);
+            farewell::bid(env);
         }
         self.replicas.follow_roster(env);
     }

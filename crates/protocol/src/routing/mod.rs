@@ -2,6 +2,7 @@
 //! (Rule 1): wrong or missing, it costs hops and never an answer.
 
 mod copies;
+mod detour;
 mod relay;
 mod search;
 mod searches;
@@ -13,5 +14,5 @@ pub use copies::Copies;
 pub use relay::{RelayMessage, Relays};
 pub use search::Guide;
 pub use searches::{Finished, Owner, Searches};
-pub use survey::{Holdings, Survey};
+pub use survey::{Survey, SurveyMessage};
 pub use whereabouts::{Target, Whereabouts};

@@ -160,8 +160,8 @@ impl Relays {
         }
     }
 
-    pub fn tick(&mut self, neighbours: &[MachineId], copies: &mut Copies, env: &mut Env) {
-        self.pass_on_rumours(neighbours, env);
+    pub fn tick(&mut self, copies: &mut Copies, env: &mut Env) {
+        self.pass_on_rumours(env);
         if env.now >= self.relay_at {
             self.relay_at = env.now + RELAY_EVERY;
             self.relay_to_subscribers(env);
@@ -179,7 +179,8 @@ impl Relays {
 
     /// Each neighbour hears all the news since its last turn. Those who know still double with every tick, and a
     /// machine sends no more messages in a large cluster than in a small one.
-    fn pass_on_rumours(&mut self, neighbours: &[MachineId], env: &mut Env) {
+    fn pass_on_rumours(&mut self, env: &mut Env) {
+        let neighbours = env.overlay.neighbours();
         if !self.wide_news.is_empty() {
             self.lull_at = env.now + LULL;
         }
@@ -187,7 +188,7 @@ impl Relays {
         self.rumours.drain(..self.rumours.len().saturating_sub(neighbours.len()));
         self.turn = (self.turn + 1) % neighbours.len().max(1);
         let facts: Vec<Fact> = self.rumours.iter().flatten().cloned().collect();
-        spread(&facts, neighbours.get(self.turn..=self.turn).unwrap_or_default(), env);
+        spread(&facts, neighbours.get(self.turn).copied().as_slice(), env);
     }
 
     fn relay_to_subscribers(&mut self, env: &mut Env) {

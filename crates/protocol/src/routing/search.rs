@@ -5,7 +5,7 @@ use std::time::Duration;
 use rightlink_tree::{Fact, GroupId, Level, Point};
 use rightlink_wire::{Failure, FailureKind, Op, Outcome};
 
-use super::survey::Finding;
+use super::detour::Detour;
 use super::trail::Trail;
 use super::{Copies, Owner, Relays, Survey, Target};
 use crate::env::Env;
@@ -40,10 +40,7 @@ pub struct Search {
     trail: Trail,
     step: u32,
     asking: Option<Asking>,
-    /// Groups that a survey named, and that did not have the key.
-    surveyed: Vec<GroupId>,
-    /// Every lead was spent, and a survey found nobody who has the key.
-    unclaimed: bool,
+    detour: Detour,
     /// The steps that carried the write and have not been answered with a clear no.
     maybe_applied: Vec<u32>,
     /// The group that it last tried to reach.
@@ -62,7 +59,7 @@ struct Asking {
 /// What a search does next.
 pub enum Next {
     Wait(Duration),
-    /// Until a leader is found.
+    /// Until a leader is found, or a finding comes.
     Stall,
     /// With the facts that the leader sent, and the leader.
     End(Outcome, Option<(Box<Found>, MachineId)>),
@@ -78,8 +75,7 @@ impl Search {
             trail: Trail::default(),
             step: 0,
             asking: None,
-            surveyed: Vec::new(),
-            unclaimed: false,
+            detour: Detour::default(),
             maybe_applied: Vec::new(),
             last_group: None,
             forwards: 0,
@@ -130,7 +126,7 @@ impl Search {
 
     fn give_up(&self, guide: &mut Guide<'_>) -> Next {
         // With no fact that names the dead group, only the survey's silence can show that the range is down.
-        match self.unclaimed.then(|| guide.survey.absentee(guide.env)).flatten() {
+        match self.detour.absentee {
             Some(group) => self.refuse(group, None, guide.env),
             None => self.fail(FailureKind::Busy, "the key's group could not be reached in time".into(), None),
         }
@@ -159,17 +155,17 @@ impl Search {
             None if self.root_restarts >= RESTARTS_BEFORE_SURVEY => None,
             None => return Err(self.restart(guide.env)),
         };
-        match guide.survey.find(dead_end, level, point, self.began, guide.env) {
-            Finding::Pending => Err(Next::Wait(PAUSE)),
-            Finding::HeldBy(fact) if !self.surveyed.contains(&fact.group) => {
-                guide.env.moments |= Moment::SurveyFollowed;
-                Ok(Some(fact))
-            }
-            _ if lead.is_some() => Ok(lead),
-            _ => {
-                self.unclaimed = true;
-                Err(self.restart(guide.env))
-            }
+        let finding = self.detour.consult(dead_end, level, point, guide).ok_or(Next::Stall)?;
+        if let Some(fact) = finding.lead().filter(|fact| self.detour.is_worth_asking(fact.group, guide.env)) {
+            guide.env.moments |= Moment::SurveyFollowed;
+            Ok(Some(fact))
+        } else if !self.detour.believes(&finding, guide.env.now) {
+            Err(Next::Stall)
+        } else if lead.is_some() {
+            Ok(lead)
+        } else {
+            self.detour.absentee = finding.absentee;
+            Err(self.restart(guide.env))
         }
     }
 
@@ -177,7 +173,7 @@ impl Search {
     fn restart(&mut self, env: &mut Env) -> Next {
         env.counters.root_restarts += u64::from(matches!(self.owner, Owner::Client(..)));
         self.root_restarts += 1;
-        (self.trail, self.surveyed) = Default::default();
+        (self.trail, self.detour.tried) = Default::default();
         Next::Wait(PAUSE * self.root_restarts.min(8))
     }
 
@@ -266,7 +262,7 @@ impl Search {
         }
         if let Some(lead) = lead {
             self.trail.spend(&lead);
-            self.surveyed.extend((lead.version == Default::default()).then_some(lead.group));
+            self.detour.tried.extend((lead.version == Default::default()).then_some(lead.group));
         }
         match answer {
             Answer::Rest(facts) => (self.ask, self.trail) = (Ask::Post(facts), Trail::default()),
@@ -302,7 +298,10 @@ impl Search {
     fn fail(&self, kind: FailureKind, message: String, about: Option<&Fact>) -> Next {
         let kind = if self.maybe_applied.is_empty() { kind } else { FailureKind::Unknown };
         Next::End(
-            Outcome::Failed(Failure { kind, message, range: about.map(|fact| fact.fences.clone()) }),
+            Outcome::Failed(Failure {
+                range: about.map(|fact| fact.fences.clone()),
+                ..Failure::new(kind, message)
+            }),
             None,
         )
     }

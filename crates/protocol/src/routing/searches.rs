@@ -44,7 +44,7 @@ pub struct Searches {
     next: SearchId,
     active: BTreeMap<SearchId, Search>,
     timers: BTreeSet<(Time, SearchId)>,
-    /// Those that wait for a leader to be found.
+    /// Those that wait for a leader to be found, or for a finding.
     stalled: BTreeSet<SearchId>,
     finished: Vec<Finished>,
 }
@@ -115,7 +115,7 @@ impl Searches {
             .extend(self.active.iter().filter(|(_, search)| search.waits_for(machine)).map(|(&id, _)| id));
     }
 
-    /// `news` says that a leader has been found or lost.
+    /// `news` says that a leader has been found or lost, or that a finding has come.
     pub fn poll(&mut self, news: bool, guide: &mut Guide<'_>) {
         let mut due = if news { std::mem::take(&mut self.stalled) } else { BTreeSet::new() };
         while let Some(&(_, id)) = self.timers.first().filter(|(wake, _)| *wake <= guide.env.now) {

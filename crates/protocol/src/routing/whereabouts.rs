@@ -18,14 +18,13 @@ use crate::{MachineId, Time};
 const DOWN_AFTER: Duration = Duration::from_millis(450);
 /// Or for this long, if each has either said so or closed its connection.
 const SURELY_DOWN_AFTER: Duration = Duration::from_millis(200);
-/// Silence must last longer in a large cluster: by this much on 1,000 machines, and with the square of the size.
-/// So does the cost of a mistake, since every machine may make it and each then surveys them all.
-const DOUBT_OF_A_THOUSAND: Duration = Duration::from_secs(2);
 const FIRST_PAUSE: Duration = Duration::from_millis(2);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// Each group that is sought beyond so many lengthens every pause by so much. A machine then asks after about 100
 /// groups a second at most. Without a bound, the questions alone keep an overloaded cluster from recovering.
 const CROWD: (usize, Duration) = (12, Duration::from_millis(10));
+/// A group that is down is asked after only for this long after it was last wanted, and forgotten after that long.
+const REST_AFTER: Duration = Duration::from_millis(250);
 const UNWANTED_AFTER: Duration = Duration::from_secs(5);
 /// A leader that answered this recently is trusted with a write.
 const FRESH: Duration = Duration::from_millis(100);
@@ -48,6 +47,8 @@ pub struct Whereabouts {
     /// The machine taken for each group's leader, and when it last showed that it is.
     leaders: BTreeMap<GroupId, (MachineId, Option<Time>)>,
     seeking: BTreeMap<GroupId, Seeking>,
+    /// What is added to every pause, since so many groups are being asked after.
+    crowding: Duration,
     found_any: bool,
 }
 
@@ -61,6 +62,16 @@ struct Seeking {
     wanted_at: Time,
     ask_at: Time,
     pause: Duration,
+    /// As of when it was last wanted.
+    is_down: bool,
+    /// After a rest, its members have until then to say that it is back.
+    believed_at: Time,
+}
+
+impl Seeking {
+    fn is_resting(&self, now: Time) -> bool {
+        self.is_down && now - self.wanted_at >= REST_AFTER
+    }
 }
 
 impl Whereabouts {
@@ -72,19 +83,16 @@ impl Whereabouts {
                 return Target::Leader(leader);
             }
         }
-        let crowding = self.crowding();
+        let crowding = self.crowding;
         let seeking = self.seek(group, now);
-        seeking.wanted_at = now;
         let all_said =
             members.iter().all(|member| seeking.hopeless.contains(member) || peers.is_closed(*member));
-        let doubt = DOUBT_OF_A_THOUSAND.mul_f64((roster.machines.len() as f64 / 1000.0).min(1.0).powi(2));
-        let limit =
-            if all_said { SURELY_DOWN_AFTER } else { DOWN_AFTER + doubt + crowding + peers.lenience() };
-        if now - seeking.hopeful_at >= limit { Target::Down } else { Target::Seeking }
-    }
-
-    fn crowding(&self) -> Duration {
-        CROWD.1 * self.seeking.len().saturating_sub(CROWD.0) as u32
+        let limit = if all_said { SURELY_DOWN_AFTER } else { DOWN_AFTER + crowding + peers.lenience() };
+        if seeking.is_resting(now) {
+            seeking.believed_at = now + LONGEST_PAUSE + peers.lenience();
+        }
+        (seeking.wanted_at, seeking.is_down) = (now, now - seeking.hopeful_at >= limit);
+        if seeking.is_down && now >= seeking.believed_at { Target::Down } else { Target::Seeking }
     }
 
     pub fn is_fresh(&self, group: GroupId, now: Time) -> bool {
@@ -105,6 +113,8 @@ impl Whereabouts {
             wanted_at: now,
             ask_at: now,
             pause: FIRST_PAUSE,
+            is_down: false,
+            believed_at: now,
         })
     }
 
@@ -145,8 +155,10 @@ impl Whereabouts {
     /// Returns when it next has to ask.
     pub fn poll(&mut self, now: Time, roster: &Roster, peers: &mut Peers) -> Time {
         self.seeking.retain(|_, seeking| now - seeking.wanted_at < UNWANTED_AFTER);
-        let crowding = self.crowding();
-        for (&group, seeking) in self.seeking.iter_mut().filter(|(_, seeking)| now >= seeking.ask_at) {
+        let sought = self.seeking.values().filter(|seeking| !seeking.is_resting(now)).count();
+        self.crowding = CROWD.1 * sought.saturating_sub(CROWD.0) as u32;
+        let is_due = |seeking: &Seeking| now >= seeking.ask_at && !seeking.is_resting(now);
+        for (&group, seeking) in self.seeking.iter_mut().filter(|(_, seeking)| is_due(seeking)) {
             let members = roster.members_of(group);
             for &member in
                 members.iter().chain(seeking.rumoured.iter().filter(|leader| !members.contains(leader)))
@@ -160,9 +172,10 @@ impl Whereabouts {
                     peers.send(member, Message::WhoLeads(group));
                 }
             }
-            seeking.ask_at = now + seeking.pause + crowding;
+            seeking.ask_at = now + seeking.pause + self.crowding;
             seeking.pause = (seeking.pause * 5 / 4).min(LONGEST_PAUSE);
         }
-        self.seeking.values().map(|seeking| seeking.ask_at).min().unwrap_or(Time::NEVER)
+        let sought = self.seeking.values().filter(|seeking| !seeking.is_resting(now));
+        sought.map(|seeking| seeking.ask_at).min().unwrap_or(Time::NEVER)
     }
 }

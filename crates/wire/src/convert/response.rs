@@ -48,11 +48,14 @@ fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
             ProtoOutcome::Located(proto::Located { path: path.iter().map(fact_to_proto).collect() })
         }
         Outcome::Admin(reply) => ProtoOutcome::Admin(reply),
-        Outcome::Failed(Failure { kind, message, range }) => ProtoOutcome::Failure(proto::Failure {
-            kind: kind_to_proto(kind).into(),
-            message,
-            range: range.as_ref().map(fences_to_proto),
-        }),
+        Outcome::Failed(Failure { kind, message, range, may_be_cut_off }) => {
+            ProtoOutcome::Failure(proto::Failure {
+                kind: kind_to_proto(kind).into(),
+                message,
+                range: range.as_ref().map(fences_to_proto),
+                may_be_cut_off,
+            })
+        }
     }
 }
 
@@ -73,6 +76,7 @@ fn outcome_from_proto(outcome: ProtoOutcome) -> Result<Outcome, WireError> {
             kind: kind_from_proto(failure.kind()),
             message: failure.message,
             range: failure.range.map(fences_from_proto),
+            may_be_cut_off: failure.may_be_cut_off,
         }),
     })
 }

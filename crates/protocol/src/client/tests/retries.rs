@@ -46,6 +46,23 @@ fn three_machines_can() {
 }
 
 #[test]
+fn but_not_if_they_say_that_they_may_be_cut_off() {
+    let mut world = World::warm(9);
+    world.moods[..8].fill(Mood::CutOff);
+    assert!(world.run(put("a")).is_ok());
+}
+
+#[test]
+fn unless_all_say_so() {
+    for machines in [3, 300] {
+        let mut world = World::warm(machines);
+        world.moods.fill(Mood::CutOff);
+        let ended = world.run(put("a"));
+        assert!(ended.is_refused() && ended.took_ms < 2000 && world.sent.len() <= 15);
+    }
+}
+
+#[test]
 fn a_lone_survivor_can() {
     let mut world = World::warm(3);
     world.kill(0);

@@ -16,6 +16,8 @@ pub enum Mood {
     /// Serves after so many milliseconds.
     Serves(u64),
     Fails(FailureKind, u64),
+    /// Calls every range unavailable at once, and says that it may be cut off.
+    CutOff,
     /// Serves at once, except that requests for the key `dead` are unavailable after a full search.
     Searches,
     /// Answers nothing, not even a Hello.
@@ -195,11 +197,15 @@ impl World {
             Mood::Frozen | Mood::Dead => return None,
             Mood::Searches if is_dead_key => (1200, Some(FailureKind::Unavailable)),
             Mood::Searches => (1, None),
+            Mood::CutOff => (1, Some(FailureKind::Unavailable)),
             Mood::Serves(delay) => (delay, None),
             Mood::Fails(kind, delay) => (delay, Some(kind)),
         };
         let outcome = match (failure, &request.op) {
-            (Some(kind), _) => Outcome::failed(kind, format!("{kind:?}")),
+            (Some(kind), _) => {
+                let may_be_cut_off = self.moods[machine] == Mood::CutOff;
+                Outcome::Failed(Failure { may_be_cut_off, ..Failure::new(kind, format!("{kind:?}")) })
+            }
             (None, Op::Write { .. }) => Outcome::Written,
             (None, Op::Locate { .. }) => Outcome::Located { path: Vec::new() },
             (None, _) => Outcome::Value(None),

@@ -1,0 +1,58 @@
+//! Reports to the roster of machines that have gone or come back.
+//!
+//! When a zone fails, hundreds come at once. Sent straight to the roster's leader, each would cost it a connection. So
+//! they are gathered from elder to elder in the [overlay](crate::overlay), and only the first few machines hand them in.
+
+use std::time::Duration;
+
+use crate::Time;
+use crate::env::Env;
+use crate::message::Message;
+use crate::roster::Change;
+
+/// A machine with no more elders than this is among the first 32.
+const FEW_ELDERS: usize = 5;
+/// A report that is still being made after this long goes straight. The elders may be cut off from the roster.
+const PATIENCE: Duration = Duration::from_secs(3);
+/// Its maker repeats a report several times a second, until the roster shows it.
+const ABANDONED_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Petitions {
+    /// This machine's own, with when each was first and last made.
+    own: Vec<(Change, Time, Time)>,
+    gathered: Vec<Change>,
+}
+
+impl Petitions {
+    /// Returns whether the report is left to the elders.
+    pub fn entrust(&mut self, change: &Change, elders: usize, now: Time) -> bool {
+        if elders <= FEW_ELDERS || !matches!(change, Change::Missing(_) | Change::Present(..)) {
+            return false;
+        }
+        let earlier = self.own.extract_if(.., |(own, ..)| own == change).next();
+        let first = earlier.map_or(now, |(_, first, _)| first);
+        self.own.push((change.clone(), first, now));
+        let is_entrusted = now - first < PATIENCE;
+        self.gather(is_entrusted.then(|| change.clone()));
+        is_entrusted
+    }
+
+    pub fn gather(&mut self, changes: impl IntoIterator<Item = Change>) {
+        for change in changes {
+            if !self.gathered.contains(&change) {
+                self.gathered.push(change);
+            }
+        }
+    }
+
+    pub fn tick(env: &mut Env) {
+        env.petitions.own.retain(|&(.., last)| env.now - last < ABANDONED_AFTER);
+        let gathered = std::mem::take(&mut env.petitions.gathered);
+        let passes_on = !gathered.is_empty() && env.overlay.elders() > FEW_ELDERS;
+        match passes_on.then(|| env.choose_elder()).flatten() {
+            Some(elder) => env.send(elder, Message::Petitions(gathered)),
+            None => gathered.into_iter().for_each(|change| env.hand_in(change)),
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! One search's way round a dead group, by what the [survey](super::survey) has found.
+
+use std::time::Duration;
+
+use rightlink_tree::{GroupId, Level, Point};
+
+use super::survey::{Finding, Topic};
+use super::{Guide, Target};
+use crate::Time;
+use crate::env::Env;
+
+/// How long a search waits for the groups that a survey has not heard. One may be just about to elect a leader.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Detour {
+    /// When it began to wait for a final finding.
+    began: Option<Time>,
+    /// Groups that were named, and that did not have the key.
+    pub tried: Vec<GroupId>,
+    /// One that was named and has died. It may have passed the key on since it reported.
+    dead_holder: Option<GroupId>,
+    /// Whom to blame, once every lead is spent and nobody has the key.
+    pub absentee: Option<GroupId>,
+}
+
+impl Detour {
+    /// `None` while the finding is on its way.
+    pub fn consult(
+        &mut self,
+        dead_end: Option<GroupId>,
+        level: Level,
+        point: Point<'_>,
+        guide: &mut Guide<'_>,
+    ) -> Option<Finding> {
+        let cause = self.dead_holder.or(dead_end);
+        let finding = guide.survey.find(Topic { level, cause }, point, guide.env)?;
+        if finding
+            .holder
+            .is_some_and(|holder| Some(holder) != cause && guide.env.leader_of(holder) == Target::Down)
+        {
+            (self.dead_holder, self.began) = (finding.holder, None);
+            return guide.survey.find(Topic { level, cause: finding.holder }, point, guide.env);
+        }
+        Some(finding)
+    }
+
+    pub fn is_worth_asking(&self, holder: GroupId, env: &mut Env) -> bool {
+        !self.tried.contains(&holder) && env.leader_of(holder) != Target::Down
+    }
+
+    /// Whether to take it from this finding that no live group has the key.
+    pub fn believes(&mut self, finding: &Finding, now: Time) -> bool {
+        finding.is_final || now - *self.began.get_or_insert(now) >= PATIENCE
+    }
+}
