@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail, ensure};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{
-    AdminReply, AdminRequest, ContentsReport, MachineStatus, ProofStatus, ReplicaStatus,
+    AdminReply, AdminRequest, ContentsReport, MachineStatus, NodeReport, ProofStatus, ReplicaStatus,
 };
 use rightlink_tree::{Fences, GroupId, Key, Level};
 
@@ -46,6 +46,12 @@ impl Census {
         self.replicas().filter(|(_, replica)| replica.serving).map(group).collect()
     }
 
+    /// How many of these nodes have ever asked every group what it holds.
+    pub fn surveyors_among(&self, nodes: &[usize]) -> usize {
+        let statuses = nodes.iter().flat_map(|&node| &self.statuses[node]);
+        statuses.filter(|status| status.counters.surveys > 0).count()
+    }
+
     /// Says what is amiss, unless every group serves and has all its replicas, each on a disk that it trusts.
     pub fn require_whole(&self, cluster: &Cluster) -> Result<()> {
         if let Some(Err(error)) = self.statuses.iter().find(|status| status.is_err()) {
@@ -85,23 +91,26 @@ impl Census {
 /// Makes the node read all its leaves, since a page counts as damaged only once it has been read.
 pub fn require_readable(cluster: &Cluster, node: usize) -> Result<()> {
     for ReplicaStatus { group, .. } in status(cluster, node)?.replicas {
-        let mut next = Some(Key::first());
-        while let Some(from) = next {
-            let AdminReply::Nodes { nodes, next: rest, .. } = cluster.ask(
-                node,
-                AdminRequest::Nodes { group, level: Level::LEAF, keys: Fences::new(&from, None) },
-            )?
-            else {
-                bail!("node {node} does not list its leaves");
-            };
-            ensure!(
-                nodes.iter().all(|leaf| leaf.contents != ContentsReport::Unreadable),
-                "node {node} cannot read a leaf of {group:?}"
-            );
-            next = rest;
-        }
+        ensure!(
+            leaves(cluster, node, group)?.iter().all(|leaf| leaf.contents != ContentsReport::Unreadable),
+            "node {node} cannot read a leaf of {group:?}"
+        );
     }
     Ok(())
+}
+
+/// All that the node's replica of the group has.
+pub fn leaves(cluster: &Cluster, node: usize, group: GroupId) -> Result<Vec<NodeReport>> {
+    let (mut leaves, mut cursor) = (Vec::new(), Some(Key::first()));
+    while let Some(from) = cursor {
+        let request = AdminRequest::Nodes { group, level: Level::LEAF, keys: Fences::new(&from, None) };
+        let AdminReply::Nodes { nodes, next, .. } = cluster.ask(node, request)? else {
+            bail!("node {node} does not list its leaves");
+        };
+        leaves.extend(nodes);
+        cursor = next;
+    }
+    Ok(leaves)
 }
 
 fn status(cluster: &Cluster, node: usize) -> Result<MachineStatus> {

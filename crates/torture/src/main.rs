@@ -15,6 +15,7 @@ mod nemesis;
 mod network;
 mod recorder;
 mod stopwatch;
+mod toll;
 mod turnover;
 mod verdict;
 

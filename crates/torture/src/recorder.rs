@@ -26,14 +26,25 @@ pub struct Record {
     pub answered: u64,
     pub refused: u64,
     pub unknown: u64,
+    /// Only while somebody wants them.
+    fates: Option<Vec<Fate>>,
     clients: u32,
     drivers: u32,
     /// By driver and ticket. Here and not in the drivers, so that a run that is cut short can still be checked.
     under_way: HashMap<(u32, Ticket), (Timing, Op)>,
 }
 
+/// How one operation ended. The history says only whether it may have had an effect.
+pub struct Fate {
+    pub op: Op,
+    pub timing: Timing,
+    pub timeout: Duration,
+    pub failure: Option<Failed>,
+}
+
 pub struct RecordingDriver {
     inner: ClusterDriver,
+    timeout: Duration,
     recorder: Recorder,
     number: u32,
     first_client: u32,
@@ -55,12 +66,21 @@ impl Recorder {
         let (number, first_client) = (record.drivers, record.clients);
         record.drivers += 1;
         record.clients += share.clients as u32;
-        Ok(RecordingDriver { inner, recorder: self.clone(), number, first_client })
+        Ok(RecordingDriver { inner, timeout, recorder: self.clone(), number, first_client })
     }
 
     pub fn allow_expiry(&self, key: &[u8], after: Duration) {
         let due = self.stopwatch.micros() + after.as_micros() as u64;
         self.lock().history.allow_expiry(key, due);
+    }
+
+    pub fn keep_fates(&self) {
+        self.lock().fates = Some(Vec::new());
+    }
+
+    /// Of the operations that have ended since [`Recorder::keep_fates`].
+    pub fn take_fates(&self) -> Vec<Fate> {
+        self.lock().fates.take().unwrap_or_default()
     }
 
     /// Takes all that was recorded. What is still under way has an unknown outcome.
@@ -101,7 +121,12 @@ impl Driver for RecordingDriver {
                 Err(Failed::Unknown(_)) => (Ending::Unknown, &mut record.unknown),
             };
             *count += 1;
-            record.history.record(Timing { completed, ..timing }, &op, ending);
+            let timing = Timing { completed, ..timing };
+            record.history.record(timing, &op, ending);
+            if let Some(fates) = &mut record.fates {
+                let failure = completion.result.as_ref().err().cloned();
+                fates.push(Fate { op, timing, timeout: self.timeout, failure });
+            }
         }
     }
 

@@ -1,0 +1,79 @@
+//! What a disaster cost the ranges that kept their majority.
+//!
+//! A request that runs out of time may only show a slow computer, so those are counted and no more. A client that
+//! gives up with time to spare has been told that the range cannot serve, and that must not be said of one that can.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use rightlink_tree::{Fences, RangeSet};
+
+use crate::recorder::Fate;
+
+pub struct Toll {
+    /// Of the requests for healthy ranges.
+    fates: Vec<Fate>,
+    /// In microseconds, like the times of the history.
+    struck_at: u64,
+}
+
+#[derive(Default)]
+struct Tally {
+    sent: u64,
+    refused: u64,
+    timed_out: u64,
+}
+
+impl Toll {
+    pub fn new<'a>(mut fates: Vec<Fate>, healthy: impl Iterator<Item = &'a Fences>, struck_at: u64) -> Toll {
+        let mut keys = RangeSet::default();
+        healthy.for_each(|leaf| keys.insert(leaf));
+        fates.retain(|fate| fate.op.point().is_some_and(|point| keys.covers(point)));
+        Toll { fates, struck_at }
+    }
+
+    /// Judges the requests that were sent from `led_at` on, when each of the groups had a leader.
+    pub fn require_no_refusal_from(&self, led_at: u64) -> Result<()> {
+        let refused: Vec<_> =
+            self.fates.iter().filter(|fate| fate.timing.invoked >= led_at && is_refusal(fate)).collect();
+        let Some(Fate { op, timing, failure: Some(failure), .. }) = refused.first() else { return Ok(()) };
+        let count = refused.len();
+        bail!(
+            "{count} requests to groups with a leader were turned away, such as {op:?} at {timing:?}: {failure}"
+        )
+    }
+}
+
+fn is_refusal(fate: &Fate) -> bool {
+    // The client's own clock was read a little before the history's.
+    const SLACK: Duration = Duration::from_millis(20);
+    let took = Duration::from_micros(fate.timing.completed - fate.timing.invoked);
+    fate.failure.is_some() && took + SLACK < fate.timeout
+}
+
+/// A line for each timeout that clients have, and one for each second in which some of their requests failed.
+impl fmt::Display for Toll {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut tallies: BTreeMap<(Duration, Option<u64>), Tally> = BTreeMap::new();
+        for fate in &self.fates {
+            let second = fate.timing.invoked.saturating_sub(self.struck_at) / 1_000_000;
+            for span in [None, Some(second)] {
+                let tally = tallies.entry((fate.timeout, span)).or_default();
+                tally.sent += 1;
+                tally.refused += u64::from(is_refusal(fate));
+                tally.timed_out += u64::from(fate.failure.is_some() && !is_refusal(fate));
+            }
+        }
+        for ((timeout, second), Tally { sent, refused, timed_out }) in tallies {
+            let span = match second {
+                None => format!("disaster: to healthy ranges, with a timeout of {timeout:?}"),
+                Some(_) if refused + timed_out == 0 => continue,
+                Some(second) => format!("    in second {second}"),
+            };
+            writeln!(f, "{span}: {sent} sent, {refused} refused, {timed_out} timed out")?;
+        }
+        Ok(())
+    }
+}
