@@ -1,9 +1,10 @@
-//! The two brakes on retries.
+//! The brakes on retries.
 
 use std::time::Duration;
 
 use fastrand::Rng;
 
+use crate::Time;
 use crate::time::doubled;
 
 /// Doubles from `first` up to `limit`. Up to half is taken off at random, so that clients that failed
@@ -13,8 +14,8 @@ pub fn backoff(first: Duration, limit: Duration, earlier_tries: u32, rng: &mut R
     Duration::from_micros(rng.u64(micros / 2..=micros))
 }
 
-/// Limits second tries of requests that are slow or refused for overload to a tenth of the traffic, after a
-/// first burst. When everything is slow, asking twice only makes it slower.
+/// Limits second tries of slow requests to a tenth of the traffic, after a first burst.
+/// When everything is slow, asking twice only makes it slower.
 pub struct Allowance {
     credit: u32,
 }
@@ -33,5 +34,27 @@ impl Allowance {
 
     pub fn spend(&mut self) -> bool {
         self.credit.checked_sub(Allowance::PRICE).map(|rest| self.credit = rest).is_some()
+    }
+}
+
+/// Tells a hiccup from a cluster that is offered more than it can serve. In a hiccup, every refused request is
+/// worth another try. Later none is: it would take the place of a new one, and hold its caller up meanwhile.
+#[derive(Default)]
+pub struct Overload {
+    began: Time,
+    calm_at: Time,
+}
+
+impl Overload {
+    const HICCUP: Duration = Duration::from_secs(1);
+    const CALM: Duration = Duration::from_millis(300);
+
+    /// Notes a refusal, and returns whether there have been such for longer than a hiccup lasts.
+    pub fn has_lasted(&mut self, now: Time) -> bool {
+        if now >= self.calm_at {
+            self.began = now;
+        }
+        self.calm_at = now + Overload::CALM;
+        now - self.began >= Overload::HICCUP
     }
 }

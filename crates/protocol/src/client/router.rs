@@ -10,7 +10,7 @@ use rightlink_wire::{
 use slab::Slab;
 
 use super::agenda::{Agenda, Appointment, Event, Slot};
-use super::backoff::Allowance;
+use super::backoff::{Allowance, Overload};
 use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer};
 use super::operation::{Attempt, Operation, Step};
 use super::routes::{Members, Routes};
@@ -32,6 +32,7 @@ pub struct Router<T> {
     routes: Routes,
     session: Session,
     allowance: Allowance,
+    overload: Overload,
     /// Until this time, some write is fetching a stamp for all.
     fetching_stamp_until: Time,
     last_request: u64,
@@ -55,6 +56,7 @@ impl<T> Router<T> {
             routes: Routes::default(),
             session: Session::new(SessionId(rng.u64(..))),
             allowance: Allowance::new(),
+            overload: Overload::default(),
             fetching_stamp_until: Time::ZERO,
             last_request: 0,
             rng,
@@ -207,7 +209,7 @@ impl<T> Router<T> {
             _ if self.session.has_stamp(now) => return self.advance(now, slot),
             _ => Failure::new(FailureKind::Busy, "the machine is starting"),
         };
-        if failure.kind == FailureKind::Overloaded && !self.allowance.spend() {
+        if failure.kind == FailureKind::Overloaded && self.overload.has_lasted(now) {
             operation.accept_overload();
         }
         let pause = operation.fail(now, attempt, failure, &mut self.rng);

@@ -28,6 +28,24 @@ fn overload_gets_few_retries_far_apart() {
 }
 
 #[test]
+fn a_hiccup_fails_nothing_and_a_lasting_overload_is_refused_at_once() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Fails(Overloaded, 1);
+    let burst: Vec<_> = (0..2000).map(|_| world.submit(get("a"))).collect();
+    world.pass(10);
+    world.moods[0] = Mood::Serves(1);
+    assert!(burst.into_iter().all(|tag| world.finish(tag).is_ok()));
+
+    world.moods[0] = Mood::Fails(Overloaded, 1);
+    for _ in 0..150 {
+        world.submit(get("a"));
+        world.pass(10);
+    }
+    let ended = world.run(get("a"));
+    assert!(ended.is_refused() && ended.took_ms < 10);
+}
+
+#[test]
 fn one_machine_that_is_cut_off_cannot_refuse_a_range() {
     for delay in [1, 1200] {
         let mut world = World::warm(3);
