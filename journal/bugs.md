@@ -480,3 +480,10 @@ The balancer makes up a key a little ahead of an edge, from the bytes that do no
 it had up to 1,028. It became a fence, a page that ended there had it for a cursor, and the request for the next page was refused as invalid, for good.
 No record was lost and no answer was wrong. Found by reading; the simulator's keys are short. `a_scan_gets_past_the_cuts_ahead_of_the_longest_keys` in
 `sim/tests/balance.rs` failed with a cursor of 1,027 bytes. The cut is now no longer than a key.
+
+## A promotion that never took effect left a group waiting for its learner's log
+
+A leader logged a learner's promotion and lost its power before anybody else had the entry. The next leader sent the learner entries that no other voter got, and then its own log was
+damaged. Both now had to prove their disks. The dead entry made the learner count as a voter, so its log was their goal, and it could not stand: the group never had a leader again.
+Found by simulator seed 401488. Nothing was lost or answered wrongly. Such a machine's word is still needed, but its log is the goal only if it holds the promotion. An entry that was committed
+with its help lies after that one, so none is missed.

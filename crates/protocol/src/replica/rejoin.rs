@@ -81,6 +81,10 @@ impl Report {
             successors: successors(core, env),
         }
     }
+
+    fn has_as_voter(&self, machine: MachineId) -> bool {
+        self.coming.iter().chain([&self.membership]).any(|membership| membership.voters.contains(&machine))
+    }
 }
 
 fn successors(core: &Core, env: &Env) -> Vec<MachineId> {
@@ -201,9 +205,27 @@ impl Proof {
 struct Witnesses {
     /// Without this replica.
     voters: BTreeSet<MachineId>,
+    /// Those of them that are voters only by an entry which nobody has applied. It may never be committed.
+    nominees: BTreeSet<MachineId>,
     is_voter: bool,
     /// How many voters may forget, with every committed entry still on another.
     tolerated: usize,
+}
+
+impl Witnesses {
+    /// The log to catch up with. One that only a learner or a former member has could never be elected. A nominee whose
+    /// own log does not promote it is such a learner: whatever was committed with its help came after that entry.
+    fn newest_log(&self, reports: &BTreeMap<MachineId, Report>) -> Position {
+        let counts = |voter: &MachineId, report: &Report| {
+            self.voters.contains(voter) && (!self.nominees.contains(voter) || report.has_as_voter(*voter))
+        };
+        reports
+            .iter()
+            .filter(|(voter, report)| counts(voter, report))
+            .map(|(_, report)| report.last)
+            .max()
+            .unwrap_or_default()
+    }
 }
 
 impl Inquiry {
@@ -218,18 +240,19 @@ impl Inquiry {
             reports().flat_map(|report| &report.coming).filter(|next| next.generation > newest.generation);
         let mut voters: BTreeSet<_> =
             coming.chain([newest]).flat_map(|membership| membership.voters.clone()).collect();
+        let nominees = voters.iter().copied().filter(|voter| !newest.voters.contains(voter)).collect();
         if voters.is_empty() {
             voters.extend(env.roster.members_of(core.state.group()));
         }
         let tolerated = voters.len() / 2;
-        Witnesses { is_voter: voters.remove(&env.me), voters, tolerated }
+        Witnesses { is_voter: voters.remove(&env.me), voters, nominees, tolerated }
     }
 
     /// Why the reports do not suffice yet.
     fn obstacle(&self, core: &Core, env: &Env) -> Option<ProofStatus> {
         let witnesses = self.witnesses(core, env);
         let (silent, forgetful) = (self.silent(&witnesses, core, env), self.forgetful);
-        let Witnesses { voters, is_voter, tolerated } = witnesses;
+        let Witnesses { voters, is_voter, tolerated, .. } = witnesses;
         let heard = || voters.iter().filter_map(|voter| self.reports.get(voter));
         let lossy = heard().filter(|report| report.forgetful).count();
 
@@ -300,10 +323,7 @@ impl Inquiry {
         env.moments |= if self.vouched { Moment::Vouched } else { Moment::WordGiven };
         core.consensus
             .abstain_through(self.reports.values().map(|report| report.term).max().unwrap_or_default());
-        // A log that only a learner or a former member has could never be elected.
-        let voters = self.witnesses(core, env).voters;
-        let logs = voters.iter().filter_map(|voter| self.reports.get(voter)).map(|report| report.last);
-        self.newest = Some(logs.max().unwrap_or_default());
+        self.newest = Some(self.witnesses(core, env).newest_log(&self.reports));
         env.pulse_now = true;
     }
 }
@@ -326,7 +346,7 @@ mod tests {
     use crate::consensus::{Consensus, Payload, Saved};
     use crate::persist::Log;
     use crate::storage::LogSeq;
-    use crate::{Start, Time};
+    use crate::{Index, Start, Time};
 
     const LEADER: MachineId = MachineId(1);
     const FOLLOWER: MachineId = MachineId(2);
@@ -361,6 +381,30 @@ mod tests {
                 }
             }
         }
+    }
+
+    /// A deposed leader's log may hold a promotion that was overwritten everywhere else.
+    #[test]
+    fn a_nominees_log_is_waited_for_only_if_it_holds_the_promotion() {
+        let (nominee, at) = (MachineId(4), |index| Position { term: Term(4), index: Index(index) });
+        let witnesses = Witnesses {
+            voters: [LEADER, FOLLOWER, nominee].into(),
+            nominees: [nominee].into(),
+            is_voter: true,
+            tolerated: 2,
+        };
+        let promotion =
+            Membership { voters: vec![LEADER, FOLLOWER, MachineId(3), nominee], ..Membership::default() };
+        let report = |index, coming| Report { last: at(index), coming, ..Report::default() };
+        let mut reports = BTreeMap::from([
+            (LEADER, report(20, vec![promotion.clone()])),
+            (FOLLOWER, report(30, Vec::new())),
+            (nominee, report(35, Vec::new())),
+        ]);
+        assert_eq!(witnesses.newest_log(&reports), at(30));
+
+        reports.insert(nominee, report(35, vec![promotion]));
+        assert_eq!(witnesses.newest_log(&reports), at(35));
     }
 
     #[test]
