@@ -191,6 +191,11 @@ impl Connections {
         None
     }
 
+    pub fn bequeath_demand(&mut self, request: u64, peer: Peer, heir: Peer) {
+        let demand = self.machine(peer).demand;
+        self.machine_mut(heir).demand.inherit(demand, request);
+    }
+
     /// A follower to take a read off its leader, if this client keeps that one machine busy.
     pub fn relief<T>(
         &mut self,

@@ -14,7 +14,7 @@ const OF_THE_LAST_32: u32 = 6;
 const IN_A_SECOND: u32 = 16;
 const SECOND: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Demand {
     /// One bit for each request up to `latest`, set for those that wanted this machine.
     recent: u32,
@@ -32,6 +32,10 @@ impl Demand {
             (self.second_began, self.in_second) = (now, if was_busy { IN_A_SECOND - 1 } else { 0 });
         }
         self.in_second += 1;
+    }
+
+    pub fn inherit(&mut self, other: Demand, request: u64) {
+        (self.recent, self.latest) = (self.recent_at(request) | other.recent_at(request), request);
     }
 
     pub fn is_high(&self, now: Time, request: u64) -> bool {

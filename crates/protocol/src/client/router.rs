@@ -135,6 +135,9 @@ impl<T> Router<T> {
             if let Some(group) = attempt.detour.filter(|_| led) {
                 self.routes.set_leader(group, peer);
             }
+            if let Some(route) = response.route.as_deref().filter(|_| served && attempt.detour.is_none()) {
+                self.follow_move(slot, peer, route);
+            }
             self.conclude(now, slot, &attempt, response);
         }
         if !had_stamp && self.session.has_stamp(now) {
@@ -192,6 +195,15 @@ impl<T> Router<T> {
         // A route for no keys only names more machines to ask. Its sender does not know who leads.
         if !route.fences.is_empty() {
             self.routes.learn(route.fences.clone(), route.group, Members { leader, replicas });
+        }
+    }
+
+    /// If keys that `leader` had were the client's edge, it will want their new leader as much from now on.
+    /// Finding that out by use would cost five more forwards.
+    fn follow_move(&mut self, slot: Slot, leader: Peer, route: &Route) {
+        if self.operations[slot.0].group.is_some_and(|named| named != route.group) {
+            let heir = self.connections.introduce(&route.leader);
+            self.connections.bequeath_demand(self.last_request, leader, heir);
         }
     }
 

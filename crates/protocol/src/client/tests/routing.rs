@@ -1,5 +1,6 @@
 //! Finding the leader, and finding the next one.
 
+use rightlink_tree::GroupId;
 use rightlink_wire::Op;
 
 use super::world::*;
@@ -11,6 +12,15 @@ fn one_reply_teaches_the_route() {
     assert_eq!(world.run(get("a")).completion.hops, 2);
     assert_eq!(world.run(get("b")).completion.hops, 1);
     assert_eq!(world.sent.iter().map(|sent| sent.to).collect::<Vec<_>>(), [4, 0]);
+}
+
+#[test]
+fn a_move_of_the_edge_costs_one_forward() {
+    // It has two connections, so it dials only a machine that is in demand.
+    let mut world = World::new(1, 5, 1);
+    assert!((0..10).all(|_| world.run(get("a")).is_ok()));
+    (world.group, world.leader) = (GroupId(2), 1);
+    assert_eq!([(); 4].map(|()| world.run(get("a")).completion.hops), [2, 1, 1, 1]);
 }
 
 #[test]

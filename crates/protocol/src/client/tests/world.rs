@@ -43,9 +43,10 @@ pub struct Ended {
     pub completion: Completion,
 }
 
-/// Group 1 has all keys. Its replicas are the first three machines.
+/// One group has all keys. Its replicas are the first three machines.
 pub struct World {
     pub moods: Vec<Mood>,
+    pub group: GroupId,
     pub leader: usize,
     pub stamps: bool,
     pub sent: Vec<Sent>,
@@ -91,6 +92,7 @@ impl World {
         let addresses: Vec<Address> = (machines - known..machines).map(|m| m.to_string().into()).collect();
         World {
             moods: vec![Mood::Serves(1); machines],
+            group: GroupId(1),
             leader: 0,
             stamps: true,
             sent: Vec::new(),
@@ -216,7 +218,7 @@ impl World {
             response.forwards = u32::from(machine != self.leader);
             response.route = Some(Box::new(Route {
                 fences: Fences::all(),
-                group: GroupId(1),
+                group: self.group,
                 leader: self.leader.to_string().into(),
                 replicas: (0..self.moods.len().min(3)).map(|m| m.to_string().into()).collect(),
             }));
