@@ -109,7 +109,7 @@ impl Scale {
         if bid.rate > counts_from * self.machine_rate { ratio } else { 1.0 }
     }
 
-    fn is_heavy(&self, rate: f32) -> bool {
+    pub fn is_heavy(&self, rate: f32) -> bool {
         rate > HEAVY * self.machine_rate
     }
 

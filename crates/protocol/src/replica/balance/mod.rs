@@ -44,7 +44,8 @@ const LEAD_FIRST: u32 = 2;
 const WARM_SHARE: f32 = 0.2;
 /// What a group takes in one window, however many offer.
 const INTAKE_BYTES: f32 = (2 << 20) as f32;
-/// A heavy edge stays for so many windows, however soon it fills a machine. Each move misleads all its clients.
+/// A heavy edge stays for so many windows, however soon it fills a machine or seems to busy it. Each move misleads all
+/// its clients.
 const SHORTEST_STAY: u32 = 40;
 /// A machine whose syncs take this long gives one cold run a second, and the rest grows with the square.
 const SLUGGISH_SYNC: Duration = Duration::from_millis(5);
@@ -113,7 +114,7 @@ impl Balancer {
         let accepts = has_room && env.loads.get(group).is_some_and(|own| scale.favours(bid, &own));
         if accepts {
             self.intake_bytes += bid.bytes;
-            if bid.reason == Reason::Filled {
+            if bid.bytes == 0.0 && scale.is_heavy(bid.rate) {
                 self.keeps_edge_until = env.now + SHORTEST_STAY * env.limits.balance_window;
             }
             env.loads.shift(group, bid.rate, bid.bytes);
@@ -182,7 +183,7 @@ impl Balancer {
         self.busier_for = if busier { self.busier_for.saturating_add(1) } else { 0 };
         let gave_heavy_edge = may_give_edge && planner.give_heavy_edge(&heat);
         if !gave_heavy_edge && (self.busier_for > BURST || lopsided) {
-            planner.give_spots(&heat, self.settled_for <= PATIENCE);
+            planner.give_spots(&heat, self.settled_for <= PATIENCE, may_give_edge);
         }
         let gave_edge = planner.offers.iter().any(|(run, ..)| heat.has_edge_at(&run.fences.high));
         self.settled_for = if gave_edge { 0 } else { self.settled_for.saturating_add(1) };

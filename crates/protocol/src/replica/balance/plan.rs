@@ -49,8 +49,11 @@ impl Planner<'_> {
         edge.is_some_and(|edge| self.give_spot(edge, Reason::Filled))
     }
 
-    pub fn give_spots(&mut self, heat: &HeatMap, only_edges: bool) {
+    pub fn give_spots(&mut self, heat: &HeatMap, only_edges: bool, may_give_busiest_edge: bool) {
         let mut spots: Vec<&Spot> = heat.spots.iter().filter(|spot| spot.is_edge || !only_edges).collect();
+        if !may_give_busiest_edge && let Some(busiest) = spots.iter().position(|spot| spot.is_edge) {
+            spots.remove(busiest);
+        }
         // A spot that is more than half of the difference only makes the receiver the busier one. Those come last.
         spots.retain(|spot| !(spot.rate <= self.surplus() && self.give_spot(spot, Reason::Busier)));
         spots.iter().rev().for_each(|spot| _ = self.give_spot(spot, Reason::Busier));
