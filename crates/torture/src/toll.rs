@@ -15,6 +15,8 @@ use crate::recorder::Fate;
 pub struct Toll {
     /// Of the requests for healthy ranges.
     fates: Vec<Fate>,
+    /// How long each of the others took to fail, the shortest first. A scanner can do nothing else meanwhile.
+    waits: Vec<Duration>,
     /// In microseconds, like the times of the history.
     struck_at: u64,
 }
@@ -27,11 +29,14 @@ struct Tally {
 }
 
 impl Toll {
-    pub fn new<'a>(mut fates: Vec<Fate>, healthy: impl Iterator<Item = &'a Fences>, struck_at: u64) -> Toll {
+    pub fn new<'a>(fates: Vec<Fate>, healthy: impl Iterator<Item = &'a Fences>, struck_at: u64) -> Toll {
         let mut keys = RangeSet::default();
         healthy.for_each(|leaf| keys.insert(leaf));
-        fates.retain(|fate| fate.op.point().is_some_and(|point| keys.covers(point)));
-        Toll { fates, struck_at }
+        let (fates, others): (Vec<_>, Vec<_>) =
+            fates.into_iter().partition(|fate| fate.op.point().is_some_and(|point| keys.covers(point)));
+        let mut waits: Vec<_> = others.iter().filter(|fate| fate.failure.is_some()).map(took).collect();
+        waits.sort();
+        Toll { fates, waits, struck_at }
     }
 
     /// Judges the requests that were sent from `led_at` on, when each of the groups had a leader.
@@ -46,11 +51,14 @@ impl Toll {
     }
 }
 
+fn took(fate: &Fate) -> Duration {
+    Duration::from_micros(fate.timing.completed - fate.timing.invoked)
+}
+
 fn is_refusal(fate: &Fate) -> bool {
     // The client's own clock was read a little before the history's.
     const SLACK: Duration = Duration::from_millis(20);
-    let took = Duration::from_micros(fate.timing.completed - fate.timing.invoked);
-    fate.failure.is_some() && took + SLACK < fate.timeout
+    fate.failure.is_some() && took(fate) + SLACK < fate.timeout
 }
 
 /// A line for each timeout that clients have, and one for each second in which some of their requests failed.
@@ -74,6 +82,8 @@ impl fmt::Display for Toll {
             };
             writeln!(f, "{span}: {sent} sent, {refused} refused, {timed_out} timed out")?;
         }
-        Ok(())
+        let (failed, median) =
+            (self.waits.len(), self.waits.get(self.waits.len() / 2).unwrap_or(&Duration::ZERO));
+        writeln!(f, "disaster: to other ranges, {failed} failed, half of them within {median:.0?}")
     }
 }

@@ -23,8 +23,9 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// Each group that is sought beyond so many lengthens every pause by so much. A machine then asks after about 100
 /// groups a second at most. Without a bound, the questions alone keep an overloaded cluster from recovering.
 const CROWD: (usize, Duration) = (12, Duration::from_millis(10));
-/// A group that is down is asked after only for this long after it was last wanted, and forgotten after that long.
-const REST_AFTER: Duration = Duration::from_millis(250);
+/// A group that is down is asked after only for this long after it was last wanted. The next search must then wait for
+/// one round of questions, so this is longer than a scanner takes to be refused by three machines and to come back.
+const REST_AFTER: Duration = Duration::from_millis(600);
 const UNWANTED_AFTER: Duration = Duration::from_secs(5);
 /// A leader that answered this recently is trusted with a write.
 const FRESH: Duration = Duration::from_millis(100);
@@ -60,17 +61,17 @@ struct Seeking {
     /// When each was asked that has not answered since. A slow one is not helped by more questions.
     owing: BTreeMap<MachineId, Time>,
     wanted_at: Time,
+    /// Never, unless it was down when it was last wanted.
+    rest_at: Time,
     ask_at: Time,
     pause: Duration,
-    /// As of when it was last wanted.
-    is_down: bool,
     /// After a rest, its members have until then to say that it is back.
     believed_at: Time,
 }
 
 impl Seeking {
     fn is_resting(&self, now: Time) -> bool {
-        self.is_down && now - self.wanted_at >= REST_AFTER
+        now >= self.rest_at
     }
 }
 
@@ -91,8 +92,10 @@ impl Whereabouts {
         if seeking.is_resting(now) {
             seeking.believed_at = now + LONGEST_PAUSE + peers.lenience();
         }
-        (seeking.wanted_at, seeking.is_down) = (now, now - seeking.hopeful_at >= limit);
-        if seeking.is_down && now >= seeking.believed_at { Target::Down } else { Target::Seeking }
+        let is_down = now - seeking.hopeful_at >= limit;
+        seeking.wanted_at = now;
+        seeking.rest_at = if is_down { now + REST_AFTER + 3 * peers.lenience() } else { Time::NEVER };
+        if is_down && now >= seeking.believed_at { Target::Down } else { Target::Seeking }
     }
 
     pub fn is_fresh(&self, group: GroupId, now: Time) -> bool {
@@ -111,9 +114,9 @@ impl Whereabouts {
             rumoured: None,
             owing: BTreeMap::new(),
             wanted_at: now,
+            rest_at: Time::NEVER,
             ask_at: now,
             pause: FIRST_PAUSE,
-            is_down: false,
             believed_at: now,
         })
     }
