@@ -487,3 +487,8 @@ A leader logged a learner's promotion and lost its power before anybody else had
 damaged. Both now had to prove their disks. The dead entry made the learner count as a voter, so its log was their goal, and it could not stand: the group never had a leader again.
 Found by simulator seed 401488. Nothing was lost or answered wrongly. Such a machine's word is still needed, but its log is the goal only if it holds the promotion. An entry that was committed
 with its help lies after that one, so none is missed.
+
+## The fuzzer of the client protocol no longer compiled
+
+`Response::encode_frame` had come to take its response, and the fuzz targets are outside the workspace. Found by running the commands of testing.md. CI now checks that they compile, and the
+comparison's generator too.

@@ -8,7 +8,7 @@ macro_rules! survives {
     ($message:ty, $payload:expr) => {
         if let Ok(message) = <$message>::decode($payload.clone()) {
             let mut again = Vec::new();
-            message.encode_frame(&mut again);
+            message.clone().encode_frame(&mut again);
             assert_eq!(<$message>::decode(Bytes::from(again).slice(4..)).unwrap(), message);
         }
     };
