@@ -7,7 +7,8 @@
 //! |---|---|
 //! | `router` | nothing: it carries events to the others and their decisions out |
 //! | `routes` | which group has a key, and who leads that group |
-//! | `connections` | which machines can be asked now, and which have gone silent |
+//! | `connections` | which machine to ask, and which have gone silent |
+//! | `demand` | which machines are worth a connection |
 //! | `operation` | whether to try again, and whether a failure is *refused* or *unknown* |
 //! | `backoff` | how soon, and how often, it is fair to try again |
 //! | `session` | the ids that make a retried write apply at most once |

@@ -9,17 +9,19 @@
 //! Requests are handed only to a connection whose Hello was answered. So a dial that is refused or hangs is
 //! known to have delivered nothing, and dialing again tests a doubtful machine at no risk to any write.
 
+mod choice;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_wire::Address;
 
+pub use self::choice::Choice;
 use super::Effect;
 use super::agenda::Slot;
 use super::backoff::backoff;
 use super::demand::Demand;
-use super::routes::Members;
 use crate::Time;
 
 /// How long a machine that owes answers may say nothing at all, before others are asked.
@@ -32,12 +34,6 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(100);
 /// The same, if another connection is open. After a failure thousands of clients dial the new leader at once.
 const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(10);
 const DIAL_LIFE: Duration = Duration::from_secs(2);
-/// Beyond this many connections, only a machine that is in demand gets one.
-const FREE_CONNECTIONS: usize = 2;
-/// A leader is relieved of reads if it is wanted for this many of the client's last 32 requests,
-const HOT_SHARE: u32 = 24;
-/// and its group owes the client this many answers. Otherwise a follower would only be slower.
-const HOT_DEPTH: usize = 8;
 /// A machine that may be cut off is asked to forward requests again after this long.
 const SHUN: Duration = Duration::from_secs(10);
 const MIN_REDIAL: Duration = Duration::from_millis(20);
@@ -119,13 +115,6 @@ impl Machine {
     }
 }
 
-pub enum Choice {
-    Ask(Peer),
-    /// The best machine is being dialed, and is worth a short wait.
-    Await(Peer),
-    Nobody,
-}
-
 /// What time has done to a connection.
 pub enum Lapse {
     SlowDial(Peer),
@@ -163,158 +152,8 @@ impl Connections {
         })
     }
 
-    /// Notes that `request` is for a range that `leader` leads. If the client has too little use for that
-    /// machine to dial it, returns one that can forward the request.
-    pub fn go_between<T>(
-        &mut self,
-        now: Time,
-        request: u64,
-        leader: Peer,
-        effects: &mut Vec<Effect<T>>,
-    ) -> Option<Peer> {
-        self.machine_mut(leader).demand.note(now, request);
-        if !self.machine(leader).may_dial(now) || self.machine(leader).failures > 0 {
-            return None;
-        }
-        let open = (0..).map(Peer).zip(&self.machines).filter(|(_, m)| m.is_open() && now >= m.shunned_until);
-        if open.clone().count() < FREE_CONNECTIONS {
-            return None;
-        }
-        if !self.machine(leader).demand.is_high(now, request) {
-            return open.max_by_key(|(_, m)| m.demand.share(request)).map(|(peer, _)| peer);
-        }
-        let spare = open.filter(|(_, m)| m.awaited.is_empty() && !m.demand.is_high(now, request));
-        if let Some((peer, _)) = spare.min_by_key(|(_, m)| m.demand.share(request)) {
-            effects.push(Effect::Close(self.id(peer)));
-            self.set_state(peer, State::Closed { redial_at: now });
-        }
-        None
-    }
-
-    pub fn bequeath_demand(&mut self, request: u64, peer: Peer, heir: Peer) {
-        let demand = self.machine(peer).demand;
-        self.machine_mut(heir).demand.inherit(demand, request);
-    }
-
-    /// A follower to take a read off its leader, if this client keeps that one machine busy.
-    pub fn relief<T>(
-        &mut self,
-        now: Time,
-        request: u64,
-        members: &Members,
-        effects: &mut Vec<Effect<T>>,
-    ) -> Option<Peer> {
-        let awaited = members.replicas.iter().map(|&peer| self.machine(peer).awaited.len());
-        if self.machine(members.leader).demand.share(request) < HOT_SHARE
-            || awaited.sum::<usize>() < HOT_DEPTH
-        {
-            return None;
-        }
-        let replicas = self.rotation(members.replicas.len()).map(|i| members.replicas[i]);
-        if let Some(peer) = replicas.clone().find(|&peer| self.machine(peer).may_dial(now)) {
-            self.dial(now, peer, effects);
-        }
-        // A replica that is slow or has stopped owes more and more answers, and so gets no more reads.
-        let open = replicas.filter(|&peer| self.machine(peer).is_open());
-        open.min_by_key(|&peer| self.machine(peer).awaited.len()).filter(|&peer| peer != members.leader)
-    }
-
-    /// Among the machines that are `wanted`: the leader, or else one that is connected, or else a replica, or else any.
-    pub fn choose<T>(
-        &mut self,
-        now: Time,
-        members: Option<&Members>,
-        wanted: impl Fn(Peer) -> bool,
-        effects: &mut Vec<Effect<T>>,
-    ) -> Choice {
-        if let Some(leader) = members.map(|members| members.leader).filter(|&leader| wanted(leader))
-            && self.is_probably_innocent(leader)
-        {
-            if !self.machine(leader).is_dialing_briskly() {
-                self.dial(now, leader, effects);
-            }
-            return Choice::Await(leader);
-        }
-        if let Some(Members { leader, replicas }) = members {
-            let leader = Some(*leader).into_iter().filter(|&peer| wanted(peer));
-            if let Some(choice) = self.choose_or_redial(now, leader, effects) {
-                return choice;
-            }
-            // Any machine can find the new leader. A replica that was dialed for that would be the wrong one
-            // every other time. But once a connected machine has been of no use, so may the rest be.
-            let replicas = self.rotation(replicas.len()).map(|i| replicas[i]).filter(|&peer| wanted(peer));
-            let all_untried = self.everyone().all(|peer| wanted(peer) || !self.machine(peer).is_open());
-            let others = self.everyone().filter(|_| all_untried);
-            let open = self.choose_open(now, replicas.clone()).or_else(|| self.choose_open(now, others));
-            if let Some(choice) = open.or_else(|| self.choose_or_redial(now, replicas, effects)) {
-                return choice;
-            }
-        }
-        let peers = self.everyone().filter(|&peer| wanted(peer));
-        self.choose_among(now, peers, effects).unwrap_or(Choice::Nobody)
-    }
-
-    /// Whether `peer` is one of several machines to have just lost their connections, and none is left. The fault
-    /// is then likelier the network's, and thousands of clients are dialing at once. One dial each is enough.
-    fn is_probably_innocent(&self, peer: Peer) -> bool {
-        let machine = self.machine(peer);
-        machine.failures == 1
-            && (matches!(machine.state, State::Closed { .. }) || machine.is_dialing_briskly())
-            && !self.has_open()
-            && self.machines.iter().filter(|m| m.failures == 1).count() > 1
-    }
-
     fn has_open(&self) -> bool {
         self.machines.iter().any(Machine::is_open)
-    }
-
-    fn choose_open(&self, now: Time, peers: impl Iterator<Item = Peer>) -> Option<Choice> {
-        // A connection that has been idle may lead to a machine that has since frozen.
-        let staleness =
-            |&peer: &Peer| (now - self.machine(peer).answered_at).as_millis() / MIN_PATIENCE.as_millis();
-        let open = peers.filter(|&peer| self.machine(peer).is_open());
-        open.min_by_key(|peer| (now < self.machine(*peer).shunned_until, staleness(peer))).map(Choice::Ask)
-    }
-
-    /// A replica that failed before is dialed again, but no request waits for it.
-    fn choose_or_redial<T>(
-        &mut self,
-        now: Time,
-        mut peers: impl Iterator<Item = Peer> + Clone,
-        effects: &mut Vec<Effect<T>>,
-    ) -> Option<Choice> {
-        let choice = self.choose_among(now, peers.clone(), effects);
-        if let Some(peer) = peers.find(|&peer| choice.is_none() && self.machine(peer).may_dial(now)) {
-            self.dial(now, peer, effects);
-        }
-        choice
-    }
-
-    fn choose_among<T>(
-        &mut self,
-        now: Time,
-        peers: impl Iterator<Item = Peer> + Clone,
-        effects: &mut Vec<Effect<T>>,
-    ) -> Option<Choice> {
-        let find = |test: &dyn Fn(&Machine) -> bool| peers.clone().find(|&peer| test(self.machine(peer)));
-        if let Some(choice) = self.choose_open(now, peers.clone()) {
-            return Some(choice);
-        }
-        if let Some(peer) = find(&|m| m.failures == 0 && m.is_dialing_briskly()) {
-            return Some(Choice::Await(peer));
-        }
-        let peer = find(&|m| m.failures == 0 && m.may_dial(now))?;
-        self.dial(now, peer, effects);
-        Some(Choice::Await(peer))
-    }
-
-    /// The silent machine that spoke last. It may only be slow, which is better than nobody.
-    pub fn last_resort(&self, wanted: impl Fn(Peer) -> bool) -> Option<Peer> {
-        let silent = (0..).map(Peer).zip(&self.machines).filter_map(|(peer, m)| match m.state {
-            State::Silent { quiet_since } if wanted(peer) => Some((quiet_since, peer)),
-            _ => None,
-        });
-        silent.max().map(|(_, peer)| peer)
     }
 
     /// Dials the closed machines one after another, for operations that have nobody to ask. Returns when
@@ -323,7 +162,7 @@ impl Connections {
         if self.machines.iter().any(Machine::is_dialing_briskly) {
             return Time::NEVER;
         }
-        let closed = (0..).map(Peer).zip(&self.machines).filter_map(|(peer, m)| match m.state {
+        let closed = self.peers().filter_map(|(peer, m)| match m.state {
             State::Closed { redial_at } => Some((redial_at, peer)),
             _ => None,
         });
@@ -433,19 +272,13 @@ impl Connections {
         })
     }
 
+    fn peers(&self) -> impl Iterator<Item = (Peer, &Machine)> + Clone {
+        (0..).map(Peer).zip(&self.machines)
+    }
+
     fn set_state(&mut self, peer: Peer, state: State) {
         self.machine_mut(peer).state = state;
         self.next_check = self.next_check.min(self.machine(peer).due());
-    }
-
-    fn everyone(&mut self) -> impl Iterator<Item = Peer> + Clone + use<> {
-        self.rotation(self.machines.len()).map(|i| Peer(i as u32))
-    }
-
-    /// `0..len` from a random start, so that clients spread over the machines.
-    fn rotation(&mut self, len: usize) -> impl Iterator<Item = usize> + Clone + use<> {
-        let start = if len > 1 { self.rng.u32(..len as u32) as usize } else { 0 };
-        (start..len).chain(0..start)
     }
 
     fn id(&self, peer: Peer) -> ConnectionId {

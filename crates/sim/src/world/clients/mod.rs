@@ -1,18 +1,21 @@
-//! Clients, their connections, and the history of what they were told.
+//! Clients, and the history of what they were told.
+
+mod connections;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_history::{Ending, History, Timing};
 use rightlink_protocol::client::{Cause, ConnectionId, Effect, Error, Router};
-use rightlink_protocol::{ClientId, MachineId, Start, Time};
+use rightlink_protocol::{MachineId, Time};
 use rightlink_tree::{GroupId, Level, Point};
 use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
 
+use self::connections::{Connection, Purpose};
+pub use self::connections::{ConnectionNo, News};
 use super::agenda::Event;
-use super::host::Input;
 use super::trace::Brief;
-use super::{Party, World, trace};
+use super::{World, trace};
 use crate::{Broken, Violation};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,15 +24,6 @@ pub struct ClientNo(pub u32);
 /// Names one operation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket(u64);
-
-#[derive(Clone, Copy, Debug)]
-pub struct ConnectionNo(pub u64);
-
-impl From<ConnectionNo> for ClientId {
-    fn from(connection: ConnectionNo) -> ClientId {
-        ClientId(connection.0)
-    }
-}
 
 #[derive(Clone, Debug)]
 pub enum ClientKind {
@@ -50,12 +44,6 @@ pub struct Ended {
     pub took: Duration,
 }
 
-pub enum News {
-    Connected,
-    Closed,
-    Response(Response),
-}
-
 #[derive(Default)]
 pub struct Clients {
     clients: Vec<Client>,
@@ -71,39 +59,11 @@ enum Client {
     Simple { machine: MachineId, any_replica: bool },
 }
 
-struct Connection {
-    client: ClientNo,
-    machine: MachineId,
-    /// The start that accepted it.
-    start: Option<Start>,
-    /// A simple client makes one for each operation.
-    purpose: Purpose,
-}
-
-#[derive(Clone, Copy)]
-enum Purpose {
-    Router(ConnectionId),
-    Single(Ticket),
-}
-
 struct Pending {
     client: ClientNo,
     op: Op,
     invoked: Time,
     deadline: Time,
-}
-
-impl Clients {
-    pub fn is_open_to(&self, connection: ConnectionNo, start: Start) -> bool {
-        self.connections[connection.0 as usize].start == Some(start)
-    }
-
-    /// Takes the machine's open connections away from it.
-    pub fn connections_to(&mut self, machine: MachineId) -> Vec<ConnectionNo> {
-        let all =
-            (0..).map(ConnectionNo).zip(&mut self.connections).filter(|(_, open)| open.machine == machine);
-        all.filter_map(|(number, open)| open.start.take().map(|_| number)).collect()
-    }
 }
 
 impl World {
@@ -236,52 +196,6 @@ impl World {
             Client::Smart { connections, .. } => connections,
             Client::Simple { .. } => unreachable!("only a router names its connections"),
         }
-    }
-
-    fn dial(&mut self, client: ClientNo, machine: MachineId, purpose: Purpose) -> ConnectionNo {
-        let connection = ConnectionNo(self.clients.connections.len() as u64);
-        self.clients.connections.push(Connection { client, machine, start: None, purpose });
-        self.send_to_machine(connection, Input::Dial(connection), Duration::ZERO);
-        connection
-    }
-
-    fn request(&mut self, connection: ConnectionNo, request: Request) {
-        let may_repeat = !matches!(request.op, Op::Write { .. });
-        if let Some(later) = self.network.repeat(&mut self.rng).filter(|_| may_repeat) {
-            self.send_to_machine(connection, Input::Request(connection, request.clone()), later);
-        }
-        self.send_to_machine(connection, Input::Request(connection, request), Duration::ZERO);
-    }
-
-    fn send_to_machine(&mut self, connection: ConnectionNo, input: Input, later: Duration) {
-        let Connection { client, machine, .. } = self.clients.connections[connection.0 as usize];
-        if let Some(delay) = self.network.carry(Party::Client(client), Party::Machine(machine), &mut self.rng)
-        {
-            self.agenda.add(self.now + delay + later, Event::Input(machine, input));
-        }
-    }
-
-    fn send_to_client(&mut self, connection: ConnectionNo, news: News) {
-        let Connection { client, machine, .. } = self.clients.connections[connection.0 as usize];
-        if let Some(delay) = self.network.carry(Party::Machine(machine), Party::Client(client), &mut self.rng)
-        {
-            self.agenda.add(self.now + delay, Event::Heard(connection, news));
-        }
-    }
-
-    pub(super) fn accept(&mut self, connection: ConnectionNo) {
-        let open = &mut self.clients.connections[connection.0 as usize];
-        open.start = self.hosts[&open.machine].start();
-        self.send_to_client(connection, News::Connected);
-    }
-
-    pub(super) fn hang_up(&mut self, connection: ConnectionNo) {
-        self.send_to_client(connection, News::Closed);
-    }
-
-    pub(super) fn reply(&mut self, connection: ConnectionNo, response: Response) {
-        trace!(self, Everything, "to {connection:?}: {response:?}");
-        self.send_to_client(connection, News::Response(response));
     }
 
     pub(super) fn hear(&mut self, connection: ConnectionNo, news: News) {
