@@ -1,81 +1,42 @@
 //! Where memory comes from, and keeping page faults off a node's busy threads.
 //!
-//! `mimalloc` is the quicker with small blocks. But leaves are made on one thread and dropped on another, in no
-//! order, and it then holds half as much again as they need. So blocks of their size come from the system's heap,
-//! which joins free neighbours.
+//! A node's cache gives way to whatever else the node needs. That bounds its memory only if the room that a leaf
+//! leaves can be put to any other use, by any thread. So there is one heap, which joins free neighbours.
 //!
 //! The first touch of a page is slow, and in a virtual machine whose host backs memory lazily it takes
 //! several milliseconds for a huge one. A filling cache touches a new one many times a second, and every
 //! request would wait. So memory is kept once it has been had, and a thread touches what will be needed next.
 
-#![expect(unsafe_code, reason = "allocators, their options and madvise have no safe interface")]
+#![expect(unsafe_code, reason = "the allocator's options and madvise have no safe interface")]
 
-use std::alloc::{GlobalAlloc, Layout, System};
-use std::ops::Range;
+use std::alloc::{GlobalAlloc, Layout};
+use std::ffi::c_char;
+use std::fs;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 use std::time::Duration;
 
-use mimalloc::MiMalloc;
 use rustix::mm::{Advice, madvise};
+use rustix::param::page_size;
+use tikv_jemalloc_ctl::{epoch, raw, stats};
+use tikv_jemallocator::Jemalloc;
 
-const LEAF_BYTES: Range<usize> = 12 << 10..48 << 10;
-/// `mi_option_purge_delay`, which the bindings do not name.
-const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-const NEVER: std::ffi::c_long = -1;
-/// `mimalloc` takes its address space in chunks of 32 MiB, lowest first, and this just fits into one. The system's
-/// heap can be told to serve blocks of up to that size too.
-const PROBE_BYTES: usize = (32 << 20) - (256 << 10);
+/// More than a node's memory grows between two looks.
+const PROBE_BYTES: usize = 16 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-const PAGE: usize = 4096;
+const HUGE_PAGE: usize = 2 << 20;
 
 #[global_allocator]
-static ALLOCATOR: BySize = BySize;
+static ALLOCATOR: Jemalloc = Jemalloc;
 
-struct BySize;
+/// One heap for blocks of every size, in which any free stretch may be cut, and no spare page beside each leaf.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+// SAFETY: the pointer is to a constant.
+static OPTIONS: &c_char =
+    unsafe { &*c"narenas:1,oversize_threshold:0,lg_extent_max_active_fit:20,cache_oblivious:false".as_ptr() };
 
-fn is_leaf(bytes: usize) -> bool {
-    LEAF_BYTES.contains(&bytes)
-}
-
-// SAFETY: a block's size names its allocator, and a block that changes allocators is moved by hand.
-unsafe impl GlobalAlloc for BySize {
-    #[inline]
-    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        unsafe { if is_leaf(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
-    }
-
-    #[inline]
-    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        unsafe {
-            if is_leaf(layout.size()) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
-        }
-    }
-
-    #[inline]
-    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe {
-            if is_leaf(layout.size()) {
-                System.dealloc(block, layout)
-            } else {
-                MiMalloc.dealloc(block, layout)
-            }
-        }
-    }
-
-    unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        unsafe {
-            if !is_leaf(layout.size()) && !is_leaf(bytes) {
-                return MiMalloc.realloc(block, layout, bytes);
-            }
-            let moved = self.alloc(Layout::from_size_align_unchecked(bytes, layout.align()));
-            if !moved.is_null() {
-                block.copy_to_nonoverlapping(moved, layout.size().min(bytes));
-                self.dealloc(block, layout);
-            }
-            moved
-        }
-    }
-}
+/// Zero once it has been taken.
+static IN_USE: AtomicUsize = AtomicUsize::new(0);
 
 /// A huge page for each of the allocator's few busy regions would be most of a small node's memory.
 pub fn keep_small() {
@@ -83,46 +44,91 @@ pub fn keep_small() {
     let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
-/// Costs about 100 MiB at once, so it is not for one of many small nodes.
+/// Costs about 30 MiB at once, so it is not for one of many small nodes.
 pub fn keep_warm() {
-    // SAFETY: any values are valid for these options, and no other thread is setting options.
-    unsafe {
-        libmimalloc_sys::mi_option_set(PURGE_DELAY, NEVER);
-        // One heap for all threads, which never shrinks.
-        #[cfg(target_env = "gnu")]
-        for (option, value) in
-            [(libc::M_ARENA_MAX, 1), (libc::M_TRIM_THRESHOLD, -1), (libc::M_MMAP_THRESHOLD, 32 << 20)]
-        {
-            libc::mallopt(option, value);
-        }
-    }
+    // SAFETY: the setting is an `ssize_t`, and -1 is never.
+    let _ = unsafe { raw::write(b"arena.0.dirty_decay_ms\0", -1isize) };
     // The first requests come sooner than the thread below would be ready for them.
-    warm_next::<2>(&MiMalloc);
-    warm_next::<1>(&System);
-    // A node works without this thread, only less evenly. It leaves `mimalloc` alone, which would spread over every
-    // chunk that it was given.
+    warm_next();
+    // A node works without this thread, only less evenly.
     let _ = thread::Builder::new().name("memory".into()).spawn(|| {
+        let mut gauge = Gauge::default();
         loop {
             thread::sleep(LOOK_EVERY);
-            warm_next::<1>(&System);
+            if let Some((resident, active)) = resident_bytes().zip(active_bytes()) {
+                IN_USE.store(gauge.read(resident, active), Ordering::Relaxed);
+            }
+            warm_next();
         }
     });
 }
 
-/// Asks the allocator where it would go next, and gives the room back at once so that it does go there.
-fn warm_next<const PROBES: usize>(allocator: &impl GlobalAlloc) {
-    let layout = Layout::new::<[u8; PROBE_BYTES]>();
-    // SAFETY: each block is freed once, as it was made. Advice changes no byte, whoever has been given the range
-    // since, and only fails if it is no longer mapped.
-    unsafe {
-        let probes = std::hint::black_box([(); PROBES].map(|()| allocator.alloc(layout)));
-        let probes = probes.into_iter().filter(|probe| !probe.is_null());
-        probes.clone().for_each(|probe| allocator.dealloc(probe, layout));
-        for probe in probes {
-            let start = std::ptr::without_provenance_mut(probe.addr().next_multiple_of(PAGE));
-            for advice in [Advice::LinuxHugepage, Advice::LinuxPopulateWrite] {
-                let _ = madvise(start, PROBE_BYTES - PAGE, advice);
-            }
+/// What the process has in use, if that has been measured since the last call. Measuring takes the heap's locks.
+pub fn take_reading() -> Option<usize> {
+    (IN_USE.load(Ordering::Relaxed) > 0).then(|| IN_USE.swap(0, Ordering::Relaxed)).filter(|&bytes| bytes > 0)
+}
+
+fn resident_bytes() -> Option<usize> {
+    let pages: usize = fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * page_size())
+}
+
+/// The pages of the heap that hold a block.
+fn active_bytes() -> Option<usize> {
+    epoch::advance().and_then(|_| stats::active::read()).ok()
+}
+
+/// Resident memory never falls, so it does not show what has been freed. The heap's own count does, but it misses the
+/// gaps that are too small for a leaf. When the process has to grow, those are about all the room that it has.
+#[derive(Default)]
+struct Gauge {
+    peak: usize,
+    unusable: usize,
+}
+
+impl Gauge {
+    /// The memory that cannot be put to a new use.
+    fn read(&mut self, resident: usize, active: usize) -> usize {
+        if resident >= self.peak + PROBE_BYTES / 4 {
+            // Any more is the trace of a large block that came and went between two looks.
+            let most = active / 3 + 4 * PROBE_BYTES;
+            (self.peak, self.unusable) = (resident, resident.saturating_sub(active).min(most));
         }
+        active + self.unusable
+    }
+}
+
+/// Asks the allocator where it would go next, and gives the room back at once so that it does go there.
+fn warm_next() {
+    let layout = Layout::new::<[u8; PROBE_BYTES]>();
+    // SAFETY: the block is freed once, as it was made. Advice changes no byte, whoever has been given the range
+    // since, and only fails where nothing is mapped.
+    unsafe {
+        let probe = std::hint::black_box(ALLOCATOR.alloc(layout));
+        if probe.is_null() {
+            return;
+        }
+        ALLOCATOR.dealloc(probe, layout);
+        for (advice, unit) in [(Advice::LinuxHugepage, HUGE_PAGE), (Advice::LinuxPopulateWrite, page_size())]
+        {
+            let (start, end) =
+                (probe.addr() / unit * unit, (probe.addr() + PROBE_BYTES).next_multiple_of(unit));
+            let _ = madvise(std::ptr::without_provenance_mut(start), end - start, advice);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn freed_memory_counts_as_room_until_the_process_grows_in_spite_of_it() {
+        let mut gauge = Gauge::default();
+        let mut read = |resident: usize, active: usize| gauge.read(resident << 20, active << 20) >> 20;
+        assert_eq!(read(1100, 1000), 1100);
+        assert_eq!(read(1100, 900), 1000);
+        assert_eq!(read(1120, 900), 1120);
+        assert!(read(3000, 900) < 1300, "a passing peak does not cost the cache for good");
     }
 }

@@ -16,7 +16,7 @@ use crate::clients::Clients;
 use crate::directory::Directory;
 use crate::identity::Identity;
 use crate::mailbox::{EventLoop, Mailbox};
-use crate::member::{Equipment, Member};
+use crate::member::{Equipment, Member, Memory};
 use crate::meter::Readings;
 use crate::notice::Notice;
 use crate::pacer::{Pacer, Tempo};
@@ -39,7 +39,7 @@ pub enum Phase {
 /// What a process has from its start to its end, whichever phase it is in.
 pub struct Host {
     pub me: Applicant,
-    pub cache_bytes: usize,
+    pub memory: Memory,
     /// For the door, which names it in greetings.
     pub cluster: Arc<OnceLock<ClusterId>>,
     pub events: EventLoop,
@@ -57,7 +57,7 @@ impl Host {
         let data_folder = self.directory.data_folder(identity.owner());
         let equipment = Equipment {
             start: self.me.start,
-            cache_bytes: self.cache_bytes,
+            memory: self.memory,
             data_folder: data_folder.map_err(ServerError::while_trying_to("create the data folder"))?,
             registry: self.events.registry().map_err(ServerError::while_trying_to("watch sockets"))?,
             driver: self.notices.clone(),

@@ -38,12 +38,18 @@ const LOOK_AHEAD: usize = 8;
 /// What a member needs besides its identity.
 pub struct Equipment {
     pub start: Start,
-    pub cache_bytes: usize,
+    pub memory: Memory,
     pub data_folder: PathBuf,
     pub registry: Registry,
     pub driver: Mailbox<Notice>,
     pub guard: Option<Arc<Guard>>,
     pub readings: Readings,
+}
+
+#[derive(Clone, Copy)]
+pub struct Memory {
+    pub cache_bytes: usize,
+    pub take_reading: fn() -> Option<usize>,
 }
 
 pub struct Member {
@@ -56,6 +62,7 @@ pub struct Member {
     /// When to warn, unless another machine has been heard by then.
     lonely_at: Option<Instant>,
     busy: BusyMeter,
+    memory: Memory,
     ration: Ration,
     revocations: Option<Revocations>,
     chronicle: Chronicle,
@@ -66,7 +73,7 @@ pub struct Member {
 impl Member {
     /// Blocks while the disk is read.
     pub fn start(identity: Identity, equipment: Equipment) -> Result<Member, ServerError> {
-        let Equipment { start, cache_bytes, data_folder, registry, driver, guard, readings } = equipment;
+        let Equipment { start, memory, data_folder, registry, driver, guard, readings } = equipment;
         let mark_path = rightlink_disk::mark_path(identity.roster.cluster, identity.machine);
         let options = rightlink_disk::Options { mark_path, ..Default::default() };
         let to_driver = driver.clone();
@@ -82,7 +89,8 @@ impl Member {
 
         let Identity { machine: id, address, roster } = identity;
         let cluster = roster.cluster;
-        let config = Config { me: id, start, roster, cache_bytes, limits: Default::default() };
+        let config =
+            Config { me: id, start, roster, cache_bytes: memory.cache_bytes, limits: Default::default() };
         let mut machine = Machine::new(Time::ZERO, config, recovered);
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         machine.handle_cores(cores);
@@ -103,6 +111,7 @@ impl Member {
             epoch,
             lonely_at,
             busy: BusyMeter::new(epoch),
+            memory,
             ration: Ration::new(epoch, cores),
             revocations,
             readings,
@@ -192,6 +201,9 @@ impl Member {
             if reading.is_starved {
                 self.ration.handle_starvation(now, self.machine.roster(), self.owner.machine);
             }
+        }
+        if let Some(bytes) = (self.memory.take_reading)() {
+            self.machine.handle_memory(bytes);
         }
         let due = self.machine.poll(self.time(now), &mut self.effects);
         let mut effects = self.effects.drain(..);

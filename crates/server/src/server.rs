@@ -17,6 +17,7 @@ use crate::door::{self, Door, Rooms};
 use crate::driver::{Driver, Host, Phase};
 use crate::join::{self, Joiner};
 use crate::mailbox::{EventLoop, Mailbox, Worker};
+use crate::member::Memory;
 use crate::meter::Readings;
 use crate::notice::Notice;
 use crate::sentry::Sentry;
@@ -35,6 +36,8 @@ pub struct Options {
     /// Empty if the machine shares its fate with no other.
     pub zone: String,
     pub cache_mb: usize,
+    /// Asked at every turn for a new reading of the memory in use. Without any, the cache never gives way.
+    pub take_memory_reading: fn() -> Option<usize>,
     /// With these, everyone who calls or is called must show a certificate.
     pub tls: Option<Credentials>,
     /// Allows it to listen beyond loopback without TLS.
@@ -174,6 +177,9 @@ fn start_threads(
     // The number of I/O threads is already fitted to the machine.
     let tls = sentry.as_ref().map(|sentry| (&sentry.guard, io_threads.max(1)));
     let door = Door::open(listener, cluster.clone(), tls, rooms)?;
-    let cache_bytes = options.cache_mb.saturating_mul(1 << 20);
-    Ok((Host { me, cache_bytes, cluster, events, notices, clients, readings, directory, sentry }, door))
+    let memory = Memory {
+        cache_bytes: options.cache_mb.saturating_mul(1 << 20),
+        take_reading: options.take_memory_reading,
+    };
+    Ok((Host { me, memory, cluster, events, notices, clients, readings, directory, sentry }, door))
 }

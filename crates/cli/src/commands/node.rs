@@ -26,7 +26,7 @@ pub struct Args {
     /// A name shared by machines that may fail together, such as a rack. A group's replicas avoid sharing one
     #[arg(long, value_name = "Z")]
     zone: Option<String>,
-    /// Memory for leaves, in MiB. The data may be many times larger
+    /// Memory for leaves, in MiB. The node takes up to 256 more. The data may be many times larger
     #[arg(long, value_name = "M", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     cache_mb: u32,
     /// Listen beyond loopback without TLS. Whoever can reach the port may then do anything
@@ -42,8 +42,18 @@ pub fn run(
     Args { dir, listen, advertise, join, zone, cache_mb, insecure, log_json }: Args,
 ) -> Result {
     let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
-    let mut options =
-        Options { dir, listen, advertise, join, zone, cache_mb, tls: None, insecure, web: None };
+    let mut options = Options {
+        dir,
+        listen,
+        advertise,
+        join,
+        zone,
+        cache_mb,
+        take_memory_reading: crate::memory::take_reading,
+        tls: None,
+        insecure,
+        web: None,
+    };
     options.tls =
         target.tls_dir().map(|dir| Credentials::load_for_machine(dir, address(&options))).transpose()?;
     options.web = Some(gateway(&options));

@@ -168,6 +168,11 @@ impl Machine {
         self.env.gauge.handle_busy(share, &self.env.loads);
     }
 
+    /// The driver's measure of all the memory that the process has in use. The cache shrinks to bound it.
+    pub fn handle_memory(&mut self, bytes: usize) {
+        self.env.cache.handle_memory(bytes);
+    }
+
     /// A machine that is never told is taken to have one.
     pub fn handle_cores(&mut self, cores: usize) {
         self.env.gauge.handle_cores(cores);

@@ -1,8 +1,19 @@
-//! The bound on the leaves in memory.
+//! The bound on the leaves in memory, and through them on all of a machine's memory.
 
 use std::collections::VecDeque;
 
 use rightlink_tree::{GroupId, Key};
+
+/// What a machine may use besides its cache: for connections, logs, unsaved leaves, the heap's gaps, and an entry for
+/// every leaf. Whatever goes beyond this is taken from the cache. It leaves a margin below the 256 MiB that are
+/// promised, since the cache is a little late to give way.
+const OVERHEAD_BYTES: usize = 200 << 20;
+/// The cache keeps at least one part in so many. With less, the machine would only read the same leaves again.
+const LEAST_SHARE: usize = 4;
+/// Bounds a poll's work when the limit has just fallen, or when every leaf in the queue has a second chance.
+const VISITS_A_TRIM: usize = 64;
+/// Some leaves stay, so it takes several visits to make room for a new one.
+const VISITS_AN_ADMISSION: usize = 4;
 
 /// A second-chance queue of the leaves that are both in memory and on disk. The leaves keep their own
 /// records; this only decides who lets go of them. An entry may outlive its leaf, which errs on the side of
@@ -10,31 +21,95 @@ use rightlink_tree::{GroupId, Key};
 pub struct Cache {
     queue: VecDeque<(GroupId, Key, usize)>,
     bytes: usize,
+    /// As the operator set it.
+    size: usize,
     limit: usize,
+    admitted_since_trim: usize,
 }
 
 impl Cache {
-    pub fn new(limit: usize) -> Cache {
-        Cache { queue: VecDeque::new(), bytes: 0, limit }
+    pub fn new(size: usize) -> Cache {
+        Cache { queue: VecDeque::new(), bytes: 0, size, limit: size, admitted_since_trim: 0 }
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
+    /// `in_use` is all the memory of the process, this cache's included.
+    pub fn handle_memory(&mut self, in_use: usize) {
+        let excess = in_use.saturating_sub(self.bytes + OVERHEAD_BYTES);
+        self.limit = self.size.saturating_sub(excess).max(self.size / LEAST_SHARE);
+    }
+
+    /// Whether it has given up all that it can.
+    pub fn is_squeezed(&self) -> bool {
+        self.limit < self.size && self.limit == self.size / LEAST_SHARE
+    }
+
     pub fn admit(&mut self, group: GroupId, low: Key, bytes: usize) {
         self.bytes += bytes;
         self.queue.push_back((group, low, bytes));
+        self.admitted_since_trim += 1;
     }
 
-    /// Calls `evict` on the oldest leaves until the rest fit. It returns the memory of one that stays.
+    /// Calls `evict` on some of the oldest leaves, unless all fit. It returns the memory of one that stays.
     pub fn trim(&mut self, mut evict: impl FnMut(GroupId, &Key) -> Option<usize>) {
-        while self.bytes > self.limit {
+        for _ in 0..VISITS_A_TRIM + VISITS_AN_ADMISSION * self.admitted_since_trim {
+            if self.bytes <= self.limit {
+                break;
+            }
             let (group, low, bytes) = self.queue.pop_front().expect("the bytes belong to entries");
             self.bytes -= bytes;
             if let Some(bytes) = evict(group, &low) {
                 self.admit(group, low, bytes);
             }
         }
+        self.admitted_since_trim = 0;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn filled(size: usize) -> Cache {
+        let mut cache = Cache::new(size * MIB);
+        for _ in 0..size {
+            cache.admit(GroupId(1), Key::first(), MIB);
+            cache.trim(|_, _| panic!("all fit"));
+        }
+        cache
+    }
+
+    #[test]
+    fn it_gives_way_to_other_uses_of_memory_but_keeps_a_share() {
+        for (others, kept) in [(0, 400), (30, 370), (5000, 100)] {
+            let mut cache = filled(400);
+            for _ in 0..10 {
+                cache.handle_memory(cache.bytes() + OVERHEAD_BYTES + others * MIB);
+                cache.trim(|_, _| None);
+            }
+            assert_eq!(cache.bytes(), kept * MIB);
+            assert_eq!(cache.is_squeezed(), kept == 100);
+
+            cache.handle_memory(cache.bytes());
+            (0..400).for_each(|_| cache.admit(GroupId(1), Key::first(), MIB));
+            cache.trim(|_, _| None);
+            assert_eq!(cache.bytes(), 400 * MIB, "it takes the room back");
+        }
+    }
+
+    #[test]
+    fn a_queue_of_leaves_that_all_stay_is_not_gone_through_in_one_poll() {
+        let (mut cache, mut visits) = (filled(10_000), 0);
+        cache.admit(GroupId(1), Key::first(), MIB);
+        cache.trim(|_, _| {
+            visits += 1;
+            (visits <= 10_001).then_some(MIB)
+        });
+        assert!(visits < 100);
     }
 }

@@ -200,6 +200,8 @@ impl Checkpoints {
         let limit = env.limits.backlog_bytes;
         env.log.bytes_since_checkpoint() > limit
             || env.log.unsynced_bytes() > (limit / 2).min(MAX_UNSYNCED_BYTES)
+            // Pages wait for the store in memory, at the cache's expense for as long as it has any to spare.
+            || (env.cache.is_squeezed() && env.pages.unstored_bytes() > limit / 4)
     }
 
     /// `add_groups` adds each replica's changes.

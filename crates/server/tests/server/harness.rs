@@ -38,6 +38,7 @@ pub fn options(dir: &Path) -> Options {
         join: Vec::new(),
         zone: String::new(),
         cache_mb: 8,
+        take_memory_reading: || None,
         tls: None,
         insecure: false,
         web: None,
