@@ -492,3 +492,8 @@ with its help lies after that one, so none is missed.
 
 `Response::encode_frame` had come to take its response, and the fuzz targets are outside the workspace. Found by running the commands of testing.md. CI now checks that they compile, and the
 comparison's generator too.
+
+## A pending promotion made two lost disks look tolerable
+
+Found by reading, beside the last. While a learner's promotion was in some log, two known losses were tolerated, as among four voters. But two of the old three could have committed an entry, and the group
+would have gone on without it and without asking for `--accept-loss`. The smallest membership now decides. No test had met it.

@@ -238,13 +238,15 @@ impl Inquiry {
         let newest = newest.expect("there is our own");
         let coming =
             reports().flat_map(|report| &report.coming).filter(|next| next.generation > newest.generation);
-        let mut voters: BTreeSet<_> =
-            coming.chain([newest]).flat_map(|membership| membership.voters.clone()).collect();
+        let memberships = coming.chain([newest]).map(|membership| &membership.voters);
+        let mut voters: BTreeSet<_> = memberships.clone().flatten().copied().collect();
         let nominees = voters.iter().copied().filter(|voter| !newest.voters.contains(voter)).collect();
         if voters.is_empty() {
             voters.extend(env.roster.members_of(core.state.group()));
         }
-        let tolerated = voters.len() / 2;
+        // Entries may have been committed under any of them. Those of fewer than three came before any data.
+        let fewest = memberships.map(Vec::len).filter(|&voters| voters >= 3).min();
+        let tolerated = fewest.unwrap_or(voters.len()) / 2;
         Witnesses { is_voter: voters.remove(&env.me), voters, nominees, tolerated }
     }
 
