@@ -136,9 +136,49 @@ On the EPYC, single runs of 6 s. "Tenths" is the median of the slowest request i
 
 The two kinds of thread want opposite things, so each now has its own beat. We took four in flight, which costs the crowd about 5% more CPU.
 
+## 12. `io_uring`, priorities and cores of their own
+
+On the EPYC, in turn, three runs of 5 s each after a preload of 500,000. The host withheld some time in most of them, and much in the first of the second table.
+
+**`io_uring`** was tried on an echo first, with registered sockets, provided buffers and receives that stay armed (`e10a089`, removed in the next commit that touched it). At 250,000 a second from
+9,000 clients it cost 12.6, 12.4 and 11.8 µs, and `epoll` cost 12.6, 13.6 and 12.0. That would not pay for a second way to serve sockets, so we stopped there. Both took turns on a beat,
+which makes them a lower floor than our usual echo's 16 µs.
+
+| p99 in ms | 250,000, 9,000 clients | CPU, µs | 850,000, pipelined | CPU, µs |
+|---|---|---|---|---|
+| As it was | 10.8, 28, 9.6 | 25.0 to 26.4 | 44, 12.3, 8.8 | 6.8 to 7.1 |
+| I/O threads and the store at a lower priority | 24, 35, 10.9 | 26.0 to 28.0 | 8.6, 12.4, 7.4 | 6.9 to 7.1 |
+| And short time slices for the machine and the log | 13, 46, 10.8 | 26.8 to 27.7 | 10.6, 12.3, 11.3 | 7.0 to 7.1 |
+| Two I/O threads | 582, 20, 257 | 23.7 to 25.1 | | |
+| Two I/O threads, and both of those | 10.0, 16, 8.4 | 24.3 to 25.2 | 12.8, 10.5, 8.6 | 6.7 to 6.8 |
+
+| p99 in ms | 270,000, 9,000 clients | CPU, µs | 950,000, pipelined | CPU, µs |
+|---|---|---|---|---|
+| As it was | 40, 13.7, 14.0 | 24.3 to 24.9 | 91, 15.5, 16.4 | 6.4 to 6.5 |
+| Every thread held to one core | 848, 918, 750 | 23.5 to 23.7 | 12.4, 21, 15.6 | 6.0 to 6.2 |
+| Each machine's thread alone on a core | 473, 426, 647 | 22.9 to 23.0 | 9.5, 10.7, 12.9 | 6.6 to 6.7 |
+| Longer beats (1,000 and 700 µs; 1,000 and 400) | 19, 12.4, 12.5 | 23.6 to 23.9 | 14.9, 13.1, 17.9 | 6.0 to 6.1 |
+| One unit of code generation, and no unwinding | 26, 24, 13.6 | 23.8 to 24.1 | 12.5, 11.5, 14.1 | 6.3 to 6.4 |
+
+A core for the machine's thread helps pipelined clients and ruins things for a crowd, whose sockets need that core. We kept two small things: a crowd's beats are now 850 and 600 µs, between the
+two settings that were measured, and a release is built as one unit of code generation.
+
+## 13. Retries that made an overload slow
+
+Offered twice its peak, the cluster refused the excess at once, and yet what it served was late. A client tried a tenth of its refused requests again, after pauses of up to 200 ms. At such rates those
+would fill its whole window, so that new requests waited unsent. The same tenth was too few for a stall of a third of a second, which failed thousands of requests for no good reason.
+
+Now a client tries every refused request again for the first second of an overload, and none after that (`client/backoff.rs`). With 2,200,000 offered for 5 s from 20 clients:
+
+| | Served | The slowest served request in a tenth of a second |
+|---|---|---|
+| Before, one run | 1,005,000 | 300 to 390 ms throughout |
+| After, three runs | 1,127,000, 1,218,000, 1,218,000 | up to 780 ms in the first two seconds, then 53 to 132 ms |
+
+Three cold starts at 500,000 failed no request. Before, two in four had.
+
 ## Where it stands
 
-Unpipelined, 70% of the CPU is in the I/O threads, and three quarters of that is the kernel's TCP, which on loopback also delivers each reply to the client. We did not
-try `io_uring`: the time is inside TCP, and entering the kernel was under 1% of the profile.
+Unpipelined, 70% of the CPU is in the I/O threads, and three quarters of that is the kernel's TCP, which on loopback also delivers each reply to the client.
 
 Pipelined, eight cores are full at about 1.2 million a second. Half goes to the three machine threads, and nothing in their profile is above 4%.

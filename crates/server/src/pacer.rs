@@ -17,10 +17,10 @@ pub struct Tempo {
 impl Tempo {
     /// A request passes two of these turns. The longer they are, the more each system call carries.
     pub const SOCKETS: Tempo =
-        Tempo { crowd: Duration::from_micros(600), torrent: Duration::from_micros(700) };
+        Tempo { crowd: Duration::from_micros(850), torrent: Duration::from_micros(700) };
     /// It passes three or more of these. A crowd leaves no core idle, so there a longer beat still pays.
     pub const MACHINE: Tempo =
-        Tempo { crowd: Duration::from_micros(450), torrent: Duration::from_micros(200) };
+        Tempo { crowd: Duration::from_micros(600), torrent: Duration::from_micros(200) };
 
     fn beat(self, rate: f64, connections: usize) -> Duration {
         let ramp = |value: f64, (from, to): (f64, f64)| ((value - from) / (to - from)).clamp(0.0, 1.0);
