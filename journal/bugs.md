@@ -497,3 +497,8 @@ comparison's generator too.
 
 Found by reading, beside the last. While a learner's promotion was in some log, two known losses were tolerated, as among four voters. But two of the old three could have committed an entry, and the group
 would have gone on without it and without asking for `--accept-loss`. The smallest membership now decides. No test had met it.
+
+## A sick leader waited for a doubtful heir while a fit one stood by
+
+A leader whose store hung refused writes for 0.6 s. It had chosen the first member that the roster lists, whose own disk had lately been slow, and such an heir is made to wait two seconds. The third member was well.
+Found by simulator seed 553993, at `fb53e49`, where the wait outlasted the write's id. A fit member now comes first.

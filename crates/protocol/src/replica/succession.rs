@@ -76,9 +76,10 @@ impl Succession {
             // A wait that began while all was well must not keep a sick leader in place.
             self.heir = None;
         }
-        let mut ahead = listed.iter().copied().take_while(|&member| !fit || member != env.me);
+        let ahead = listed.iter().copied().take_while(|&member| !fit || member != env.me);
         let is_worth_it = |member| !env.log.is_swamped(env.now) && !is_too_busy(member, core, env);
-        let heir = ahead.find(|&member| can_succeed(member, core, env) && (!fit || is_worth_it(member)));
+        let able = ahead.filter(|&member| can_succeed(member, core, env) && (!fit || is_worth_it(member)));
+        let heir = able.min_by_key(|&member| is_doubtful(member, core, env));
         self.heir = heir.map(|heir| match self.heir {
             Some((same, since)) if same == heir && (fit || !env.health.stopping) => (heir, since),
             _ if fit || is_doubtful(heir, core, env) => (heir, env.now + STEADY),
