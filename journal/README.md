@@ -43,4 +43,5 @@ that the work began from.
 | [bugs](bugs.md) | Every bug that was found |
 | [simulator](simulator.md), [torture](torture.md), [model-checks](model-checks.md), [separate-machines](separate-machines.md) | The means |
 | [checking-histories](checking-histories.md), [checking-a-live-tree](checking-a-live-tree.md) | The two judges |
+| [tidying-the-protocol](tidying-the-protocol.md) | Moving code, with the traces as a check |
 | [planted-bugs](planted-bugs.md), [replaced-tests](replaced-tests.md) | Whether the tests can fail |
