@@ -122,3 +122,14 @@ It corrected itself three times after failures ([its findings](../docs/promises.
 
 Our first repair of the last excused any refusal, and its reader sent it back. The second was judged as strict. It can still fail on a rightful refusal, and does not insist that the second try meets its fault.
 The same commit as the first two also gave `storm` more data and moved a backup's fault by 0.1 s, so that faults would fall during the work.
+
+## The slow handshake after a siege
+
+`strangers_who_fill_every_file_keep_nobody_out` ends by sending one byte of a handshake, and demands that the machine closes the connection. It failed once on a busy box, where it read
+a reset and not an orderly end.
+
+It had told its attackers to stop without waiting for them, so their last wave could still push the slow caller out for want of room, as security.md says that it may. In 24 runs the connection ended
+before the limit of five seconds in 21, so the test seldom tried that limit at all. Closing a socket whose byte is still unread resets it. We infer that this is what happened, since
+none of those runs met a reset.
+
+It now waits for the attackers. The siege and every demand are unchanged. In 24 runs of 24 the connection ended after five seconds. This change has yet to have its second reader.

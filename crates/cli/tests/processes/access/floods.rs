@@ -3,7 +3,7 @@
 use std::io::{Read, Write as _};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -27,25 +27,34 @@ async fn cramped_cluster(files: usize) -> Cluster {
 }
 
 /// Calls `attack` over and over on so many threads, until this is dropped.
-struct Siege(Arc<AtomicBool>);
+struct Siege {
+    is_over: Arc<AtomicBool>,
+    threads: Vec<JoinHandle<()>>,
+}
 
 impl Siege {
     fn lay(threads: usize, attack: impl Fn() + Clone + Send + 'static) -> Siege {
         let is_over = Arc::new(AtomicBool::new(false));
-        for (is_over, attack) in std::iter::repeat_n((is_over.clone(), attack), threads) {
+        let attackers = std::iter::repeat_n((is_over.clone(), attack), threads).map(|(is_over, attack)| {
             thread::spawn(move || {
                 while !is_over.load(Relaxed) {
                     attack();
                 }
-            });
-        }
-        Siege(is_over)
+            })
+        });
+        Siege { threads: attackers.collect(), is_over }
+    }
+
+    /// Unlike dropping it, this waits for the attacks that are under way.
+    fn lift(mut self) {
+        self.is_over.store(true, Relaxed);
+        self.threads.drain(..).for_each(|thread| thread.join().unwrap());
     }
 }
 
 impl Drop for Siege {
     fn drop(&mut self) {
-        self.0.store(true, Relaxed);
+        self.is_over.store(true, Relaxed);
     }
 }
 
@@ -68,7 +77,8 @@ async fn strangers_who_fill_every_file_keep_nobody_out() {
     for _ in 0..10 {
         assert_eq!(cluster.status()["nodes_up"], 1);
     }
-    drop(siege);
+    // While it lasts, the next caller may be turned out for want of room, and never meet the time limit.
+    siege.lift();
     let mut slow = stranger.socket().unwrap();
     slow.write_all(&[0x16]).unwrap();
     assert_eq!(slow.read(&mut [0]).unwrap(), 0, "a handshake may not take for ever");
