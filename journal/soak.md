@@ -2,24 +2,28 @@
 
 `tools/soak`: three nodes with 128 MiB of cache each, 100,000 operations a second for an hour, and a retention of one minute. So the data turns over 60 times.
 
-**Memory, disk and the tree are flat, in all three runs. p99 has not yet been shown to be**. Two runs shared a busy box, and the one that had a machine to itself was short of cores. No answer was wrong, and each tree was sound at the end.
+**Memory, disk, the tree and p99 are flat.** It took four runs to show it of p99, since the first three had no cores to themselves or too few. No answer was wrong, and each tree was sound at the end.
 
-## The latest (`f7d9acf`, 9,000 clients)
+## With cores of its own (`73ed987`, 9,000 clients)
 
-The nodes and the generator shared 8 cores of a 32-core box. The rest ran torture, simulations and compilers, with a load average of 25 to 90, and other clusters used the disk.
-The samples are in [soak.csv](soak.csv).
+The nodes and the generator had 12 cores of a 32-core box, and no other cluster used its disk. Compilers and tests kept the other 20 busy. The samples are in [soak.csv](soak.csv).
 
 ![Memory, disk, nodes, p99 and rate over the hour](soak.png)
 
-| Minutes | 0 to 6 | 12 to 18 | 24 to 30 | 36 to 42 | 54 to 60 |
+| Medians of the minutes | 0 to 6 | 12 to 18 | 24 to 30 | 36 to 42 | 54 to 60 |
 |---|---|---|---|---|---|
-| Memory of the largest node, MB | 360 | 377 | 422 | 422 | 422 |
-| Disk of the fullest, MB | 319 | 316 | 338 | 335 | 339 |
-| Leaves | 9,438 | 9,446 | 9,483 | 9,485 | 9,462 |
-| Median of the windows' p99, ms | 7.2 | 8.3 | 5.4 | 41 | 14 |
+| Memory of the largest node, MB | 342 | 342 | 344 | 364 | 368 |
+| Disk of the fullest, MB | 319 | 317 | 313 | 312 | 314 |
+| Leaves | 9,428 | 9,445 | 9,440 | 9,461 | 9,460 |
+| The windows' p99, ms | 6.7 | 6.6 | 7.2 | 5.7 | 6.0 |
 
-No request failed. Of 360 windows, 171 had a p99 within 10 ms and 25 were above 100 ms. The worst wait was 3.6 s, between minutes 18 and 24, and memory rose by 44 MB in those minutes too.
-The second half is worse than the first. That is when the box was busiest, and the generator's own lag had a p99 of 12 ms, but we have not shown that to be the whole cause.
+No request failed, and p99 was 8.2 ms over the hour. Of 360 windows, 313 had a p99 within 10 ms. There were two stalls of about 300 ms, at minutes 33 and 51, whose cause we do not know. The first left memory
+20 MB higher, since a node keeps what it has once had.
+
+## On a busy box (`f7d9acf`, 9,000 clients)
+
+The nodes and the generator shared 8 cores, and other clusters used the disk. No request failed, and memory, disk and nodes were flat. But only 171 windows were within 10 ms, 25 were above 100, and the worst
+wait was 3.6 s.
 
 ## The earlier ones (1,000 clients)
 
@@ -31,4 +35,4 @@ A thousand clients that each wait for their answer fall behind as soon as one ta
 | `60f5a58` | a virtual machine of 8 cores, three quarters busy | 384, 405 MB | 302, 303 MB | 11 | 387,142, over 80 s at minute 52 |
 
 In the second, p99 drifted up from about 30 ms to about 70, and the failures were requests that timed out unsent. We did not find out why. Both runs came before
-[checkpoints were spread out](checkpoints.md). The generator's own memory grows with its report, in all three.
+[checkpoints were spread out](checkpoints.md). The generator's own memory grows with its report, in all of them.
