@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use slab::Slab;
 
-use crate::driver::{Completion, Driver, Ticket};
+use crate::driver::{Completion, Driver, Failed, Ticket};
 use crate::tally::{Sample, Tally, WINDOW, keep_example};
 use crate::workload::{CLOCK_SKEW, Check, Kind, Progress, Scanner, Workload};
 
@@ -191,6 +191,9 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             Ok(Err(wrong)) => self.tally.record_wrong(&wrong),
             Err(failure) => {
                 failed = true;
+                if let Failed::Unknown(_) = failure {
+                    request.check.leave_in_doubt(self.workload);
+                }
                 keep_example(&mut self.tally.error_examples, failure);
             }
         }

@@ -103,8 +103,9 @@ fn read_back<D: Driver>(
 ) {
     let (began, threads) = (Instant::now(), thread_count(args, MAX_SWEEP_THREADS));
     let written = Sweep::new(workload, "read back", READ_BACK_DEPTH, workload.written());
+    let doubted = Sweep::new(workload, "looked for", READ_BACK_DEPTH, workload.doubted());
     let sample = Sweep::new(workload, "sampled", SAMPLE_DEPTH, workload.sample(share, args.large.shard));
-    let gave_up = [&written, &sample].into_iter().find_map(|reads| {
+    let gave_up = [&written, &doubted, &sample].into_iter().find_map(|reads| {
         match sweep(connect, workload, reads, threads, tally) {
             Ok(failure) => failure.map(|failure| failure.to_string()),
             Err(error) => Some(error.to_string()),
@@ -114,6 +115,8 @@ fn read_back<D: Driver>(
     tally.read_back = Some(ReadBack {
         written: written.records(),
         inserted: workload.inserted(),
+        in_doubt: doubted.records(),
+        in_doubt_found: doubted.records() - doubted.absent(),
         sampled: sample.records(),
         seconds,
         gave_up,

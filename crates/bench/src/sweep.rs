@@ -30,6 +30,7 @@ pub struct Sweep<'a> {
     depth: usize,
     stretches: Mutex<Box<dyn Iterator<Item = Stretch<'a>> + Send + 'a>>,
     records: AtomicU64,
+    absent: AtomicU64,
     abandoned: AtomicBool,
 }
 
@@ -66,12 +67,25 @@ impl<'a> Sweep<'a> {
         stretches: impl Iterator<Item = Stretch<'a>> + Send + 'a,
     ) -> Sweep<'a> {
         let stretches = Mutex::new(Box::new(stretches) as _);
-        Sweep { workload, verb, depth, stretches, records: 0.into(), abandoned: false.into() }
+        Sweep {
+            workload,
+            verb,
+            depth,
+            stretches,
+            records: 0.into(),
+            absent: 0.into(),
+            abandoned: false.into(),
+        }
     }
 
     /// How many have been written or read so far.
     pub fn records(&self) -> u64 {
         self.records.load(Relaxed)
+    }
+
+    /// How many of those were looked up and not found.
+    pub fn absent(&self) -> u64 {
+        self.absent.load(Relaxed)
     }
 
     /// One thread's part. Returns its wrong answers, and why it gave up if it did. Then all stop.
@@ -165,6 +179,9 @@ impl<D: Driver> Shift<'_, '_, D> {
                 lane.under_way -= 1;
                 self.requests.remove(ticket.0);
             }
+        }
+        if let Outcome::Value(None) = outcome {
+            self.sweep.absent.fetch_add(1, Relaxed);
         }
         Ok(if let Outcome::Page(page) = outcome { page.rows.len() as u64 } else { 1 })
     }

@@ -43,6 +43,10 @@ pub struct ReadBack {
     pub written: u64,
     /// Those of them that the run inserted. The others are preloaded keys that it overwrote.
     pub inserted: u64,
+    /// The inserts whose outcome was unknown.
+    pub in_doubt: u64,
+    /// Those of them that took effect. The store has grown by these and `inserted`.
+    pub in_doubt_found: u64,
     /// The rows of the scans over the preload.
     pub sampled: u64,
     pub seconds: f64,
@@ -131,6 +135,8 @@ impl Tally {
             let ours = self.read_back.get_or_insert_default();
             ours.written += theirs.written;
             ours.inserted += theirs.inserted;
+            ours.in_doubt += theirs.in_doubt;
+            ours.in_doubt_found += theirs.in_doubt_found;
             ours.sampled += theirs.sampled;
             ours.seconds = ours.seconds.max(theirs.seconds);
             ours.gave_up = ours.gave_up.take().or(theirs.gave_up);

@@ -104,6 +104,13 @@ impl Check {
         }
     }
 
+    /// The operation may or may not have been carried out. If it is an insert, reading back will find out.
+    pub fn leave_in_doubt(&self, workload: &Workload) {
+        if let Answer::Written { slot, edition: Edition::ORIGINAL } = self.answer {
+            workload.doubts.lock().expect("no thread has panicked").push((self.depot, slot));
+        }
+    }
+
     /// Says what is wrong with the answer, if anything is. From here on, reads must show this write.
     pub fn judge(&mut self, workload: &Workload, outcome: &Outcome) -> Result<Progress, String> {
         let depot = &workload.depots[self.depot];

@@ -12,6 +12,7 @@ mod retention;
 mod stretches;
 
 use std::ops::Range;
+use std::sync::Mutex;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -55,6 +56,8 @@ pub struct Workload {
     retention: Option<Retention>,
     /// Marks this run's overwrites. Unlike all else it is random even with a seed.
     signature: u32,
+    /// The depots and slots of the inserts whose outcome is unknown.
+    doubts: Mutex<Vec<(usize, Slot)>>,
 }
 
 /// One scanner's place in its depot's time line.
@@ -116,6 +119,7 @@ impl Workload {
             traffic: args.traffic.clone(),
             retention,
             signature: fastrand::u32(1..),
+            doubts: Mutex::default(),
         }
     }
 

@@ -77,6 +77,15 @@ impl Workload {
         })
     }
 
+    /// Lookups of the keys whose inserts had an unknown outcome.
+    pub fn doubted(&self) -> impl Iterator<Item = Stretch<'_>> + Send {
+        let doubts = self.doubts.lock().expect("no thread has panicked").clone();
+        doubts.into_iter().map(|(index, slot)| Stretch {
+            to_scatter: None,
+            tasks: Box::new(std::iter::once(self.get(index, slot))),
+        })
+    }
+
     /// How many of this run's inserts have been acknowledged.
     pub fn inserted(&self) -> u64 {
         let of = |depot: &Depot| {

@@ -69,6 +69,15 @@ fn reading_back_finds_what_no_request_of_the_run_asked_for() {
 }
 
 #[test]
+fn reading_back_accounts_for_inserts_of_unknown_outcome() {
+    let store = Store::with(Bug::Doubt);
+    let report = store.bench("--rate 1000 --duration 200ms --mix 100/0/0 --overwrites 0.1 --read-back 0");
+    let read_back = report.read_back.unwrap();
+    assert!((1..read_back.in_doubt).contains(&read_back.in_doubt_found), "{read_back:?}");
+    assert_eq!(read_back.inserted + read_back.in_doubt_found, store.snapshot().len() as u64);
+}
+
+#[test]
 fn no_variation_raises_a_false_alarm_among_the_records_of_earlier_runs() {
     let store = Store::default();
     store.records.lock().unwrap().insert(b"\0\0\0\x01\xFF someone else's"[..].into(), "value".into());

@@ -28,8 +28,10 @@ pub enum Bug {
     EndScanEarly,
     CursorSkips,
     RowBeforeBound,
-    /// These two are no wrong answers.
+    /// These three are no wrong answers.
     Refuse,
+    /// Says that the outcome is unknown, and carries out every other such request.
+    Doubt,
     Freeze(Duration),
 }
 
@@ -109,6 +111,12 @@ impl Driver for Connection {
         self.served += 1;
         let result = match self.store.bug.filter(|_| self.served.is_multiple_of(7)) {
             Some(Bug::Refuse) => Err(Failed::Refused("on purpose".into())),
+            Some(Bug::Doubt) => {
+                if self.served.is_multiple_of(2) {
+                    self.store.serve(op, None);
+                }
+                Err(Failed::Unknown("on purpose".into()))
+            }
             Some(Bug::Freeze(span)) if self.served == 7 * 300 => {
                 std::thread::sleep(span);
                 Ok(self.store.serve(op, None))
