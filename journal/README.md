@@ -13,7 +13,8 @@ that the work began from.
 | A machine | |
 |---|---|
 | [log](log.md), [page-store](page-store.md) | Files of our own, against `raft-engine` and `redb` |
-| [checkpoints](checkpoints.md), [memory](memory.md) | Saving without a pause, and why a node took twice its cache |
+| [index](index.md) | Where the bytes written went, and an index that is only appended to |
+| [checkpoints](checkpoints.md), [memory](memory.md) | Saving without a pause, and keeping a node within its cache and 256 MiB |
 | [leaf-size](leaf-size.md), [compression](compression.md) | What a page should hold |
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
 | [tls](tls.md) | What TLS costs, and a default that made it collapse |

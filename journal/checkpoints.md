@@ -29,14 +29,10 @@ We had been about to make checkpoints rarer, to write fewer bytes. That alone wo
 We had guessed that 64 entries were 60 ms. From what was left over, they must have been longer, and a new leaf waits twice, since its last stragglers arrive after it has joined the queue.
 
 Over 80 s at 300,000 a second with 256 MiB of cache, a replica then wrote 2.6 bytes for each one inserted. It had been 3.2 over 30 s. **Over ten minutes the gain is
-gone:** 4.1, against 4.2 before.
+gone:** 4.1, against 4.2 before. That turned out to be [the index](index.md).
 
 ## The price
 
 - A restart replays up to 64 MB of log, and the log's file grows to twice that.
 - A longer log takes longer to fill with zeros, and we suspected that of some stalls of about 5 ms. The room is now reserved instead. Each sync of the first lap then has
   metadata to save. We measured neither effect by itself.
-
-## Not tried
-
-The index is still `redb`, which copies a 4 KB page for each scattered row. An index that is only appended to would write less.

@@ -21,4 +21,43 @@ These are single runs on a busy box, and the last had a 330 ms queue at its star
 **Chosen:** the last. We take touching ahead, with its huge pages, to be most of what separates it from the third line. We kept that because, on these virtual machines, the first touch of a huge page stops a thread
 for 7 ms, and p99 comes first. With the default cache, a node is now 496 MiB over it after ten minutes, which still misses the target ([results.md](results.md)).
 
-**Not tried:** `jemalloc`, and a pool of our own for leaves.
+## The second attempt: one heap, and a cache that gives way
+
+With 256 MiB of cache at 200,000 operations a second, the C library's heap stayed between 280 and 330 MiB. The rest, nearly all `mimalloc`'s, grew from 146 to 266 in 150 s, and to
+470 in a run that was overloaded. Some of that must grow, since every leaf has an entry whether it is cached or not. So no fixed allowance can hold, and the cache has to
+give way. But with two heaps that frees nothing: the room that a leaf leaves in one is of no use to the other.
+
+So `jemalloc` now serves everything from one heap. Ten times a second a thread measures what is in use, and the cache gives up whatever is beyond its size and 200 MiB,
+down to a quarter of itself. If that is not enough and 64 MiB of pages are waiting for the disk, the machine takes on no more writes. The two heaps are last in `bc81936`.
+
+| Peak above the cache, MiB. Single runs on a crowded box, files in memory | Before | After |
+|---|---|---|
+| One node, 1,024 MiB of cache, a bulk load of 5 GB | 576 | 229 |
+| Three nodes, 1,024, a bulk load of 2 GB and then the standard workload | | 208 |
+| Three nodes, 128, 9,000 unpipelined clients | 288 | 148 |
+| Three nodes, 64, 1.1 GB of data | | 160 |
+| Three nodes, 128, 30 MB/s of large values, and 30 ms added to each sync of the pages | 1,721 | **393** |
+
+Over ten minutes on the real disk, with 9,000 unpipelined clients at 200,000 a second, the peak was **198** above the default cache, and did not move after the fourth minute. It had been 496.
+
+An idle node with 8 MiB of cache has 1.8 MiB of memory of its own, and had 6.9.
+
+**What went wrong on the way**
+
+- We let any free stretch be cut by setting `lg_extent_max_active_fit` to 64. A node then grew to 985 MiB with 300 in use. This version also shifts by that number to decide
+  which neighbours to join, and the shift overflows. With 20 it is well.
+- We first went by the heap's count of active pages, and a bulk load ended 327 MiB above the cache. Resident memory was 16% more than that count, which we put down to gaps too
+  small for a leaf. So the difference is now measured whenever the process grows, and counted too.
+- `mimalloc` below 4 KiB and `jemalloc` above peaked at 533 MiB, where `jemalloc` alone, run at the same time, had 483. It was a rough build, and was not kept.
+
+**The price**
+
+- A cache of 1,024 MiB held 880 to 900 MiB of leaves after that bulk load, and about 800 at the end of the ten minutes, which were often overloaded.
+- The build needs `make`.
+- No CPU that we could see. Side by side at 60,000 a second, unpipelined, the nodes had 8,583 samples outside the kernel, against 8,424 before. The allocators' share of those fell from 1,908 to 1,106.
+  In three more pairs, pipelined, an operation cost 21.2, 18.7 and 20.3 µs, against 20.7, 19.8 and 20.4.
+- **What it does to p99 is not known.** The box's load was above 100 during those pairs and the ten minutes, and both builds had windows of seconds. All threads now share one heap's locks.
+
+**Still missed:** the last line of the table. It stayed at 256 above the cache for as long as the store was behind, and the peak came at the end of the run. We did not find what it held.
+
+A cache is now trimmed a few dozen leaves at a time. When it first filled, every leaf could have a second chance, and one poll would then go through them all. We saw that in the code, and did not measure it.

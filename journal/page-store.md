@@ -1,5 +1,7 @@
 # Pages in a file of our own, and only their index in `redb`
 
+The index has since left `redb` too: see [index.md](index.md).
+
 A checkpoint writes about a thousand pages while clients wait on the log, on the same disk. The starting design put
 each page in `redb` as a value, and had measured 1.0 bytes written a byte. We built that, and also a plain file of
 pages with only their places and the rows in `redb`. Both use the same page encoding and a checksum.
