@@ -502,3 +502,10 @@ would have gone on without it and without asking for `--accept-loss`. The smalle
 
 A leader whose store hung refused writes for 0.6 s. It had chosen the first member that the roster lists, whose own disk had lately been slow, and such an heir is made to wait two seconds. The third member was well.
 Found by simulator seed 553993, at `fb53e49`, where the wait outlasted the write's id. A fit member now comes first.
+
+## Three machines that were cut off could refuse a healthy range
+
+- **Symptom.** With one zone cut off from the others but not from the clients, a request for a healthy range was now and then refused, once within 2 ms.
+- **Found by** the first run of `crates/sim/tests/disaster.rs`, on 300 machines: 1 request of 5,061. On 300 processes, 2 of 19,480 were refused. Both at `73ed987`.
+- **Cause.** A client gave up when three machines had called the range unavailable, and a third of all machines would say that of any range. It even preferred them, since they answered first.
+- **Fix.** A machine says if none of its own groups has a majority. Five of those count as one, and the client stops using them to forward ([disaster](disaster.md)).
