@@ -111,7 +111,7 @@ impl Env {
 
     /// Asks the roster's group for a change. The only answer is a new roster, so ask again until one shows it.
     pub fn petition(&mut self, change: Change) {
-        if !self.petitions.entrust(&change, self.overlay.elders(), self.now) {
+        if !self.petitions.entrust(&change, self.roster.machines.len(), self.now) {
             self.hand_in(change);
         }
     }

@@ -53,10 +53,6 @@ impl Overlay {
         &self.neighbours
     }
 
-    pub fn elders(&self) -> usize {
-        self.elders.len()
-    }
-
     /// `None` if this machine is a root.
     pub fn choose_elder(&mut self, now: Time, peers: &mut Peers) -> Option<MachineId> {
         self.elders.iter_mut().find_map(|elder| {

@@ -1,7 +1,7 @@
 //! Reports to the roster of machines that have gone or come back.
 //!
 //! When a zone fails, hundreds come at once. Sent straight to the roster's leader, each would cost it a connection. So
-//! they are gathered from elder to elder in the [overlay](crate::overlay), and only the first few machines hand them in.
+//! they are gathered from elder to elder in the [overlay](crate::overlay), and only a root hands them in.
 
 use std::time::Duration;
 
@@ -10,8 +10,8 @@ use crate::env::Env;
 use crate::message::Message;
 use crate::roster::Change;
 
-/// A machine with no more elders than this is among the first 32.
-const FEW_ELDERS: usize = 5;
+/// In a cluster of no more machines than this, that is not worth its delay.
+const SMALL_CLUSTER: usize = 32;
 /// A report that is still being made after this long goes straight. The elders may be cut off from the roster.
 const PATIENCE: Duration = Duration::from_secs(3);
 /// Its maker repeats a report several times a second, until the roster shows it.
@@ -26,8 +26,8 @@ pub struct Petitions {
 
 impl Petitions {
     /// Returns whether the report is left to the elders.
-    pub fn entrust(&mut self, change: &Change, elders: usize, now: Time) -> bool {
-        if elders <= FEW_ELDERS || !matches!(change, Change::Missing(_) | Change::Present(..)) {
+    pub fn entrust(&mut self, change: &Change, machines: usize, now: Time) -> bool {
+        if machines <= SMALL_CLUSTER || !matches!(change, Change::Missing(_) | Change::Present(..)) {
             return false;
         }
         let earlier = self.own.extract_if(.., |(own, ..)| own == change).next();
@@ -49,8 +49,10 @@ impl Petitions {
     pub fn tick(env: &mut Env) {
         env.petitions.own.retain(|&(.., last)| env.now - last < ABANDONED_AFTER);
         let gathered = std::mem::take(&mut env.petitions.gathered);
-        let passes_on = !gathered.is_empty() && env.overlay.elders() > FEW_ELDERS;
-        match passes_on.then(|| env.choose_elder()).flatten() {
+        if gathered.is_empty() {
+            return;
+        }
+        match env.choose_elder() {
             Some(elder) => env.send(elder, Message::Petitions(gathered)),
             None => gathered.into_iter().for_each(|change| env.hand_in(change)),
         }
