@@ -50,7 +50,10 @@ impl Planner<'_> {
     }
 
     pub fn give_spots(&mut self, heat: &HeatMap, only_edges: bool, may_give_busiest_edge: bool) {
-        let mut spots: Vec<&Spot> = heat.spots.iter().filter(|spot| spot.is_edge || !only_edges).collect();
+        // Where most machines are idle, a few reads a second pass for a hot leaf.
+        let warm_rate = self.env.limits.warm_rate;
+        let is_worth_moving = |spot: &&Spot| spot.is_edge || (!only_edges && spot.rate >= warm_rate);
+        let mut spots: Vec<&Spot> = heat.spots.iter().filter(is_worth_moving).collect();
         if !may_give_busiest_edge && let Some(busiest) = spots.iter().position(|spot| spot.is_edge) {
             spots.remove(busiest);
         }
