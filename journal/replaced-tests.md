@@ -132,4 +132,18 @@ It had told its attackers to stop without waiting for them, so their last wave c
 before the limit of five seconds in 21, so the test seldom tried that limit at all. Closing a socket whose byte is still unread resets it. We infer that this is what happened, since
 none of those runs met a reset.
 
-It now waits for the attackers. The siege and every demand are unchanged. In 24 runs of 24 the connection ended after five seconds. This change has yet to have its second reader.
+It now waits for the attackers. The siege and every demand are unchanged. In 24 runs of 24 the connection ended after five seconds.
+
+*Its second reader found it as strict* (`9cccc75`). The attackers, their waves and the ten calls of `status` are the same. The slow caller must still see an orderly end within the same
+time, and a crowd can no longer bring that about in place of the limit. An attacker's panic now fails the test too.
+
+## A fourth reading
+
+Of every change to a fault test or its judge since `73ed987`. None was weaker.
+
+| Change | Verdict |
+|---|---|
+| The disaster's verdict (`e8ec221`, `e99dde3`) | **Stricter.** The faults, the load and both waits are the same, and so are the demands for leaders, service and refusals. Probes are drawn from all of a group's leaves, not its first page of them. It adds that no healthy range is turned away, and that few machines survey. A timeout under the load is counted and not judged, as it was not before |
+| The disk's tests, when the index replaced `redb` (`661be84`) | **As strict.** No assertion or fault changed. `rows_that_go_bad…` still demands that damage is seen, but its two commits no longer copy a row, so it cannot see laundering. Only a merge copies, and `a_merge_that_meets_damage…` tries that. One case was left untried: a stamp so slightly old that its manifest is still there, which now opens an older store. `a_stamp_that_is_one_commit_behind_hides_no_batch` was added, and passes |
+| The seeds' flood (`36592af`) | **Stricter.** It has a cluster and dice of its own. Its three moments are kept out of the first cluster's ambushes, which so draw from the same list as before, and a batch must now crash at each of them |
+| `Retire` became `PrepareToStop`; the simulator's clients were parted from their connections; torture's `last_words` and `require_readable` | Names and places only |

@@ -125,6 +125,29 @@ fn a_stamp_that_has_gone_back_or_is_another_disks_is_noticed() {
     assert!(assert_all_or_nothing(&rig, "another's"));
 }
 
+/// The manifest that it names may still be there. The store is then an older one, and the log must make up for that.
+#[test]
+fn a_stamp_that_is_one_commit_behind_hides_no_batch() {
+    let (mut lost, mut kept) = (0, 0);
+    for last in [5, 6, 10, 100, 1000] {
+        let rig = Rig::in_memory();
+        three_checkpoints(&rig);
+        let (open, _) = rig.open();
+        let old = fs::read(rig.path("stamp")).unwrap();
+        open.store(covering(5, adding(60..70)));
+        (6..=last).for_each(|seq| open.append(seq, batch(seq)));
+        drop(open);
+        fs::write(rig.path("stamp"), old).unwrap();
+        let (open, recovered) = rig.open();
+        if !recovered.damaged {
+            assert_holds(&open, &recovered, 0..60);
+            assert_eq!(recovered.log, batches(4..=last));
+        }
+        *if recovered.damaged { &mut lost } else { &mut kept } += 1;
+    }
+    assert!(lost > 0 && kept > 0);
+}
+
 #[test]
 fn either_copy_of_a_note_is_enough() {
     let rig = Rig::in_memory();
