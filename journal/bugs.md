@@ -509,3 +509,13 @@ Found by simulator seed 553993, at `fb53e49`, where the wait outlasted the write
 - **Found by** the first run of `crates/sim/tests/disaster.rs`, on 300 machines: 1 request of 5,061. On 300 processes, 2 of 19,480 were refused. Both at `73ed987`.
 - **Cause.** A client gave up when three machines had called the range unavailable, and a third of all machines would say that of any range. It even preferred them, since they answered first.
 - **Fix.** A machine says if none of its own groups has a majority. Five of those count as one, and the client stops using them to forward ([disaster](disaster.md)).
+
+## A leaf with half a million sessions was let go, and could not be sent
+
+A parcel carries every session that may have written to its run, at about 35 bytes each, and the server drops an envelope of more than 16 MiB. The leaf was then served by nobody. The giver packs a parcel only
+once, so that outlasted the sessions, and ended only when the giver had a new leader. Nothing was lost or answered wrongly. A program that draws a new session for each write could get there, by our arithmetic, with some 3,000 writes a second.
+Found by reading. The simulator had no limit on an envelope, and now has the server's. With it, `sim/tests/many_sessions.rs` failed with 520,000 sessions. A run whose sessions might take 10 MiB, which is about 140,000 of them,
+now stays where it is until some are forgotten.
+
+**Not fixed:** the last chunk of a snapshot carries all of a group's sessions. With the same 520,000, a replica that had been down got no snapshot for as long as they were kept, and had one 3 s after they were forgotten.
+The group serves meanwhile, with a replica short. And by reading, a new leader packs an open handoff afresh, so sessions that have come to span the run since it was let go could still overfill its parcel.

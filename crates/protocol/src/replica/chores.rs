@@ -152,6 +152,7 @@ impl Chores {
             }
             HandoffMessage::Cleared(number) => self.retirement.handle_cleared(from.1, number),
             HandoffMessage::Ready(_) if env.is_held(Chore::Moves) => {}
+            HandoffMessage::Ready(run) if run.has_too_many_sessions(&core.state.ledger.sessions) => {}
             HandoffMessage::Ready(run) if self.merger.gives_up(&run, &core.state.nodes) => {
                 proposals.push(&Command::LetGo(run, from.1));
             }

@@ -14,6 +14,9 @@ use crate::planted::planted;
 /// A client that never settles its writes loses the oldest ids beyond this many blocks of them.
 const MAX_BLOCKS: usize = 1 << 14;
 const BLOCK: u64 = u64::BITS as u64;
+/// At most, when encoded. A number can take ten bytes.
+const SESSION_BYTES: usize = 53;
+const BLOCK_BYTES: usize = 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sessions {
@@ -79,12 +82,23 @@ impl Sessions {
 
     /// All that is needed to judge a retry of any write to the keys in `fences`.
     pub fn concerning(&self, fences: &Fences) -> Sessions {
-        let (first, last) = (prefix(&fences.low), fences.high.key().map_or(u64::MAX, |high| prefix(high)));
-        let clipped = self.by_id.iter().filter_map(|(&id, session)| {
-            let reach = Reach { first: session.reach.first.max(first), last: session.reach.last.min(last) };
-            (reach.first <= reach.last).then(|| (id, Session { reach, ..session.clone() }))
-        });
+        let clipped =
+            self.reaching(fences).map(|(id, session, reach)| (id, Session { reach, ..session.clone() }));
         Sessions { by_id: clipped.collect(), floor: self.floor }
+    }
+
+    /// The most bytes that [`Sessions::concerning`] can take when it is encoded.
+    pub fn weight_concerning(&self, fences: &Fences) -> usize {
+        self.reaching(fences).map(|(_, session, _)| SESSION_BYTES + BLOCK_BYTES * session.applied.len()).sum()
+    }
+
+    /// The sessions that may have written inside `fences`, each with that part of its reach.
+    fn reaching(&self, fences: &Fences) -> impl Iterator<Item = (SessionId, &Session, Reach)> {
+        let (first, last) = (prefix(&fences.low), fences.high.key().map_or(u64::MAX, |high| prefix(high)));
+        self.by_id.iter().filter_map(move |(&id, session)| {
+            let reach = Reach { first: session.reach.first.max(first), last: session.reach.last.min(last) };
+            (reach.first <= reach.last).then_some((id, session, reach))
+        })
     }
 
     /// Takes in what another group remembers, along with some of its leaves.

@@ -30,6 +30,9 @@ use crate::planted::planted;
 use crate::state::{Duties, GroupState, HandoffNumber, Leaf, Node, NodeImage, Nodes, Outgoing, Sessions};
 use crate::{Index, Limits, Moment};
 
+/// With the largest run and the rest of an envelope, a parcel must fit in a frame.
+const MAX_SESSION_BYTES: usize = 10 << 20;
+
 /// Neighbouring nodes of one level.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
@@ -80,6 +83,11 @@ impl Run {
     /// One node may always move, however large.
     fn fits(&self, bytes: usize, nodes: &Nodes) -> bool {
         self.bytes_in(nodes) <= bytes || nodes.overlapping(self.level, &self.fences).count() == 1
+    }
+
+    /// Such a run must stay until some are forgotten. If it were let go, no parcel could take it to its receiver.
+    pub fn has_too_many_sessions(&self, sessions: &Sessions) -> bool {
+        self.level == Level::LEAF && sessions.weight_concerning(&self.fences) > MAX_SESSION_BYTES
     }
 
     /// Brings the run's leaves into memory, and says whether they all are.
