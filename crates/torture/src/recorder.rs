@@ -31,7 +31,8 @@ pub struct Record {
     clients: u32,
     drivers: u32,
     /// By driver and ticket. Here and not in the drivers, so that a run that is cut short can still be checked.
-    under_way: HashMap<(u32, Ticket), (Timing, Op)>,
+    /// Each has the instant from which its client counts the timeout.
+    under_way: HashMap<(u32, Ticket), (Timing, Op, Instant)>,
 }
 
 /// How one operation ended. The history says only whether it may have had an effect.
@@ -39,6 +40,7 @@ pub struct Fate {
     pub op: Op,
     pub timing: Timing,
     pub timeout: Duration,
+    pub time_left: Duration,
     pub failure: Option<Failed>,
 }
 
@@ -86,7 +88,7 @@ impl Recorder {
     /// Takes all that was recorded. What is still under way has an unknown outcome.
     pub fn close(&self) -> Record {
         let mut record = std::mem::take(&mut *self.lock());
-        for (_, (timing, op)) in record.under_way.drain() {
+        for (_, (timing, op, _)) in record.under_way.drain() {
             record.history.record(timing, &op, Ending::Unknown);
         }
         record
@@ -102,7 +104,7 @@ impl Driver for RecordingDriver {
     fn submit(&mut self, now: Instant, client: usize, ticket: Ticket, op: Op) {
         let invoked = self.recorder.stopwatch.micros();
         let timing = Timing { client: self.first_client + client as u32, invoked, completed: invoked };
-        self.recorder.lock().under_way.insert((self.number, ticket), (timing, op.clone()));
+        self.recorder.lock().under_way.insert((self.number, ticket), (timing, op.clone(), now));
         self.inner.submit(now, client, ticket, op);
     }
 
@@ -112,7 +114,8 @@ impl Driver for RecordingDriver {
         let completed = self.recorder.stopwatch.micros();
         let record = &mut *self.recorder.lock();
         for completion in &completions[earlier..] {
-            let Some((timing, op)) = record.under_way.remove(&(self.number, completion.ticket)) else {
+            let Some((timing, op, submitted)) = record.under_way.remove(&(self.number, completion.ticket))
+            else {
                 continue;
             };
             let (ending, count) = match &completion.result {
@@ -125,7 +128,8 @@ impl Driver for RecordingDriver {
             record.history.record(timing, &op, ending);
             if let Some(fates) = &mut record.fates {
                 let failure = completion.result.as_ref().err().cloned();
-                fates.push(Fate { op, timing, timeout: self.timeout, failure });
+                let time_left = self.timeout.saturating_sub(submitted.elapsed());
+                fates.push(Fate { op, timing, timeout: self.timeout, time_left, failure });
             }
         }
     }

@@ -56,9 +56,7 @@ fn took(fate: &Fate) -> Duration {
 }
 
 fn is_refusal(fate: &Fate) -> bool {
-    // The client's own clock was read a little before the history's.
-    const SLACK: Duration = Duration::from_millis(20);
-    fate.failure.is_some() && took(fate) + SLACK < fate.timeout
+    fate.failure.is_some() && fate.time_left.as_millis() > 0
 }
 
 /// A line for each timeout that clients have, and one for each second in which some of their requests failed.
