@@ -35,6 +35,7 @@ that the work began from.
 | [baseline](baseline.md), [results](results.md) | Where we began, and every run since |
 | [following-the-bottleneck](following-the-bottleneck.md) | Step by step, with the ideas that failed |
 | [one-box](one-box.md), [eager-updates](eager-updates.md) | What broke on 1,000 machines, and splits that wait for every copy |
+| [sixty-machines](sixty-machines.md) | The largest run on separate machines, and where its time went |
 | [failover](failover.md), [unkind-traffic](unkind-traffic.md) | What a failure costs, and traffic that is less kind than the standard |
 | [follower-reads](follower-reads.md) | One hot depot |
 | [load-generator](load-generator.md), [rivals](rivals.md) | How we measure, and how etcd and PostgreSQL were set up |

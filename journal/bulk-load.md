@@ -23,7 +23,8 @@ over while it is empty, by the same two commands that balance uses. Nine machine
 | **Scattered** | 16.8 million | 42.2 | 39 MB | 754 and 769 MB |
 
 On twelve machines, 160 million records took 232 s and left 5,429 to 5,449 MB on each, with 50 MB moved. A second run, with more
-stretches at a time, left 5,253 to 5,521.
+stretches at a time, left 5,253 to 5,521. In a third, of 100 million in 60 s, a machine on a crowded host fell 1.1 GB behind its mates, and was still
+behind half a minute later. On 30 and 45 machines the spread was wider: 4,332 to 5,667 MB, and 4,374 to 5,566.
 
 **Considered and not built.** Cutting the whole key space first, as stores with a master do: empty leaves are absorbed after two
 seconds, and an import from a pipe does not know its keys beforehand. Dealing stretches out in turn: several loaders would each have a
