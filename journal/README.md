@@ -36,6 +36,7 @@ that the work began from.
 | [following-the-bottleneck](following-the-bottleneck.md) | Step by step, with the ideas that failed |
 | [one-box](one-box.md), [eager-updates](eager-updates.md) | What broke on 1,000 machines, and splits that wait for every copy |
 | [sixty-machines](sixty-machines.md) | The largest run on separate machines, and where its time went |
+| [disaster](disaster.md) | One survey for a thousand machines, and refusals by those that are cut off |
 | [failover](failover.md), [unkind-traffic](unkind-traffic.md) | What a failure costs, and traffic that is less kind than the standard |
 | [follower-reads](follower-reads.md) | One hot depot |
 | [load-generator](load-generator.md), [rivals](rivals.md) | How we measure, and how etcd and PostgreSQL were set up |

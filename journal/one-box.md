@@ -49,6 +49,8 @@ The same shape then turned up again and again: a cure for one slow machine is po
 | Move cold data from full machines | 200 MB a second to the one disk, for over half a minute | A rest between runs, which grows with the time of a sync |
 | Move a busy edge | | Not while syncs take 100 ms. A heavy edge stays ten seconds |
 
+The two seconds for a silent group went again, once surveys were [shared](disaster.md).
+
 The roster's group paid a pass over the whole roster for each report of a missing machine. All the reports in one log entry now share one pass.
 
 ## Load
@@ -69,3 +71,38 @@ disk were made before the last rows of the table above, and with 6,000 clients r
 **What is still short.** With one disk for all, syncs are the limit: some 500 threads are always waiting for it. An insert at a quiet depot costs three syncs
 of its own, and a split, a post and a move cost as many for each of their log entries. Sharing one log between the nodes of a box would cure that, and would
 make the test say nothing about separate machines.
+
+## Hops
+
+We had put 1.19 hops down to the moves of cold data. On 200 processes they were 1.08 with all moves held, and 1.08 again with moves but no reads of old keys, so each was about half.
+The simulator then showed what a move of an edge costs: a client dials only a machine that it has wanted for 6 of its last 32 requests, so each of the depot's clients had six forwarded.
+
+| 250 simulated machines, 50 depots, three runs of 20 s after a preload | Hops | Of which old keys |
+|---|---|---|
+| As it was | 1.142 to 1.157 | 0.07 |
+| A client that is told of a move wants the new leader as much as the old (`0095323`) | 1.084 to 1.090 | 0.07 |
+| And a heavy edge stays ten seconds, whatever it came for (`f436632`) | 1.066 to 1.068 | 0.06 |
+
+That load had lookups and no scans. On 60 machines, a better estimate of a new edge's rate, together with more patience for hot leaves, changed nothing, and was dropped.
+
+On 1,000 processes the gain was as large, and not enough. We never had the box to ourselves, the nodes never got more than 21 cores, and no run kept up with its 50,000 a second. These are all the runs, each of
+20 s after the preload, with the files in memory unless it says otherwise.
+
+| Code | Cores that the nodes got | Served a second | Hops | Restarts from the root |
+|---|---|---|---|---|
+| As it was | 18, 19 | 24,400, 24,500 | 1.32, 1.34 | 0, 0 |
+| With both changes | 15, 15 | 31,600, 29,400 | 1.14, 1.21 | 0, 0 |
+| The same, on the disk | 15, 15 | 19,200, 18,400 | 1.17, 1.18 | 1, 0 |
+| And cold moves paced by the cluster's size, which was dropped | 17, 18; 16 | 32,400, 21,900; 20,700 | 1.14, 1.19; 1.18 | 0, 2; 0 |
+| And instead no move of a leaf with under 100 requests a second (`c8cc6f9`) | 19, 21; 18, 19 | 36,300, 35,900; 34,500, 27,800 | 1.15, 1.19; 1.14, 1.17 | 0, 0; 0, 1 |
+| The same with unused copies let go after 10 s, on a far busier box | 9, 11 | 10,600, 15,500 | 1.41, 1.36 | 1,103, 800 |
+
+Pacing the cold moves left 270 moves a second, since most were not cold. Logging them showed that 2,450 of 3,690 were of spots, mostly with under 20 requests a second. The floor for leaves left 1,590 to 1,870
+of those, which therefore pass for edges. Whether the floor gains anything in hops, these runs are too noisy to say.
+
+**The disk.** The device did 44,000 to 47,000 writes and 4,700 to 6,000 flushes a second, some of them for another cluster. Only about eight threads were waiting for it at a time, and the 24 cores were full.
+So this time the limit was processor time, and syncs took their share of that. By arithmetic, the full load asks for up to 45,000 syncs a second for its inserts, and 19,000 for splits and posts. We did not reduce them.
+
+**Idle after a load**, the nodes took 10 cores for the first 20 s and 8.4 for the next, with hardly a move left in the second. In another run they took 12, 9.2 and 6.1. A machine renews its copy of each level-1 node every second
+until it has been unused for a minute. Letting those go after 10 s gave 6.3 and 5.6 cores, and a median of 34 envelopes a second where there had been 63. We did not keep it: the copies would be gone before a check of 1,000
+machines could say whether they were fresh.

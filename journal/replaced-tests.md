@@ -147,3 +147,8 @@ Of every change to a fault test or its judge since `73ed987`. None was weaker.
 | The disk's tests, when the index replaced `redb` (`661be84`) | **As strict.** No assertion or fault changed. `rows_that_go_bad…` still demands that damage is seen, but its two commits no longer copy a row, so it cannot see laundering. Only a merge copies, and `a_merge_that_meets_damage…` tries that. One case was left untried: a stamp so slightly old that its manifest is still there, which now opens an older store. `a_stamp_that_is_one_commit_behind_hides_no_batch` was added, and passes |
 | The seeds' flood (`36592af`) | **Stricter.** It has a cluster and dice of its own. Its three moments are kept out of the first cluster's ambushes, which so draw from the same list as before, and a batch must now crash at each of them |
 | `Retire` became `PrepareToStop`; the simulator's clients were parted from their connections; torture's `last_words` and `require_readable` | Names and places only |
+
+## The disaster's verdict
+
+`e8ec221` added [two demands](disaster.md#the-verdict) and took none away. It called a failure a refusal if it came 20 ms before its timeout, by the history's clock. On a starved box, with the
+old system, that clock was read so late that a timeout after 240 of 300 ms passed for a refusal. `ab686eb` goes by the client's own deadline, to the millisecond. No run of the new system had failed it.

@@ -1,0 +1,62 @@
+# A disaster on a thousand machines
+
+**The problem.** With a tenth of the machines killed and a zone cut off, `rightlink-torture --disaster` passed, but took 23 s to get its probes served on 1,000
+machines, and half of its workload failed. We did not know why. Each figure here is of one run. Real processes had their files in memory, on a box of 32 cores
+that others were using too.
+
+## What it was
+
+First the test had to say which of the failed requests were for healthy ranges (`crates/torture/src/toll.rs`). The same disaster was also put in the simulator,
+where processor time is free (`crates/sim/tests/disaster.rs`). There the old code served 5,060 of 5,061 healthy requests on 300 machines, nearly all within
+300 ms. So elections were not slow, and clients did not wait long on machines that were cut off. Three other things showed.
+
+1. **Nearly every machine surveyed every group**, and began again for each dead group that it met. On 1,000 processes, 383 of the 602 spared ones did. The box had 261,000
+   TCP sockets, and 2% of its time was idle.
+2. **Three machines in the zone that was cut off could refuse a healthy range** between them. That is [a bug](bugs.md), and has nothing to do with speed.
+3. **The lost groups have more than their share of the load**, since the test kills the fullest on purpose. A fifth of the groups had 43% of the requests in the simulator, and a third
+   and two thirds in the two last runs on 1,000 processes. And a scanner that waits for a refusal cannot send its next request.
+
+Once the first was cured, counting messages by kind showed a fourth. Five seconds in, the missing are reported. Each report made a new edition of the roster, and
+each machine told all its neighbours of each: 67,000 announcements in one second on 300 simulated machines, where gossip is usually 1,350.
+
+## What we chose
+
+- **One survey for all** (`routing/survey/`). A machine asks its *elder*, a machine 2ᵏ places before it in the roster, and only one with no elder that answers makes a survey. Its
+  call floods the overlay and the reports return the way it came, so it needs no new link. Findings are kept for 200 ms at each step. Groups that were silent in the last
+  survey start no new one. Since a mistake is now cheap, a silent group is no longer given two more seconds in a large cluster.
+- **A machine says when none of its own groups has a majority**, and a client counts five such refusals as one.
+- **Reports of the missing take the same tree** (`petitions.rs`), and a machine sends at most 40 announcements of the roster a second.
+- A group that is down is asked after only while it is wanted.
+
+We thought of two other designs, and built neither. Flooding every group's holdings to every machine needs no tree, but each machine would then take in as much as the
+surveyor does. Letting everyone ask a few fixed surveyors is simpler, but gives those a connection to every machine.
+
+| | Before | After |
+|---|---|---|
+| 300 simulated: spared machines that began a survey in the first second | 117 | 2 |
+| Their envelopes a second, in the second, fourth and fifth seconds | 627, 597, 477 | 331, 189, 231 |
+| 1,000 processes: spared machines that surveyed | 383 of 602 | 1 and 1 |
+| TCP sockets on the box, a few seconds in | 261,000 | 34,000 |
+| Healthy requests with a timeout of 300 ms that failed | 1,545 of 3,258 | 25 of 7,667, and 253 of 3,076 |
+| Those with a timeout of 2 s or more | 23 of 10,472 | 0 of 26,530, and 4 of 10,527 |
+
+The simulated figures are from before the changes to the roster's messages, and the corrections below. The run "before" took 5 s to serve its probes, not 23, so it does not
+reproduce the worst that we had seen, and that the same cause was behind the 23 s is an inference. The last 4 failures were refusals of requests sent in the first second. We did not find
+out why. One or two like them showed in each run on 300 processes.
+
+## What went wrong
+
+- At first a dead group was left alone 250 ms after it was last wanted. In the one run with that, clients were refused 2,837 times where they had been refused 15,062 times, and 20,160 of the
+  workload's 75,000 requests failed, most without being sent. Our reading is that a refused scanner came back just too late, and waited for a new round of questions each time. With 600 ms, 9,098 failed, and
+  half of the refusals took under 75 ms. The two runs lost different groups.
+- At first the 32 earliest machines all handed in reports. The most sockets on one machine, with a tenth of 1,000 killed and started again, went only from 131 to 103. With one root it is 51, as when idle.
+
+## The verdict
+
+The old one sent its probes only to spared machines, and again until they succeeded. All that stays, and two demands are new. Neither is a time limit.
+
+- Once every group with a majority has a leader, no request for one may be given up with time to spare, whichever client sent it. The probes are also sent by a client that knows every machine.
+- At most 16 of the spared machines may have made a survey.
+
+The old code failed the second on 120, 300 and 1,000 processes, and the first on 300 and 1,000. Requests that time out are counted and printed, and not judged. The simulator's test, in which time
+is exact, allows no healthy request to fail at all.
