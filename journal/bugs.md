@@ -497,6 +497,7 @@ comparison's generator too.
 
 Found by reading, beside the last. While a learner's promotion was in some log, two known losses were tolerated, as among four voters. But two of the old three could have committed an entry, and the group
 would have gone on without it and without asking for `--accept-loss`. The smallest membership now decides. No test had met it.
+A second reader saw that the same held just after the promotion, so four voters now tolerate one loss as well.
 
 ## A sick leader waited for a doubtful heir while a fit one stood by
 

@@ -244,9 +244,7 @@ impl Inquiry {
         if voters.is_empty() {
             voters.extend(env.roster.members_of(core.state.group()));
         }
-        // Entries may have been committed under any of them. Those of fewer than three came before any data.
-        let fewest = memberships.map(Vec::len).filter(|&voters| voters >= 3).min();
-        let tolerated = fewest.unwrap_or(voters.len()) / 2;
+        let tolerated = tolerated_losses(memberships.map(Vec::len)).unwrap_or(voters.len() / 2);
         Witnesses { is_voter: voters.remove(&env.me), voters, nominees, tolerated }
     }
 
@@ -330,6 +328,12 @@ impl Inquiry {
     }
 }
 
+/// How many voters may forget, if entries may have been committed under memberships of these sizes. Four voters
+/// were three a moment ago, when two were a majority. Fewer than three came before any data, and have no say.
+fn tolerated_losses(sizes: impl Iterator<Item = usize>) -> Option<usize> {
+    sizes.filter(|&voters| voters >= 3).map(|voters| (voters - 1) / 2).min()
+}
+
 /// An unproven replica's acknowledgment stops at what is committed already. The leader keeps sending, and
 /// can commit nothing on the strength of it.
 pub fn without_weight(mut message: RaftMessage) -> RaftMessage {
@@ -407,6 +411,13 @@ mod tests {
 
         reports.insert(nominee, report(35, vec![promotion]));
         assert_eq!(witnesses.newest_log(&reports), at(35));
+    }
+
+    #[test]
+    fn a_fourth_voter_does_not_make_two_losses_tolerable() {
+        let tolerated = |sizes: &[usize]| tolerated_losses(sizes.iter().copied());
+        assert_eq!([&[3][..], &[3, 4], &[4], &[4, 5]].map(tolerated), [Some(1); 4]);
+        assert_eq!([&[5][..], &[5, 6]].map(tolerated), [Some(2); 2]);
     }
 
     #[test]
