@@ -520,3 +520,11 @@ now stays where it is until some are forgotten.
 
 **Not fixed:** the last chunk of a snapshot carries all of a group's sessions. With the same 520,000, a replica that had been down got no snapshot for as long as they were kept, and had one 3 s after they were forgotten.
 The group serves meanwhile, with a replica short. And by reading, a new leader packs an open handoff afresh, so sessions that have come to span the run since it was let go could still overfill its parcel.
+
+## Full disks stopped deletes, and after a restart reads
+
+- **Symptom.** Another program took every block of all three disks. Deletes timed out, and once the machines were restarted nothing could be read. No data was lost, and all came back with the room.
+- **Found by** the last outside check, at `b74257a`.
+- **Cause.** The ballast file is given back to the file system, where the other program can take it. Deletes then used up the log's file, and left nothing for a vote.
+- **Fix.** The log holds blocks beyond its own end (`disk/src/log/headroom.rs`). When a majority is down to the last megabyte of those, deletes are refused as puts are, and the rest is for elections.
+  The documents had promised deletes on a full disk with no limit, which no reserve can keep.

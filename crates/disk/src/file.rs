@@ -86,6 +86,10 @@ pub(crate) mod os {
         Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, len)?)
     }
 
+    pub fn reserve_beyond_end(file: &File, offset: u64, len: u64) -> io::Result<()> {
+        Ok(rustix::fs::fallocate(file, FallocateFlags::KEEP_SIZE, offset, len)?)
+    }
+
     pub fn punch_hole(file: &File, offset: u64, len: u64) {
         let _ =
             rustix::fs::fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, offset, len);
@@ -116,6 +120,10 @@ pub(crate) mod os {
     pub fn expect_random_reads(_: &File) {}
 
     pub fn reserve(_: &File, _len: u64) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    pub fn reserve_beyond_end(_: &File, _offset: u64, _len: u64) -> io::Result<()> {
         Err(io::ErrorKind::Unsupported.into())
     }
 

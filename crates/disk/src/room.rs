@@ -1,7 +1,8 @@
 //! Noticing early that the disk is filling up.
 //!
 //! A full machine must still write, to vote and to delete. It has two reserves for that: it calls itself
-//! full while there is still room, and it holds a ballast file in case another program takes that room.
+//! full while there is still room, and it holds a ballast file in case another program takes that room. The log has a
+//! third, of its own.
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
@@ -64,9 +65,13 @@ impl Room {
 
     pub fn run_out(&self, announce: impl FnOnce(bool)) -> Waiting<'_> {
         self.waiting_writes.fetch_add(1, Ordering::Relaxed);
-        let _ = fs::remove_file(&self.ballast);
+        self.drop_ballast();
         self.check(announce);
         Waiting(self)
+    }
+
+    pub fn drop_ballast(&self) {
+        let _ = fs::remove_file(&self.ballast);
     }
 
     /// Keeps the ballast in proportion to the data, if there is room for it.

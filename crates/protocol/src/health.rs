@@ -22,6 +22,7 @@ const PROBATION: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Health {
     pub disk_full: bool,
+    pub log_full: bool,
     pub free_bytes: Option<u64>,
     /// The machine is about to be stopped.
     pub stopping: bool,

@@ -87,6 +87,8 @@ pub enum DiskEvent {
     Read(PageId, Option<Records>),
     /// The disk is nearly full, or has room again. While it is full, writes may wait, but they do not fail.
     Full(bool),
+    /// Besides, the log is down to the room that it keeps for elections, or has more again.
+    LogFull(bool),
 }
 
 /// What the disk holds when the machine starts. The next batch follows the last of `log`, or else `covered`.

@@ -76,6 +76,7 @@ fn disk_health(word: &str) -> Result<DiskHealth> {
         "hung" => DiskHealth::Hung,
         "store-hung" => DiskHealth::StoreHung,
         "full" => DiskHealth::NearlyFull,
+        "log-full" => DiskHealth::LogFull,
         _ => return Err(malformed(format!("a disk cannot be `{word}`"))),
     })
 }

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 
+use super::headroom::Headroom;
 use super::scan::Run;
+use crate::context::Context;
 use crate::error::Result;
 use crate::file::{DataFile, os};
 use crate::note::Note;
@@ -34,6 +36,7 @@ pub(super) struct LogFile {
     file: DataFile,
     note: Note,
     head: Head,
+    headroom: Headroom,
     /// Frames are padded to this, so that no write touches a sector that holds a synced frame.
     sector: usize,
     buffer: Vec<u8>,
@@ -46,11 +49,23 @@ impl LogFile {
     pub fn resume(file: DataFile, note: Note, mut head: Head) -> Result<LogFile> {
         // After a truncation, the length may be anything.
         head.len = head.len.next_multiple_of(BLOCK_BYTES as u64);
-        file.set_len(head.len)?;
+        if file.len()? != head.len {
+            file.set_len(head.len)?;
+        }
         file.sync()?;
         note.write(&head)?;
         let sector = os::bypass_cache(&file.file).unwrap_or(BLOCK_BYTES);
-        Ok(LogFile { file, note, head, sector, buffer: Vec::new(), peak: 0, period_start: Instant::now() })
+        let headroom = Headroom::found(&file);
+        Ok(LogFile {
+            file,
+            note,
+            head,
+            headroom,
+            sector,
+            buffer: Vec::new(),
+            peak: 0,
+            period_start: Instant::now(),
+        })
     }
 
     pub fn padded_len(&self, len: usize) -> u64 {
@@ -93,18 +108,35 @@ impl LogFile {
                 self.head.len = enough;
                 self.note.write(&self.head)?;
                 self.file.set_len(enough)?;
+                self.headroom.reset(enough);
             }
         }
         Ok(())
     }
 
+    /// See [`Headroom::keep`].
+    pub fn keep_headroom(&mut self, live: u64, context: &Context) -> bool {
+        self.headroom.keep(live, &self.file, context)
+    }
+
     fn grow(&mut self, used: u64) -> Result<()> {
-        let len = used.next_multiple_of(self.head.len.next_power_of_two().clamp(MIN_BYTES, MAX_STEP_BYTES));
+        let mut len =
+            used.next_multiple_of(self.head.len.next_power_of_two().clamp(MIN_BYTES, MAX_STEP_BYTES));
+        let held = self.headroom.held() / BLOCK_BYTES as u64 * BLOCK_BYTES as u64;
         // Writing zeros would make the first lap as quick as the rest, but clients would wait for them.
-        if os::reserve(&self.file.file, len).is_ok() {
+        if used <= held {
+            len = len.min(held);
+            self.file.set_len(len)?;
             self.file.sync()?;
         } else {
-            self.write(Extent { offset: self.head.len, len: len - self.head.len }, |zeros| zeros.fill(0))?;
+            if os::reserve(&self.file.file, len).is_ok() {
+                self.file.sync()?;
+            } else {
+                self.write(Extent { offset: self.head.len, len: len - self.head.len }, |zeros| {
+                    zeros.fill(0)
+                })?;
+            }
+            self.headroom.reset(len);
         }
         self.head.len = len;
         self.note.write(&self.head)

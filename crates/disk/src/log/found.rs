@@ -79,7 +79,7 @@ impl FoundLog {
         let used = merge(prefix.frames.iter().map(|frame| file.padded(frame.extent)).collect());
         let space = Space::around(0, used.iter().copied());
         let live = used.into_iter().map(|extent| (prefix.last, extent)).collect();
-        let log = Log { context, file, mark, run, last: prefix.last, live, space };
+        let log = Log { context, file, mark, run, last: prefix.last, live, space, is_full: false };
         Ok((log, prefix.batches))
     }
 }

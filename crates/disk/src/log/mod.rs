@@ -6,12 +6,13 @@
 mod file;
 mod found;
 pub mod frame;
+mod headroom;
 pub mod scan;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::mpsc::Receiver;
-use std::time::Instant;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
 
 use rightlink_protocol::storage::{DiskEvent, LogBatch, LogSeq};
 
@@ -39,6 +40,7 @@ pub(crate) struct Log {
     /// The frames that no checkpoint covers, oldest first, each with the number of its last batch.
     live: VecDeque<(LogSeq, Extent)>,
     space: Space,
+    is_full: bool,
 }
 
 impl Log {
@@ -46,8 +48,10 @@ impl Log {
         let (mut batches, mut open) = (Vec::new(), true);
         let mut room_checked = Instant::now();
         while open {
-            open = gather(queue, &mut batches);
-            let Some(newest) = batches.last() else { break };
+            self.tend_headroom();
+            // Nothing says when there is room again.
+            open = gather(queue, self.is_full.then_some(room::POLL), &mut batches);
+            let Some(newest) = batches.last() else { continue };
             self.append(&batches)?;
             self.mark.save(&newest.mark)?;
             self.context.report(DiskEvent::Logged(newest.seq));
@@ -58,6 +62,14 @@ impl Log {
             }
         }
         Ok(())
+    }
+
+    fn tend_headroom(&mut self) {
+        self.release_covered_frames();
+        let is_full = !self.file.keep_headroom(self.space.end() - self.space.hole_bytes(), &self.context);
+        if std::mem::replace(&mut self.is_full, is_full) != is_full {
+            self.context.report(DiskEvent::LogFull(is_full));
+        }
     }
 
     fn append(&mut self, batches: &[LogBatch]) -> Result<()> {
@@ -84,9 +96,18 @@ impl Log {
 }
 
 /// Waits for one batch and takes those behind it too. Says whether more may come.
-fn gather(queue: &Receiver<Option<LogBatch>>, batches: &mut Vec<LogBatch>) -> bool {
+fn gather(
+    queue: &Receiver<Option<LogBatch>>,
+    patience: Option<Duration>,
+    batches: &mut Vec<LogBatch>,
+) -> bool {
+    let first = match patience.map(|patience| queue.recv_timeout(patience)) {
+        Some(Err(RecvTimeoutError::Timeout)) => return true,
+        Some(received) => received.ok(),
+        None => queue.recv().ok(),
+    };
     let mut bytes = 0;
-    for next in std::iter::once(queue.recv().unwrap_or(None)).chain(queue.try_iter()) {
+    for next in std::iter::once(first.flatten()).chain(queue.try_iter()) {
         let Some(batch) = next else { return false };
         bytes += batch.bytes.len();
         batches.push(batch);

@@ -40,7 +40,7 @@ impl Drop for SmallDisk {
 
 fn await_full(open: &Open, full: bool) {
     while open.full.get() != full {
-        assert!(matches!(open.any_event(), Ok(DiskEvent::Full(_))));
+        assert!(matches!(open.any_event(), Ok(DiskEvent::Full(_) | DiskEvent::LogFull(_))));
     }
 }
 
@@ -90,6 +90,39 @@ fn writes_wait_for_room_while_reads_go_on() {
     let (open, recovered) = rig.open();
     assert!(!recovered.damaged && recovered.log.len() == 51 && recovered.log[50] == large);
     assert_holds(&open, &recovered, 0..500);
+}
+
+#[test]
+#[ignore = "mounts a tmpfs"]
+fn a_log_calls_itself_full_while_it_has_room_to_start_again_though_every_block_is_taken() {
+    let rig = Rig::new();
+    let small = SmallDisk::under(&rig);
+    let (mut open, _) = rig.open();
+    open.append_all(1..=2);
+    let _ = fs::remove_file(rig.path("ballast"));
+    let mut last = 2;
+    while !open.log_full.get() {
+        small.fill();
+        last += 1;
+        open.append(last, noise(last, 3000));
+    }
+    assert!(last > 100, "there was room for deletes");
+    for _ in 0..3 {
+        drop(open);
+        small.fill();
+        let recovered;
+        (open, recovered) = rig.open();
+        assert!(!recovered.damaged && recovered.log.len() as u64 == last);
+        for _ in 0..50 {
+            last += 1;
+            open.append(last, noise(last, 100));
+        }
+        assert!(open.log_full.get());
+    }
+    small.make_room();
+    while open.log_full.get() {
+        open.any_event().unwrap();
+    }
 }
 
 #[test]

@@ -46,7 +46,7 @@ impl Rig {
         let (sender, events) = mpsc::channel();
         let options = Options { mark_path: Some(self.mark.clone()), before_sync: self.before_sync.clone() };
         let (disk, recovered) = Disk::open(&self.dir, options, move |event| drop(sender.send(event)))?;
-        Ok((Open { disk, events, full: Cell::new(false) }, recovered))
+        Ok((Open { disk, events, full: Cell::new(false), log_full: Cell::new(false) }, recovered))
     }
 
     pub fn open(&self) -> (Open, Recovered) {
@@ -103,6 +103,7 @@ pub struct Open {
     pub disk: Disk,
     pub events: Receiver<Result<DiskEvent, DiskError>>,
     pub full: Cell<bool>,
+    pub log_full: Cell<bool>,
 }
 
 impl Open {
@@ -111,12 +112,15 @@ impl Open {
         if let Ok(DiskEvent::Full(full)) = event {
             assert_ne!(self.full.replace(full), full, "only changes are reported");
         }
+        if let Ok(DiskEvent::LogFull(full)) = event {
+            assert_ne!(self.log_full.replace(full), full, "only changes are reported");
+        }
         event
     }
 
     pub fn event(&self) -> DiskEvent {
         std::iter::repeat_with(|| self.any_event().unwrap())
-            .find(|e| !matches!(e, DiskEvent::Full(_)))
+            .find(|e| !matches!(e, DiskEvent::Full(_) | DiskEvent::LogFull(_)))
             .unwrap()
     }
 

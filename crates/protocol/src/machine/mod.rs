@@ -154,6 +154,7 @@ impl Machine {
                 env.pages.handle_read(now, page, records);
             }
             DiskEvent::Full(full) => env.health.disk_full = full,
+            DiskEvent::LogFull(full) => env.health.log_full = full,
         }
     }
 

@@ -17,15 +17,19 @@ const STAMP_LEAD: u64 = 60_000;
 pub struct Admission {
     /// As of the last tick.
     majority_has_room: bool,
+    majority_can_log: bool,
 }
 
 impl Admission {
-    pub fn new() -> Admission {
-        Admission { majority_has_room: true }
+    pub fn new(core: &Core, env: &Env) -> Admission {
+        Admission {
+            majority_has_room: core.mates.majority_has_room(core, env),
+            majority_can_log: core.mates.majority_can_log(core, env),
+        }
     }
 
     pub fn tick(&mut self, core: &Core, env: &Env) {
-        self.majority_has_room = core.mates.majority_has_room(core, env);
+        *self = Admission::new(core, env);
     }
 
     #[inline]
@@ -65,7 +69,7 @@ impl Admission {
         let needs_room = matches!(write, Write::Put { .. });
         if id.is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
             Some((FailureKind::Busy, "the write's stamp is ahead of the cluster's clock"))
-        } else if needs_room && !self.majority_has_room {
+        } else if !self.majority_can_log || (needs_room && !self.majority_has_room) {
             Some((FailureKind::DiskFull, "the disks of the key's group are full"))
         } else if needs_room && env.health.disk_full {
             Some((FailureKind::Busy, "the leader's disk is full, and it is handing over"))

@@ -72,7 +72,7 @@ impl Chores {
         for (run, receiver, bid) in self.balancer.tick(is_open, proposals, core, env) {
             self.giver.offer(run, receiver, Some(bid), &core.state.nodes, env);
         }
-        if !env.is_held(Chore::Moves) && !proposals.is_backlog() {
+        if !env.is_held(Chore::Moves) && !proposals.is_backlog() && core.mates.majority_can_log(core, env) {
             self.merger.tick(&mut core.state.nodes, proposals, env);
             if let Some(vouched) = core.mates.vouched_time(core, env).filter(|_| env.is_roster_confirmed()) {
                 self.expirer.tick(vouched, &mut core.state.nodes, proposals, env);

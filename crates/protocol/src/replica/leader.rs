@@ -63,7 +63,7 @@ impl Leader {
             parked_at: Index::default(),
             cold: Vec::new(),
             serving: true,
-            admission: Admission::new(),
+            admission: Admission::new(core, env),
             chores: Chores::new(env),
             succession: Succession::new(env.now),
         }

@@ -34,6 +34,7 @@ pub struct Standing {
     pub(super) fit_to_lead: bool,
     pub(super) ailing: bool,
     pub(super) disk_full: bool,
+    log_full: bool,
     sync_time: Duration,
     time_of_day: TimeOfDay,
     pub(super) burden: Burden,
@@ -59,6 +60,7 @@ impl Standing {
             fit_to_lead: env.health.is_fit(env.now),
             ailing: env.health.is_ailing(env.now),
             disk_full: env.health.disk_full,
+            log_full: env.health.log_full,
             sync_time: env.log.sync_time(env.now),
             time_of_day: env.time_of_day,
             burden: env.gauge.burden,
@@ -101,10 +103,23 @@ impl Mates {
 
     /// False if full disks are what keeps the group from a majority. A silent voter is no help then.
     pub fn majority_has_room(&self, core: &Core, env: &Env) -> bool {
-        let is_full = |voter| match voter == env.me {
-            true => Some(env.health.disk_full),
-            false => self.live(voter, env).map(|mate| mate.disk_full),
-        };
+        self.majority_is_not(env.health.disk_full, |mate| mate.disk_full, core, env)
+    }
+
+    /// Likewise of full logs.
+    pub fn majority_can_log(&self, core: &Core, env: &Env) -> bool {
+        self.majority_is_not(env.health.log_full, |mate| mate.log_full, core, env)
+    }
+
+    fn majority_is_not(
+        &self,
+        am_full: bool,
+        says_full: fn(&Standing) -> bool,
+        core: &Core,
+        env: &Env,
+    ) -> bool {
+        let is_full =
+            |voter| if voter == env.me { Some(am_full) } else { self.live(voter, env).map(says_full) };
         let membership = core.consensus.membership();
         membership.voters.iter().all(|&voter| is_full(voter) != Some(true))
             || membership.has_majority(|voter| is_full(voter) == Some(false))

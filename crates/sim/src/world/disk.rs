@@ -25,13 +25,15 @@ pub enum DiskHealth {
     StoreHung,
     /// It says so, and still has room for what it is given.
     NearlyFull,
+    /// It says so, the store waits, and the log is down to the room that it keeps for elections.
+    LogFull,
     /// It says so, and writes wait.
     Full,
 }
 
 impl DiskHealth {
     pub fn is_full(self) -> bool {
-        matches!(self, DiskHealth::NearlyFull | DiskHealth::Full)
+        matches!(self, DiskHealth::NearlyFull | DiskHealth::LogFull | DiskHealth::Full)
     }
 }
 
@@ -166,7 +168,7 @@ impl Disk {
             DiskHealth::Hung => return None,
             DiskHealth::Sound | DiskHealth::NearlyFull => (1, true, true),
             DiskHealth::Slow(factor) => (factor, true, true),
-            DiskHealth::StoreHung => (1, true, false),
+            DiskHealth::StoreHung | DiskHealth::LogFull => (1, true, false),
             DiskHealth::Full => (1, false, false),
         };
         let usual = self.sync_time * factor;

@@ -210,8 +210,12 @@ impl World {
     }
 
     fn set_disk_health(&mut self, id: MachineId, health: DiskHealth) {
-        if std::mem::replace(&mut self.host(id).disk.health, health).is_full() != health.is_full() {
+        let before = std::mem::replace(&mut self.host(id).disk.health, health);
+        if before.is_full() != health.is_full() {
             self.deliver(id, Input::Disk(DiskEvent::Full(health.is_full())));
+        }
+        if [before, health].contains(&DiskHealth::LogFull) {
+            self.deliver(id, Input::Disk(DiskEvent::LogFull(health == DiskHealth::LogFull)));
         }
         self.begin_disk_jobs(id);
     }

@@ -11,6 +11,7 @@ use rightlink_protocol::{
 };
 use rightlink_wire::{Address, MAX_PEER_FRAME, Request};
 
+use super::DiskHealth;
 use super::agenda::Event;
 use super::clients::ConnectionNo;
 use super::disk::{Disk, Image, Job};
@@ -161,8 +162,11 @@ impl World {
         let (poll_at, alarm_at) = (Time::NEVER, Time::NEVER);
         host.process =
             Some(Process { machine, start, clock, backlog: None, owed: Vec::new(), poll_at, alarm_at });
-        let full = host.disk.health.is_full();
-        self.deliver(me, Input::Disk(DiskEvent::Full(full)));
+        let health = host.disk.health;
+        self.deliver(me, Input::Disk(DiskEvent::Full(health.is_full())));
+        if health == DiskHealth::LogFull {
+            self.deliver(me, Input::Disk(DiskEvent::LogFull(true)));
+        }
     }
 
     pub(super) fn deliver(&mut self, id: MachineId, input: Input) {

@@ -1,0 +1,60 @@
+//! Room for the log that no other program can take.
+//!
+//! A machine on a full disk must still log: deletes for as long as it can, and votes after that, or a restart would
+//! leave its groups with no leader even for reads. So blocks are held beyond the end of the log's file.
+
+use std::os::unix::fs::MetadataExt;
+
+use crate::context::Context;
+use crate::error::is_out_of_room;
+use crate::file::{DataFile, os};
+
+/// With less than this, the log calls itself full, and what is left is for elections.
+const LAST_BYTES: u64 = 1 << 20;
+const STEP_BYTES: u64 = 256 << 10;
+/// Puts go on for a moment after the disk has filled, so a busier log holds more.
+const MOST_BYTES: u64 = 16 << 20;
+
+pub(super) struct Headroom {
+    /// The file can grow to this length without taking a block.
+    held: u64,
+}
+
+impl Headroom {
+    pub fn found(file: &DataFile) -> Headroom {
+        // The count includes the few blocks of the file system's own.
+        let held = file.file.metadata().map_or(0, |about| (about.blocks() * 512).saturating_sub(64 << 10));
+        Headroom { held }
+    }
+
+    pub fn held(&self) -> u64 {
+        self.held
+    }
+
+    /// The file has been cut or grown to `len`. A cut gives back all that lay beyond.
+    pub fn reset(&mut self, len: u64) {
+        self.held = len;
+    }
+
+    /// Tops it up, for a log of which `live` bytes are in use. Returns whether there is more than the last of it.
+    pub fn keep(&mut self, live: u64, file: &DataFile, context: &Context) -> bool {
+        let wanted = live + (LAST_BYTES + 2 * STEP_BYTES + live / 4).min(MOST_BYTES);
+        if self.held >= wanted || self.take(wanted + STEP_BYTES + live / 16, file) {
+            return true;
+        }
+        context.check_room();
+        self.held >= live + LAST_BYTES || {
+            context.room.drop_ballast();
+            self.take(live + LAST_BYTES + STEP_BYTES, file)
+        }
+    }
+
+    /// A file system that cannot set blocks aside is taken at its word that it has room.
+    fn take(&mut self, len: u64, file: &DataFile) -> bool {
+        let taken = os::reserve_beyond_end(&file.file, self.held, len - self.held);
+        if taken.is_ok() {
+            self.held = len;
+        }
+        !taken.is_err_and(|error| is_out_of_room(&error))
+    }
+}
