@@ -528,3 +528,8 @@ The group serves meanwhile, with a replica short. And by reading, a new leader p
 - **Cause.** The ballast file is given back to the file system, where the other program can take it. Deletes then used up the log's file, and left nothing for a vote.
 - **Fix.** The log holds blocks beyond its own end (`disk/src/log/headroom.rs`). When a majority is down to the last megabyte of those, deletes are refused as puts are, and the rest is for elections.
   The documents had promised deletes on a full disk with no limit, which no reserve can keep.
+
+## `drain` gave up on the word of one machine
+
+It asked the first machine that was up, which had been cut off a moment before, and ended with "outcome unknown" although the roster's other members were well. Found by the earlier outside check's `membership` story
+with seed 5, at `b74257a`. It now asks the others in turn. `set` still asks once, on purpose: an attempt that arrived late could bring back a retention that had since been lifted.

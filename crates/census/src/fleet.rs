@@ -1,6 +1,6 @@
 //! Asking many machines at once. Operators' tools go to each machine themselves, and depend on no one.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use rightlink_client::{AdminConnection, Credentials, Error, admin};
@@ -45,6 +45,28 @@ impl Fleet {
 
     pub async fn ask(&self, address: &str, request: AdminRequest) -> Reply {
         admin(address, request, self.timeout, self.tls.as_ref()).await
+    }
+
+    /// For a change that any machine can pass on, and that does no harm if it is made twice. The first machine may be
+    /// cut off from the rest, so the seeds are asked in turn for as long as the timeout allows.
+    pub async fn ask_any(&self, request: AdminRequest) -> Reply {
+        let deadline = Instant::now() + self.timeout;
+        let mut failure = Error::Refused { reason: "no machine answers".into(), kind: None };
+        for seed in self.seeds.iter().take_while(|_| Instant::now() < deadline) {
+            let error = match self.ask(seed, request.clone()).await {
+                Ok(reply) => return Ok(reply),
+                Err(error) => error,
+            };
+            let is_final = matches!(error, Error::Invalid { .. });
+            // One attempt that may have taken effect leaves the whole in doubt.
+            if !matches!(failure, Error::Unknown { .. }) {
+                failure = error;
+            }
+            if is_final {
+                break;
+            }
+        }
+        Err(failure)
     }
 
     /// For many requests to one machine.

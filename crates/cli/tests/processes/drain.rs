@@ -1,5 +1,10 @@
 //! Machines leave the cluster, and the groups that it no longer needs retire.
 
+use std::time::Duration;
+
+use rightlink_census::Fleet;
+use rightlink_protocol::admin::AdminRequest;
+
 use crate::support::*;
 
 const SMALL: &str = "--leaf-records 16 --fanout 8 --cache-mb 16";
@@ -90,4 +95,16 @@ async fn a_dead_machine_erases_itself_though_all_that_it_knew_have_left() {
     }
     cluster.local.start(&[2]).unwrap();
     until_gone_without_trace(&cluster, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drain_is_asked_of_another_machine_if_the_first_fails() {
+    let cluster = Cluster::up(4, SMALL);
+    let seeds = [3, 0].map(|node| cluster.local.address(node).to_string().into());
+    let fleet = Fleet::new(seeds.to_vec(), Duration::from_secs(30), None);
+    let leaver = fleet.any_roster().await.unwrap().machine_at(&seeds[0]).unwrap();
+    cluster.local.kill(&[3]).unwrap();
+    cluster.run("set repair-after 1h").succeeds();
+    fleet.ask_any(AdminRequest::Drain(leaver)).await.unwrap();
+    until("it is removed", || cluster.status()["nodes"].as_array().unwrap().len() == 3).await;
 }

@@ -42,11 +42,16 @@ pub async fn run(target: &Target, args: Args) -> Result {
     let census = Census::take_confirmed(&target.fleet()?).await?;
     let leaving =
         args.machines.iter().map(|address| identify(&census, address)).collect::<Result<BTreeSet<_>>>()?;
-    let staying = census.up().map(|status| status.machine).filter(|machine| !leaving.contains(machine));
-    let fleet = target.fleet_of(staying.take(SEEDS).map(|machine| census.address(machine)).collect())?;
+    // Only those that stay can be watched to the end. If none does, the request is to cancel, or will be refused.
+    let mut up: Vec<MachineId> = census.up().map(|status| status.machine).collect();
+    if up.iter().any(|machine| !leaving.contains(machine)) {
+        up.retain(|machine| !leaving.contains(machine));
+    }
+    let fleet =
+        target.fleet_of(up.into_iter().take(SEEDS).map(|machine| census.address(machine)).collect())?;
     let names = list(&args.machines);
     if args.cancel {
-        ask(&fleet, &census, leaving.iter().copied().map(AdminRequest::CancelDrain)).await?;
+        ask(&fleet, leaving.iter().copied().map(AdminRequest::CancelDrain)).await?;
         note(format!("No longer draining {names}."));
         return Ok(());
     }
@@ -56,7 +61,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
                 Exit::Refused.because(format!("cannot drain {names}: {reason}. Nothing was changed."))
             );
         }
-        ask(&fleet, &census, leaving.iter().copied().map(AdminRequest::Drain)).await?;
+        ask(&fleet, leaving.iter().copied().map(AdminRequest::Drain)).await?;
     }
     watch(&fleet, &leaving, args.patience).await?;
     until_stopped(&fleet, &args.machines, target.timeout).await;
@@ -73,12 +78,9 @@ fn identify(census: &Census, address: &str) -> Result<MachineId> {
     })
 }
 
-async fn ask(fleet: &Fleet, census: &Census, requests: impl Iterator<Item = AdminRequest>) -> Result {
-    let up = census.up().map(|status| census.address(status.machine));
-    let via = fleet.seeds().iter().cloned().chain(up).next();
-    let via = via.ok_or_else(|| Exit::Refused.because("no machine answers. Nothing was changed."))?;
+async fn ask(fleet: &Fleet, requests: impl Iterator<Item = AdminRequest>) -> Result {
     for (done, request) in requests.enumerate() {
-        fleet.ask(&via, request).await.map_err(|error| partway(done, error))?;
+        fleet.ask_any(request).await.map_err(|error| partway(done, error))?;
     }
     Ok(())
 }
