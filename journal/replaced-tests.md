@@ -152,3 +152,21 @@ Of every change to a fault test or its judge since `73ed987`. None was weaker.
 
 `e8ec221` added [two demands](disaster.md#the-verdict) and took none away. It called a failure a refusal if it came 20 ms before its timeout, by the history's clock. On a starved box, with the
 old system, that clock was read so late that a timeout after 240 of 300 ms passed for a refusal. `ab686eb` goes by the client's own deadline, to the millisecond. No run of the new system had failed it.
+
+## A fifth reading
+
+Of the last outside check's five [corrections](../docs/promises.md#findings), and of three commits. One is weaker than its promise. None can hide a lost write or a wrong answer that the documents forbid.
+
+| Change | Verdict |
+|---|---|
+| A run outlives the shell that started it | Sound. No judgment changed |
+| A step of a range delete whose cursor did not advance may have removed keys | Sound. The old rule was promised nowhere, and protocol.md now says otherwise. The excuse holds only within the step's range and while it is open, and a step with a doubtful attempt is judged more strictly than before. Porcupine's model lets the key vanish later too, but it is only the second opinion |
+| With TLS, clocks are at most 12 hours wrong | Sound. Certificates are judged by the clock, as monitoring.md says. Without TLS it is still 400 days |
+| The client sends no more after four refusals | As strict. protocol.md stops at three. An unknown answer, or none in 5 s, still fails. The old failure's cause is inferred, and not shown |
+| On full disks a delete may be refused | **Weaker than the promise.** Deletes must work until the log's last megabyte, but a store that refused them all at once would pass. The counts show that this one does not: all 250 were made in the plain run. `disk-full` and the disk's new test demand it, each of one layer, and we found no test that does of real processes. It is stricter about puts, judges all 30 probes and not three, and would still fail `b74257a` |
+| The simulator drops an envelope that is too large (`643aa9a`) | **Stricter.** So does the server |
+| A refusal is told by the client's deadline (`ab686eb`) | As strict. Only a failure in the last millisecond or later is a timeout, where it was the last 20 |
+| `LogFull` in the disk's tests and the simulator (`9d0447f`) | As strict. The old tests pass over the new event, and keep every demand and fault. The seeds do not draw a full log; one script tries it |
+
+The code of `9d0447f` and `5e4f83f` was read too, and no way to lose data or answer wrongly was found. The log still syncs its new length before its head names it, and a delete is refused before it is proposed.
+By reading, `drain` can now succeed while an earlier attempt is still on its way, which could undo a `--cancel` made just after. The machine would then be drained in the usual way, with nothing lost.
