@@ -4,6 +4,8 @@ The baseline is commit `cf68eff`, tag `baseline`: the first whole store, before 
 from it. It serves 150,000 from unpipelined clients and 500,000 from pipelined ones, but neither with a p99 of 10 ms.
 At 300,000 pipelined its p99 is 7 ms, the same as after tuning ([results.md](results.md), third sitting).
 
+The final version's turns with it are in [the sixth and seventh sittings](results.md#seventh-sitting-the-final-version-5e4f83f).
+
 ## Conditions
 
 A 32-core AMD EPYC virtual machine that ran nothing else. Three nodes share cores 0 to 7 and one disk, with real syncs and default

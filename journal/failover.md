@@ -3,7 +3,22 @@
 [Earlier](results.md#failures), the worst of 20 kills stalled a client for 317 ms and a freeze for 501. A silent cut, a hung disk and
 a large restart had never been measured. `tools/measure --fail` now does all of them but the last, which is `tools/measure-restart`.
 
-## Where it stands (`76adc04`)
+## The last runs
+
+As below, but after 300,000 records, and with the generator's own choice of threads. The kills are of `b74257a`, and the rest of `5e4f83f`. No request failed.
+
+| Failure | Every run, ms | Worst | Must |
+|---|---|---|---|
+| kill -9 | 201, 186, 82, 66, 59, 63, 65, 66, 70, 70, 258, 67, 53, 68, 81, 74, 49, 113, 77, 73 | **258** | 250 |
+| Freeze | 247, 257, 263, 302, 255 | 302 | 750 |
+| Every packet to or from it vanishes | 260, 252, 249, 278, 245 | 278 | 750 |
+| Its file system is frozen | 30, 32, 28 | 32 | 750 |
+| SIGTERM | 77, 62, 77 | 77 | 250 |
+
+The usual kill is quicker than it was, and the worst is slower, and just over the limit. We did not find what the three slow ones waited for. The worst p99 of a group that the machine did not lead went from 8 to 10 ms
+in the second of a kill, and from 8 to 26 in that of a cut (medians). A node with 5.5 to 5.9 GB answered 1.0 to 1.2 s after its restart, and had caught up within 2.6 s.
+
+## The first full set (`76adc04`)
 
 Six nodes share 8 cores of a 32-core AMD EPYC virtual machine that ran nothing else. 9,000 unpipelined clients offer 200,000 a second,
 from 10 threads, after 200,000 records were loaded. That is the peak: from the tenth second on, p99 was 8.1 ms at 200,000 and 17.5 at

@@ -1,7 +1,7 @@
 # Results
 
 Every run behind the README's table, the bad ones too. [baseline.md](baseline.md) has those against the baseline and the echo,
-and [failover.md](failover.md) the latest failures. The fourth and fifth sittings are the current ones.
+and [failover.md](failover.md) the latest failures. The sixth and seventh sittings are the current ones.
 
 All were made on a 32-core AMD EPYC virtual machine that ran nothing else; each sitting had a fresh one. Unless a line
 says otherwise: three nodes share 8 cores and one disk, the generator has the other 24, syncs are real, settings are the defaults, and the load
@@ -218,3 +218,90 @@ Three whole sweeps of `tools/compare/run --duration 4s --warm-up 2s`, with fewer
 
 **A cold start**, 500,000 pipelined for 6 s with no warm-up, before each sweep. Two runs had no failure, and a p99 of 6.8 and 7.8. In the other, waits rose to 494 ms and fell back after 0.8 s,
 20,606 requests failed (the sampled error was a refusal for overload), and p99 was 360. With the fourth sitting's, that is two bad starts in four.
+
+## Sixth sitting: before the last two fixes (`b74257a`)
+
+Those fixes are to the log's reserve on a full disk, and to `drain`. "Cold" is a new cluster with no preload, so its first seconds count. "Loaded" had 500,000 records first.
+Runs last 8 s unless a line says otherwise. In this sitting and the next, the baseline (`cf68eff`) and this version took turns, with this version's generator.
+
+| p99 | Baseline | `b74257a` | CPU of the baseline, µs | Of `b74257a` |
+|---|---|---|---|---|
+| 150,000, 9,000 clients, cold | 210, 71, 42 | 59, 9.7, 9.5 | 37.6 to 37.8 | 27.9 to 30.6 |
+| 250,000, 9,000 clients, cold | 391, 537, 725 | 598, 619, 483 | 25.6 to 26.6 | 23.3 to 25.1 |
+| 300,000, pipelined, cold | 14.1, 7.7, 18.2 | 4.2, 4.4, 4.3 | 18.3 to 19.0 | 15.8 to 16.1 |
+| 700,000, pipelined, cold | served 510,000 to 663,000 | 6.9, 6.8, 108 (lag 102) | 6.2 to 7.8 | 7.4 to 7.6 |
+
+**A crowd of 250,000 a second is still too much for a new cluster's first seconds**, as it was for the baseline. The echo, offered the same, cost 17.0, 15.8 and 16.5 µs.
+
+| One run each, unless there are three figures | Served | Median | p99 | Failed | CPU, µs | MiB |
+|---|---|---|---|---|---|---|
+| One depot, 64 connections, 6 s | 500,000 | 4.1, 3.6, 3.8 | 6.8, 6.0, 6.5; lookups 5.2, 4.3, 4.8 | 0 | 11.7 to 12.1 | 237 |
+| The same with overwrites | 500,000 | 3.7, 3.9, 4.2 | 7.2, 6.6, 7.0; lookups 5.0, 4.7, 4.9 | 0 | 12.3 to 12.6 | 111 |
+| Pipelined and loaded, 60 s | 700,000 | 3.7 | 15.9; lookups 6.8 | 0 | 7.7 | 1,223 |
+| The same, 30 s | 850,000 | 4.9 | 14.0 | 0 | 7.1 | 1,211 |
+| 64 MiB of cache, 6 million records first, 30 s | 300,000 | 2.5 | 4.7 | 0 | 18.3 | 231 |
+| 1,300,000 offered | 1,216,000 | 21 | failures | 667,876 | 5.2 | 733 |
+| 2,400,000 offered | 1,261,000 | 815 | failures | 8,245,664 | 4.7 | 893 |
+
+In the last, answers and refusals together came to less than was offered, so waits grew steadily to 1.45 s. At 2,200,000 they had [settled near 70 ms](following-the-bottleneck.md#13-retries-that-made-an-overload-slow).
+
+**Earlier that day**, `73ed987` and `6096a60` took turns, loaded. Between them lie the tidying of the protocol, the new index, the new allocator and the longer beats.
+
+| p99 | `73ed987` | `6096a60` | CPU before, µs | After |
+|---|---|---|---|---|
+| 250,000, 9,000 clients | 26, 10.4, 12.2 | 8.3, 8.4, 7.5 | 25.6 to 26.2 | 23.2 to 24.2 |
+| 850,000, pipelined | 90 (7,536 failed), 9.8, 14.5 | 7.8, 10.9, 203 | 6.9 to 7.2 | 6.8 to 7.0 |
+| 300,000, 64 MiB of cache, 5 million records first, 6 s | 5.4, 6.0, 4.9 | 6.0, 7.4, 5.0 | 18.9 to 19.3 | 18.5 to 19.5 |
+
+One of the last three runs of `6096a60` had four elections more than it needed. We did not record whether they fell in its preload.
+
+**Ten minutes at 200,000** from 9,000 clients, cold, at `8c7b2d4` built as one unit: all served, median 5.4, p99 11.2, 29.2 µs, 1,238 MiB. Each replica wrote 11,293 MB for 4,680 inserted, or 2.4 times.
+It had 32 windows over 10 ms, **which is worse than the fourth sitting's nine**. The host withheld 85 s of processor time meanwhile, and the beats are longer now. We have not told those apart.
+
+```
+ 38.9/74   9.7/13   9.1/12   9.6/13   9.6/12  11.8/66
+ 11.5/16  12.9/17   9.5/12   9.0/12   8.2/11  10.2/14
+ 11.3/14   8.2/11   9.5/12  11.3/15   9.6/12  15.1/20
+ 10.4/15  15.9/21  10.6/14  14.0/19  10.4/13  10.8/16
+ 10.4/14  11.4/14  10.0/13  10.8/14  10.9/14  11.1/14
+ 11.9/16  10.8/15  11.8/16  11.3/14  14.8/24  12.4/17
+ 11.4/18  11.3/17  11.3/15   9.9/13  10.0/14  10.3/13
+  9.5/12  10.9/14   9.2/11   9.5/12   8.1/10   8.3/11
+  8.4/11   8.2/10   8.6/12   8.4/11   8.7/11   9.8/40
+ 10.1/36   9.4/12  10.2/13  10.0/12  10.0/13   9.9/14
+```
+
+## Seventh sitting: the final version (`5e4f83f`)
+
+The host withheld 4 to 18 s of processor time in each of this version's three rounds, against about 1 s in the sixth sitting. No request to it failed.
+
+| p99 | Baseline | Final | CPU of the baseline, µs | Of the final |
+|---|---|---|---|---|
+| 150,000, 9,000 clients, cold | 410, 74, 65 | 13.6, 15.0, 18.8 | 35.9 to 37.5 | 30.4 to 31.5 |
+| 250,000, 9,000 clients, loaded | 1,122, 959, 586 | 16.3, 14.5, 12.0 | 25.9 to 26.8 | 24.7 to 25.7 |
+| 300,000, pipelined, cold | 16.5, 15.2, 259 | 4.6, 5.0, 4.8 | 17.9 to 18.4 | 16.6 to 16.8 |
+| 700,000, pipelined, cold | served 513,000 to 591,000 | 17.9, 8.3, 8.4 | 7.0 to 8.2 | 7.5 to 7.9 |
+
+The baseline's median is still the better with 150,000 from 9,000 clients: 3.4 to 3.8 against 4.4.
+
+**Ten minutes at 150,000** from 9,000 clients, loaded: all served, median 4.1, p99 6.0, longest stall 53, 28.9 µs, and no needless election. **Every window is within the target.** Memory peaked at 1,242 MiB
+with a cache of 1,024. Each replica wrote 8,912 MB for 3,510 inserted, or 2.5 times, and kept 3,596 with the preload.
+
+```
+  6.4/20   5.6/12    5.6/7    5.7/7    5.8/7    5.8/7
+   6.1/7    5.9/7    5.8/7    5.8/7    5.7/7    5.8/7
+   5.7/7    5.6/7    5.8/7    5.6/7    5.7/7    5.6/7
+   5.6/7    5.7/7    5.9/7    6.2/8    6.3/7    5.9/7
+   6.1/8    6.0/7    6.0/8    6.1/7    6.0/8    5.7/7
+   5.8/7   6.0/25    6.0/7    6.1/8    5.9/7    5.7/7
+   5.7/7    5.8/7    5.8/7    6.2/8   8.6/17    6.0/7
+   5.8/7    5.9/8    5.9/8    5.9/8    5.9/7    6.0/7
+  6.3/23    6.4/9    6.1/7    6.4/8    6.4/8   6.6/19
+   6.2/7    6.2/7    6.2/7    6.2/8    6.6/8    6.5/9
+```
+
+On another machine of the kind, loaded, three runs each:
+
+- 200,000 from 9,000 clients: p99 7.7, 8.0 and 7.8, at 26.7 to 27.8 µs.
+- 850,000 pipelined: p99 51, 54 and 30. The generator lagged by 44 and 47 in the first two. The third had a stall of 308 that we cannot explain.
+- One client, median/p99: lookup 0.42/1.12, scan 0.44/1.75, insert 1.10/1.94. So the fourth sitting's slower figures did not last.

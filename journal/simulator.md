@@ -80,10 +80,12 @@ The profile is flat, and the two slow seeds that we profiled were only large.
 
 ## A hundred thousand seeds
 
-**Seeds 0..100000 ran with no violation at `3089a5d`:** 149 million operations under 5 million faults, in 387 simulated hours. So did 100000..190000 at `4729903`.
+**Seeds 6000000..6100000, never run before, had no violation at the final commit, `5e4f83f`:** 164 million operations under 5.7 million faults, in 430 simulated hours.
 
-Later changes brought three more failures among some tens of thousands of new seeds: 216957, 244574 and 314536. Each was a repair that did not finish in time, and none was a wrong answer. All are fixed as of
-`eee849e`, which has not had a hundred thousand yet. **Seed 339951 fails there:** a healthy leaf is refused while another group has no majority.
+Earlier, seeds 0..100000 ran with none at `3089a5d`: 149 million operations under 5 million faults, in 387 simulated hours. So did 100000..190000 at `4729903`.
+
+Later changes brought three more failures among some tens of thousands of new seeds: 216957, 244574 and 314536. Each was a repair that did not finish in time, and none was a wrong answer. Then 339951 refused a healthy leaf, 401488 left a group with no leader (the one failure in 80,000 at `7de7515`), and 553993 kept a sick leader too long.
+All six are fixed. Seeds 700000..800000 were clean at `9f786a1`.
 
 It took a while to get there. The first complete run had seven. The next, at `151c2f7`, had one: in seed 42977 a healthy leaf was refused, for a group that had lost its
 majority. Between the two, 30,000 seeds at `30f44f0` found seed 26556. All are in `bugs.md`.
@@ -96,7 +98,7 @@ majority. Between the two, 30,000 seeds at `30f44f0` found seed 26556. All are i
 
 None of the seven was a wrong answer, a lost write or a broken tree. A repair did not finish under load (7263, 40710), a put to a healthy
 leaf stalled for about a second (90009, 93522), two copies stayed stale (81590), and a removed machine had nobody to ask (83138, 92302).
-Each has a fix that came after that commit, and passes now. **No large run has been made on the code with those fixes.**
+Each has a fix that came after that commit, and passes now.
 
 That run took 23 minutes on three machines, 26 cores in all, with overflow checks on. It simulated 1,309,469 s, with 143,771,999
 operations and 4,882,233 faults. Six thousand of its seeds were run on two machines, and gave the same counts. It reached every moment,
