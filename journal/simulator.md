@@ -85,7 +85,7 @@ The profile is flat, and the two slow seeds that we profiled were only large.
 Earlier, seeds 0..100000 ran with none at `3089a5d`: 149 million operations under 5 million faults, in 387 simulated hours. So did 100000..190000 at `4729903`.
 
 Later changes brought three more failures among some tens of thousands of new seeds: 216957, 244574 and 314536. Each was a repair that did not finish in time, and none was a wrong answer. Then 339951 refused a healthy leaf, 401488 left a group with no leader (the one failure in 80,000 at `7de7515`), and 553993 kept a sick leader too long.
-All six are fixed. Seeds 700000..800000 were clean at `9f786a1`.
+All six are fixed. Seeds 700000..800000 were clean at `9f786a1`, and 5000000..5060000 at `b74257a`.
 
 It took a while to get there. The first complete run had seven. The next, at `151c2f7`, had one: in seed 42977 a healthy leaf was refused, for a group that had lost its
 majority. Between the two, 30,000 seeds at `30f44f0` found seed 26556. All are in `bugs.md`.

@@ -20,6 +20,19 @@ The nodes and the generator had 12 cores of a 32-core box, and no other cluster 
 No request failed, and p99 was 8.2 ms over the hour. Of 360 windows, 313 had a p99 within 10 ms. There were two stalls of about 300 ms, at minutes 33 and 51, whose cause we do not know. The first left memory
 20 MB higher, since a node keeps what it has once had.
 
+## Again, with the new index and allocator (`b74257a`)
+
+On the same 12 cores. Whole test runs had the other cores for the first half hour, and the box was nearly idle after that.
+
+| Medians of the minutes | 0 to 6 | 12 to 18 | 24 to 30 | 36 to 42 | 54 to 60 |
+|---|---|---|---|---|---|
+| Memory of the largest node, MB | 233 | 234 | 235 | 235 | 236 |
+| Disk of the fullest, MB | 302 | 311 | 309 | 309 | 310 |
+| Leaves | 9,408 | 9,435 | 9,433 | 9,460 | 9,446 |
+| The windows' p99, ms | 9.8 | 9.7 | 8.7 | 5.0 | 5.3 |
+
+No request failed. p99 was 14 ms over the hour, and the worst wait 668 ms. In the first half 65 windows of 180 were over 10 ms, and in the second half 3.
+
 ## On a busy box (`f7d9acf`, 9,000 clients)
 
 The nodes and the generator shared 8 cores, and other clusters used the disk. No request failed, and memory, disk and nodes were flat. But only 171 windows were within 10 ms, 25 were above 100, and the worst

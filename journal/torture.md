@@ -39,6 +39,13 @@ torture, but not one hour on one cluster.
 | 20270104 | `3089a5d` | 47 | 578 | 18,210,818 | Linearizable, tree sound |
 | 20270103, after the fix | `f7d9acf` | **60** | 741 | 23,076,734 | Linearizable, tree sound |
 | 20270105 | `552d5b3` | 15 | 284 | 5,771,528 | Linearizable, tree sound |
+| 31 | `8d4d4b7` | 12 | 212 | 4,543,232 | Linearizable, tree sound |
+| 20270104 | `b74257a` | **60** | 764 | 23,225,649 | Linearizable, tree sound |
+| 20270105 | `5e4f83f`, the final commit | 40 | 611 | 15,537,046 | Linearizable, tree sound |
+| 20270106, `--hot` | `5e4f83f` | 20 | 370 | 7,505,872 | Linearizable, tree sound |
+| 20270107, `--secure` | `5e4f83f` | 20 | 363 | 7,632,098 | Linearizable, tree sound |
+
+The last was run twice, since the virtual machine of the first try was lost, with its log, before we had seen a verdict.
 
 **Limits.** A seed repeats the operations and the deck of faults, but not the timing. `kill -9` loses no unsynced write,
 so this is no test of a power cut. There is no slow, hung or full disk here. A run that is itself killed with SIGKILL
