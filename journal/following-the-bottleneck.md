@@ -165,8 +165,8 @@ two settings that were measured, and a release is built as one unit of code gene
 
 ## 13. Retries that made an overload slow
 
-Offered twice its peak, the cluster refused the excess at once, and yet what it served was late. A client tried a tenth of its refused requests again, after pauses of up to 200 ms. At such rates those
-would fill its whole window, so that new requests waited unsent. The same tenth was too few for a stall of a third of a second, which failed thousands of requests for no good reason.
+Offered twice its peak, the cluster refused the excess at once, and yet what it served was late. A client tried a tenth of its refused requests again, after pauses of up to 200 ms. By arithmetic, at such rates those
+would fill its whole window, so that new requests waited unsent. We also take that tenth to be why a run with one stall of a third of a second had thousands of failures. We measured neither directly.
 
 Now a client tries every refused request again for the first second of an overload, and none after that (`client/backoff.rs`). With 2,200,000 offered for 5 s from 20 clients:
 
@@ -175,7 +175,7 @@ Now a client tries every refused request again for the first second of an overlo
 | Before, one run | 1,005,000 | 300 to 390 ms throughout |
 | After, three runs | 1,127,000, 1,218,000, 1,218,000 | up to 780 ms in the first two seconds, then 53 to 132 ms |
 
-Three cold starts at 500,000 failed no request. Before, two in four had.
+Three cold starts of 2 s at 500,000 failed no request. Before, two in four had.
 
 ## Where it stands
 

@@ -22,7 +22,7 @@ No request failed, and p99 was 8.2 ms over the hour. Of 360 windows, 313 had a p
 
 ## Again, with the new index and allocator (`b74257a`)
 
-On the same 12 cores. Whole test runs had the other cores for the first half hour, and the box was nearly idle after that.
+On the same 12 cores. Whole test runs had the other cores for the first half hour, and less ran beside it after that. We did not record how much.
 
 | Medians of the minutes | 0 to 6 | 12 to 18 | 24 to 30 | 36 to 42 | 54 to 60 |
 |---|---|---|---|---|---|
