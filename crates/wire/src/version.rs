@@ -6,7 +6,7 @@ use std::fmt;
 pub const VERSIONS: Versions = Versions { oldest: 1, newest: 1 };
 
 /// All that machines encode for each other, for operators' tools and for their disks.
-pub const FORMAT: Format = Format { writes: 4, reads: Versions { oldest: 4, newest: 4 } };
+pub const FORMAT: Format = Format { writes: 5, reads: Versions { oldest: 5, newest: 5 } };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Versions {
