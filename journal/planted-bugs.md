@@ -58,6 +58,40 @@ with the protocol, so the tests rely only on the scripts.
   each skip the line that notes a dangerous moment, and their scripts failed on the missing moment before they looked at the
   value. Now only harm counts as a catch: a wrong outcome, or a violation.
 
+## Bugs that others planted
+
+We chose the bugs above ourselves, so they say little about the ones that we did not think of. An outside review planted 62
+more, and our tests missed 13. Of those in the protocol, some survived everything, and others fell to one or two seeds in
+200, which the next change to the protocol would have reshuffled.
+
+Most of them need one particular message to come late while its neighbours arrive. A script can only cut a whole link, and
+an envelope carries many messages, so whatever shows a deposed leader that a follower confirms it also tells it of the new term.
+
+| Option | Verdict |
+|---|---|
+| Loops over seeds and delays, as in the review's own witnesses | Not built. They find the race by luck, and cannot say when they have stopped finding it |
+| Script commands that filter messages | Not built. The messages are private to `protocol`, and would all have to become public |
+| Three real machines driven by hand, inside `protocol`, with one envelope for each message | Chosen: `machine/races`. A test holds back the messages that it names, and asserts that its race took place. All 13 run in 0.1 s |
+
+Each test was run with its bug switched on, in a scratch copy, and failed as shown. The numbers are the review's.
+
+| No. | Bug | Test in `machine/races` | How it failed |
+|--:|---|---|---|
+| 22 | A read joins a round that began before it | `a_read_does_not_share_a_round_...` | a stale read |
+| 23 | A follower confirms a deposed leader | `a_follower_does_not_confirm_...` | a stale read |
+| 24 | A new leader gives out its commit index too early | `a_new_leader_gives_out_no_...` | a stale read |
+| 58 | A follower takes an old answer for its newest question | `a_follower_does_not_take_a_late_...` | a stale read |
+| 60 | An unproven replica confirms reads | `a_replica_on_a_restored_disk_does_not_confirm_...` | a stale read |
+| 61 | Messages for an earlier incarnation are taken | `a_message_for_an_earlier_incarnation_...` | it answered; no harm is shown |
+| 26 | The vote is forgotten at a restart | `a_vote_outlasts_a_restart` | two votes in one term |
+| 63 | A restored replica may vote in the newest term | `a_replica_on_a_restored_disk_does_not_vote_...` | two votes in one term |
+| 27 | A vote is sent before it is synced | `a_vote_is_synced_before_it_is_sent` | a vote left a stalled disk |
+| 65 | The batch after the synced one counts as synced | `a_leader_counts_its_own_disk_...` | a write on one disk was acknowledged |
+| 28 | A deposed leader says "not leader" of a write in its log | `a_deposed_leader_does_not_refuse_...` | a committed write was refused |
+| 64 | A forwarded write that is never answered is refused | `a_machine_does_not_refuse_...` | the same |
+| 34 | A split forgets the keys that have no date | `a_key_without_a_date_outlasts_...` | expiry removed the key |
+| 39 | A quiet leaf's cursor is one row too far | the script `scan-quiet-leaf-in-pages` | every third row was missing |
+
 ## Scripts that were wrong
 
 The first runs also found two real bugs, which are in [bugs.md](bugs.md). The other failures were mistakes in the scripts.

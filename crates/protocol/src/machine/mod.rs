@@ -10,6 +10,8 @@ mod front;
 mod inspection;
 mod mail;
 mod operator;
+#[cfg(test)]
+mod races;
 mod replicas;
 #[cfg(test)]
 mod tests;

@@ -1,0 +1,10 @@
+//! Races that need one particular message, or one particular sync, to come late.
+//!
+//! The simulator delays and loses whole envelopes at random, so it meets these once in hundreds of seeds, if at all.
+//! Here three real machines are driven by hand, and each test holds back exactly the messages that its race needs.
+
+mod disk;
+mod reads;
+mod trio;
+mod votes;
+mod writes;

@@ -1,0 +1,126 @@
+//! Rule 7: a read that begins after a write was acknowledged never returns the value from before it.
+
+use super::trio::{Packet, Trio, found, get};
+use crate::MachineId;
+use crate::consensus::{Kind, RaftMessage};
+use crate::message::Message;
+use crate::replica::ReplicaMessage::{AskCommitted, Committed, Confirm, Confirmed};
+
+/// A quiet cluster in which every replica has applied the value `old`.
+fn with_old_value() -> (Trio, [MachineId; 3]) {
+    let mut trio = Trio::new();
+    let roles = trio.roles();
+    trio.write(roles[0], "old");
+    trio.run_ms(500);
+    (trio, roles)
+}
+
+/// The leader sleeps while the other two elect another and write `new`. It wakes sure that it still leads.
+fn replace_unawares(trio: &mut Trio, leader: MachineId) {
+    trio.suspend(leader);
+    trio.run_until(|trio| trio.roles()[0] != leader);
+    trio.write(trio.roles()[0], "new");
+    trio.resume(leader);
+    assert!(trio.led_term(leader).is_some());
+}
+
+fn is_confirm(packet: &Packet) -> bool {
+    matches!(packet.replica(), Some(Confirm(..)))
+}
+
+fn is_confirmed(packet: &Packet) -> bool {
+    matches!(packet.replica(), Some(Confirmed(..)))
+}
+
+#[test]
+fn a_read_does_not_share_a_round_that_began_before_it_arrived() {
+    let (mut trio, [leader, ..]) = with_old_value();
+    trio.hold(is_confirmed);
+    let early = trio.submit(leader, get());
+    trio.run_until_sent(is_confirmed);
+
+    trio.hold(move |packet| packet.involves(leader));
+    replace_unawares(&mut trio, leader);
+    let late = trio.submit(leader, get());
+    trio.release(is_confirmed);
+    assert_eq!(trio.wait(early), found("old"));
+    assert_ne!(trio.wait(late), found("old"));
+}
+
+#[test]
+fn a_follower_does_not_confirm_a_deposed_leader() {
+    let (mut trio, [leader, ..]) = with_old_value();
+    replace_unawares(&mut trio, leader);
+    // Anything else that the followers said would tell the leader of the new term.
+    trio.hold(move |packet| packet.to == leader && !is_confirmed(packet));
+    assert_ne!(trio.call(leader, get()), found("old"));
+    assert!(trio.sent(is_confirm).is_some());
+}
+
+#[test]
+fn a_replica_on_a_restored_disk_does_not_confirm_a_deposed_leader() {
+    let (mut trio, [leader, restored, third]) = with_old_value();
+    let backup = trio.disk(restored).clone();
+    replace_unawares(&mut trio, leader);
+    // The restored replica is back in the old leader's term, and only the third machine knows better.
+    trio.suspend(third);
+    trio.disk(restored).restore(backup);
+    trio.restart(restored);
+    trio.hold(|_| false);
+    trio.run_until_sent(|packet| packet.from == leader && matches!(packet.message(), Message::Echo(_)));
+    assert_ne!(trio.call(leader, get()), found("old"));
+    assert!(trio.sent(is_confirm).is_some());
+}
+
+#[test]
+fn a_follower_does_not_take_a_late_commit_index_for_the_answer_to_a_newer_question() {
+    let (mut trio, [leader, follower, _]) = with_old_value();
+    let is_answer = |packet: &Packet| matches!(packet.replica(), Some(Committed(..)));
+    trio.hold(move |packet| packet.to == follower && packet.replica().is_some());
+    let early = trio.submit(follower, get());
+    trio.run_until_sent(is_answer);
+
+    trio.write(leader, "new");
+    let late = trio.submit(follower, get());
+    trio.run_ms(1);
+    trio.release(is_answer);
+    assert_eq!(trio.wait(late), found("new"));
+    assert_eq!(trio.wait(early), found("old"));
+}
+
+#[test]
+fn a_new_leader_gives_out_no_commit_index_before_it_has_committed_in_its_own_term() {
+    let (mut trio, [leader, successor, follower]) = with_old_value();
+    // The successor gets the entry, and nobody hears that it is committed.
+    let brings_entry =
+        move |packet: &Packet, raft: &RaftMessage| packet.to == successor && !raft.entries.is_empty();
+    trio.hold(move |packet| {
+        packet.from == leader && packet.raft().is_some_and(|raft| !brings_entry(packet, raft))
+    });
+    trio.write(leader, "new");
+    trio.suspend(leader);
+
+    trio.hold(|packet| packet.is(Kind::Append));
+    trio.run_until(|trio| trio.led_term(successor).is_some());
+    trio.run_ms(10);
+    assert_ne!(trio.call(follower, get()), found("old"));
+    assert!(trio.sent(|packet| matches!(packet.replica(), Some(AskCommitted(..)))).is_some());
+}
+
+/// Rule 9. The question may be older than anything that the new process has had to prove.
+#[test]
+fn a_message_for_an_earlier_incarnation_is_not_answered() {
+    let (mut trio, [leader, follower, _]) = with_old_value();
+    trio.hold(move |packet| packet.to == follower && is_confirm(packet));
+    assert_eq!(trio.call(leader, get()), found("old"));
+    trio.restart(follower);
+    trio.run_ms(500);
+
+    trio.hold(|_| false);
+    trio.release(is_confirm);
+    trio.run_ms(10);
+    assert!(trio.sent(is_confirmed).is_none());
+    // The new process does answer a question that is meant for it.
+    trio.call(leader, get());
+    trio.run_until_sent(|packet| packet.from == follower && is_confirmed(packet));
+}

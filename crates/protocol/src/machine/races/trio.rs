@@ -1,0 +1,272 @@
+//! Three machines, and a network in which a test decides the fate of every single message.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_tree::GroupId;
+use rightlink_wire::{Op, Outcome, Request, Write};
+
+use super::disk::Disk;
+use crate::admin::{AdminRequest, Chore};
+use crate::consensus::{Kind, RaftMessage};
+use crate::message::Message;
+use crate::replica::ReplicaMessage;
+use crate::roster::{Applicant, FIRST_GROUP, Roster, Settings};
+use crate::{
+    ClientId, ClusterId, Config, Effect, Envelope, Limits, Machine, MachineId, Start, Term, Time, TimeOfDay,
+};
+
+/// The group that holds every key. The tests look at no other.
+pub const GROUP: GroupId = FIRST_GROUP;
+/// What every wall clock shows at first: the beginning of 2027.
+pub const FIRST_TIME_OF_DAY: TimeOfDay = TimeOfDay(1_798_761_600_000_000);
+/// Whatever a test waits for has happened long before this many milliseconds have passed.
+const TIMEOUT_MS: u32 = 10_000;
+
+/// One message on its way, in an envelope of its own.
+#[derive(Clone)]
+pub struct Packet {
+    pub from: MachineId,
+    pub to: MachineId,
+    envelope: Envelope,
+}
+
+impl Packet {
+    pub fn message(&self) -> &Message {
+        &self.envelope.messages[0]
+    }
+
+    /// The message, if it is between two replicas of [`GROUP`].
+    pub fn replica(&self) -> Option<&ReplicaMessage> {
+        if let Message::Replica(GROUP, message) = self.message() { Some(message) } else { None }
+    }
+
+    pub fn raft(&self) -> Option<&RaftMessage> {
+        if let ReplicaMessage::Raft(message) = self.replica()? { Some(message) } else { None }
+    }
+
+    pub fn is(&self, kind: Kind) -> bool {
+        self.raft().is_some_and(|message| message.kind == kind)
+    }
+
+    pub fn involves(&self, machine: MachineId) -> bool {
+        self.from == machine || self.to == machine
+    }
+}
+
+struct Host {
+    machine: Machine,
+    disk: Disk,
+    now: Time,
+    is_suspended: bool,
+}
+
+/// Names a request, so that its outcome can be looked up.
+#[derive(Clone, Copy)]
+pub struct RequestId(u64);
+
+pub struct Trio {
+    roster: Roster,
+    hosts: BTreeMap<MachineId, Host>,
+    is_held: Box<dyn Fn(&Packet) -> bool>,
+    held: Vec<Packet>,
+    /// All that was sent since the last call of [`Trio::hold`], whether or not it arrived.
+    sent: Vec<Packet>,
+    /// The last number given to a request or an incarnation.
+    serial: u64,
+    outcomes: BTreeMap<u64, Outcome>,
+}
+
+impl Trio {
+    /// Founds a cluster with small leaves, and runs it until its groups are whole and quiet.
+    pub fn new() -> Trio {
+        let founder = |n| Applicant { address: format!("m{n}").into(), zone: String::new(), start: Start(n) };
+        let settings = Settings { leaf_records: 4, ..Settings::default() };
+        let mut trio = Trio {
+            roster: Roster::found(ClusterId(1), settings, &[1, 2, 3].map(founder)),
+            hosts: BTreeMap::new(),
+            is_held: Box::new(|_| false),
+            held: Vec::new(),
+            sent: Vec::new(),
+            serial: 0,
+            outcomes: BTreeMap::new(),
+        };
+        let machines = [1, 2, 3].map(MachineId);
+        machines.into_iter().for_each(|id| trio.boot(id, Disk::default()));
+        for id in machines {
+            trio.submit(id, Op::from(&AdminRequest::Hold(Chore::Balance, Duration::from_secs(3600))));
+        }
+        trio.run_ms(3000);
+        trio
+    }
+
+    fn boot(&mut self, me: MachineId, mut disk: Disk) {
+        self.serial += 1;
+        let (start, roster) = (Start(self.serial), self.roster.clone());
+        let config = Config { me, start, roster, cache_bytes: 1 << 20, limits: Limits::default() };
+        let machine = Machine::new(Time::ZERO, config, disk.recover());
+        self.hosts.insert(me, Host { machine, disk, now: Time::ZERO, is_suspended: false });
+    }
+
+    /// Kills a machine's process and starts another at once.
+    pub fn restart(&mut self, id: MachineId) {
+        let disk = std::mem::take(self.disk(id));
+        self.boot(id, disk);
+    }
+
+    /// Stops a machine and its clock, so that it will not know that time has passed. Its messages are lost.
+    pub fn suspend(&mut self, id: MachineId) {
+        self.host(id).is_suspended = true;
+    }
+
+    pub fn resume(&mut self, id: MachineId) {
+        self.host(id).is_suspended = false;
+    }
+
+    pub fn disk(&mut self, id: MachineId) -> &mut Disk {
+        &mut self.host(id).disk
+    }
+
+    /// Lets a stalled disk sync one batch.
+    pub fn sync_one_batch(&mut self, id: MachineId) {
+        let host = self.host(id);
+        host.machine.handle_disk(host.now, host.disk.sync_one().expect("a batch waits"));
+    }
+
+    fn host(&mut self, id: MachineId) -> &mut Host {
+        self.hosts.get_mut(&id).expect("it is one of the three")
+    }
+
+    /// The term in which the machine believes that it leads.
+    pub fn led_term(&self, id: MachineId) -> Option<Term> {
+        self.hosts[&id].machine.leaderships().find(|&(group, _)| group == GROUP).map(|(_, term)| term)
+    }
+
+    /// The newest leader, and then the other two.
+    pub fn roles(&self) -> [MachineId; 3] {
+        let mut machines = [1, 2, 3].map(MachineId);
+        machines.sort_by_key(|&id| std::cmp::Reverse(self.led_term(id)));
+        assert!(self.led_term(machines[0]).is_some(), "the group has no leader");
+        machines
+    }
+
+    /// From now on, holds back the messages that match, and no others. Those held already stay so.
+    pub fn hold(&mut self, is_held: impl Fn(&Packet) -> bool + 'static) {
+        self.is_held = Box::new(is_held);
+        self.sent.clear();
+    }
+
+    /// Delivers the oldest of the held messages that match.
+    pub fn release(&mut self, matches: impl Fn(&Packet) -> bool) {
+        let packet = self.held.remove(self.held.iter().position(matches).expect("such a message is held"));
+        self.deliver(packet);
+    }
+
+    /// Finds a message among those sent since the last call of [`Trio::hold`].
+    pub fn sent(&self, matches: impl Fn(&Packet) -> bool) -> Option<&Packet> {
+        self.sent.iter().find(|packet| matches(packet))
+    }
+
+    pub fn run_ms(&mut self, span: u32) {
+        (0..span).for_each(|_| self.step());
+    }
+
+    #[track_caller]
+    pub fn run_until(&mut self, condition: impl Fn(&Trio) -> bool) {
+        for _ in 0..TIMEOUT_MS {
+            if condition(self) {
+                return;
+            }
+            self.step();
+        }
+        panic!("what the test waits for did not happen");
+    }
+
+    #[track_caller]
+    pub fn run_until_sent(&mut self, matches: impl Fn(&Packet) -> bool) {
+        self.run_until(|trio| trio.sent(&matches).is_some());
+    }
+
+    /// Lets one millisecond pass, in which each machine is polled once and its messages arrive.
+    fn step(&mut self) {
+        let mut packets = Vec::new();
+        for (&from, host) in self.hosts.iter_mut().filter(|(_, host)| !host.is_suspended) {
+            host.now = host.now + Duration::from_millis(1);
+            let (mut effects, mut events) = (Vec::new(), Vec::new());
+            host.machine.handle_time_of_day(TimeOfDay(FIRST_TIME_OF_DAY.0 + host.now.as_micros()));
+            host.machine.poll(host.now, &mut effects);
+            for effect in effects {
+                match effect {
+                    Effect::Reply(_, response) => drop(self.outcomes.insert(response.id, response.outcome)),
+                    Effect::Disk(request) => events.extend(host.disk.submit(request)),
+                    Effect::Send { to, mut envelope, .. } => {
+                        for message in std::mem::take(&mut envelope.messages) {
+                            let envelope = Envelope { messages: vec![message], ..envelope.clone() };
+                            packets.push(Packet { from, to, envelope });
+                        }
+                    }
+                }
+            }
+            if !host.disk.is_stalled {
+                events.extend(std::iter::from_fn(|| host.disk.sync_one()));
+            }
+            events.into_iter().for_each(|event| host.machine.handle_disk(host.now, event));
+        }
+        for packet in packets {
+            self.sent.push(packet.clone());
+            if (self.is_held)(&packet) { self.held.push(packet) } else { self.deliver(packet) }
+        }
+    }
+
+    fn deliver(&mut self, packet: Packet) {
+        let host = self.host(packet.to);
+        if !host.is_suspended {
+            host.machine.handle_envelope(host.now, packet.envelope);
+        }
+    }
+
+    /// Sends a client's request to a machine, which may serve a read as a follower.
+    pub fn submit(&mut self, to: MachineId, op: Op) -> RequestId {
+        self.serial += 1;
+        let request = Request { id: self.serial, group: Some(GROUP), any_replica: true, op };
+        let host = self.host(to);
+        host.machine.handle_request(host.now, ClientId(1), request);
+        RequestId(self.serial)
+    }
+
+    pub fn is_answered(&self, request: RequestId) -> bool {
+        self.outcomes.contains_key(&request.0)
+    }
+
+    /// Runs until the request is answered.
+    #[track_caller]
+    pub fn wait(&mut self, request: RequestId) -> Outcome {
+        self.run_until(|trio| trio.is_answered(request));
+        self.outcomes[&request.0].clone()
+    }
+
+    #[track_caller]
+    pub fn call(&mut self, to: MachineId, op: Op) -> Outcome {
+        let request = self.submit(to, op);
+        self.wait(request)
+    }
+
+    /// Writes the tests' one key, which must succeed.
+    #[track_caller]
+    pub fn write(&mut self, to: MachineId, value: &'static str) {
+        assert_eq!(self.call(to, put(value)), Outcome::Written);
+    }
+}
+
+pub fn put(value: &'static str) -> Op {
+    Op::Write { id: None, write: Write::Put { key: "key".into(), value: value.into() } }
+}
+
+pub fn get() -> Op {
+    Op::Get { key: "key".into() }
+}
+
+pub fn found(value: &'static str) -> Outcome {
+    Outcome::Value(Some(Bytes::from(value)))
+}

@@ -1,0 +1,84 @@
+//! A write is acknowledged only from two disks (Rule 6), and refused only if it can never apply (Rule 8).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_wire::{FailureKind, Op, Outcome, Write};
+
+use super::trio::{FIRST_TIME_OF_DAY, Packet, Trio, found, get, put};
+use crate::admin::{AdminRequest, Setting};
+use crate::consensus::Kind;
+use crate::message::Message;
+
+#[track_caller]
+fn assert_unknown(outcome: Outcome) {
+    let is_unknown = matches!(&outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Unknown);
+    assert!(is_unknown, "{outcome:?}");
+}
+
+#[test]
+fn a_leader_counts_its_own_disk_only_for_the_batches_that_were_synced() {
+    let mut trio = Trio::new();
+    let [leader, _, absent] = trio.roles();
+    trio.disk(leader).is_stalled = true;
+    trio.write(leader, "on both followers");
+    trio.suspend(absent);
+    let write = trio.submit(leader, put("on one follower"));
+    trio.run_ms(10);
+
+    trio.sync_one_batch(leader);
+    trio.run_ms(10);
+    assert!(!trio.is_answered(write), "the write is on one disk only");
+    trio.sync_one_batch(leader);
+    assert_eq!(trio.wait(write), Outcome::Written);
+}
+
+#[test]
+fn a_deposed_leader_does_not_refuse_a_write_that_is_in_its_log() {
+    let mut trio = Trio::new();
+    let [leader, follower, _] = trio.roles();
+    trio.hold(|packet| packet.is(Kind::AppendReply));
+    let write = trio.submit(leader, put("new"));
+    trio.run_until_sent(|packet| packet.is(Kind::AppendReply));
+
+    trio.hold(move |packet| packet.involves(leader));
+    assert_unknown(trio.wait(write));
+    assert_eq!(trio.call(follower, get()), found("new"));
+}
+
+#[test]
+fn a_machine_does_not_refuse_a_write_that_it_forwarded_and_heard_no_more_of() {
+    let mut trio = Trio::new();
+    let [leader, forwarder, _] = trio.roles();
+    trio.hold(|_| false);
+    let write = trio.submit(forwarder, put("new"));
+    trio.run_until_sent(
+        |packet: &Packet| matches!(packet.message(), Message::Query { ask, .. } if ask.is_write()),
+    );
+
+    trio.hold(move |packet| packet.involves(forwarder));
+    assert_unknown(trio.wait(write));
+    assert_eq!(trio.call(leader, get()), found("new"));
+}
+
+/// Expiry drops whole leaves unread, so each part of a split must remember the keys in it that have no date.
+#[test]
+fn a_key_without_a_date_outlasts_splits_and_expiry() {
+    let mut trio = Trio::new();
+    let [leader, ..] = trio.roles();
+    let yesterday = FIRST_TIME_OF_DAY.earlier_by(Duration::from_secs(24 * 3600));
+    let key = |micros: u64, parcel: &str| -> Bytes {
+        [&7u32.to_be_bytes()[..], &(yesterday.0 + micros).to_be_bytes(), parcel.as_bytes()].concat().into()
+    };
+    // A key with no parcel has no date. This one sorts among the dated keys, and is there before any split.
+    let (undated, dated) = (key(20, ""), (0..40).map(|micros| key(micros, "parcel")));
+    for key in [undated.clone()].into_iter().chain(dated) {
+        let write = Write::Put { key, value: "value".into() };
+        assert_eq!(trio.call(leader, Op::Write { id: None, write }), Outcome::Written);
+    }
+
+    trio.call(leader, Op::from(&AdminRequest::Set(Setting::Retention(Some(Duration::from_secs(3600))))));
+    trio.run_ms(5000);
+    assert_eq!(trio.call(leader, Op::Get { key: key(20, "parcel") }), Outcome::Value(None));
+    assert_eq!(trio.call(leader, Op::Get { key: undated }), found("value"));
+}
