@@ -1,17 +1,19 @@
 //! Says in plain words what is wrong with a cluster, and what to do about it.
 
+mod advice;
 mod repairs;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use indicatif::HumanBytes;
 use rightlink_client::ScanKey;
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{MachineStatus, ProofStatus};
+use rightlink_protocol::admin::MachineStatus;
 use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
 
+pub use self::advice::{Advice, advice};
 pub use self::repairs::{activities, obstacle};
 use crate::words::{count, list};
 use crate::{Census, Group, Lag, Presence};
@@ -25,8 +27,8 @@ pub fn problems(census: &Census) -> Vec<String> {
     let groups = census.groups();
     let (stopped, serving): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.is_unavailable());
     let mut problems: Vec<_> = stopped.iter().map(|group| outage(census, group)).collect();
-    problems.extend(vouching(census, &stopped));
-    problems.extend(absences(census));
+    problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
+    problems.extend(empty_machines(census));
     problems.extend(missing_voters(&serving));
     problems.extend(laggards(census));
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
@@ -67,68 +69,12 @@ fn stranded_keys(group: &Group) -> String {
     if runs.is_empty() { String::new() } else { format!(" Its keys: {}.", list(runs)) }
 }
 
-/// An operator is asked only where waiting cannot help, and is told if the price is data.
-fn vouching(census: &Census, stopped: &[&Group]) -> Vec<String> {
-    let (mut intact, mut lossy, mut lost) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
-    for group in stopped.iter().filter(|group| group.sound_members() < group.majority()) {
-        let stuck = |forgetful| -> Vec<MachineId> {
-            let is_stuck = |proof: &ProofStatus| needs_operator(census, proof) == Some(forgetful);
-            let voters = group.replicas.iter().filter(|(machine, _)| group.voters().contains(machine));
-            voters.filter(|(_, r)| is_stuck(&r.proof)).map(|&(machine, _)| machine).collect()
-        };
-        let (trusty, forgetful) = (stuck(false), stuck(true));
-        let lacking = group.majority() - group.sound_members();
-        if trusty.len() >= lacking {
-            intact.extend(trusty);
-        } else if trusty.len() + forgetful.len() >= lacking {
-            lossy.extend(trusty.into_iter().chain(forgetful));
-            lost.push(group.id.to_string());
-        }
-    }
-    let advise = |machines: BTreeSet<MachineId>, flags: &str, advice: &str| {
-        let names: Vec<_> = machines.into_iter().map(|machine| census.address(machine)).collect();
-        (!names.is_empty()).then(|| format!("{advice}: `rightlink vouch {flags}{}`", names.join(" ")))
-    };
-    let intact = advise(
-        intact,
-        "",
-        "Some machines cannot prove that their disks forgot nothing while others are away. If those will not \
-         return, and these disks were not wiped or restored, give your word",
-    );
-    let lossy = advise(
-        lossy,
-        &format!("--accept-loss {} ", lost.join(",")),
-        "Too many disks of one group have lost data, so acknowledged writes may be gone. If no better disk \
-         can be brought back, accept the loss and serve what is left",
-    );
-    intact.into_iter().chain(lossy).collect()
-}
-
-/// If the replica cannot prove itself without an operator: whether its disk is known to have lost data.
-fn needs_operator(census: &Census, proof: &ProofStatus) -> Option<bool> {
-    match proof {
-        ProofStatus::AwaitingWord { from, forgetful } => {
-            from.iter().any(|&witness| !census.is_up(witness)).then_some(*forgetful)
-        }
-        ProofStatus::MajorityForgot { forgetful } => Some(*forgetful),
-        ProofStatus::Proven | ProofStatus::CatchingUp => None,
-    }
-}
-
-fn absences(census: &Census) -> impl Iterator<Item = String> {
-    let those = |wanted: fn(&Presence) -> bool, advice: &str| {
-        let found: Vec<_> = census.machines.iter().filter(|(_, p)| wanted(p)).map(|(&id, _)| id).collect();
-        (!found.is_empty()).then(|| advice.replace("{}", &addresses(census, found)))
-    };
-    let down = those(
-        |presence| matches!(presence, Presence::Down),
-        "No answer from {}. Start `rightlink node` there again, or check the network.",
-    );
-    let waiting = those(
-        |presence| matches!(presence, Presence::Waiting),
-        "Running with a lost disk, and not yet back in the cluster: {}. If this lasts, check its --join.",
-    );
-    down.into_iter().chain(waiting)
+fn empty_machines(census: &Census) -> Option<String> {
+    let waiting = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::Waiting));
+    let names = Some(addresses(census, waiting.map(|(&id, _)| id))).filter(|names| !names.is_empty())?;
+    Some(format!(
+        "Running with a lost disk, and not yet back in the cluster: {names}. If this lasts, check its --join."
+    ))
 }
 
 fn missing_voters(serving: &[&Group]) -> Option<String> {

@@ -1,6 +1,6 @@
 //! Made-up censuses, and what is said of them.
 
-use rightlink_protocol::admin::ReplicaStatus;
+use rightlink_protocol::admin::{ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::{ClusterId, Index, Start, Term};
 use rightlink_tree::{GroupId, Level};
@@ -98,6 +98,13 @@ fn a_lost_majority_names_the_machines_to_bring_back() {
 fn after_a_power_cut_the_operator_is_given_the_command() {
     let text = diagnose([awaiting_third(false), awaiting_third(false), None], false);
     assert!(text.contains("give your word: `rightlink vouch m1:1 m2:1`"), "{text}");
+}
+
+/// The machine that was vouched for has the older log, and cannot catch up until the other counts too.
+#[test]
+fn a_command_that_was_run_for_one_machine_of_two_is_given_again_for_the_other() {
+    let text = diagnose([Some(ProofStatus::CatchingUp), awaiting_third(false), None], false);
+    assert!(text.contains("give your word: `rightlink vouch m2:1"), "{text}");
 }
 
 #[test]
