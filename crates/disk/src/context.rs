@@ -10,11 +10,13 @@ use rightlink_protocol::storage::{DiskEvent, LogSeq};
 
 use crate::SyncHook;
 use crate::error::{DiskError, Doing, Result, contain, is_out_of_room};
+use crate::fs::FileSystem;
 use crate::room::{self, Room};
 
 type OnEvent = Box<dyn Fn(Result<DiskEvent>) + Send + Sync>;
 
 pub(crate) struct Context {
+    pub fs: Arc<dyn FileSystem>,
     pub dir: PathBuf,
     pub room: Room,
     before_sync: Option<SyncHook>,
@@ -27,13 +29,15 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(
+        fs: Arc<dyn FileSystem>,
         dir: PathBuf,
         before_sync: Option<SyncHook>,
         on_event: OnEvent,
         on_full: Box<dyn Fn() + Send + Sync>,
     ) -> Context {
         Context {
-            room: Room::new(&dir),
+            room: Room::new(fs.clone(), &dir),
+            fs,
             dir,
             before_sync,
             on_event: RwLock::new(Some(on_event)),
@@ -82,6 +86,17 @@ impl Context {
 
     pub fn before_sync(&self, path: &Path) -> io::Result<()> {
         self.before_sync.as_ref().map_or(Ok(()), |hook| hook(path))
+    }
+
+    /// Says whether the data directory holds something of this name.
+    pub fn exists(&self, name: impl AsRef<Path>) -> Result<bool> {
+        let path = self.dir.join(name);
+        self.fs.exists(&path).doing("look for", &path)
+    }
+
+    /// Makes the names in the data directory durable.
+    pub fn sync_dir(&self) -> Result<()> {
+        self.fs.sync_dir(&self.dir).doing("sync", &self.dir)
     }
 
     /// Reports it if the disk has become full, or has room again.

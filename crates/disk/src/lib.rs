@@ -16,6 +16,7 @@
 mod context;
 mod error;
 mod file;
+pub mod fs;
 pub mod log;
 mod mark;
 mod note;
@@ -36,18 +37,27 @@ use rightlink_protocol::storage::{DiskEvent, DiskRequest, LogBatch, Recovered};
 
 use crate::context::Context;
 pub use crate::error::DiskError;
+use crate::fs::{FileSystem, OsFs};
 pub use crate::mark::mark_path;
 use crate::store::{Job, Readers};
 
 /// Called with a file's path before each sync of it. An error stands for the failure of that sync.
 pub type SyncHook = Arc<dyn Fn(&Path) -> io::Result<()> + Send + Sync>;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Options {
+    /// The file system that holds the data directory. By default it is the operating system's.
+    pub fs: Arc<dyn FileSystem>,
     /// Where the mark is kept: see [`mark_path`]. With `None` there is no mark.
     pub mark_path: Option<PathBuf>,
     /// Lets a test make the disk fail or hang.
     pub before_sync: Option<SyncHook>,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { fs: Arc::new(OsFs), mark_path: None, before_sync: None }
+    }
 }
 
 /// An open data directory. Dropping it finishes the queued writes, unless they are waiting for room.
@@ -58,7 +68,7 @@ pub struct Disk {
     store: Sender<Job>,
     readers: Readers,
     writers: Vec<JoinHandle<()>>,
-    _lock: recovery::Lock,
+    _lock: fs::Lock,
 }
 
 impl Disk {
@@ -72,11 +82,12 @@ impl Disk {
         options: Options,
         on_event: impl Fn(Result<DiskEvent, DiskError>) + Send + Sync + 'static,
     ) -> Result<(Disk, Recovered), DiskError> {
-        let lock = recovery::lock(dir.as_ref())?;
+        let lock = recovery::lock(&*options.fs, dir.as_ref())?;
         let (store_queue, jobs) = mpsc::channel();
         let (log_queue, batches) = mpsc::channel();
         let wake_store = store_queue.clone();
         let context = Arc::new(Context::new(
+            options.fs,
             dir.as_ref().to_owned(),
             options.before_sync,
             Box::new(on_event),

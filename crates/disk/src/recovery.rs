@@ -3,8 +3,7 @@
 //! The process may die at any step of this too. So damage is written in the stamp before any repair
 //! destroys the evidence of it.
 
-use std::fs::{self, File, TryLockError};
-use std::io;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -12,7 +11,7 @@ use rightlink_protocol::storage::Recovered;
 
 use crate::context::Context;
 use crate::error::{DiskError, Doing, Result};
-use crate::file::sync_dir;
+use crate::fs::{FileSystem, Lock, create_dir_durably};
 use crate::log::{self, FoundLog, Log};
 use crate::mark::MarkFile;
 use crate::note::Note;
@@ -22,31 +21,20 @@ use crate::store::{self, FoundStore, Store};
 const SET_ASIDE: &str = "damaged";
 const DATA_FILES: [&str; 4] = [store::INDEX_FILE, store::PAGE_FILE, log::FILE, log::HEAD_FILE];
 
-pub(crate) struct Lock(File);
-
-impl Drop for Lock {
-    /// Closing is not enough: a child that another thread is just starting shares the file for a moment.
-    fn drop(&mut self) {
-        let _ = self.0.unlock();
-    }
-}
-
 /// Creates the directory if need be, and keeps other processes out of it.
-pub(crate) fn lock(dir: &Path) -> Result<Lock> {
-    create_dir_durably(&std::path::absolute(dir).doing("find", dir)?)?;
+pub(crate) fn lock(fs: &dyn FileSystem, dir: &Path) -> Result<Lock> {
+    create_dir_durably(fs, dir).doing("create the directory", dir)?;
     let path = dir.join("disk.lock");
-    let file = File::options().append(true).create(true).open(&path).doing("open", &path)?;
-    match file.try_lock() {
-        Ok(()) => Ok(Lock(file)),
-        Err(TryLockError::WouldBlock) => Err(DiskError::Locked { dir: dir.to_owned() }),
-        Err(TryLockError::Error(error)) => Err(error).doing("lock", &path),
+    match fs.lock(&path) {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Err(DiskError::Locked { dir: dir.to_owned() }),
+        result => result.doing("lock", &path),
     }
 }
 
 pub(crate) fn recover(context: &Arc<Context>, mark_path: Option<PathBuf>) -> Result<(Log, Store, Recovered)> {
     let (note, stamp) = Note::open::<Stamp>(context, stamp::FILE)?;
     // The stamp is the first file to be written, so if there are others it has been lost.
-    let has_data = DATA_FILES.iter().any(|name| context.dir.join(name).exists());
+    let has_data = !data_files(context)?.is_empty();
     let mut stamp = stamp.unwrap_or(Stamp { disk: None, manifest: None, damaged: has_data });
     let (mut found_store, found_log) = match find(context, stamp)? {
         Some(found) => found,
@@ -65,7 +53,7 @@ pub(crate) fn recover(context: &Arc<Context>, mark_path: Option<PathBuf>) -> Res
     let (rows, pages, covered) = (found_store.take_rows(), found_store.page_ids(), found_store.covered());
     let store = found_store.resume(note, stamp)?;
     let (log, batches) = found_log.resume(mark_file)?;
-    sync_dir(&context.dir)?;
+    context.sync_dir()?;
     context.set_covered(covered);
     Ok((log, store, Recovered { rows, pages, covered, log: batches, mark, damaged: stamp.damaged }))
 }
@@ -81,11 +69,11 @@ fn find(context: &Arc<Context>, stamp: Stamp) -> Result<Option<(FoundStore, Foun
 fn start_empty(context: &Arc<Context>, note: &Note, stamp: &mut Stamp) -> Result<(FoundStore, FoundLog)> {
     *stamp = Stamp { disk: None, manifest: None, damaged: stamp.damaged || stamp.disk.is_some() };
     note.write(stamp)?;
-    sync_dir(&context.dir)?;
+    context.sync_dir()?;
     set_aside(context)?;
     let disk = DiskId(fastrand::u64(..));
     let found = (FoundStore::create(context, disk)?, FoundLog::create(context, disk)?);
-    sync_dir(&context.dir)?;
+    context.sync_dir()?;
     stamp.disk = Some(disk);
     Ok(found)
 }
@@ -93,30 +81,28 @@ fn start_empty(context: &Arc<Context>, note: &Note, stamp: &mut Stamp) -> Result
 /// Keeps the files for a person to look at, in place of any that were kept before. A full disk needs their
 /// room more.
 fn set_aside(context: &Context) -> Result<()> {
-    let names: Vec<&str> = DATA_FILES.into_iter().filter(|name| context.dir.join(name).exists()).collect();
+    let names = data_files(context)?;
     if names.is_empty() {
         return Ok(());
     }
     let aside = context.dir.join(SET_ASIDE);
-    let _ = fs::remove_dir_all(&aside);
+    let _ = context.fs.remove(&aside);
     context.check_room();
-    let keep = !context.room.is_full() && fs::create_dir(&aside).is_ok();
+    let keep = !context.room.is_full() && context.fs.create_dir(&aside).is_ok();
     for name in names {
         let path = context.dir.join(name);
-        if !keep || fs::rename(&path, aside.join(name)).is_err() {
-            fs::remove_file(&path).doing("remove", &path)?;
+        if !keep || context.fs.rename(&path, &aside.join(name)).is_err() {
+            context.fs.remove(&path).doing("remove", &path)?;
         }
     }
     Ok(())
 }
 
-fn create_dir_durably(dir: &Path) -> Result<()> {
-    let Some(parent) = dir.parent().filter(|_| !dir.is_dir()) else { return Ok(()) };
-    create_dir_durably(parent)?;
-    match fs::create_dir(dir) {
-        // Several nodes that start together race to create their common parent.
-        Err(error) if error.kind() == io::ErrorKind::AlreadyExists && dir.is_dir() => {}
-        result => result.doing("create the directory", dir)?,
+/// Returns the names of the data files that exist.
+fn data_files(context: &Context) -> Result<Vec<&'static str>> {
+    let mut names = Vec::new();
+    for name in DATA_FILES {
+        names.extend(context.exists(name)?.then_some(name));
     }
-    sync_dir(parent)
+    Ok(names)
 }

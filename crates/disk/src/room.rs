@@ -4,13 +4,12 @@
 //! full while there is still room, and it holds a ballast file in case another program takes that room. The log has a
 //! third, of its own.
 
-use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use crate::file::os;
+use crate::fs::{Capacity, FileSystem};
 
 /// How often a full disk is looked at again.
 pub(crate) const POLL: Duration = Duration::from_millis(100);
@@ -18,6 +17,7 @@ pub(crate) const POLL: Duration = Duration::from_millis(100);
 const MIB: u64 = 1 << 20;
 
 pub(crate) struct Room {
+    fs: Arc<dyn FileSystem>,
     dir: PathBuf,
     ballast: PathBuf,
     /// Changes are announced under this lock, so that they arrive in order.
@@ -32,8 +32,9 @@ pub(crate) struct Room {
 pub(crate) struct Waiting<'a>(&'a Room);
 
 impl Room {
-    pub fn new(dir: &Path) -> Room {
+    pub fn new(fs: Arc<dyn FileSystem>, dir: &Path) -> Room {
         Room {
+            fs,
             dir: dir.to_owned(),
             ballast: dir.join("ballast"),
             full: Mutex::new(false),
@@ -52,10 +53,9 @@ impl Room {
 
     pub fn check(&self, announce: impl FnOnce(bool)) {
         let mut full = self.full.lock().unwrap();
-        let low = rustix::fs::statvfs(&self.dir).is_ok_and(|disk| {
-            let free_bytes = disk.f_bavail * disk.f_frsize;
+        let low = self.fs.capacity(&self.dir).is_ok_and(|Capacity { total_bytes, free_bytes }| {
             self.free_bytes.store(free_bytes, Ordering::Relaxed);
-            is_low(free_bytes, disk.f_blocks * disk.f_frsize, *full)
+            is_low(free_bytes, total_bytes, *full)
         });
         if *full != (low || self.waiting_writes.load(Ordering::Relaxed) > 0) {
             *full = !*full;
@@ -71,16 +71,17 @@ impl Room {
     }
 
     pub fn drop_ballast(&self) {
-        let _ = fs::remove_file(&self.ballast);
+        let _ = self.fs.remove(&self.ballast);
     }
 
     /// Keeps the ballast in proportion to the data, if there is room for it.
     pub fn take_ballast(&self, data_bytes: u64) {
         let wanted = (1 + data_bytes / (64 * MIB)).min(64) * MIB;
-        let held = fs::metadata(&self.ballast).map_or(0, |ballast| ballast.len());
-        if held < wanted && !self.is_full() {
-            let file = File::options().write(true).create(true).truncate(false).open(&self.ballast);
-            let _ = file.and_then(|file| os::reserve(&file, wanted));
+        if !self.is_full()
+            && let Ok(file) = self.fs.open(&self.ballast)
+            && file.size().is_ok_and(|held| held < wanted)
+        {
+            let _ = file.reserve(0, wanted).and_then(|()| file.set_size(wanted));
         }
     }
 }

@@ -1,9 +1,10 @@
 //! The data directory, which holds an `identity` file and one folder, `data-CLUSTER-MACHINE`, for the disk.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Write};
+use std::io;
 use std::path::{Path, PathBuf};
 
+use rightlink_disk::fs::{OsFs, create_dir_durably, replace_durably};
 use rightlink_wire::Address;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -33,7 +34,7 @@ impl Directory {
     /// Creates the directory if there is none.
     pub fn lock(path: &Path) -> Result<Directory, ServerError> {
         let bad = |cause| ServerError::BadDirectory { path: path.to_owned(), cause };
-        let locked = create_durably(path).and_then(|()| File::open(path)).map_err(bad)?;
+        let locked = create_dir_durably(&OsFs, path).and_then(|()| File::open(path)).map_err(bad)?;
         match flock(&locked, FlockOperation::NonBlockingLockExclusive) {
             Ok(()) => Ok(Directory { path: path.to_owned(), locked }),
             Err(Errno::WOULDBLOCK) => Err(ServerError::Locked(path.to_owned())),
@@ -70,12 +71,7 @@ impl Directory {
 
     /// After a crash at any point, the file is either as it was or whole.
     pub fn save(&self, identity: &Identity) -> io::Result<()> {
-        let draft = self.path.join(IDENTITY_DRAFT);
-        let mut file = File::create(&draft)?;
-        file.write_all(&identity.encode())?;
-        file.sync_all()?;
-        fs::rename(draft, self.path.join(IDENTITY))?;
-        self.locked.sync_all()
+        replace_durably(&OsFs, &self.path.join(IDENTITY), &identity.encode())
     }
 
     /// The identity goes last. A machine that is interrupted here starts as itself, and is told again to leave.
@@ -89,19 +85,7 @@ impl Directory {
     /// Creates the folder if there is none.
     pub fn data_folder(&self, owner: Owner) -> io::Result<PathBuf> {
         let path = self.path.join(owner.folder_name());
-        create_durably(&path)?;
+        create_dir_durably(&OsFs, &path)?;
         Ok(path)
-    }
-}
-
-/// Synced files are of no use in a directory that a power cut can take away.
-fn create_durably(path: &Path) -> io::Result<()> {
-    let path = std::path::absolute(path)?;
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_durably(parent)?;
-    match fs::create_dir(&path) {
-        // Nodes that start together race to create a parent that they share.
-        Err(error) if error.kind() != ErrorKind::AlreadyExists || !path.is_dir() => Err(error),
-        _ => File::open(parent)?.sync_all(),
     }
 }

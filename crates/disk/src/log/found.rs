@@ -11,7 +11,7 @@ use super::scan::{Prefix, Run, scan};
 use super::{FILE, HEAD_FILE, Log};
 use crate::context::Context;
 use crate::error::Result;
-use crate::file::{DataFile, os};
+use crate::file::DataFile;
 use crate::mark::MarkFile;
 use crate::note::Note;
 use crate::space::{Extent, Space};
@@ -38,7 +38,7 @@ impl FoundLog {
     }
 
     pub fn read(context: &Arc<Context>, disk: DiskId, covered: LogSeq) -> Result<FoundLog> {
-        let file = DataFile::open_uncached(context, FILE)?;
+        let file = DataFile::open(context, FILE)?;
         let (note, head) = Note::open::<Head>(context, HEAD_FILE)?;
         let head = head.filter(|head| head.disk == disk);
         let mut lost = head.is_none();
@@ -46,8 +46,7 @@ impl FoundLog {
 
         let mut bytes = vec![0; file.len()?.min(head.len) as usize];
         lost |= (bytes.len() as u64) < head.len;
-        lost |= file.read(0, &mut bytes).is_err();
-        os::drop_cache(&file.file);
+        lost |= !file.read_device(0, &mut bytes)?;
         head.len = bytes.len() as u64;
 
         let mut prefix = scan(&bytes, &head.runs, covered);

@@ -3,11 +3,9 @@
 //! A machine on a full disk must still log: deletes for as long as it can, and votes after that, or a restart would
 //! leave its groups with no leader even for reads. So blocks are held beyond the end of the log's file.
 
-use std::os::unix::fs::MetadataExt;
-
 use crate::context::Context;
 use crate::error::is_out_of_room;
-use crate::file::{DataFile, os};
+use crate::file::DataFile;
 
 /// With less than this, the log calls itself full, and what is left is for elections.
 const LAST_BYTES: u64 = 1 << 20;
@@ -23,7 +21,7 @@ pub(super) struct Headroom {
 impl Headroom {
     pub fn found(file: &DataFile) -> Headroom {
         // The count includes the few blocks of the file system's own.
-        let held = file.file.metadata().map_or(0, |about| (about.blocks() * 512).saturating_sub(64 << 10));
+        let held = file.file.allocated_bytes().map_or(0, |bytes| bytes.saturating_sub(64 << 10));
         Headroom { held }
     }
 
@@ -51,7 +49,7 @@ impl Headroom {
 
     /// A file system that cannot set blocks aside is taken at its word that it has room.
     fn take(&mut self, len: u64, file: &DataFile) -> bool {
-        let taken = os::reserve_beyond_end(&file.file, self.held, len - self.held);
+        let taken = file.file.reserve(self.held, len - self.held);
         if taken.is_ok() {
             self.held = len;
         }

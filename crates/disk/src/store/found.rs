@@ -34,7 +34,7 @@ impl FoundStore {
 
     /// `None` unless the index is whole.
     pub fn read(context: &Arc<Context>, disk: DiskId, manifest: Option<Place>) -> Result<Option<FoundStore>> {
-        let opened = Index::open(DataFile::open_uncached(context, INDEX_FILE)?, disk, manifest);
+        let opened = Index::open(DataFile::open(context, INDEX_FILE)?, disk, manifest);
         opened.map(|(index, contents)| FoundStore::with_index(context, index, contents)).transpose()
     }
 

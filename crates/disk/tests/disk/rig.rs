@@ -44,7 +44,11 @@ impl Rig {
 
     pub fn try_open(&self) -> Result<(Open, Recovered), DiskError> {
         let (sender, events) = mpsc::channel();
-        let options = Options { mark_path: Some(self.mark.clone()), before_sync: self.before_sync.clone() };
+        let options = Options {
+            mark_path: Some(self.mark.clone()),
+            before_sync: self.before_sync.clone(),
+            ..Options::default()
+        };
         let (disk, recovered) = Disk::open(&self.dir, options, move |event| drop(sender.send(event)))?;
         Ok((Open { disk, events, full: Cell::new(false), log_full: Cell::new(false) }, recovered))
     }

@@ -28,7 +28,7 @@ impl IndexFile {
     /// `None` unless it is this disk's. [`IndexFile::keep_only`] must come before any write.
     pub fn open(file: DataFile, disk: DiskId) -> Option<IndexFile> {
         let mut header = [0; ALIGNMENT as usize];
-        file.read(0, &mut header).ok()?;
+        file.read_device(0, &mut header).ok()?;
         (unseal(&header) == Ok(disk)).then(|| IndexFile { file, space: Space::default(), unsynced_bytes: 0 })
     }
 
@@ -44,7 +44,7 @@ impl IndexFile {
     /// `None` if the bytes are not those that were written.
     pub fn read(&self, place: Place) -> Option<Vec<u8>> {
         let mut bytes = vec![0; place.extent.len as usize];
-        self.file.read(place.extent.offset, &mut bytes).ok()?;
+        self.file.read_device(place.extent.offset, &mut bytes).ok()?;
         (checksum(place.extent.offset, &bytes) == place.sum).then_some(bytes)
     }
 
