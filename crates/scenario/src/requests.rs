@@ -23,10 +23,12 @@ impl Stage {
     pub fn request(&mut self, verb: &str, line: &mut Line<'_>, waits: bool) -> Result<Option<String>> {
         let (who, value) = (Who::parse(line), line.option("value"));
         let timeout = Duration::from_secs(line.option_or("timeout-s", TIMEOUT_S)?);
+        let padded_len: usize = line.option_or("value-bytes", 0)?;
         let mut ended = Vec::new();
         for key in ScriptKey::parse_all(line)?.into_iter().map(ScriptKey::bytes) {
             self.puts += 1;
-            let value = value.map_or(format!("put {}", self.puts), String::from).into();
+            let value = value.map_or(format!("put {}", self.puts), String::from);
+            let value = format!("{value:padded_len$}").into();
             let op = match verb {
                 "put" => Op::Write { id: None, write: Write::Put { key, value } },
                 "delete" => Op::Write { id: None, write: Write::Delete { key } },

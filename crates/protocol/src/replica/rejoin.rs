@@ -23,13 +23,15 @@ use crate::persist::LogRecord;
 use crate::planted::planted;
 use crate::roster::GroupEntry;
 use crate::storage::LogSeq;
-use crate::{MachineId, Moment, Term};
+use crate::{Index, MachineId, Moment, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RejoinMessage {
     /// The number is drawn afresh, so that a report from before the disk was lost cannot pass for an answer.
     Ask(u64),
     Report(u64, Box<Report>),
+    /// Tells the leader of this term how far an unproven replica's log goes. See [`receipt_for`].
+    Receipt(Term, Index),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -148,6 +150,7 @@ impl Proof {
                 }
             }
             (RejoinMessage::Report(..), _) => {}
+            (RejoinMessage::Receipt(term, index), _) => core.consensus.handle_receipt(from, term, index),
         }
     }
 
@@ -170,6 +173,8 @@ impl Proof {
         inquiry.ask(core, env);
         if inquiry.newest.is_none() {
             inquiry.conclude(core, env);
+        } else if inquiry.vouched {
+            inquiry.give_up_unreachable_logs(core, env);
         }
     }
 
@@ -196,7 +201,7 @@ impl Proof {
     pub fn status(&self, core: &Core, env: &Env) -> ProofStatus {
         match &self.0 {
             None => ProofStatus::Proven,
-            Some(inquiry) if inquiry.newest.is_some() => ProofStatus::CatchingUp,
+            Some(inquiry) if inquiry.newest.is_some() => inquiry.catch_up_status(core, env),
             Some(inquiry) => inquiry.obstacle(core, env).unwrap_or(ProofStatus::CatchingUp),
         }
     }
@@ -326,6 +331,29 @@ impl Inquiry {
         self.newest = Some(self.witnesses(core, env).newest_log(&self.reports));
         env.pulse_now = true;
     }
+
+    /// Lowers the goal to the newest log that a witness can still supply. Only a replica whose disk is trusted
+    /// may do this, for the entries that it gives up might otherwise be some that it acknowledged and forgot.
+    fn give_up_unreachable_logs(&mut self, core: &Core, env: &mut Env) {
+        let mut reports = self.reports.clone();
+        reports.retain(|&witness, _| core.mates.live(witness, env).is_some_and(|mate| !mate.ailing));
+        let reachable = Some(self.witnesses(core, env).newest_log(&reports));
+        if reachable < self.newest {
+            self.newest = reachable;
+            env.moments |= Moment::Vouched;
+        }
+    }
+
+    /// Names the witnesses whose log this replica waits for, if they are all silent and there is no leader.
+    fn catch_up_status(&self, core: &Core, env: &Env) -> ProofStatus {
+        let holders = self.reports.iter().filter(|(_, report)| Some(report.last) >= self.newest);
+        let holders: Vec<MachineId> = holders.map(|(&witness, _)| witness).collect();
+        let mut sources = holders.iter().copied().chain(core.consensus.leader());
+        if holders.is_empty() || sources.any(|source| env.hears(source)) {
+            return ProofStatus::CatchingUp;
+        }
+        ProofStatus::AwaitingWord { from: holders, forgetful: self.forgetful }
+    }
 }
 
 /// How many voters may forget, if entries may have been committed under memberships of these sizes. Four voters
@@ -334,8 +362,16 @@ fn tolerated_losses(sizes: impl Iterator<Item = usize>) -> Option<usize> {
     sizes.filter(|&voters| voters >= 3).map(|voters| (voters - 1) / 2).min()
 }
 
-/// An unproven replica's acknowledgment stops at what is committed already. The leader keeps sending, and
-/// can commit nothing on the strength of it.
+/// What [`without_weight`] takes out of an acknowledgment. The leader needs it to know what to send next: it would
+/// otherwise repeat the first append of a long uncommitted tail for ever.
+pub fn receipt_for(message: &RaftMessage) -> Option<RejoinMessage> {
+    let is_acknowledgment = message.kind == Kind::AppendReply && message.rejected.is_none();
+    (is_acknowledgment && message.position.index > message.committed.index)
+        .then_some(RejoinMessage::Receipt(message.term, message.position.index))
+}
+
+/// An unproven replica's acknowledgment stops at what is committed already, so the leader can commit nothing on
+/// the strength of it.
 pub fn without_weight(mut message: RaftMessage) -> RaftMessage {
     if message.kind == Kind::AppendReply && message.rejected.is_none() {
         message.position.index = message.position.index.min(message.committed.index);
@@ -352,7 +388,7 @@ mod tests {
     use crate::consensus::{Consensus, Payload, Saved};
     use crate::persist::Log;
     use crate::storage::LogSeq;
-    use crate::{Index, Start, Time};
+    use crate::{Start, Time};
 
     const LEADER: MachineId = MachineId(1);
     const FOLLOWER: MachineId = MachineId(2);
