@@ -76,6 +76,14 @@ impl<'a> Crew<'a> {
 
     /// Repeats a request that is safe to repeat, through an outage that is longer than its timeout.
     pub async fn insist<T>(&self, request: impl AsyncFn() -> std::result::Result<T, Error>) -> Result<T> {
+        self.retry(request).await.map_err(Crew::failure)
+    }
+
+    /// Does as [`Crew::insist`], for a caller that looks at the last error itself.
+    pub async fn retry<T>(
+        &self,
+        request: impl AsyncFn() -> std::result::Result<T, Error>,
+    ) -> std::result::Result<T, Error> {
         let deadline = Instant::now() + self.target.timeout * TIMEOUTS_OF_PATIENCE;
         loop {
             match request().await {
@@ -83,14 +91,14 @@ impl<'a> Crew<'a> {
                     self.complain(&error);
                     tokio::time::sleep(PAUSE).await;
                 }
-                // What the client says of changes is true of one request, and not of the job.
-                Err(error) => {
-                    let message = format!("{}.", error.reason());
-                    return Err(Failure { message, ..error.into() });
-                }
-                Ok(answer) => return Ok(answer),
+                answer => return answer,
             }
         }
+    }
+
+    /// Keeps only the reason of an error. What the client says of changes is true of one request, not of the job.
+    pub fn failure(error: Error) -> Failure {
+        Failure { message: format!("{}.", error.reason()), ..error.into() }
     }
 
     fn complain(&self, error: &Error) {

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use rightlink_census::fleet::for_each;
 use rightlink_census::{Census, Fleet, Group};
-use rightlink_protocol::admin::ContentsReport;
-use rightlink_tree::{Fences, Key, Level};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, ContentsReport};
+use rightlink_tree::{Fences, Key, Level, RangeSet};
 
 use crate::level::read_level;
 
@@ -35,6 +35,28 @@ async fn cuts_of(mut group: Group<'_>, fleet: &Fleet, census: &Census) -> Vec<Ke
         return children.map(|child| child.fences.low).collect();
     }
     Vec::new()
+}
+
+/// Returns the keys of the groups that serve, as their leaders list them. Like the cuts, this is only a hint.
+pub async fn served_keys(fleet: &Fleet, census: &Census) -> RangeSet {
+    let mut served = RangeSet::default();
+    let extents = for_each(census.tree_groups(), |group| extents_of(group, fleet, census)).await;
+    extents.iter().flatten().for_each(|extent| served.insert(extent));
+    served
+}
+
+async fn extents_of(group: Group<'_>, fleet: &Fleet, census: &Census) -> Vec<Fences> {
+    let Some(leader) = group.leader() else { return Vec::new() };
+    let mut connection = fleet.connect(&census.address(leader));
+    let (mut all, mut rest) = (Vec::new(), Some(Key::first()));
+    while let Some(from) = rest
+        && let Ok(AdminReply::Extents { extents, next }) =
+            connection.call(AdminRequest::Extents { group: group.id, from }).await
+    {
+        all.extend(extents);
+        rest = next;
+    }
+    all
 }
 
 pub fn divide(ranges: Vec<Fences>, cuts: &BTreeSet<Key>) -> Vec<Fences> {

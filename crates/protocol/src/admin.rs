@@ -50,6 +50,11 @@ pub enum AdminRequest {
     /// These keys are about to be loaded in bulk. If they are still within one leaf, they go to a group that has
     /// room for them. Any machine will do, and it is harmless to ask twice.
     Scatter(Fences),
+    /// A page of the ranges of keys that one replica's group serves, beginning with the first that reaches `from`.
+    Extents {
+        group: GroupId,
+        from: Key,
+    },
 }
 
 /// A wish that some nodes live in another group, whatever the loads.
@@ -102,12 +107,16 @@ pub enum AdminReply {
         copies: Vec<CopyReport>,
         next: Option<Key>,
     },
+    Extents {
+        extents: Vec<Fences>,
+        next: Option<Key>,
+    },
 }
 
 impl AdminRequest {
     pub fn only_reads(&self) -> bool {
-        use AdminRequest::{Copies, Nodes, Roster, Status};
-        matches!(self, Roster | Status | Nodes { .. } | Copies { .. })
+        use AdminRequest::{Copies, Extents, Nodes, Roster, Status};
+        matches!(self, Roster | Status | Nodes { .. } | Copies { .. } | Extents { .. })
     }
 }
 

@@ -3,14 +3,18 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
+use rightlink_client::ScanKey;
 use rightlink_protocol::ClusterId;
 use rightlink_tree::{Fences, High, Key};
 use serde::{Deserialize, Serialize};
 
+use crate::output::count;
+
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     pub origin: Origin,
-    /// In key order. `None` until the backup is finished.
+    /// In key order. `None` until the backup is finished. A partial backup's parts have [`gaps`], which are
+    /// exactly the keys that it left out. A release that knows no partial backups refuses such a manifest.
     pub parts: Option<Vec<Entry>>,
 }
 
@@ -43,6 +47,12 @@ pub fn gaps(parts: &[Entry]) -> Vec<Fences> {
     gaps.extend(reached.key().map(|low| Fences::new(low, None)));
     gaps.retain(|gap| !gap.is_empty());
     gaps
+}
+
+/// Lists the keys that a partial backup leaves out, as the end of a sentence. `None` for a whole backup.
+pub fn describe_gaps(parts: &[Entry]) -> Option<String> {
+    let lines: Vec<_> = gaps(parts).iter().map(|gap| format!("\n  {}", ScanKey::show_range(gap))).collect();
+    (!lines.is_empty()).then(|| format!("leaves out {}:{}", count(lines.len(), "range"), lines.concat()))
 }
 
 impl fmt::Display for Origin {

@@ -25,6 +25,8 @@ enum Work {
     Posts,
     /// Handoffs between groups, merges and retention
     Moves,
+    /// Only the handoffs that even out the load
+    Balance,
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
@@ -32,6 +34,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
         Work::Relays => Chore::Relays,
         Work::Posts => Chore::Posts,
         Work::Moves => Chore::Moves,
+        Work::Balance => Chore::Balance,
     };
     let fleet = target.fleet()?;
     let roster = Census::take(&fleet).await?.roster;

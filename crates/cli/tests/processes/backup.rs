@@ -160,6 +160,39 @@ async fn a_backup_waits_for_a_group_without_a_majority_and_never_skips_it() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partial_backup_leaves_out_exactly_the_range_that_is_down_and_is_never_taken_for_whole() {
+    let (source, scratch) = (Cluster::up(6, "--leaf-records 8"), TempDir::new().unwrap());
+    let [whole, partial] = ["whole", "partial"].map(|name| format!("{}/{name}", scratch.path().display()));
+    let (client, mut records) = (source.client().await, scans(200));
+    source.run("hold balance 1h").succeeds();
+    fill(&source, &records).await;
+    let middle = records.keys().nth(100).unwrap().clone();
+    let victims = source.move_leaf_apart(&middle).await;
+    let down = client.locate(middle).await.unwrap().path.pop().unwrap().fences;
+    // With nothing down, the flag changes nothing.
+    source.run(&format!("backup {whole} --partial")).succeeds();
+    records.insert("newer".into(), "than the whole backup".into());
+    put_all(&client, &records).await;
+
+    source.local.kill(&victims).unwrap();
+    let gap = format!("leaves out 1 range:\n  {}\n", ScanKey::show_range(&down));
+    assert_eq!(source.run(&format!("backup {partial} --partial")).fails(1, &gap).stdout, "");
+    rightlink(&format!("backup {partial} --verify")).fails(1, &gap);
+    drop(source);
+
+    let target = Cluster::up(1, "");
+    target.run(&format!("restore {partial}")).fails(2, &gap).fails(2, "Nothing was changed");
+    let restored = target.run(&format!("restore {partial} --partial"));
+    assert!(restored.code == Some(0) && restored.stderr.contains(&gap), "{restored:#?}");
+    let mut saved = records.clone();
+    saved.retain(|key, _| !down.contains(key));
+    assert_holds_exactly(&target, &saved).await;
+    target.run(&format!("restore {whole} --merge")).succeeds();
+    assert_holds_exactly(&target, &records).await;
+    target.run(&format!("restore {partial} --partial")).fails(2, "not empty");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_range_that_is_larger_than_a_part_is_cut_with_nothing_lost_at_the_cut() {
     let (cluster, dir) = (Cluster::up(1, "--fanout 1024"), TempDir::new().unwrap());
     // Each key is the very next after the one before, so every cursor is itself a key.

@@ -5,6 +5,7 @@
 
 mod access;
 mod backup;
+mod backup_files;
 mod bad_input;
 mod balance;
 mod commands;

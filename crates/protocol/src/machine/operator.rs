@@ -12,6 +12,8 @@ use crate::{ClientId, codec};
 
 /// Bounds the pause that one page of a `check` causes.
 const COPIES_A_PAGE: usize = 32;
+/// With the longest keys as fences, a page of extents takes about 64 KiB.
+const EXTENTS_PER_PAGE: usize = 32;
 
 /// What follows from a request that is in order.
 enum Sequel {
@@ -55,6 +57,7 @@ impl Machine {
                 self.begin_inspection(asker, group, level, &keys)?
             }
             AdminRequest::Copies { level, keys } => Sequel::Reply(self.copies_over(level, &keys)),
+            AdminRequest::Extents { group, from } => Sequel::Reply(self.extents_from(group, &from)?),
             AdminRequest::Move(wish) => self.check_move(wish)?,
             AdminRequest::Scatter(keys) => check_scatter(keys)?,
             AdminRequest::Hold(chore, span) => {
@@ -79,9 +82,7 @@ impl Machine {
         level: Level,
         keys: &Fences,
     ) -> Result<Sequel, Outcome> {
-        let Some(replica) = self.replicas.get(group) else {
-            return Err(invalid(format!("this machine has no replica of group {group}")));
-        };
+        let replica = self.replicas.get(group).ok_or_else(|| no_replica(group))?;
         if self.inspections.is_full() {
             return Err(Outcome::failed(FailureKind::Overloaded, "too many checks are under way"));
         }
@@ -116,6 +117,13 @@ impl Machine {
         }
     }
 
+    fn extents_from(&self, group: GroupId, from: &[u8]) -> Result<AdminReply, Outcome> {
+        let replica = self.replicas.get(group).ok_or_else(|| no_replica(group))?;
+        let mut all = replica.core().state.nodes.leaf_extents(&Fences::new(from, None));
+        let extents = all.by_ref().take(EXTENTS_PER_PAGE).collect();
+        Ok(AdminReply::Extents { extents, next: all.next().map(|extent| extent.low) })
+    }
+
     fn copies_over(&self, level: Level, keys: &Fences) -> AdminReply {
         let mut all = self.copies.fences_on(level).filter(|fences| fences.overlaps(keys));
         let copies =
@@ -129,6 +137,10 @@ fn check_scatter(keys: Fences) -> Result<Sequel, Outcome> {
         return Err(invalid("the range to scatter is empty, or has a bound that is longer than any key"));
     }
     Ok(Sequel::Search(Ask::Scatter(keys)))
+}
+
+fn no_replica(group: GroupId) -> Outcome {
+    invalid(format!("this machine has no replica of group {group}"))
 }
 
 fn invalid(problem: impl Into<String>) -> Outcome {

@@ -128,6 +128,11 @@ impl Nodes {
         (0..).map(Level).zip(&self.extents).flat_map(|(level, set)| set.iter().map(move |run| (level, run)))
     }
 
+    /// The runs of leaves that this group serves, of those that overlap `keys`.
+    pub fn leaf_extents<'a>(&'a self, keys: &Fences) -> impl Iterator<Item = Fences> + use<'a> {
+        self.extents.get(Level::LEAF.index()).map(|extents| extents.overlapping(keys)).into_iter().flatten()
+    }
+
     pub fn count_by_level(&self) -> Vec<u64> {
         self.levels.iter().map(|shelf| shelf.slots.len() as u64).collect()
     }

@@ -5,8 +5,12 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::{Condvar, Mutex, PoisonError};
 
+use bytes::Bytes;
 use rightlink_client::{Client, Credentials, Options};
 use rightlink_local::{LocalCluster, PortLease, Settings, lease_ports};
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Move};
+use rightlink_tree::Level;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -87,6 +91,28 @@ impl Cluster {
 
     pub fn node_at(&self, address: &str) -> usize {
         self.local.node_at(address).unwrap()
+    }
+
+    /// Moves the leaf that covers `key` to a group on other machines, and returns two of those. Killing them
+    /// takes down that leaf alone, provided that `hold balance` has kept the others where they began.
+    pub async fn move_leaf_apart(&self, key: &[u8]) -> [usize; 2] {
+        let (client, key) = (self.client().await, Bytes::copy_from_slice(key));
+        let home = client.locate(key.clone()).await.unwrap().route;
+        let AdminReply::Roster(roster) = client.admin(&home.leader, AdminRequest::Roster).await.unwrap()
+        else {
+            panic!("a machine of the cluster has a roster");
+        };
+        let is_outside = |machine: &MachineId| !home.replicas.contains(roster.address_of(*machine).unwrap());
+        let mut groups = roster.groups.iter().filter(|(group, _)| roster.is_open(**group));
+        let (&to, entry) =
+            groups.find(|(_, entry)| entry.members.iter().all(is_outside)).expect("six machines");
+        let wish = Move { level: Level::LEAF, key: key[..].into(), neighbours: 0, to };
+        eventually("the leaf moved", async || {
+            let _ = client.admin(&home.leader, AdminRequest::Move(wish.clone())).await;
+            (client.locate(key.clone()).await.ok()?.route.group == to).then_some(())
+        })
+        .await;
+        [0, 1].map(|member| self.node_at(roster.address_of(entry.members[member]).unwrap()))
     }
 
     /// The tree must be sound now, whatever else is going on.

@@ -2,6 +2,10 @@
 //!
 //! A backup is many scans, which between them cover every key. Each begins after the backup did, and so
 //! returns every record that was acknowledged before then. Nothing else is asked of the cluster.
+//!
+//! With `--partial`, keys that the cluster refuses are left out, and the manifest's parts then have gaps.
+
+mod copy;
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -9,14 +13,14 @@ use std::time::SystemTime;
 
 use indicatif::HumanBytes;
 use rightlink_census::Census;
-use rightlink_client::{Client, Scan};
 use rightlink_protocol::roster::Roster;
-use rightlink_tree::{Fences, High, Key};
+use rightlink_tree::{Key, RangeSet};
 
-use crate::archive::{Archive, Entry, Manifest, Origin, PART_BYTES, Part, gaps};
+use self::copy::Copier;
+use crate::archive::{Archive, Entry, Manifest, Origin, describe_gaps, gaps};
 use crate::crew::Crew;
 use crate::divide;
-use crate::failure::{Exit, Result};
+use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, count, note};
 use crate::progress::Progress;
 use crate::runtime::block_on;
@@ -24,8 +28,11 @@ use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// A new or empty directory, or one with an unfinished backup
+    /// A new or empty directory on this computer, or one with an unfinished backup
     dir: PathBuf,
+    /// Leave out the ranges that the cluster refuses. If there are any, it lists them and exits with 1
+    #[arg(long, conflicts_with = "verify")]
+    partial: bool,
     /// How many ranges to read at once. More is faster, and takes more from the cluster's clients
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u16).range(1..=256))]
     parallel: u16,
@@ -34,29 +41,48 @@ pub struct Args {
     verify: bool,
 }
 
-pub fn run(target: &Target, Args { dir, parallel, verify }: Args) -> Result {
+pub fn run(target: &Target, Args { dir, partial, parallel, verify }: Args) -> Result {
+    Archive::check_is_local(&dir)?;
     let crew = Crew::new(target, parallel);
     if verify {
         return check(&Archive::open(&dir)?, &crew)
             .map_err(|failure| Exit::Negative.because(failure.message));
     }
-    let (cuts, census) = block_on(async {
+    let (cuts, served, census) = block_on(async {
         let fleet = target.fleet()?;
         let census = Census::take(&fleet).await?;
-        Ok((divide::cuts(&fleet, &census).await, census))
+        let served = if partial { Some(divide::served_keys(&fleet, &census).await) } else { None };
+        Ok((divide::cuts(&fleet, &census).await, served, census))
     })?;
     let archive = Archive::open_to_write(&dir)?;
     let origin = begin_or_resume(&archive, &census.roster)?;
-    let parts = fill(&archive, origin, &cuts, &crew).map_err(|failure| {
-        failure.and("The backup is incomplete. Run the same command again, and it goes on from here.")
-    })?;
+    let parts = fill(&archive, origin, &cuts, served, &crew).map_err(|failure| advise(failure, partial))?;
+    require_whole(origin, &parts)?;
     output::line(format!("Finished the {origin}. It holds {}.", contents(&parts)))
+}
+
+fn advise(failure: Failure, partial: bool) -> Failure {
+    let failure =
+        failure.and("The backup is incomplete. Run the same command again, and it goes on from here.");
+    match failure.exit {
+        Exit::Refused if !partial => {
+            failure.and("To finish it without the ranges that are down, add --partial.")
+        }
+        _ => failure,
+    }
 }
 
 fn check(archive: &Archive, crew: &Crew) -> Result {
     let (origin, parts) = archive.finished()?;
     archive.verify(&parts, crew, |_| ())?;
+    require_whole(origin, &parts)?;
     output::line(format!("The {origin} is sound. It holds {}.", contents(&parts)))
+}
+
+/// Fails if the backup leaves keys out, so that no script takes it for a whole one.
+fn require_whole(origin: Origin, parts: &[Entry]) -> Result {
+    let Some(gaps) = describe_gaps(parts) else { return Ok(()) };
+    Err(Exit::Negative.because(format!("The {origin} is partial. It holds {}, and {gaps}", contents(parts))))
 }
 
 fn begin_or_resume(archive: &Archive, roster: &Roster) -> Result<Origin> {
@@ -81,13 +107,21 @@ fn begin_or_resume(archive: &Archive, roster: &Roster) -> Result<Origin> {
     Ok(origin)
 }
 
-fn fill(archive: &Archive, origin: Origin, cuts: &BTreeSet<Key>, crew: &Crew) -> Result<Vec<Entry>> {
+/// Copies what the directory lacks, and writes the final manifest. See [`Copier::served`] for `served`.
+fn fill(
+    archive: &Archive,
+    origin: Origin,
+    cuts: &BTreeSet<Key>,
+    served: Option<RangeSet>,
+    crew: &Crew,
+) -> Result<Vec<Entry>> {
     let mut parts = salvage(archive, origin, crew)?;
     let ranges = divide::divide(gaps(&parts), cuts);
-    let copier = Copier { archive, origin, crew, progress: Progress::begin("Copying", ranges.len() as u64) };
+    let progress = Progress::begin("Copying", ranges.len() as u64);
+    let copier = Copier { archive, origin, crew, progress, served };
     parts.extend(crew.work(&ranges, async |client, range| copier.copy(client, range).await)?.concat());
     parts.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));
-    assert!(gaps(&parts).is_empty(), "every gap was divided, and every piece of it copied");
+    assert!(copier.served.is_some() || gaps(&parts).is_empty(), "only a partial backup leaves keys out");
     archive.write_manifest(&Manifest { origin, parts: Some(parts.clone()) })?;
     Ok(parts)
 }
@@ -118,47 +152,6 @@ fn salvage(archive: &Archive, origin: Origin, crew: &Crew) -> Result<Vec<Entry>>
     drop(progress);
     note(format!("Kept {}.", contents(&kept)));
     Ok(kept)
-}
-
-struct Copier<'a> {
-    archive: &'a Archive,
-    origin: Origin,
-    crew: &'a Crew<'a>,
-    progress: Progress,
-}
-
-impl Copier<'_> {
-    /// Makes as many parts as the range turns out to need.
-    async fn copy(&self, client: &Client, range: &Fences) -> Result<Vec<Entry>> {
-        let (mut entries, mut rest) = (Vec::new(), range.clone());
-        loop {
-            let part = self.read_part(client, &rest).await?;
-            entries.push(self.archive.write_part(&part)?);
-            match part.fences.high {
-                High::Key(reached) if range.contains(&reached) => rest.low = reached,
-                _ => break,
-            }
-        }
-        self.progress.advance(1, 0);
-        Ok(entries)
-    }
-
-    /// From the low end of the range. The part's high key is the scan's cursor, so nothing falls between parts.
-    async fn read_part(&self, client: &Client, range: &Fences) -> Result<Part> {
-        let mut scan = Scan::of(range);
-        let (mut part, mut bytes) = (Part { origin: self.origin, fences: range.clone(), pages: vec![] }, 0);
-        loop {
-            let page = self.crew.insist(async || client.scan_page(scan.clone()).await).await?;
-            self.progress.advance(0, page.rows.len() as u64);
-            bytes += page.rows.packed_len();
-            part.pages.extend(Some(page.rows).filter(|rows| !rows.is_empty()));
-            match page.cursor {
-                Some(cursor) if bytes < PART_BYTES => scan.resume(cursor),
-                Some(cursor) => return Ok(Part { fences: Fences::new(&range.low, Some(&cursor)), ..part }),
-                None => return Ok(part),
-            }
-        }
-    }
 }
 
 fn contents(parts: &[Entry]) -> String {

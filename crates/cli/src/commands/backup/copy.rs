@@ -1,0 +1,87 @@
+//! Copying one range of keys from the cluster into the parts of a backup.
+
+use rightlink_client::{Client, Error, FailureKind, Page, Scan};
+use rightlink_tree::{Fences, High, Key, Point, RangeSet};
+
+use crate::archive::{Archive, Entry, Origin, PART_BYTES, Part};
+use crate::crew::Crew;
+use crate::failure::Result;
+use crate::progress::Progress;
+
+/// What the workers of one backup share.
+pub struct Copier<'a> {
+    pub archive: &'a Archive,
+    pub origin: Origin,
+    pub crew: &'a Crew<'a>,
+    pub progress: Progress,
+    /// The keys whose groups served when the command began. It is set only if refused keys may be left out.
+    pub served: Option<RangeSet>,
+}
+
+impl Copier<'_> {
+    /// Writes as many parts as the range turns out to need. Keys that are left out are covered by no part.
+    pub async fn copy(&self, client: &Client, range: &Fences) -> Result<Vec<Entry>> {
+        let (mut entries, mut rest) = (Vec::new(), range.clone());
+        loop {
+            let (part, next) = self.read_part(client, &rest).await?;
+            if !part.fences.is_empty() {
+                entries.push(self.archive.write_part(&part)?);
+            }
+            match next {
+                High::Key(next) if range.contains(&next) => rest.low = next,
+                _ => break,
+            }
+        }
+        self.progress.advance(1, 0);
+        Ok(entries)
+    }
+
+    /// Reads a part from the low end of the range, and returns it with the key at which the next part begins.
+    /// The part's high key is the scan's cursor, so a part never claims a key that was not read.
+    async fn read_part(&self, client: &Client, range: &Fences) -> Result<(Part, High)> {
+        let (mut scan, mut pages, mut bytes) = (Scan::of(range), Vec::new(), 0);
+        let (high, next) = loop {
+            let Some(page) = self.read_page(client, &scan).await? else {
+                break (High::Key(scan.from[..].into()), self.end_of_gap(client, &scan.from).await);
+            };
+            self.progress.advance(0, page.rows.len() as u64);
+            bytes += page.rows.packed_len();
+            pages.extend(Some(page.rows).filter(|rows| !rows.is_empty()));
+            match page.cursor {
+                Some(cursor) if bytes < PART_BYTES => scan.resume(cursor),
+                Some(cursor) => break (High::Key(cursor[..].into()), High::Key(cursor[..].into())),
+                None => break (range.high.clone(), range.high.clone()),
+            }
+        };
+        Ok((Part { origin: self.origin, fences: Fences { low: range.low.clone(), high }, pages }, next))
+    }
+
+    /// Returns `None` if the cluster refuses the page and its keys may be left out.
+    async fn read_page(&self, client: &Client, scan: &Scan) -> Result<Option<Page>> {
+        let request = async || client.scan_page(scan.clone()).await;
+        let Some(served) = &self.served else { return self.crew.insist(request).await.map(Some) };
+        // A group that served a moment ago is waited for. One that was down already is asked once.
+        let answer = match served.covers(Point::At(&scan.from)) {
+            true => self.crew.retry(request).await,
+            false => request().await,
+        };
+        match answer {
+            Err(Error::Refused { kind: Some(FailureKind::Unavailable | FailureKind::Busy), .. }) => Ok(None),
+            answer => answer.map(Some).map_err(Crew::failure),
+        }
+    }
+
+    /// Returns the first key after `refused` that is worth trying.
+    async fn end_of_gap(&self, client: &Client, refused: &[u8]) -> High {
+        let served = self.served.as_ref().expect("keys are left out only if that was allowed");
+        // If the group answers, only this leaf is unreadable.
+        if served.covers(Point::At(refused))
+            && let Ok(location) = client.locate(refused.to_vec()).await
+            && let Some(leaf) = location.path.last().filter(|leaf| leaf.fences.contains(refused))
+        {
+            return leaf.fences.high.clone();
+        }
+        let mut later = served.overlapping(&Fences::new(&Key::after(refused), None));
+        High::from_bound(later.find(|range| range.low[..] > *refused).as_ref().map(|range| &range.low[..]))
+    }
+}

@@ -1,0 +1,75 @@
+//! What a backup does to the file system: where it writes, who may read it, and when it is on the disk.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::support::*;
+
+/// Runs `rightlink backup DIR` under `strace` with these options, and returns the trace.
+fn traced_backup(cluster: &Cluster, dir: &Path, options: &str) -> (Ran, String) {
+    let trace = tempfile::NamedTempFile::new().unwrap();
+    let mut command = Command::new("strace");
+    command.args(["-f", "-y", "-o"]).arg(trace.path()).args(options.split_whitespace());
+    command.args([BINARY, "backup", "--timeout", "60s", "--cluster", &cluster.local.address(0)]).arg(dir);
+    (run(command.env_remove("RIGHTLINK_TLS"), ""), fs::read_to_string(trace).unwrap())
+}
+
+fn names_in(dir: &Path) -> Vec<String> {
+    fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
+}
+
+#[test]
+fn each_file_is_synced_before_it_gets_its_name_and_each_name_before_the_manifest_lists_it() {
+    let (cluster, scratch) = (Cluster::up(1, ""), TempDir::new().unwrap());
+    cluster.run("put 17/1/P v").succeeds();
+    let (ran, trace) = traced_backup(&cluster, &scratch.path().join("new"), "-e trace=/sync,/^rename");
+    ran.succeeds();
+    let step = |line: &str| {
+        let call =
+            ["sync(", "rename"].into_iter().find(|call| line.contains(call) && !line.contains("resumed"))?;
+        let file = [".part.", "manifest", "/new"].into_iter().find(|file| line.contains(file));
+        Some(format!("{} {}", call.trim_end_matches('('), file.unwrap_or("parent").trim_matches(['.', '/'])))
+    };
+    let manifest = ["sync new", "sync manifest", "rename manifest", "sync new"];
+    let expected = [&["sync parent"][..], &manifest, &["sync part", "rename part"], &manifest].concat();
+    assert_eq!(trace.lines().filter_map(step).collect::<Vec<_>>(), expected, "{trace}");
+}
+
+#[test]
+fn a_resumed_backup_keeps_no_part_of_another_backup() {
+    let (cluster, scratch) = (Cluster::up(1, ""), TempDir::new().unwrap());
+    let [monday, tuesday] = ["monday", "tuesday"].map(|name| scratch.path().join(name));
+    cluster.run("put 17/1/old v").succeeds();
+    cluster.run(&format!("backup {}", monday.display())).succeeds();
+    cluster.run("put 17/2/new v").succeeds();
+    // The third sync follows the first manifest, so the backup has begun and has no part.
+    fs::create_dir(&tuesday).unwrap();
+    traced_backup(&cluster, &tuesday, "-e inject=fsync:error=EIO:when=3").0.fails(1, "cannot write");
+    assert_eq!(names_in(&tuesday), ["manifest"]);
+
+    let part = names_in(&monday).into_iter().find(|name| name.ends_with(".part")).unwrap();
+    fs::copy(monday.join(&part), tuesday.join(&part)).unwrap();
+    let said = cluster.run(&format!("backup {}", tuesday.display())).succeeds();
+    assert!(said.contains("holds 2 records"), "{said}");
+}
+
+#[test]
+fn a_backup_is_private_and_goes_only_to_a_local_directory() {
+    let (cluster, scratch) = (Cluster::up(1, ""), TempDir::new().unwrap());
+    let run_here = |words: &str| run(cluster.command(words).current_dir(scratch.path()), "");
+    for target in ["s3://bucket/monday", "file:///monday", "me@vault:monday", "-"] {
+        run_here(&format!("backup {target}")).fails(2, "is not understood");
+        run_here(&format!("restore {target}")).fails(2, "is not understood");
+    }
+    assert_eq!(names_in(scratch.path()), [""; 0]);
+
+    run_here("backup ./08:00").succeeds();
+    let dir = scratch.path().join("08:00");
+    for path in names_in(&dir).iter().map(|name| dir.join(name)).chain([dir.clone()]) {
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
+    }
+}
