@@ -12,6 +12,7 @@ mod commands;
 mod demo;
 mod drain;
 mod expiry;
+mod failed_disk;
 mod failures;
 mod growth;
 mod monitoring;

@@ -1,0 +1,27 @@
+"""What the client concludes from an operation's failed attempts, in every order. No cluster is needed."""
+
+import itertools
+
+from grpc import StatusCode
+
+from rightlink import OutcomeUnknown, Refused
+from rightlink._setbacks import Setbacks
+from rightlink.store_pb2 import Failure
+
+SILENCE = Failure(code=StatusCode.DEADLINE_EXCEEDED.value[0], message="no answer", refused=False)
+UNAVAILABLE = Failure(code=StatusCode.UNAVAILABLE.value[0], message="no majority", refused=True)
+DENIED = Failure(code=StatusCode.PERMISSION_DENIED.value[0], message="revoked", refused=True)
+
+
+def test_a_write_is_refused_only_if_every_attempt_was_refused() -> None:
+    for count in range(1, 5):
+        for attempts in itertools.product([SILENCE, UNAVAILABLE, DENIED], repeat=count):
+            write, read = Setbacks(writes=True), Setbacks(writes=False)
+            for failure in attempts:
+                write.note(failure)
+                read.note(failure)
+            assert isinstance(read.error(""), Refused), attempts
+            if SILENCE in attempts:
+                assert isinstance(write.error(""), OutcomeUnknown) and not write.is_hopeless, attempts
+            else:
+                assert isinstance(write.error(""), Refused), attempts
