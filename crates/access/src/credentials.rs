@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 
-use rustls::client::Resumption;
+use rustls::client::{Resumption, WebPkiServerVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::{self, kx_group};
 use rustls::pki_types::pem::PemObject;
@@ -15,6 +15,7 @@ use rustls::server::{NoServerSessionStorage, ParsedCertificate, WebPkiClientVeri
 use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 
 use crate::session::NATIVE_PROTOCOL;
+use crate::short_chains::ShortChains;
 use crate::{AccessError, Certificate, Role, Session};
 
 pub(crate) const TRUSTED_FILE: &str = "ca.pem";
@@ -136,7 +137,9 @@ impl Edition {
         }
         let roots = Arc::new(roots);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
-        let verifier = verifier.build().map_err(|e| bad(TRUSTED_FILE, &e))?;
+        let verifier = Arc::new(ShortChains(verifier.build().map_err(|e| bad(TRUSTED_FILE, &e))?));
+        let of_servers = WebPkiServerVerifier::builder_with_provider(roots, provider.clone());
+        let of_servers = Arc::new(ShortChains(of_servers.build().map_err(|e| bad(TRUSTED_FILE, &e))?));
 
         let chain = certificates(chain).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
         let certificate = check_own(&chain, &*verifier, address).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
@@ -145,7 +148,9 @@ impl Edition {
         let mut client = (ClientConfig::builder_with_provider(provider.clone()))
             .with_safe_default_protocol_versions()
             .and_then(|b| {
-                b.with_root_certificates(roots).with_client_auth_cert(chain.clone(), key.clone_key())
+                // The library calls every verifier but its own dangerous. This one only adds a check to that.
+                let b = b.dangerous().with_custom_certificate_verifier(of_servers);
+                b.with_client_auth_cert(chain.clone(), key.clone_key())
             })
             .map_err(|e| bad(KEY_FILE, &e))?;
         client.alpn_protocols = vec![NATIVE_PROTOCOL.into()];

@@ -16,6 +16,7 @@ mod guard;
 mod identity;
 mod role;
 mod session;
+mod short_chains;
 #[cfg(test)]
 mod tests;
 

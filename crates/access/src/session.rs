@@ -8,6 +8,9 @@ use rustls::{Connection, InvalidMessage, ServerConnection};
 
 /// As it is named in the handshake.
 pub(crate) const NATIVE_PROTOCOL: &[u8] = b"rightlink";
+/// The most that the other side may send before it has proved who it is. This bounds the memory and the time that
+/// a handshake can take, whatever it holds. An honest one needs 1 KiB, or 8 with the longest chain of RSA keys.
+const MAX_HANDSHAKE_BYTES: usize = 16 * 1024;
 
 pub struct Session {
     pub(crate) connection: Connection,
@@ -15,6 +18,8 @@ pub struct Session {
     pub(crate) edition: u64,
     /// How much of the owner's outbox is encrypted already.
     sealed: usize,
+    /// How much more [`Session::shake_hands`] may read.
+    handshake_budget: usize,
 }
 
 impl Session {
@@ -24,7 +29,7 @@ impl Session {
     pub(crate) fn new(mut connection: Connection, edition: u64) -> Session {
         // The owner bounds its outbox, and all that is sealed goes straight back there.
         connection.set_buffer_limit(None);
-        Session { connection, edition, sealed: 0 }
+        Session { connection, edition, sealed: 0, handshake_budget: MAX_HANDSHAKE_BYTES }
     }
 
     pub fn is_handshaking(&self) -> bool {
@@ -34,7 +39,7 @@ impl Session {
     /// Takes the handshake as far as the socket lets it go, and says whether it is over.
     pub fn shake_hands(&mut self, socket: &mut (impl Read + Write)) -> io::Result<bool> {
         while self.is_handshaking() {
-            match self.connection.complete_io(socket) {
+            match self.connection.complete_io(&mut Budgeted { socket, budget: &mut self.handshake_budget }) {
                 Ok((0, 0)) => return Err(ErrorKind::UnexpectedEof.into()),
                 Ok(_) => {}
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
@@ -94,6 +99,37 @@ impl Session {
             Connection::Server(connection) => Some(connection),
             Connection::Client(_) => None,
         }
+    }
+}
+
+/// A socket that fails once `budget` bytes have been read from it.
+struct Budgeted<'a, S> {
+    socket: &'a mut S,
+    budget: &'a mut usize,
+}
+
+impl<S: Read> Read for Budgeted<'_, S> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if *self.budget == 0 {
+            let reason = format!("its handshake is longer than {MAX_HANDSHAKE_BYTES} bytes");
+            return Err(io::Error::new(ErrorKind::InvalidData, reason));
+        }
+        let room = buffer.len().min(*self.budget);
+        self.socket.read(&mut buffer[..room]).inspect(|len| *self.budget -= len)
+    }
+}
+
+impl<S: Write> Write for Budgeted<'_, S> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.socket.write(bytes)
+    }
+
+    fn write_vectored(&mut self, slices: &[io::IoSlice<'_>]) -> io::Result<usize> {
+        self.socket.write_vectored(slices)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.socket.flush()
     }
 }
 

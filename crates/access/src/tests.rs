@@ -1,11 +1,16 @@
 //! Handshakes in memory, between identities that one authority or another has issued.
 
+use std::collections::VecDeque;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 use std::{fs, io};
 
 use bytes::BytesMut;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection};
 use tempfile::TempDir;
 
 use crate::{Authority, Credentials, Guard, Identity, Session};
@@ -33,7 +38,10 @@ fn say(from: &mut Session, to: &mut Session, words: &[u8]) -> io::Result<BytesMu
 }
 
 fn connect(client: &Credentials, server: &Credentials, address: &str) -> io::Result<(Session, Session)> {
-    let (mut client, mut server) = (client.dial(address)?, server.answer()?);
+    shake_hands(client.dial(address)?, server.answer()?)
+}
+
+fn shake_hands(mut client: Session, mut server: Session) -> io::Result<(Session, Session)> {
     while server.is_handshaking() {
         say(&mut client, &mut server, b"")?;
         say(&mut server, &mut client, b"")?;
@@ -90,4 +98,70 @@ fn a_key_that_is_not_the_certificates_is_found_on_loading() {
     }
     fs::copy(dir.path().join("bob/key.pem"), dir.path().join("ann/key.pem")).unwrap();
     assert!(Credentials::load(&dir.path().join("ann")).unwrap_err().to_string().contains("key.pem"));
+}
+
+/// Returns the identity's certificate followed by `extra` needless ones, and its key.
+fn padded_chain(dir: &Path, extra: usize) -> (Vec<CertificateDer<'static>>, PrivateKeyDer<'static>) {
+    let read = |file| CertificateDer::from_pem_file(dir.join(file)).unwrap();
+    let chain = [vec![read("cert.pem")], vec![read("ca.pem"); extra]].concat();
+    (chain, PrivateKeyDer::from_pem_file(dir.join("key.pem")).unwrap())
+}
+
+/// The chains are sound, so only their length can be the reason.
+#[test]
+#[allow(deprecated, reason = "there is only one provider in this program")]
+fn a_long_chain_is_refused_from_a_caller_and_from_a_machine_that_is_called() {
+    let (authority, dir) = authority();
+    let (honest, dir) = (issue(&authority, "m1", "machine"), dir.path().join("m1"));
+    for (extra, is_taken) in [(3, true), (4, false)] {
+        let (chain, key) = padded_chain(&dir, extra);
+        let mut roots = RootCertStore::empty();
+        roots.add(chain[1].clone()).unwrap();
+        let config = ClientConfig::builder().with_root_certificates(roots);
+        let config = config.with_client_auth_cert(chain.clone(), key.clone_key()).unwrap();
+        let caller = ClientConnection::new(config.into(), "10.0.0.1".try_into().unwrap()).unwrap();
+        let config = ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key).unwrap();
+        let called = ServerConnection::new(config.into()).unwrap();
+
+        for (client, server) in [
+            (Session::new(caller.into(), 0), honest.answer().unwrap()),
+            (honest.dial(ADDRESS).unwrap(), Session::new(called.into(), 0)),
+        ] {
+            match shake_hands(client, server) {
+                Ok(_) => assert!(is_taken),
+                Err(error) => assert!(!is_taken && error.to_string().contains("intermediate"), "{error}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_handshake_is_cut_off_after_a_few_kilobytes_however_it_is_split() {
+    /// Gives its bytes a few at a time, and would block between them.
+    struct Trickle(VecDeque<u8>, bool);
+    impl io::Read for Trickle {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            self.1 = !self.1;
+            let len = buffer.len().min(100);
+            if self.1 { self.0.read(&mut buffer[..len]) } else { Err(io::ErrorKind::WouldBlock.into()) }
+        }
+    }
+    impl io::Write for Trickle {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            Ok(bytes.len())
+        }
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    // A ClientHello that claims to have 60,000 bytes, in records of four bytes each.
+    let message = [&[1, 0, 0xea, 0x60][..], &[0; 60_000]].concat();
+    let bytes: VecDeque<u8> =
+        message.chunks(4).flat_map(|part| [&[0x16, 3, 3, 0, 4], part].concat()).collect();
+    let (sent, mut socket) = (bytes.len(), Trickle(bytes, false));
+    let (authority, _dir) = authority();
+    let mut session = issue(&authority, "m1", "machine").answer().unwrap();
+    while session.shake_hands(&mut socket).is_ok() {}
+    assert_eq!(sent - socket.0.len(), 16 * 1024);
 }

@@ -2,10 +2,19 @@
 //! what they share the room and take turns: a flood from one address gets in its own way first.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 use std::time::Instant;
 
 use mio::Token;
+
+/// Returns the address under which a caller is counted. A host can take any IPv6 address in its /64, so all of
+/// those count as one.
+pub fn source_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
 
 pub struct Lobby<T> {
     /// Tokens ascend, so the first is the oldest.
@@ -111,6 +120,14 @@ impl<T> Lobby<T> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_host_cannot_pass_for_many_by_changing_its_ipv6_address() {
+        let source = |text: &str| source_of(text.parse().unwrap());
+        assert_eq!(source("2001:db8:0:1::1"), source("2001:db8:0:1:ffff::2"));
+        assert_ne!(source("2001:db8:0:1::1"), source("2001:db8:0:2::1"));
+        assert_ne!(source("::ffff:10.0.0.1"), source("::ffff:10.0.0.2"));
+    }
 
     #[test]
     fn a_crowd_from_one_address_is_turned_out_first_and_served_no_faster() {

@@ -140,7 +140,7 @@ impl Door {
                     if stream.watch(&self.registry, self.last_token).is_ok() {
                         self.lobby.insert(
                             self.last_token,
-                            from.ip(),
+                            lobby::source_of(from.ip()),
                             now + HELLO_TIMEOUT,
                             Stranger::Awaited(stream),
                         );

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rustix::process::{Resource, getrlimit};
 
-/// Each may make us hold one message of its handshake, which is 64 KiB at most.
+/// Each may make us hold its handshake, which is 16 KiB at most.
 const MAX_STRANGERS: usize = 8192;
 /// A party gets another connection only while it has fewer than this many for each that is still free. So one
 /// alone can have seven eighths, and there is always some left for the next.
