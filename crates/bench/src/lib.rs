@@ -32,6 +32,7 @@ pub use run::{Share, run_with};
 /// Wrong answers are no error here: see [`Report::wrong_answers`].
 pub fn run(
     cluster: &[String],
+    binding: &rightlink_client::Binding,
     timeout: Duration,
     tls: Option<&rightlink_access::Credentials>,
     args: Args,
@@ -41,7 +42,7 @@ pub fn run(
         return run::merge(&args);
     }
     let connect = if args.traffic.no_routes { ClusterDriver::without_routes } else { ClusterDriver::new };
-    run_with(|share| connect(cluster, timeout, tls, share), timeout, &args)
+    run_with(|share| Ok(connect(cluster, timeout, tls, share)?.bound_by(binding)), timeout, &args)
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use rightlink_client::{AdminConnection, Credentials, Error, admin};
+use rightlink_client::{AdminConnection, Binding, Credentials, Error};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use rightlink_wire::Address;
@@ -27,16 +27,34 @@ pub enum NoRoster {
     Unanswered(#[from] Error),
 }
 
+/// The machines of one cluster. No request reaches a machine of another, whatever address it is sent to.
 pub struct Fleet {
     /// The machines that the user named.
     seeds: Vec<Address>,
+    /// The machines that must agree on the cluster before the first request, unless it is known.
+    compared: Vec<Address>,
+    binding: Binding,
     timeout: Duration,
     tls: Option<Credentials>,
 }
 
 impl Fleet {
+    /// Binds to the cluster that the seeds are in.
     pub fn new(seeds: Vec<Address>, timeout: Duration, tls: Option<Credentials>) -> Fleet {
-        Fleet { seeds, timeout, tls }
+        Fleet { compared: seeds.clone(), seeds, binding: Binding::default(), timeout, tls }
+    }
+
+    /// Shares the cluster of other clients, or one that the user named.
+    pub fn bound_by(self, binding: &Binding) -> Fleet {
+        Fleet { binding: binding.clone(), ..self }
+    }
+
+    /// Reaches the same cluster through other machines.
+    pub fn through(mut self, seeds: Vec<Address>) -> Fleet {
+        self.compared.extend(seeds.iter().cloned());
+        self.compared.sort_unstable();
+        self.compared.dedup();
+        Fleet { seeds, ..self }
     }
 
     pub fn seeds(&self) -> &[Address] {
@@ -44,7 +62,12 @@ impl Fleet {
     }
 
     pub async fn ask(&self, address: &str, request: AdminRequest) -> Reply {
-        admin(address, request, self.timeout, self.tls.as_ref()).await
+        self.ask_within(self.timeout, address, request).await
+    }
+
+    async fn ask_within(&self, timeout: Duration, address: &str, request: AdminRequest) -> Reply {
+        self.binding.compare(&self.compared, self.timeout, self.tls.as_ref()).await?;
+        AdminConnection::new(address, &self.binding, timeout, self.tls.as_ref()).call(request).await
     }
 
     /// For a change that any machine can pass on, and that does no harm if it is made twice. The first machine may be
@@ -71,13 +94,13 @@ impl Fleet {
 
     /// For many requests to one machine.
     pub fn connect(&self, address: &str) -> AdminConnection {
-        AdminConnection::new(address, self.timeout, self.tls.as_ref())
+        AdminConnection::new(address, &self.binding, self.timeout, self.tls.as_ref())
     }
 
     /// For a request that is answered from memory. It gives up early on a frozen machine, so that the command
     /// can still end within its timeout.
     pub async fn probe(&self, address: &str, request: AdminRequest) -> Reply {
-        admin(address, request, self.timeout / 4, self.tls.as_ref()).await
+        self.ask_within(self.timeout / 4, address, request).await
     }
 
     pub fn probe_all<'a>(

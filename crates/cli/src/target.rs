@@ -2,10 +2,11 @@
 
 use std::ffi::OsString;
 use std::path::Path;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use rightlink_census::Fleet;
-use rightlink_client::{Client, Credentials, Options};
+use rightlink_client::{Binding, Client, ClusterId, Credentials, Options};
 use rightlink_wire::Address;
 
 use crate::failure::{Exit, Result};
@@ -18,6 +19,12 @@ pub struct Target {
     /// Some of the cluster's machines, as HOST:PORT. The others are learnt from them
     #[arg(long, global = true, env = "RIGHTLINK_CLUSTER", value_name = "ADDR,...", hide_env_values = true)]
     cluster: Option<String>,
+    /// Refuse to work with any cluster but this one, whose id `status` prints [default: the one that answers]
+    #[arg(long, global = true, env = "RIGHTLINK_CLUSTER_ID", value_name = "ID", hide_env_values = true)]
+    cluster_id: Option<String>,
+    /// Shared by all of the command's connections, so that they all reach the same cluster.
+    #[arg(skip)]
+    binding: OnceLock<Binding>,
     /// How long to keep trying each request, such as 500ms or 1m
     #[arg(long, global = true, value_name = "DURATION", default_value = "5s", value_parser = duration)]
     pub timeout: Duration,
@@ -38,6 +45,20 @@ impl Target {
         cluster.split(',').map(|text| address(text.trim()).map_err(|e| Exit::BadInput.because(e))).collect()
     }
 
+    /// Returns the id that the user gave, if any.
+    pub fn cluster_id(&self) -> Result<Option<ClusterId>> {
+        let Some(text) = self.cluster_id.as_deref().filter(|text| !text.is_empty()) else { return Ok(None) };
+        text.parse()
+            .map(Some)
+            .map_err(|error| Exit::BadInput.because(format!("`{text}` is not an id: {error}.")))
+    }
+
+    /// Returns the command's binding to its cluster.
+    pub fn binding(&self) -> Result<&Binding> {
+        let given = self.cluster_id()?;
+        Ok(self.binding.get_or_init(|| given.map_or_else(Binding::default, Binding::to)))
+    }
+
     pub fn tls_dir(&self) -> Option<&Path> {
         self.tls.as_ref().filter(|dir| !dir.is_empty()).map(Path::new)
     }
@@ -47,7 +68,8 @@ impl Target {
     }
 
     pub async fn client(&self) -> Result<Client> {
-        let options = Options { timeout: self.timeout, tls: self.credentials()?, ..Options::default() };
+        let (tls, cluster) = (self.credentials()?, self.binding()?.clone());
+        let options = Options { timeout: self.timeout, tls, cluster, ..Options::default() };
         Ok(Client::connect(&self.addresses()?, options).await?)
     }
 
@@ -55,9 +77,10 @@ impl Target {
         self.fleet_of(self.addresses()?)
     }
 
-    /// Through other machines than those of `--cluster`.
+    /// Through other machines than those of `--cluster`. If that is given too, they must be in its cluster.
     pub fn fleet_of(&self, seeds: Vec<Address>) -> Result<Fleet> {
-        Ok(Fleet::new(seeds, self.timeout, self.credentials()?))
+        let fleet = Fleet::new(self.addresses().unwrap_or_default(), self.timeout, self.credentials()?);
+        Ok(fleet.bound_by(self.binding()?).through(seeds))
     }
 }
 

@@ -8,23 +8,25 @@ use rightlink_protocol::codec;
 use rightlink_wire::{Outcome, Request};
 use tokio::time::{Instant, timeout_at};
 
-use crate::Error;
 use crate::client::check_address;
 use crate::connection::Connection;
+use crate::{Binding, Error};
 
-/// Sends one request over a connection of its own. The machine need not be in a cluster yet.
+/// Sends one request over a connection of its own, to whichever cluster the machine is in. It need not be in one
+/// yet. Requests that belong together go through [`Client::admin`](crate::Client::admin) or an [`AdminConnection`].
 pub async fn admin(
     address: &str,
     request: AdminRequest,
     timeout: Duration,
     tls: Option<&Credentials>,
 ) -> Result<AdminReply, Error> {
-    AdminConnection::new(address, timeout, tls).call(request).await
+    AdminConnection::new(address, &Binding::default(), timeout, tls).call(request).await
 }
 
 /// For a tool that asks one machine many things. It connects when first used, and again after a failure.
 pub struct AdminConnection {
     address: String,
+    binding: Binding,
     timeout: Duration,
     tls: Option<Credentials>,
     connection: Option<Connection>,
@@ -32,8 +34,14 @@ pub struct AdminConnection {
 
 impl AdminConnection {
     /// `timeout` is for each call.
-    pub fn new(address: &str, timeout: Duration, tls: Option<&Credentials>) -> AdminConnection {
-        AdminConnection { address: address.into(), timeout, tls: tls.cloned(), connection: None }
+    pub fn new(
+        address: &str,
+        binding: &Binding,
+        timeout: Duration,
+        tls: Option<&Credentials>,
+    ) -> AdminConnection {
+        let (address, binding, tls) = (address.into(), binding.clone(), tls.cloned());
+        AdminConnection { address, binding, timeout, tls, connection: None }
     }
 
     pub fn address(&self) -> &str {
@@ -53,7 +61,7 @@ impl AdminConnection {
             Some(connection) => connection,
             None => {
                 check_address(address)?;
-                within(deadline, Connection::open_for_admin(address, self.tls.as_ref()))
+                within(deadline, Connection::open_for_admin(address, &self.binding, self.tls.as_ref()))
                     .await
                     .map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?
             }

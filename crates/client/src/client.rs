@@ -4,8 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
 use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::client::Router;
@@ -14,13 +12,9 @@ use rightlink_wire::{Address, Op, Outcome, Page, Route, Scan, Stamp, Write, Writ
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
-use crate::connection::Connection;
 use crate::driver::{Answer, Call, Caller, Driver};
-use crate::{Error, Pages, ScanKey, ScanRange};
+use crate::{AdminConnection, Binding, Error, Pages, ScanKey, ScanRange};
 
-/// How many of the given machines `connect` compares, and how long it waits for them.
-const GREETED_MACHINES: usize = 16;
-const GREETING_TIME: Duration = Duration::from_millis(100);
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
 const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
 
@@ -32,11 +26,18 @@ pub struct Options {
     pub max_in_flight: usize,
     /// For a cluster with TLS. Each new connection uses the files as they are by then.
     pub tls: Option<Credentials>,
+    /// The only cluster to talk to: `Binding::to(id)`, or by default the first that a machine names.
+    pub cluster: Binding,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { timeout: Duration::from_secs(5), max_in_flight: 16 * 1024, tls: None }
+        Options {
+            timeout: Duration::from_secs(5),
+            max_in_flight: 16 * 1024,
+            tls: None,
+            cluster: Binding::default(),
+        }
     }
 }
 
@@ -59,25 +60,33 @@ pub struct Client {
     permits: Arc<Semaphore>,
     timeout: Duration,
     tls: Option<Credentials>,
+    binding: Binding,
 }
 
 impl Client {
     /// Starts a client that knows these machines, each as `host:port`. It learns the others from replies.
     ///
-    /// Fails if an address is malformed, or if the machines are in different clusters. It is no error if
-    /// none answers just now: each call keeps trying until its timeout, as it would through a restart.
+    /// Fails if an address is malformed, or if the machines are in different clusters and the options do not
+    /// say which is meant. It is no error if none answers just now: each call keeps trying until its timeout,
+    /// as it would through a restart.
     pub async fn connect(addresses: &[impl AsRef<str>], options: Options) -> Result<Client, Error> {
         let addresses: Vec<Address> = addresses.iter().map(|address| address.as_ref().into()).collect();
         if addresses.is_empty() {
             return Err(Error::Invalid { reason: "no machine's address was given".into() });
         }
         addresses.iter().try_for_each(|address| check_address(address))?;
-        let cluster = common_cluster(&addresses, options.tls.as_ref()).await?;
+        let Options { timeout, max_in_flight, tls, cluster: binding } = options;
+        binding.compare(&addresses, timeout, tls.as_ref()).await?;
         let seed = getrandom::u64().expect("the operating system has a source of randomness");
         let (calls, inbox) = mpsc::unbounded_channel();
-        tokio::spawn(Driver::new(Router::new(seed, &addresses), inbox, cluster, options.tls.clone()).run());
-        let permits = permits_for(options.max_in_flight);
-        Ok(Client { calls, permits, timeout: options.timeout.min(MAX_TIMEOUT), tls: options.tls })
+        tokio::spawn(Driver::new(Router::new(seed, &addresses), inbox, binding.clone(), tls.clone()).run());
+        let permits = permits_for(max_in_flight);
+        Ok(Client { calls, permits, timeout: timeout.min(MAX_TIMEOUT), tls, binding })
+    }
+
+    /// Returns what keeps this client to its cluster, for other clients to share.
+    pub fn binding(&self) -> &Binding {
+        &self.binding
     }
 
     pub fn credentials(&self) -> Option<&Credentials> {
@@ -181,9 +190,9 @@ impl Client {
         self.call(Op::from(&AdminRequest::Scatter(Fences::new(from, to)))).await.map(drop)
     }
 
-    /// [`admin`](crate::admin()), with this client's timeout and certificate.
+    /// [`admin`](crate::admin()), with this client's cluster, timeout and certificate.
     pub async fn admin(&self, address: &str, request: AdminRequest) -> Result<AdminReply, Error> {
-        crate::admin(address, request, self.timeout, self.tls.as_ref()).await
+        AdminConnection::new(address, &self.binding, self.timeout, self.tls.as_ref()).call(request).await
     }
 
     /// A put or a delete, for a program that passes on the writes of others. With the `id` that its author
@@ -235,29 +244,4 @@ pub(crate) fn check_address(address: &str) -> Result<(), Error> {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok() => Ok(()),
         _ => Err(Error::Invalid { reason: format!("`{address}` is not an address of the form HOST:PORT") }),
     }
-}
-
-/// The driver keeps to the first cluster that it meets. With a mixed list, which one would be a matter of luck.
-async fn common_cluster(addresses: &[Address], tls: Option<&Credentials>) -> Result<Option<u64>, Error> {
-    if addresses.len() == 1 {
-        return Ok(None);
-    }
-    let mut greetings: FuturesUnordered<_> =
-        addresses.iter().take(GREETED_MACHINES).map(|address| greet(address.clone(), tls)).collect();
-    let (deadline, mut first) = (Instant::now() + GREETING_TIME, None);
-    while let Ok(Some(greeting)) = timeout_at(deadline, greetings.next()).await {
-        let Some((cluster, address)) = greeting else { continue };
-        let (expected, other) = first.get_or_insert((cluster, address.clone()));
-        if cluster != *expected {
-            return Err(Error::Invalid {
-                reason: format!("{other} and {address} are in different clusters"),
-            });
-        }
-    }
-    Ok(first.map(|(cluster, _)| cluster))
-}
-
-async fn greet(address: Address, tls: Option<&Credentials>) -> Option<(u64, Address)> {
-    let cluster = Connection::open(&address, tls).await.ok()?.cluster?;
-    Some((cluster, address))
 }

@@ -10,6 +10,8 @@ use rightlink_wire::{Hello, MAX_PEER_FRAME, Request, Response, frame};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
 
+use crate::Binding;
+
 const READ_BYTES: usize = 64 * 1024;
 /// Reading into less room than this would cost more in system calls than a new buffer does.
 const MIN_READ_BYTES: usize = 4 * 1024;
@@ -22,40 +24,43 @@ pub struct Connection {
     outbox: Vec<u8>,
     /// How much of the outbox the socket has taken.
     flushed: usize,
-    /// What the machine said in its Hello.
-    pub cluster: Option<u64>,
 }
 
 impl Connection {
     /// Connects and exchanges Hellos. Sends no request, so a failure here has changed nothing.
-    pub async fn open(address: &str, tls: Option<&Credentials>) -> io::Result<Connection> {
-        Ok(Connection::greet(address, tls).await?.0)
+    pub async fn open(address: &str, binding: &Binding, tls: Option<&Credentials>) -> io::Result<Connection> {
+        Ok(Connection::greet(address, binding, tls).await?.0)
     }
 
     /// For operators' requests, which are in the machines' own format.
-    pub async fn open_for_admin(address: &str, tls: Option<&Credentials>) -> io::Result<Connection> {
-        let (connection, hello) = Connection::greet(address, tls).await?;
+    pub async fn open_for_admin(
+        address: &str,
+        binding: &Binding,
+        tls: Option<&Credentials>,
+    ) -> io::Result<Connection> {
+        let (connection, hello) = Connection::greet(address, binding, tls).await?;
         hello.check_format().map(|()| connection).map_err(io::Error::other)
     }
 
-    async fn greet(address: &str, tls: Option<&Credentials>) -> io::Result<(Connection, Hello)> {
+    async fn greet(
+        address: &str,
+        binding: &Binding,
+        tls: Option<&Credentials>,
+    ) -> io::Result<(Connection, Hello)> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
         let tls =
             tls.map(|tls| tls.dial(address)).transpose()?.map(|session| Box::new((session, BytesMut::new())));
         let mut connection =
-            Connection { stream, tls, inbox: BytesMut::new(), outbox: Vec::new(), flushed: 0, cluster: None };
+            Connection { stream, tls, inbox: BytesMut::new(), outbox: Vec::new(), flushed: 0 };
         while connection.tls.as_ref().is_some_and(|tls| tls.0.is_handshaking()) {
             std::future::poll_fn(|cx| connection.poll_flush(cx)).await?;
             std::future::poll_fn(|cx| connection.poll_read(cx)).await?;
         }
-        Hello::new(None).encode_frame(&mut connection.outbox);
+        binding.greeting().encode_frame(&mut connection.outbox);
         let hello = Hello::decode(connection.exchange().await?).map_err(io::Error::other)?;
-        if let Some(error) = hello.error {
-            return Err(io::Error::other(error));
-        }
+        binding.accept(&hello)?;
         hello.version().map_err(io::Error::other)?;
-        connection.cluster = hello.cluster;
         Ok((connection, hello))
     }
 

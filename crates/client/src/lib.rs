@@ -31,6 +31,7 @@
 //! This crate only gives it sockets and a clock.
 
 mod admin;
+mod binding;
 mod client;
 mod connection;
 mod driver;
@@ -39,9 +40,11 @@ mod scan;
 mod scan_key;
 
 pub use admin::{AdminConnection, admin};
+pub use binding::Binding;
 pub use client::{Client, Location, Options};
 pub use error::Error;
 pub use rightlink_access::Credentials;
+pub use rightlink_protocol::ClusterId;
 pub use rightlink_tree::Rows;
 pub use rightlink_wire::{FailureKind, Page, Route, Scan};
 pub use scan::{Pages, ScanError, ScanRange};

@@ -33,7 +33,7 @@ type Ended = Result<(), Box<dyn Error + Send + Sync>>;
 /// Every request carries its caller among its extensions, as an `Arc<Identity>`, and the caller's lane, as an
 /// `Arc<Client>`.
 pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Arc<Client>, router: Router) {
-    let WebCaller { socket, tls, share } = caller;
+    let WebCaller { socket, tls, share, .. } = caller;
     let identity = Arc::new(tls.as_ref().map_or_else(Identity::anyone, |(_, pass)| pass.identity().clone()));
     let tab = Tab::new(share);
     let (router, charged) = (TowerToHyperService::new(router), tab.clone());

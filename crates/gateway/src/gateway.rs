@@ -4,19 +4,23 @@ use std::error::Error;
 use std::sync::Mutex;
 
 use axum::Router;
+use axum::middleware::from_fn_with_state;
 use rightlink_access::Credentials;
-use rightlink_client::Client;
+use rightlink_client::{Binding, Client};
 use rightlink_server::WebCaller;
 use tokio::runtime::{Builder, Runtime};
 
+use crate::browsers::{self, Hosts};
 use crate::lanes::Lanes;
 use crate::member::Inquiry;
-use crate::{connection, grpc, http};
+use crate::{cluster, connection, grpc, http};
 
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The address by which the cluster knows this machine.
     pub address: String,
+    /// The host names, besides IP addresses and `localhost`, under which browsers are served without TLS.
+    pub hosts: Vec<String>,
     pub threads: usize,
     /// The machine's own. The store lets it do anything, so every route must check its caller's role.
     pub tls: Option<Credentials>,
@@ -53,7 +57,8 @@ impl Gateway {
         let mut running = self.running.lock().expect("a panic stops the process");
         if running.is_none() {
             let warn = |error: &_| tracing::warn!("cannot start serving gRPC and HTTP: {error}");
-            *running = Running::start(&self.options).inspect_err(warn).ok();
+            let cluster = Binding::following(caller.cluster.clone());
+            *running = Running::start(&self.options, cluster).inspect_err(warn).ok();
         }
         if let Some(Running { runtime, router, lanes }) = &mut *running {
             let lane = lanes.of(caller.share.party());
@@ -63,8 +68,9 @@ impl Gateway {
 }
 
 impl Running {
-    fn start(options: &Options) -> Result<Running, Box<dyn Error>> {
-        let Options { address, threads, tls } = options.clone();
+    fn start(options: &Options, cluster: Binding) -> Result<Running, Box<dyn Error>> {
+        let Options { address, hosts, threads, tls } = options.clone();
+        let hosts = if tls.is_some() { Hosts::Certified } else { Hosts::Listed(hosts.into()) };
         let runtime = Builder::new_multi_thread()
             .worker_threads(threads)
             .thread_name("gateway")
@@ -73,10 +79,13 @@ impl Running {
         // Given one address, a client dials nobody until its first call. So this does not wait on the door.
         let client = runtime.block_on(Client::connect(
             &[&address],
-            rightlink_client::Options { tls, ..Default::default() },
+            rightlink_client::Options { tls, cluster: cluster.clone(), ..Default::default() },
         ))?;
         let store = Store { client, address, inquiry: Default::default() };
         let router = runtime.block_on(async { grpc::routes(&store).merge(http::routes(&store)) });
+        let router = router
+            .layer(from_fn_with_state(cluster, cluster::enforce))
+            .layer(from_fn_with_state(hosts, browsers::enforce));
         Ok(Running { runtime, router, lanes: Lanes::new(store.client) })
     }
 }

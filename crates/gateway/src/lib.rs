@@ -9,12 +9,15 @@
 //! To the store the gateway is only another client, so it can break none of the store's promises. It has no
 //! threads until its first connection comes: a machine that nobody calls in this way pays nothing for it.
 
+mod browsers;
+mod cluster;
 mod connection;
 mod gateway;
 mod grpc;
 mod http;
 mod lanes;
 mod member;
+mod refusal;
 mod tab;
 
 pub use gateway::{Gateway, Options};

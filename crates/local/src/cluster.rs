@@ -197,8 +197,8 @@ impl LocalCluster {
         }
         command.arg("node").arg("--dir").arg(self.data_dir(node)).args(["--listen", &self.address(node)]);
         // These are meant for whoever starts the node, or for a machine of a real cluster.
-        for variable in ["RIGHTLINK_TLS", "RIGHTLINK_CONFIG", "RIGHTLINK_ADVERTISE", "RIGHTLINK_JOIN"] {
-            command.env_remove(variable);
+        for setting in ["TLS", "CONFIG", "ADVERTISE", "JOIN", "CLUSTER_ID"] {
+            command.env_remove(format!("RIGHTLINK_{setting}"));
         }
         if let Some(certificates) = &self.certificates {
             command.arg("--tls").arg(certificates.of_node(node, self.ip(node))?);

@@ -1,16 +1,28 @@
 //! The names of things, each a type of its own so that one cannot be passed for another.
 
 use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-/// Drawn at random when a cluster is founded. Every connection between machines checks it.
+/// Drawn at random when a cluster is founded. Every connection checks it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
 impl fmt::Display for ClusterId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for ClusterId {
+    type Err = &'static str;
+
+    /// Reads what `Display` writes.
+    fn from_str(text: &str) -> Result<ClusterId, Self::Err> {
+        let is_whole = text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        let id = u64::from_str_radix(text, 16).ok().filter(|_| is_whole);
+        id.map(ClusterId).ok_or("a cluster's id is the 16 hexadecimal digits that `rightlink status` prints")
     }
 }
 

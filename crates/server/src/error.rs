@@ -56,6 +56,18 @@ pub enum ServerError {
     OtherCluster { ours: ClusterId, theirs: ClusterId, via: Address },
 
     #[error(
+        "the data directory belongs to cluster {ours}, and --cluster-id names {given}. Nothing was changed. \
+         Correct --cluster-id, or choose an empty --dir to join that cluster."
+    )]
+    NotTheGivenCluster { ours: ClusterId, given: ClusterId },
+
+    #[error(
+        "--join names machines of two clusters: {} is in {}, and {} is in {}. Nothing was changed. Correct \
+         --join, or say with --cluster-id which is meant.", .first.0, .first.1, .second.0, .second.1
+    )]
+    SeedsDisagree { first: (Address, ClusterId), second: (Address, ClusterId) },
+
+    #[error(
         "{path} has format {version}, and this release {FORMAT}. Nothing was changed. Run the release that \
          wrote it."
     )]

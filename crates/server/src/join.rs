@@ -1,4 +1,8 @@
 //! Asking other machines which cluster this one belongs in.
+//!
+//! A machine applies to one cluster only. That is the cluster of its data, or else the one that the operator named
+//! by its id, or else the one that its seeds are in. Only with none of these does it go with the first cluster that
+//! calls its address, since that call may be meant for whichever machine had the address before.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -24,12 +28,16 @@ const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 const MAX_CALLERS: usize = 4;
 /// All that a restart will wait for machines that neither answer nor refuse.
 const RESTART_PATIENCE: Duration = Duration::from_millis(200);
+/// Once one seed has named its cluster, how long the others have to name a different one.
+const DISSENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Keeps asking to be admitted, on a thread of its own, until a [`Notice`] has the result.
 pub struct Joiner {
     pub applicant: Applicant,
     /// Whose data the directory holds already.
     pub owner: Option<Owner>,
+    /// The only cluster to apply to, once that is known.
+    pub cluster: Option<ClusterId>,
     /// The machines that the operator named.
     pub seeds: Vec<Address>,
     pub guard: Option<Arc<Guard>>,
@@ -46,12 +54,18 @@ impl Joiner {
         Ok(sender)
     }
 
-    fn run(self, new_callers: Receiver<Address>) {
+    fn run(mut self, new_callers: Receiver<Address>) {
         let mut callers = VecDeque::new();
         let mut pause = FIRST_PAUSE;
         let mut last_complaint = Instant::now();
         loop {
-            for address in callers.iter().chain(&self.seeds) {
+            if self.cluster.is_none() {
+                match common_cluster(&self.seeds, self.guard.as_deref().map(Guard::credentials)) {
+                    Ok(cluster) => self.cluster = cluster,
+                    Err(error) => return self.driver.post(Notice::Failed(error)),
+                }
+            }
+            for address in callers.iter().chain(&self.seeds.clone()) {
                 match self.apply_to(address) {
                     Ok(Some(notice)) => return self.driver.post(notice),
                     Err(error) if last_complaint.elapsed() > COMPLAIN_EVERY => {
@@ -73,7 +87,7 @@ impl Joiner {
     }
 
     /// `None` if that machine cannot settle the matter, perhaps because it is waiting too.
-    fn apply_to(&self, address: &Address) -> io::Result<Option<Notice>> {
+    fn apply_to(&mut self, address: &Address) -> io::Result<Option<Notice>> {
         let mut call = Call::open(address, self.guard.as_deref().map(Guard::credentials))?;
         // Asking to join changes the roster, so first make sure that the data we hold would belong there.
         if let Some(owner) = self.owner {
@@ -88,6 +102,19 @@ impl Joiner {
                 return Ok(Some(Notice::Failed(ServerError::OtherAddress { owner, address })));
             }
         }
+        match (self.cluster, call.cluster) {
+            (Some(_), None) => return Ok(None),
+            (Some(ours), Some(theirs)) if ours != theirs => {
+                return Err(io::Error::other(format!("it is in cluster {theirs}, not {ours}")));
+            }
+            (None, Some(theirs)) if !self.seeds.is_empty() => {
+                return Err(io::Error::other(format!(
+                    "it is in cluster {theirs}, which no machine of --join has named. If that is the right \
+                     cluster, start this machine with --cluster-id {theirs}"
+                )));
+            }
+            _ => {}
+        }
         // A cluster also calls the machines that it has removed, to tell them so. That is no invitation.
         if !self.seeds.contains(address) {
             let AdminReply::Roster(roster) = call.ask(&AdminRequest::Roster)? else { return Ok(None) };
@@ -95,6 +122,8 @@ impl Joiner {
                 return Ok(None);
             }
         }
+        // The request may take effect though its answer is lost, so no other cluster is asked from now on.
+        self.cluster = call.cluster;
         Ok(match call.ask(&AdminRequest::Join(self.applicant.clone()))? {
             AdminReply::Roster(roster) if roster.machine_at(&self.applicant.address).is_some() => {
                 // Now, or a revoked caller's requests would queue up while the machine starts.
@@ -106,10 +135,8 @@ impl Joiner {
     }
 }
 
-/// On a restart, fails if some of the seeds are in another cluster and none is in ours.
-///
-/// This only catches an operator's slip. Safety does not rest on it, since every link checks the cluster.
-pub fn check_seeds(ours: ClusterId, seeds: &[Address], tls: Option<&Credentials>) -> Result<(), ServerError> {
+/// Greets all the seeds at once. Each that is in a cluster is reported, and the channel closes after the last.
+fn ask_clusters(seeds: &[Address], tls: Option<&Credentials>) -> Receiver<(Address, ClusterId)> {
     let (sender, answers) = mpsc::channel();
     for seed in seeds {
         let (seed, sender, tls) = (seed.clone(), sender.clone(), tls.cloned());
@@ -119,7 +146,27 @@ pub fn check_seeds(ours: ClusterId, seeds: &[Address], tls: Option<&Credentials>
         // Without a thread, this seed is as good as down.
         let _ = thread::Builder::new().name("check-seed".to_owned()).spawn(ask);
     }
-    drop(sender);
+    answers
+}
+
+/// Returns the cluster that the seeds are in, if any is in one. Fails if they are in several.
+fn common_cluster(seeds: &[Address], tls: Option<&Credentials>) -> Result<Option<ClusterId>, ServerError> {
+    let answers = ask_clusters(seeds, tls);
+    let Ok(first) = answers.recv() else { return Ok(None) };
+    let deadline = Instant::now() + DISSENT_TIMEOUT;
+    while let Ok(second) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
+        if second.1 != first.1 {
+            return Err(ServerError::SeedsDisagree { first, second });
+        }
+    }
+    Ok(Some(first.1))
+}
+
+/// On a restart, fails if some of the seeds are in another cluster and none is in ours.
+///
+/// This only catches an operator's slip. Safety does not rest on it, since every link checks the cluster.
+pub fn check_seeds(ours: ClusterId, seeds: &[Address], tls: Option<&Credentials>) -> Result<(), ServerError> {
+    let answers = ask_clusters(seeds, tls);
     let deadline = Instant::now() + RESTART_PATIENCE;
     let mut verdict = Ok(());
     while let Ok((via, theirs)) = answers.recv_timeout(deadline.saturating_duration_since(Instant::now())) {

@@ -7,8 +7,8 @@ use std::sync::{Arc, OnceLock};
 
 use mio::net::TcpListener;
 use rightlink_access::Credentials;
-use rightlink_protocol::Start;
 use rightlink_protocol::roster::Applicant;
+use rightlink_protocol::{ClusterId, Start};
 use rightlink_wire::Address;
 
 use crate::clients::{Clients, MAX_ROOMS};
@@ -33,6 +33,8 @@ pub struct Options {
     pub advertise: Option<String>,
     /// Machines to ask for admission. They are not needed once it has been admitted.
     pub join: Vec<String>,
+    /// The only cluster that it may be in. Without this, an empty directory joins the one that `join` leads to.
+    pub cluster: Option<ClusterId>,
     /// Empty if the machine shares its fate with no other.
     pub zone: String,
     pub cache_mb: usize,
@@ -90,11 +92,19 @@ impl Server {
         let directory = Directory::lock(&options.dir)?;
         let contents = directory.inspect(&address)?;
 
-        let tls = options.tls.clone();
+        if let (Some(ours), Some(given)) = (cluster_of(&contents), options.cluster)
+            && ours != given
+        {
+            return Err(ServerError::NotTheGivenCluster { ours, given });
+        }
+
+        let (tls, is_cluster_given) = (options.tls.clone(), options.cluster.is_some());
         let (host, door) = start_threads(options, address, directory, &contents, listener, io_threads)
             .map_err(ServerError::while_trying_to("start the server's threads"))?;
         // The door is open by now, so machines that restart together do not keep each other waiting here.
-        if let Contents::Member(identity) = &contents {
+        if let Contents::Member(identity) = &contents
+            && !is_cluster_given
+        {
             join::check_seeds(identity.roster.cluster, &seeds, tls.as_ref())?;
         }
         Ok(Server { host, contents, seeds, door })
@@ -115,8 +125,8 @@ impl Server {
             let guard = host.sentry.as_ref().map(|sentry| sentry.guard.clone());
             // Outside a cluster there is nobody to hear from.
             guard.iter().for_each(|guard| guard.open());
-            let joiner =
-                Joiner { applicant: host.me.clone(), owner, seeds, guard, driver: host.notices.clone() };
+            let (applicant, cluster) = (host.me.clone(), host.cluster.get().copied());
+            let joiner = Joiner { applicant, owner, cluster, seeds, guard, driver: host.notices.clone() };
             Waiting::begin(joiner).map(Box::new).map_err(ServerError::while_trying_to("start a thread"))
         };
         let phase = match contents {
@@ -133,6 +143,15 @@ impl Server {
         }
         clean_up(driver);
         result
+    }
+}
+
+/// Returns the cluster whose data the directory holds.
+fn cluster_of(contents: &Contents) -> Option<ClusterId> {
+    match contents {
+        Contents::Member(identity) => Some(identity.roster.cluster),
+        Contents::Orphaned(owner) => Some(owner.cluster),
+        Contents::Empty => None,
     }
 }
 
@@ -163,11 +182,8 @@ fn start_threads(
 ) -> io::Result<(Host, Worker)> {
     let start = Start(getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?);
     let me = Applicant { address, zone: options.zone, start };
-    let cluster = Arc::new(match contents {
-        Contents::Member(identity) => OnceLock::from(identity.roster.cluster),
-        Contents::Orphaned(owner) => OnceLock::from(owner.cluster),
-        Contents::Empty => OnceLock::new(),
-    });
+    let cluster =
+        Arc::new(cluster_of(contents).or(options.cluster).map_or_else(OnceLock::new, OnceLock::from));
     let events = EventLoop::new()?;
     let notices = events.mailbox();
     let readings = Readings::default();

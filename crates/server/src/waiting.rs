@@ -6,9 +6,9 @@ use std::sync::mpsc::SyncSender;
 use std::time::{Duration, Instant};
 
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::codec;
 use rightlink_protocol::roster::{Applicant, Roster};
-use rightlink_wire::{Address, FailureKind, Op, Outcome};
+use rightlink_protocol::{ClusterId, codec};
+use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
 
 use crate::identity::{Identity, Owner};
 use crate::join::Joiner;
@@ -22,6 +22,8 @@ const MAX_CALLERS: usize = 256;
 pub struct Waiting {
     me: Applicant,
     owner: Option<Owner>,
+    /// The only cluster that the operator allows it to enter.
+    cluster: Option<ClusterId>,
     applicants: BTreeMap<Address, (Applicant, Instant)>,
     /// Founders start moments apart. Keeping the calls of the early ones saves their first envelopes.
     callers: VecDeque<Caller>,
@@ -49,6 +51,7 @@ impl Waiting {
         Ok(Waiting {
             me,
             owner,
+            cluster: joiner.cluster,
             applicants: BTreeMap::new(),
             callers: VecDeque::new(),
             joiner: joiner.spawn()?,
@@ -72,6 +75,14 @@ impl Waiting {
             let message = format!(
                 "{} holds data of cluster {cluster} and is waiting to rejoin it. Nothing was changed. Start \
                  it with --join and the address of another member.",
+                self.me.address
+            );
+            return failed(FailureKind::Busy, message);
+        }
+        if let Some(cluster) = self.cluster {
+            let message = format!(
+                "{} was started with --cluster-id {cluster}, and is waiting to join that cluster. Nothing was \
+                 changed.",
                 self.me.address
             );
             return failed(FailureKind::Busy, message);
@@ -121,6 +132,13 @@ impl Waiting {
         );
         failed(FailureKind::Busy, message)
     }
+}
+
+/// Refuses a request on a connection that was greeted while the machine was still waiting. Its client has not
+/// heard which cluster the machine has entered, and may belong to another.
+pub fn greet_again(request: &Request) -> Response {
+    let message = "this machine has entered a cluster since the connection was made. Nothing was changed.";
+    Response::plain(request.id, Outcome::failed(FailureKind::Busy, message))
 }
 
 pub fn admin_outcome(reply: &AdminReply) -> Outcome {

@@ -2,9 +2,10 @@
 
 use std::fmt;
 use std::net::TcpStream;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use rightlink_access::{Pass, Session};
+use rightlink_protocol::ClusterId;
 
 use crate::door::Share;
 
@@ -15,6 +16,8 @@ pub struct WebCaller {
     pub tls: Option<(Session, Arc<Pass>)>,
     /// To be kept for as long as the socket.
     pub share: Share,
+    /// The machine's cluster, which is filled in when it enters one.
+    pub cluster: Arc<OnceLock<ClusterId>>,
 }
 
 /// Who serves the connections that speak HTTP or gRPC.

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rightlink_access::Credentials;
+use rightlink_client::Binding;
 use rightlink_protocol::Time;
 use rightlink_protocol::client::ConnectionId;
 use rightlink_wire::{Address, Hello, Request, Response};
@@ -30,8 +31,8 @@ pub struct Links {
     max_sockets: usize,
     no_parking_until: Time,
     resolved: HashMap<Address, SocketAddr>,
-    /// From the first machine that named one. The others must be in the same.
-    cluster: Option<u64>,
+    /// The cluster that every link must lead to.
+    pub binding: Binding,
 }
 
 struct Link {
@@ -67,7 +68,7 @@ impl Links {
             max_sockets: (connection_limit() / share.threads).saturating_sub(2),
             no_parking_until: Time::ZERO,
             resolved: HashMap::new(),
-            cluster: None,
+            binding: Binding::default(),
         })
     }
 
@@ -110,11 +111,7 @@ impl Links {
             link.unanswered = link.unanswered.saturating_sub(1);
             return Ok(Some(News::Response(Response::decode(frame).map_err(io::Error::other)?)));
         }
-        let hello = Hello::decode(frame).map_err(io::Error::other)?;
-        if let Some(refusal) = hello.error {
-            return Err(io::Error::other(refusal));
-        }
-        self.cluster = self.cluster.or(hello.cluster);
+        self.binding.accept(&Hello::decode(frame).map_err(io::Error::other)?)?;
         Ok((!std::mem::replace(&mut link.announced, true)).then_some(News::Connected))
     }
 
@@ -145,7 +142,7 @@ impl Links {
         let socket = self.sockets.connect(resolve(&link.address, &mut self.resolved)?, owner)?;
         session.into_iter().for_each(|session| self.sockets.secure(socket, session));
         (link.socket, link.awaits_hello) = (Some(socket), true);
-        Hello::new(self.cluster).encode_frame(self.sockets.outbox(socket));
+        self.binding.greeting().encode_frame(self.sockets.outbox(socket));
         Ok(())
     }
 

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use rightlink_access::Credentials;
+use rightlink_client::Binding;
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::client::{self, Effect, Router};
@@ -84,6 +85,12 @@ impl ClusterDriver {
             client.router = Router::new(fastrand::u64(..), &[machine.as_str().into()]);
         }
         Ok(driver)
+    }
+
+    /// Keeps to the same cluster as the other threads' drivers. Otherwise it keeps to the first that it meets.
+    pub fn bound_by(mut self, binding: &Binding) -> ClusterDriver {
+        self.links.binding = binding.clone();
+        self
     }
 
     fn time(&self, instant: Instant) -> Time {

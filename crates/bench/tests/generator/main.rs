@@ -145,7 +145,7 @@ fn shards_add_up_to_one_run() {
         file
     });
     let args = Args::from_words(&format!("--merge {}", files.join(" "))).unwrap();
-    let merged = rightlink_bench::run(&[], TIMEOUT, None, args).unwrap();
+    let merged = rightlink_bench::run(&[], &Default::default(), TIMEOUT, None, args).unwrap();
     assert_eq!((merged.overall.worst.operations, merged.wrong_answers), (20_000, 0));
     assert!(Store::default().bench(&format!("{RUN} --seed 3 --preloaded 70000")).wrong_answers > 0);
 }

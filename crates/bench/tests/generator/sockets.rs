@@ -90,6 +90,12 @@ fn a_wrong_answer_is_seen_through_the_network() {
 #[test]
 fn a_cluster_that_is_down_is_an_error_and_not_a_report() {
     let args = Args::from_words("--clients 1000").unwrap();
-    let outcome = rightlink_bench::run(&["127.0.0.1:1".into()], Duration::from_millis(100), None, args);
+    let outcome = rightlink_bench::run(
+        &["127.0.0.1:1".into()],
+        &Default::default(),
+        Duration::from_millis(100),
+        None,
+        args,
+    );
     assert!(matches!(outcome, Err(BenchError::Unreachable(_))), "{outcome:?}");
 }

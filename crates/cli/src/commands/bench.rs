@@ -4,6 +4,7 @@ use rightlink_bench::{Args, BenchError};
 
 use crate::failure::{Exit, Result};
 use crate::output::{self, count};
+use crate::runtime::block_on;
 use crate::target::Target;
 
 pub fn run(target: &Target, args: Args) -> Result {
@@ -12,8 +13,10 @@ pub fn run(target: &Target, args: Args) -> Result {
     let addresses = if args.large.merge.is_empty() { target.addresses()? } else { Vec::new() };
     let cluster: Vec<String> = addresses.iter().map(ToString::to_string).collect();
     let json = args.json;
-    let report = rightlink_bench::run(&cluster, target.timeout, target.credentials()?.as_ref(), args)
-        .map_err(|error| {
+    let (binding, tls) = (target.binding()?, target.credentials()?);
+    block_on(async { Ok(binding.compare(&addresses, target.timeout, tls.as_ref()).await?) })?;
+    let report =
+        rightlink_bench::run(&cluster, binding, target.timeout, tls.as_ref(), args).map_err(|error| {
             let exit = match error {
                 _ if error.is_bad_input() => Exit::BadInput,
                 BenchError::Preload { .. } => Exit::Unknown,

@@ -13,6 +13,12 @@ pub struct Args {
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
+    if let Some(given) = target.cluster_id()? {
+        return Err(Exit::BadInput.because(format!(
+            "this command was told to keep to cluster {given}, but a new cluster draws an id of its own. Nothing \
+             was changed. Leave out --cluster-id, and unset RIGHTLINK_CLUSTER_ID."
+        )));
+    }
     let fleet = target.fleet()?;
     let roster = founding::found(&fleet, args.shape).await?;
     let founders: Vec<_> = roster.machines.values().map(|entry| entry.address.clone()).collect();

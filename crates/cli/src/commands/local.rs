@@ -200,9 +200,10 @@ fn announce(local: &LocalCluster, target: &Target) -> Result {
     let (nodes, console) = (count(addresses.len(), "node"), format!("{scheme}://{}/", addresses[0]));
     let lead = if io::stdout().is_terminal() { "\nTo use it:" } else { "" };
     note(format!("The cluster is serving on {nodes}, and its console is at {console}{lead}"));
-    // The shell may still hold the certificate of an earlier cluster, which this one would not take.
+    // The shell may still hold the certificate or the id of an earlier cluster, which this one would not take.
     let tls = local.admin_dir().or(target.tls_dir().map(|_| PathBuf::new()));
     let quoted = |dir: PathBuf| format!(" RIGHTLINK_TLS='{}'", dir.to_string_lossy().replace('\'', r"'\''"));
     let seeds = addresses[..addresses.len().min(SEEDS)].join(",");
-    output::line(format!("export RIGHTLINK_CLUSTER={seeds}{}", tls.map(quoted).unwrap_or_default()))
+    let id = if matches!(target.cluster_id(), Ok(None)) { "" } else { " RIGHTLINK_CLUSTER_ID=" };
+    output::line(format!("export RIGHTLINK_CLUSTER={seeds}{id}{}", tls.map(quoted).unwrap_or_default()))
 }

@@ -32,6 +32,9 @@ pub struct Args {
     /// Listen beyond loopback without TLS. Whoever can reach the port may then do anything
     #[arg(long)]
     insecure: bool,
+    /// Further host names by which a browser may open the console, where there is no TLS
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
+    console_hosts: Vec<String>,
     /// Write the log as one JSON object a line
     #[arg(long)]
     log_json: bool,
@@ -39,7 +42,7 @@ pub struct Args {
 
 pub fn run(
     target: &Target,
-    Args { dir, listen, advertise, join, zone, cache_mb, insecure, log_json }: Args,
+    Args { dir, listen, advertise, join, zone, cache_mb, insecure, console_hosts, log_json }: Args,
 ) -> Result {
     let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
     let mut options = Options {
@@ -47,6 +50,7 @@ pub fn run(
         listen,
         advertise,
         join,
+        cluster: target.cluster_id()?,
         zone,
         cache_mb,
         take_memory_reading: crate::memory::take_reading,
@@ -56,7 +60,7 @@ pub fn run(
     };
     options.tls =
         target.tls_dir().map(|dir| Credentials::load_for_machine(dir, address(&options))).transpose()?;
-    options.web = Some(gateway(&options));
+    options.web = Some(gateway(&options, console_hosts));
     if options.is_small() {
         crate::memory::keep_small();
     } else {
@@ -70,10 +74,11 @@ fn address(options: &Options) -> &str {
     options.advertise.as_ref().unwrap_or(&options.listen)
 }
 
-fn gateway(options: &Options) -> Web {
+fn gateway(options: &Options, mut hosts: Vec<String>) -> Web {
+    hosts.extend([&options.listen, address(options)].map(String::from));
     let (address, tls) = (address(options).into(), options.tls.clone());
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = if options.is_small() { 1 } else { cores.div_ceil(2) };
-    let gateway = Gateway::new(rightlink_gateway::Options { address, threads, tls });
+    let gateway = Gateway::new(rightlink_gateway::Options { address, hosts, threads, tls });
     Web::new(move |caller| gateway.serve(caller))
 }

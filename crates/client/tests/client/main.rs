@@ -27,9 +27,10 @@ fn numbers(pages: &[Rows]) -> Vec<u64> {
 
 async fn start(records: u64, max_in_flight: usize) -> (Machine, Client) {
     let machine = Machine::start(1).await;
-    let client = Client::connect(&[&machine.address], Options { timeout: AMPLE, max_in_flight, tls: None })
-        .await
-        .unwrap();
+    let client =
+        Client::connect(&[&machine.address], Options { timeout: AMPLE, max_in_flight, ..Options::default() })
+            .await
+            .unwrap();
     try_join_all((0..records).map(|n| client.put(key(n), n.to_string()))).await.unwrap();
     (machine, client)
 }

@@ -13,7 +13,10 @@ mod scan;
 mod service;
 
 use axum::Router;
-use axum::middleware::from_fn;
+use axum::extract::Request;
+use axum::http::{Method, StatusCode, header};
+use axum::middleware::{Next, from_fn};
+use axum::response::{IntoResponse, Response};
 use tonic::server::NamedService;
 use tonic_health::pb::health_server::HealthServer;
 use tonic_reflection::server::Builder;
@@ -44,6 +47,28 @@ pub(crate) fn routes(store: &Store) -> Router {
         .route_service(&methods_of(&current), current)
         // Many tools still speak only this version.
         .route_service(&methods_of(&older), older)
+        .route_layer(from_fn(require_call))
+}
+
+/// Whether the request is a gRPC call. No page can make a browser send one to another site without first asking
+/// that site's leave, which we never give.
+pub(crate) fn is_call(request: &Request) -> bool {
+    let kind = request.headers().get(header::CONTENT_TYPE).map(|kind| kind.as_bytes());
+    request.method() == Method::POST
+        && matches!(
+            kind.and_then(|kind| kind.strip_prefix(b"application/grpc")),
+            Some([] | [b'+' | b';', ..])
+        )
+}
+
+/// tonic would carry out a request of any method and any content type.
+async fn require_call(request: Request, next: Next) -> Response {
+    if is_call(&request) {
+        next.run(request).await
+    } else {
+        (StatusCode::UNSUPPORTED_MEDIA_TYPE, "this path takes only a POST of application/grpc\n")
+            .into_response()
+    }
 }
 
 fn methods_of<S: NamedService>(_: &S) -> String {

@@ -12,8 +12,7 @@ mod targets;
 use std::sync::Arc;
 
 use axum::extract::Request;
-use axum::http::{HeaderValue, header};
-use axum::middleware::{Next, from_fn, map_response};
+use axum::middleware::{Next, from_fn};
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Extension, Router};
@@ -33,7 +32,6 @@ pub(crate) fn routes(store: &Store) -> Router {
         .route_layer(from_fn(require_sight))
         .route("/livez", get(health::live))
         .route("/readyz", get(health::ready))
-        .route_layer(map_response(restrict_browsers))
         .with_state(store.clone())
 }
 
@@ -44,17 +42,6 @@ async fn require_sight(
 ) -> Result<Response, Problem> {
     caller.admit(&mut Op::from(&AdminRequest::Status))?;
     Ok(next.run(request).await)
-}
-
-/// Keys and addresses are other people's text. If one were ever taken for markup, it still could not run.
-async fn restrict_browsers(mut response: Response) -> Response {
-    let headers = [
-        (header::CONTENT_SECURITY_POLICY, "default-src 'self'; frame-ancestors 'none'"),
-        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-        (header::CACHE_CONTROL, "no-store"),
-    ];
-    response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
-    response
 }
 
 async fn require_member(store: &Store) -> Result<Member, Problem> {

@@ -17,9 +17,9 @@ use rightlink_wire::{Request, Response};
 use crate::mailbox::{EventLoop, Mailbox, Worker};
 use crate::meter::Readings;
 use crate::pacer::{Pacer, Tempo};
-use crate::stream::Stream;
+pub use connection::Arrival;
 use room::Room;
-pub use room::{MAX_ROOMS, MAX_SLOTS};
+pub use room::{MAX_ROOMS, MAX_SLOTS, is_bound};
 
 pub enum Clients {
     /// On the driver's own thread: no hop between threads, and one core at most.
@@ -48,7 +48,7 @@ impl Clients {
         Ok(Clients::Threaded { threads: threads.collect::<io::Result<_>>()?, requests, crowd })
     }
 
-    pub fn entrances(&self) -> Vec<Mailbox<Stream>> {
+    pub fn entrances(&self) -> Vec<Mailbox<Arrival>> {
         match self {
             Clients::Inline(room) => vec![room.entrance()],
             Clients::Threaded { threads, .. } => threads.iter().map(|t| t.entrance.clone()).collect(),
@@ -107,7 +107,7 @@ impl Clients {
 
 /// A room on a thread of its own, which does its clients' system calls, decoding and encoding.
 pub struct IoThread {
-    entrance: Mailbox<Stream>,
+    entrance: Mailbox<Arrival>,
     /// Bounded by the connections' windows.
     replies: Mailbox<(ClientId, Response)>,
     batch: VecDeque<(ClientId, Response)>,

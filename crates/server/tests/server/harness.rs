@@ -36,6 +36,7 @@ pub fn options(dir: &Path) -> Options {
         listen,
         advertise: None,
         join: Vec::new(),
+        cluster: None,
         zone: String::new(),
         cache_mb: 8,
         take_memory_reading: || None,

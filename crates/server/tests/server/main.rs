@@ -3,6 +3,7 @@
 mod clients;
 mod cluster;
 mod harness;
+mod other_clusters;
 mod startup;
 mod versions;
 mod waiting;

@@ -36,7 +36,7 @@ fn it_lists_itself_once_and_then_those_who_asked_to_join_it() {
 }
 
 #[test]
-fn it_founds_only_a_cluster_that_lists_it_and_keeps_its_connections() {
+fn it_founds_only_a_cluster_that_lists_it_and_then_serves_no_earlier_connection() {
     let dir = tempdir().unwrap();
     let node = Node::start(options(dir.path()));
     let mut wire = node.connect();
@@ -46,7 +46,10 @@ fn it_founds_only_a_cluster_that_lists_it_and_keeps_its_connections() {
 
     let cluster = node.found_alone();
     assert_eq!(node.cluster(), Some(cluster));
-    assert!(!matches!(wire.admin(&AdminRequest::Roster), Ok(AdminReply::Waiting(_))));
+    // This client has not heard which cluster the machine is in now, and may belong to another.
+    assert_eq!(wire.admin(&AdminRequest::Roster).unwrap_err().kind, FailureKind::Busy);
+    assert_eq!(wire.frame(), None);
+    assert!(matches!(node.connect().admin(&AdminRequest::Roster), Ok(AdminReply::Roster(_))));
 }
 
 #[test]

@@ -102,10 +102,10 @@ async fn perform(cluster: &LocalCluster, args: &Args, story: &mut Story) -> Resu
     let entrance = Entrance::open(&cluster.address(args.nodes.into()), addresses.clone()).await?;
     let (client, ledger) = (Client::connect(&addresses, Options::default()).await?, Arc::<Ledger>::default());
     let scanners = Scanners::start(&client, &ledger, args.rate);
-    let mut audits = pin!(ledger.audits(client));
+    let mut audits = pin!(ledger.audits(client.clone()));
     let mut screen = Screen::open(&entrance.url, &addresses)?;
     let mut saboteur = Saboteur::new(cluster, !screen.takes_keys());
-    let fleet = Fleet::new(addresses, Options::default().timeout, None);
+    let fleet = Fleet::new(addresses, Options::default().timeout, None).bound_by(client.binding());
 
     let end = Instant::now() + args.duration;
     let mut frames = interval_at(Instant::now() + FRAME, FRAME);

@@ -36,7 +36,8 @@ pub struct Lookout {
 impl Lookout {
     pub fn start(store: &Store) -> Lookout {
         let fleet =
-            Fleet::new(vec![store.address.as_str().into()], TIMEOUT, store.client.credentials().cloned());
+            Fleet::new(vec![store.address.as_str().into()], TIMEOUT, store.client.credentials().cloned())
+                .bound_by(store.client.binding());
         let (wanted, (sender, pictures)) = (Arc::new(Notify::new()), watch::channel(Ok(Bytes::new())));
         tokio::spawn(keep_watch(fleet, wanted.clone(), sender));
         Lookout { wanted, pictures }

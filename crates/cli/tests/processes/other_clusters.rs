@@ -1,0 +1,102 @@
+//! Two clusters meet at one address, as when a host moves from one to the other. Neither may touch the other.
+
+use std::fs;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use rightlink_client::{Binding, Client, Error, Options};
+use rightlink_protocol::admin::AdminRequest;
+
+use crate::support::{BINARY, Cluster, fetch_with, key, rightlink, until};
+
+/// A machine that listens where one of a cluster used to, and has no seeds or data of that cluster.
+struct Successor {
+    address: String,
+    process: Child,
+}
+
+impl Successor {
+    async fn of(cluster: &Cluster, node: usize) -> Successor {
+        cluster.local.kill(&[node]).unwrap();
+        let (address, dir) = (cluster.local.address(node), cluster.dir().join("successor"));
+        fs::create_dir(&dir).unwrap();
+        // With a seed, though none that answers, it does not follow the calls of the old cluster.
+        let mut command = Command::new(BINARY);
+        command.args(["node", "--listen", &address, "--join", "127.0.0.1:1", "--cache-mb", "8", "--dir"]);
+        let successor =
+            Successor { process: command.arg(dir).stderr(Stdio::null()).spawn().unwrap(), address };
+        until("it waits", || successor.run("status").stderr.contains("in no cluster yet")).await;
+        successor
+    }
+
+    fn run(&self, words: &str) -> crate::support::Ran {
+        rightlink(&format!("{words} --cluster {}", self.address))
+    }
+}
+
+impl Drop for Successor {
+    fn drop(&mut self) {
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
+
+#[tokio::test]
+async fn commands_keep_to_their_cluster() {
+    let old = Cluster::up(3, "");
+    let id = old.status()["cluster"].as_str().unwrap().to_owned();
+    let new = Successor::of(&old, 0).await;
+    new.run(&format!("init --cluster-id {id}")).fails(2, "draws an id of its own");
+    new.run("init --timeout 60s").succeeds();
+    let before = new.run("status --json").json();
+
+    // The old roster still lists the address, and both clusters call the machine there their first.
+    let survivor = old.local.address(1);
+    let through_survivor = |words: &str| rightlink(&format!("{words} --cluster {survivor} --timeout 60s"));
+    assert_eq!(through_survivor("status --json").json()["nodes_up"], 2);
+    through_survivor("set repair-after 77m").succeeds();
+
+    let mixed = format!("--cluster {},{survivor} --timeout 60s", new.address);
+    for words in
+        ["put 1/1/a v", "scan", "status", "check", "set repair-after 5s", "bench --rate 10 --duration 1s"]
+    {
+        rightlink(&format!("{words} {mixed}")).fails(2, "are in different clusters");
+        new.run(&format!("{words} --cluster-id {id} --timeout 1s")).fails(3, &format!(", not {id}"));
+    }
+    through_survivor(&format!("vouch {}", new.address)).fails(2, "are in different clusters");
+    rightlink(&format!("put 1/1/a v {mixed} --cluster-id {id}")).succeeds();
+    assert_eq!(through_survivor("get 1/1/a").succeeds().trim(), "v");
+    new.run("status --cluster-id 12").fails(2, "16 hexadecimal digits");
+
+    // The console of the old cluster asks the same address, and an HTTP caller may name its cluster too.
+    let ask =
+        |address: &str| fetch_with(address, "/console/picture", &[("rightlink-cluster-id", &id)]).unwrap();
+    assert_eq!(ask(&new.address).0, 412);
+    let (status, picture) = ask(&survivor);
+    let picture: serde_json::Value = serde_json::from_str(&picture).unwrap();
+    assert_eq!((status, &picture["machines"][0]["state"]), (200, &"down".into()));
+
+    let after = new.run("status --json").json();
+    assert_eq!((&after["repair_after_ms"], &after["records"]), (&before["repair_after_ms"], &0.into()));
+}
+
+#[tokio::test]
+async fn a_client_does_not_follow_a_waiting_machine_into_another_cluster() {
+    let old = Cluster::up(1, "");
+    let client = old.client().await;
+    client.put(key(1), "old").await.unwrap();
+    let (binding, client) = (client.binding().clone(), client.with_timeout(Duration::from_secs(1)));
+
+    let new = Successor::of(&old, 0).await;
+    // This leaves a connection open, which was greeted while the machine was in no cluster.
+    assert!(client.get(key(1)).await.unwrap_err().reason().contains("waiting to join"));
+    new.run("init --timeout 60s").succeeds();
+    assert!(matches!(client.get(key(1)).await, Err(Error::Refused { .. })));
+    assert!(matches!(client.put(key(1), "astray").await, Err(Error::Refused { .. })));
+    assert!(matches!(client.admin(&new.address, AdminRequest::Status).await, Err(Error::Refused { .. })));
+
+    let cluster = Binding::to(binding.cluster().unwrap());
+    let options = Options { cluster, timeout: Duration::from_secs(1), ..Options::default() };
+    let given = Client::connect(&[&new.address], options).await.unwrap();
+    assert!(given.get(key(1)).await.unwrap_err().reason().contains("this machine is in cluster"));
+    assert_eq!(new.run("scan").succeeds(), "");
+}
