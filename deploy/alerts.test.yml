@@ -58,6 +58,24 @@ tests:
           - { labels: '{alertname="RightlinkRangeRefused"}', value: 1 }
           - { labels: '{alertname="RightlinkRosterStopped"}', value: 1 }
 
+  - name: A handoff is stuck while every group has a leader, and the roster's group changes its own meanwhile
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - { series: 'rightlink_replica_serving{instance="a", group="1"}', values: 1x40 }
+      - { series: 'rightlink_cluster_keys_blocked{instance="a"}', values: 0x4 1x4 stale }
+      - { series: 'rightlink_cluster_problems{instance="a"}', values: 0x4 1x4 stale }
+      - { series: 'rightlink_cluster_keys_blocked{instance="b"}', values: _x10 1x20 }
+      - { series: 'rightlink_cluster_problems{instance="b"}', values: _x10 1x20 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 4m, exp_samples: [] }
+      - { expr: *firing, eval_time: 6m, exp_samples: [{ labels: '{alertname="RightlinkKeysBlocked"}', value: 1 }] }
+      - expr: *firing
+        eval_time: 21m
+        exp_samples:
+          - { labels: '{alertname="RightlinkKeysBlocked"}', value: 1 }
+          - { labels: '{alertname="RightlinkNeedsAttention"}', value: 1 }
+
   - name: All the replicas of a group vanish
     interval: 1m
     input_series:

@@ -12,6 +12,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Group {{ $labels.group }} is not serving, so its keys are refused" }
 
+      - alert: RightlinkKeysBlocked
+        expr: max by (job) (rightlink_cluster_keys_blocked) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations: { summary: "Some keys cannot be served, although their groups have leaders" }
+
       - alert: RightlinkGroupSilent
         expr: |
           max by (job) (rightlink_cluster_groups)
@@ -51,6 +57,12 @@ groups:
         for: 30s
         labels: { severity: ticket }
         annotations: { summary: "{{ $labels.instance }} does not answer" }
+
+      - alert: RightlinkNeedsAttention
+        expr: max by (job) (rightlink_cluster_problems) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "`rightlink status` has listed problems for a quarter of an hour" }
 
       - alert: RightlinkMachineNotReady
         expr: rightlink_ready == 0

@@ -9,18 +9,28 @@ use rightlink_protocol::roster::{ROSTER_GROUP, Roster};
 use rightlink_protocol::{MachineId, TimeOfDay};
 use rightlink_wire::Address;
 
+use crate::anomaly::{self, Anomaly};
 use crate::fleet::{Fleet, NoRoster};
 use crate::group::Group;
 use crate::lag::{self, Lag};
 
-/// An ordinary election is over in this time.
-const SECOND_LOOK_AFTER: Duration = Duration::from_millis(200);
+/// An anomaly is believed once so many censuses in a row have shown it, which takes about two seconds.
+const LOOKS_TO_CONFIRM: u32 = 10;
 
 pub struct Census {
     pub roster: Roster,
     pub machines: BTreeMap<MachineId, Presence>,
     /// Empty unless this census has been [compared](Census::after) with an earlier one.
     pub lags: Vec<Lag>,
+    /// `None` while a group of the tree has no leader, which is a problem already.
+    suspected: Option<Suspected>,
+    looks: u32,
+}
+
+/// The anomalies that each of the last `looks` censuses showed.
+struct Suspected {
+    anomalies: Vec<Anomaly>,
+    looks: u32,
 }
 
 pub enum Presence {
@@ -31,44 +41,91 @@ pub enum Presence {
 }
 
 impl Census {
+    /// The pause between the censuses of a run. An ordinary election is over in this time.
+    pub const PAUSE: Duration = Duration::from_millis(200);
+
+    /// A census of what these machines said, each asked once.
+    pub fn new(roster: Roster, machines: BTreeMap<MachineId, Presence>) -> Census {
+        let mut census = Census { roster, machines, lags: Vec::new(), suspected: None, looks: 1 };
+        census.suspected = anomaly::apparent(&census).map(|anomalies| Suspected { anomalies, looks: 1 });
+        census
+    }
+
     /// Asks every machine at once, so a frozen one costs one short wait.
     pub async fn take(fleet: &Fleet) -> Result<Census, NoRoster> {
-        let census = Census::by(fleet, fleet.any_roster().await?).await;
+        Census::take_without(fleet, |_| false).await
+    }
+
+    /// Takes a run of censuses, until whatever looked wrong has passed or has proved to last, and returns the last.
+    pub async fn take_confirmed(fleet: &Fleet) -> Result<Census, NoRoster> {
+        let mut census = Census::take(fleet).await?;
+        while census.needs_another_look() {
+            tokio::time::sleep(Census::PAUSE).await;
+            // A machine that has been silent twice would only make every further look wait for it.
+            let is_silent = |id| census.looks > 1 && matches!(census.machines.get(&id), Some(Presence::Down));
+            census = Census::take_without(fleet, is_silent).await?.after(&census);
+        }
+        Ok(census)
+    }
+
+    /// Whether it shows trouble that may be only a moment's: an election, a replica that seems behind, or an anomaly.
+    pub fn needs_another_look(&self) -> bool {
+        let is_unsettled = || self.groups().iter().any(Group::is_electing) || !lag::apparent(self).is_empty();
+        let is_in_doubt =
+            |suspected: &Suspected| !suspected.anomalies.is_empty() && suspected.looks < LOOKS_TO_CONFIRM;
+        (self.looks == 1 && is_unsettled()) || self.suspected.as_ref().is_some_and(is_in_doubt)
+    }
+
+    /// Makes this census the next of a run. It keeps only the anomalies that the earlier ones had too.
+    pub fn after(mut self, earlier: &Census) -> Census {
+        if let (Some(now), Some(before)) = (&mut self.suspected, &earlier.suspected) {
+            now.anomalies.retain(|anomaly| before.anomalies.contains(anomaly));
+            now.looks = before.looks + 1;
+        }
+        Census { lags: lag::confirmed(earlier, &self), looks: earlier.looks + 1, ..self }
+    }
+
+    /// The anomalies that have lasted through a whole run of censuses.
+    pub fn anomalies(&self) -> &[Anomaly] {
+        let confirmed = self.suspected.as_ref().filter(|suspected| suspected.looks >= LOOKS_TO_CONFIRM);
+        confirmed.map_or(&[], |suspected| &suspected.anomalies)
+    }
+
+    /// Whether some keys cannot be served although their groups have leaders.
+    pub fn has_blocked_keys(&self) -> bool {
+        self.anomalies().iter().any(Anomaly::affects_keys)
+    }
+
+    /// How many censuses the run has had, with this one.
+    pub fn looks(&self) -> u32 {
+        self.looks
+    }
+
+    /// Takes the machines that are skipped for down, without asking them.
+    async fn take_without(fleet: &Fleet, is_skipped: impl Fn(MachineId) -> bool) -> Result<Census, NoRoster> {
+        let census = Census::by(fleet, fleet.any_roster().await?, &is_skipped).await;
         let newest = census.up().max_by_key(|status| status.roster_edition);
         if let Some(status) = newest.filter(|status| status.roster_edition > census.roster.edition)
             && let Ok(AdminReply::Roster(roster)) =
                 fleet.probe(&census.address(status.machine), AdminRequest::Roster).await
         {
-            return Ok(Census::by(fleet, *roster).await);
+            return Ok(Census::by(fleet, *roster, &is_skipped).await);
         }
         Ok(census)
     }
 
-    /// Looks again at trouble that may be only a moment's: an election, or a replica that seems to be behind.
-    pub async fn take_confirmed(fleet: &Fleet) -> Result<Census, NoRoster> {
-        let first = Census::take(fleet).await?;
-        if !first.groups().iter().any(Group::is_electing) && lag::apparent(&first).is_empty() {
-            return Ok(first);
-        }
-        tokio::time::sleep(SECOND_LOOK_AFTER).await;
-        Ok(Census::take(fleet).await?.after(&first))
-    }
-
-    /// Adds what it takes two censuses to see.
-    pub fn after(self, earlier: &Census) -> Census {
-        Census { lags: lag::confirmed(earlier, &self), ..self }
-    }
-
-    async fn by(fleet: &Fleet, roster: Roster) -> Census {
-        let addresses = roster.machines.values().map(|entry| &entry.address);
+    async fn by(fleet: &Fleet, roster: Roster, is_skipped: impl Fn(MachineId) -> bool) -> Census {
+        let (skipped, asked): (Vec<MachineId>, Vec<_>) =
+            roster.machines.keys().partition(|&&id| is_skipped(id));
+        let addresses: Vec<_> = asked.iter().map(|id| &roster.machines[id].address).collect();
         let replies = fleet.probe_all(addresses, &AdminRequest::Status).await;
-        let presence = |(&id, reply)| match reply {
+        let presence = |(id, reply)| match reply {
             Ok(AdminReply::Status(status)) if status.machine == id => (id, Presence::Up(status)),
             Err(Error::Refused { kind: Some(FailureKind::Busy), .. }) => (id, Presence::Waiting),
             _ => (id, Presence::Down),
         };
-        let machines = roster.machines.keys().zip(replies).map(presence).collect();
-        Census { roster, machines, lags: Vec::new() }
+        let answers = asked.into_iter().zip(replies).map(presence);
+        Census::new(roster, answers.chain(skipped.into_iter().map(|id| (id, Presence::Down))).collect())
     }
 
     pub fn up(&self) -> impl Iterator<Item = &MachineStatus> {

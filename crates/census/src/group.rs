@@ -22,10 +22,20 @@ pub fn is_sound(machine: MachineId, replica: &ReplicaStatus) -> bool {
 }
 
 impl<'a> Group<'a> {
-    /// Machines answer at different moments, so two may claim to serve. The later term is the true one.
+    /// The machine that serves the group.
     pub fn leader(&self) -> Option<MachineId> {
-        let serving = self.replicas.iter().filter(|(_, replica)| replica.serving);
-        serving.max_by_key(|(_, replica)| replica.term).map(|&(machine, _)| machine)
+        self.serving().map(|(machine, _)| machine)
+    }
+
+    /// What that machine says of the group.
+    pub fn leading_replica(&self) -> Option<&'a ReplicaStatus> {
+        self.serving().map(|(_, replica)| replica)
+    }
+
+    /// Machines answer at different moments, so two may claim to serve. The later term is the true one.
+    fn serving(&self) -> Option<(MachineId, &'a ReplicaStatus)> {
+        let serving = self.replicas.iter().copied().filter(|(_, replica)| replica.serving);
+        serving.max_by_key(|(_, replica)| replica.term)
     }
 
     pub fn freshest(&self) -> Option<&'a ReplicaStatus> {

@@ -3,6 +3,7 @@
 //! A [`Fleet`] asks every machine, a [`Census`] puts their answers together, and [`diagnosis`] says what is
 //! wrong.
 
+mod anomaly;
 mod census;
 pub mod diagnosis;
 pub mod fleet;
@@ -11,6 +12,7 @@ mod lag;
 pub mod path;
 pub mod words;
 
+pub use anomaly::Anomaly;
 pub use census::{Census, Presence, counters_by_name, total};
 pub use fleet::Fleet;
 pub use group::{Group, is_sound};

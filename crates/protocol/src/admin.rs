@@ -10,6 +10,8 @@ use rightlink_wire::{Op, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::roster::{Applicant, Roster};
+pub use crate::state::Coverage;
+use crate::state::HandoffNumber;
 use crate::traffic::Traffic;
 use crate::{Index, MachineId, Term, TimeOfDay, codec};
 
@@ -141,6 +143,10 @@ pub struct MachineStatus {
     pub root_level: Level,
     pub cache_bytes: u64,
     pub disk_full: bool,
+    /// Its disk does not keep up with its log, its checkpoints or its reads.
+    pub disk_slow: bool,
+    /// The pages that it has failed to read, and has not yet replaced.
+    pub damaged_pages: u64,
     pub time_of_day: TimeOfDay,
     /// The share of the time in which its thread has work, and by how much its requests weigh more for that.
     pub busy: f32,
@@ -170,10 +176,25 @@ pub struct ReplicaStatus {
     pub unposted: u64,
     /// Handoffs that it has let go of, and that the receiver has not confirmed.
     pub handoffs: u64,
+    pub oldest_handoff: Option<OpenHandoff>,
+    /// The keys that it serves, if it leads.
+    pub served: Coverage,
+    /// Its log has entries after `applied`.
+    pub has_unapplied: bool,
     pub damaged_pages: u64,
+    /// Of the leaves that wait for a damaged page to be repaired, the one with the lowest keys.
+    pub first_damaged_leaf: Option<Fences>,
     /// Requests a second, if it leads.
     pub load: u64,
     pub repair: RepairStatus,
+}
+
+/// A handoff that the giver has let go of, and that the receiver has not confirmed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenHandoff {
+    pub number: HandoffNumber,
+    /// The nodes that move, and their receiver.
+    pub to: Fact,
 }
 
 /// What a replica knows of its group's troubles.

@@ -45,7 +45,12 @@ impl Health {
 
     /// Worse than unfit: it is failing its groups at this moment.
     pub fn is_ailing(&self, now: Time) -> bool {
-        self.disk_full || self.stopping || self.slow_at.is_some_and(|at| now >= at)
+        self.disk_full || self.stopping || self.is_disk_slow(now)
+    }
+
+    /// Whether the disk has been late at every tick for a while.
+    pub fn is_disk_slow(&self, now: Time) -> bool {
+        self.slow_at.is_some_and(|at| now >= at)
     }
 
     pub fn is_fit(&self, now: Time) -> bool {

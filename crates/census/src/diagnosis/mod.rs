@@ -1,6 +1,7 @@
 //! Says in plain words what is wrong with a cluster, and what to do about it.
 
 mod advice;
+mod anomalies;
 mod repairs;
 #[cfg(test)]
 mod tests;
@@ -22,11 +23,12 @@ use crate::{Census, Group, Lag, Presence};
 const CLOCK_TOLERANCE: u64 = 60_000_000;
 const RUNS_NAMED: usize = 8;
 
-/// The gravest first. A healthy cluster has none.
+/// The gravest first. A healthy cluster has none, but only a [confirmed](Census::take_confirmed) census can show that.
 pub fn problems(census: &Census) -> Vec<String> {
     let groups = census.groups();
     let (stopped, serving): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.is_unavailable());
     let mut problems: Vec<_> = stopped.iter().map(|group| outage(census, group)).collect();
+    problems.extend(anomalies::describe(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
     problems.extend(empty_machines(census));
     problems.extend(missing_voters(&serving));
@@ -113,9 +115,8 @@ fn laggards(census: &Census) -> impl Iterator<Item = String> {
 fn disk_trouble(census: &Census, status: &MachineStatus) -> impl Iterator<Item = String> {
     let address = census.address(status.machine);
     let full = status.disk_full.then(|| format!("The disk of {address} is full. Free some space there."));
-    let pages: u64 = status.replicas.iter().map(|replica| replica.damaged_pages).sum();
-    let damaged = (pages > 0).then(|| {
-        let pages = count(pages, "damaged page");
+    let damaged = (status.damaged_pages > 0).then(|| {
+        let pages = count(status.damaged_pages, "damaged page");
         format!("{address} has {pages}, not served and awaiting repair from a peer. Check its disk.")
     });
     full.into_iter().chain(damaged)

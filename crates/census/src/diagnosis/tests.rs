@@ -1,15 +1,17 @@
 //! Made-up censuses, and what is said of them.
 
-use rightlink_protocol::admin::{ProofStatus, ReplicaStatus};
+use rightlink_protocol::admin::{Coverage, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::{ClusterId, Index, Start, Term};
-use rightlink_tree::{GroupId, Level};
+use rightlink_tree::{Fences, GroupId, Level};
 
 use super::*;
 
 const MEMBERS: [MachineId; 3] = [MachineId(1), MachineId(2), MachineId(3)];
 
 fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
+    let mut served = Coverage::default();
+    served.insert(&Fences::all());
     let replica = ReplicaStatus {
         group: GroupId(1),
         term: Term(1),
@@ -24,7 +26,11 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         bytes: 0,
         unposted: 0,
         handoffs: 0,
+        oldest_handoff: None,
+        served,
+        has_unapplied: false,
         damaged_pages: 0,
+        first_damaged_leaf: None,
         load: 0,
         repair: Default::default(),
     };
@@ -37,6 +43,8 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         root_level: Level::LEAF,
         cache_bytes: 0,
         disk_full: false,
+        disk_slow: false,
+        damaged_pages: 0,
         time_of_day: Default::default(),
         free_bytes: None,
         counters: Default::default(),
@@ -54,7 +62,7 @@ fn census(proofs: [Option<ProofStatus>; 3], serving: bool) -> Census {
         (id, proof.map_or(Presence::Down, |proof| up(id, proof, serving && id == MEMBERS[0])))
     };
     let machines = MEMBERS.into_iter().zip(proofs).map(presence).collect();
-    Census { roster, machines, lags: Vec::new() }
+    Census::new(roster, machines)
 }
 
 fn diagnose(proofs: [Option<ProofStatus>; 3], serving: bool) -> String {
@@ -148,4 +156,51 @@ fn the_usual_lag_of_a_follower_and_a_wrong_estimate_of_size_are_no_trouble() {
     for replicas in [[(900, 90), (900, 90), (800, 80)], [(900, 90), (900, 10), (900, 200)]] {
         assert_eq!(judge(replicas, replicas), (false, String::new()));
     }
+}
+
+/// Looks for as long as `status` would, at a group whose leader serves these ranges at each look. Returns what is said.
+fn confirm(served_at: impl Fn(u8) -> Vec<Fences>) -> String {
+    let look = |number| {
+        let Census { roster, mut machines, .. } = census([PROVEN, PROVEN, PROVEN], true);
+        let Some(Presence::Up(leader)) = machines.get_mut(&MEMBERS[0]) else { unreachable!("all are up") };
+        leader.replicas[0].served = Coverage::default();
+        served_at(number).iter().for_each(|range| leader.replicas[0].served.insert(range));
+        Census::new(roster, machines)
+    };
+    let mut census = look(0);
+    while census.needs_another_look() {
+        census = look(census.looks() as u8).after(&census);
+    }
+    problems(&census).join("\n")
+}
+
+/// All keys, but for those that begin with one of these bytes, which must ascend.
+fn all_but(gaps: impl IntoIterator<Item = u8>) -> Vec<Fences> {
+    let mut ranges = vec![Fences::all()];
+    for gap in gaps {
+        let last = ranges.pop().expect("there is a range");
+        ranges.extend(last.without(&Fences::new(&[gap], Some(&[gap + 1]))));
+    }
+    ranges
+}
+
+/// Ten ranges that are between two groups at one look, and have arrived by the next.
+fn moving_at(look: u8) -> impl Iterator<Item = u8> {
+    (0..10).map(move |number| 10 + 20 * look + 2 * number)
+}
+
+#[test]
+fn ranges_that_are_moving_at_every_look_are_no_problem() {
+    assert_eq!(confirm(|look| all_but(moving_at(look))), "");
+}
+
+#[test]
+fn a_lasting_gap_or_overlap_is_found_among_ranges_that_are_moving() {
+    let gap = confirm(|look| all_but([3].into_iter().chain(moving_at(look))));
+    let overlap = confirm(|look| [all_but(moving_at(look)), vec![Fences::new(&[3], Some(&[4]))]].concat());
+    assert!(
+        gap.starts_with("The groups do not serve every key exactly once") && gap.lines().count() == 1,
+        "{gap}"
+    );
+    assert_eq!(overlap, gap);
 }

@@ -1,8 +1,12 @@
-//! `/metrics`: this machine's figures, for Prometheus. Nothing is kept for it between scrapes.
+//! `/metrics`: this machine's figures, for Prometheus.
+//!
+//! Prometheus scrapes machines seconds apart, so it cannot tell whether their ranges fit together. The roster's leader
+//! therefore adds the verdict of a census of the whole cluster.
 
 use std::fmt;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use axum::Extension;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -17,6 +21,7 @@ use rightlink_protocol::traffic::{Kind, LATENCY_BOUNDS_MICROS, MOST_HOPS, Traffi
 use rightlink_wire::FailureKind;
 
 use super::Problem;
+use super::console::{Lookout, Picture};
 use crate::gateway::Store;
 use crate::member::Member;
 
@@ -35,10 +40,15 @@ const FAILURES: [(FailureKind, &str); 8] = [
     (FailureKind::Denied, "denied"),
 ];
 
-pub async fn serve(State(store): State<Store>) -> Result<impl IntoResponse, Problem> {
+pub async fn serve(
+    State(store): State<Store>,
+    Extension(lookout): Extension<Lookout>,
+) -> Result<impl IntoResponse, Problem> {
     let certificate_expires = store.client.credentials().map(|own| own.certificate().expires);
+    let member = Member::ask(&store).await?;
+    let census = member.as_ref().filter(|member| member.leads_roster()).and_then(|_| lookout.latest());
     let mut registry = Registry::with_prefix("rightlink");
-    registry.register_collector(Box::new(Scrape { member: Member::ask(&store).await?, certificate_expires }));
+    registry.register_collector(Box::new(Scrape { member, census, certificate_expires }));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes any text");
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], page))
@@ -47,6 +57,7 @@ pub async fn serve(State(store): State<Store>) -> Result<impl IntoResponse, Prob
 #[derive(Debug)]
 struct Scrape {
     member: Option<Member>,
+    census: Option<Picture>,
     certificate_expires: Option<SystemTime>,
 }
 
@@ -60,6 +71,11 @@ impl Collector for Scrape {
             page.gauge("certificate_expiry_seconds", "When its certificate expires, since 1970", seconds)?;
         }
         let Some(member) = &self.member else { return Ok(()) };
+        if let Some(census) = &self.census {
+            page.gauge("cluster_problems", "Problems that `rightlink status` lists", census.problems as f64)?;
+            let help = "Whether some keys cannot be served although their groups have leaders";
+            page.gauge("cluster_keys_blocked", help, census.has_blocked_keys.into())?;
+        }
         page.machine(member)?;
         page.replicas(member)?;
         page.traffic(&member.status.traffic)?;

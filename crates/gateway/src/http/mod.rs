@@ -20,15 +20,17 @@ use rightlink_access::Identity;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_wire::Op;
 
+use self::console::Lookout;
 use self::problem::Problem;
 use crate::gateway::Store;
 use crate::member::Member;
 
 pub(crate) fn routes(store: &Store) -> Router {
+    let lookout = Lookout::start(store);
     Router::new()
-        .route("/metrics", get(metrics::serve))
+        .route("/metrics", get(metrics::serve).layer(Extension(lookout.clone())))
         .route("/targets", get(targets::serve))
-        .merge(console::routes(store))
+        .merge(console::routes(lookout))
         .route_layer(from_fn(require_sight))
         .route("/livez", get(health::live))
         .route("/readyz", get(health::ready))

@@ -108,6 +108,8 @@ impl Machine {
             root_level: self.copies.root_level(),
             cache_bytes: self.env.cache.bytes() as u64,
             disk_full: self.env.health.disk_full,
+            disk_slow: self.env.health.is_disk_slow(self.env.now),
+            damaged_pages: self.env.pages.damaged().len() as u64,
             time_of_day: self.env.time_of_day,
             busy: self.env.gauge.burden.busy,
             handicap: self.env.gauge.burden.handicap,

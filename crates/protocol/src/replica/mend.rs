@@ -89,6 +89,11 @@ impl Mender {
         self.wounds.keys().map(|(page, _)| page).collect::<BTreeSet<_>>().len()
     }
 
+    /// The fences of the lowest leaf that is known to need a damaged page.
+    pub fn first_damaged_leaf(&self) -> Option<&Fences> {
+        self.wounds.values().map(|wound| &wound.fences).min_by_key(|fences| &fences.low)
+    }
+
     pub fn tidy(&mut self, leaves: Vec<NodeKey>) {
         self.tidier.add(leaves);
     }

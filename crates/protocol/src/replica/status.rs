@@ -3,7 +3,7 @@
 use rightlink_tree::Level;
 
 use super::{Core, Replica};
-use crate::admin::{RepairStatus, ReplicaStatus};
+use crate::admin::{Coverage, OpenHandoff, RepairStatus, ReplicaStatus};
 use crate::env::Env;
 use crate::query::Outlook;
 
@@ -13,6 +13,7 @@ impl Replica {
     pub fn status(&self, env: &Env) -> ReplicaStatus {
         let Core { consensus, state, .. } = &self.core;
         let leads = self.outlook(env) == Outlook::Leading;
+        let oldest_handoff = state.ledger.handoffs.outgoing().first();
         ReplicaStatus {
             group: state.group(),
             term: consensus.term(),
@@ -27,7 +28,12 @@ impl Replica {
             bytes: state.nodes.total().bytes as u64,
             unposted: state.nodes.with_duties().len() as u64,
             handoffs: state.ledger.handoffs.outgoing().len() as u64,
+            oldest_handoff: oldest_handoff
+                .map(|open| OpenHandoff { number: open.number, to: open.forwarding.clone() }),
+            served: if leads { state.nodes.coverage().clone() } else { Coverage::default() },
+            has_unapplied: consensus.last().index > consensus.applied().index,
             damaged_pages: self.mender.damaged() as u64,
+            first_damaged_leaf: self.mender.first_damaged_leaf().cloned(),
             load: env.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
             repair: self.repair_status(env),
         }

@@ -3,6 +3,7 @@
 //! Every replica that has applied the same log holds the same state, although each lays it out on its own
 //! disk in its own way. The operations that change it are in [`crate::ops`].
 
+mod coverage;
 mod export;
 mod handoffs;
 mod leaf;
@@ -14,6 +15,7 @@ mod shelf;
 use rightlink_tree::{GroupId, Header, Level};
 use serde::{Deserialize, Serialize};
 
+pub use coverage::Coverage;
 pub use export::Export;
 pub use handoffs::{HandoffNumber, Handoffs, Outgoing, Tally};
 pub use leaf::{Leaf, LeafRow, Size};

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, RangeSet, Records, Visit};
 
 use super::shelf::{Shelf, Slot};
-use super::{Body, Leaf, Node, Size};
+use super::{Body, Coverage, Leaf, Node, Size};
 use crate::persist::{Cache, Pages, Unread};
 use crate::roster::Settings;
 use crate::{Index, Moment, Moments};
@@ -22,6 +22,8 @@ pub struct Nodes {
     levels: Vec<Shelf>,
     /// For each level, the keys that this group serves: maximal runs of nodes that are not leaving.
     extents: Vec<RangeSet>,
+    /// The checksum of the leaves that this group serves.
+    coverage: Coverage,
     index: Indexes,
     /// Facts that copies should hear of: about interior nodes, and posted to them.
     news: Vec<Fact>,
@@ -70,6 +72,7 @@ impl Nodes {
             group,
             levels: Vec::new(),
             extents: Vec::new(),
+            coverage: Coverage::default(),
             index,
             news: Vec::new(),
             moments: Moments::new(),
@@ -133,6 +136,11 @@ impl Nodes {
         self.extents.get(Level::LEAF.index()).map(|extents| extents.overlapping(keys)).into_iter().flatten()
     }
 
+    /// The checksum of the keys that this group serves.
+    pub fn coverage(&self) -> &Coverage {
+        &self.coverage
+    }
+
     pub fn count_by_level(&self) -> Vec<u64> {
         self.levels.iter().map(|shelf| shelf.slots.len() as u64).collect()
     }
@@ -169,6 +177,9 @@ impl Nodes {
         if !node.leaving {
             self.extents[level.index()].insert(node.fences());
         }
+        if level == Level::LEAF && !node.leaving {
+            self.coverage.insert(node.fences());
+        }
         if let Body::Interior(children) = &node.body {
             self.news.push(node.header.fact(self.group));
             self.news.extend(children.iter().filter(|_| node.header.is_root).cloned());
@@ -182,6 +193,9 @@ impl Nodes {
     pub fn remove(&mut self, key: &NodeKey) -> Node {
         let Slot { node, .. } = *self.levels[key.0.index()].slots.remove(&key.1).expect("the node is here");
         self.extents[key.0.index()].remove(node.fences());
+        if key.0 == Level::LEAF && !node.leaving {
+            self.coverage.remove(node.fences());
+        }
         self.index.update(&node, self.index.entry(&node), Entry::default());
         self.index.note_unsaved(key.clone());
         node

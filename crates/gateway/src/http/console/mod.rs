@@ -16,7 +16,7 @@ use rightlink_wire::Op;
 use serde::Deserialize;
 use serde_json::Value;
 
-use self::lookout::Lookout;
+pub use self::lookout::{Lookout, Picture};
 use super::Problem;
 use crate::gateway::Store;
 
@@ -33,9 +33,10 @@ const PAGE: [(&str, &str, &str); 9] = [
     ("/console/path.js", SCRIPT, include_str!("page/path.js")),
 ];
 
-pub fn routes(store: &Store) -> Router<Store> {
-    let lookout = Lookout::start(store);
-    let picture = async move || lookout.next().await.map(|json| ([(CONTENT_TYPE, "application/json")], json));
+pub fn routes(lookout: Lookout) -> Router<Store> {
+    let picture = async move || {
+        lookout.next().await.map(|picture| ([(CONTENT_TYPE, "application/json")], picture.json))
+    };
     let router = Router::new().route("/console/picture", get(picture)).route("/console/path", get(path));
     PAGE.into_iter().fold(router, |router, (path, kind, text)| {
         router.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))

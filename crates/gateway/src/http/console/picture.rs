@@ -41,6 +41,7 @@ pub fn of(census: &Census, rates: Option<&Rates>, period: Duration) -> Value {
         "age_bounds": AGE_BOUNDS_SECONDS,
         "heat": heat(census),
         "groups_stopped": stopped.len(),
+        "keys_blocked": census.has_blocked_keys(),
         "ranges_refused": stranded.map(|(_, known)| known.stranded_runs).sum::<u64>(),
         "refused": refused.take(REFUSED_RANGES).collect::<Value>(),
         "rates": rates.map(each_second),

@@ -17,14 +17,15 @@ function setVerdict(tone, text) {
   document.title = `${text} · Rightlink`;
 }
 
-function drawHeading({ cluster, records, nodes_by_level, period_ms, problems, activities, groups_stopped }) {
+function drawHeading(picture) {
+  let { cluster, records, nodes_by_level, period_ms, problems, activities } = picture;
   byId("summary").textContent = [
     `cluster ${cluster}`,
     count(records, "record"),
     `nodes by level ${nodes_by_level.map(number).reverse().join(" › ")}`,
     `every ${Math.round(period_ms / 1000)} s`,
   ].join("  ·  ");
-  if (groups_stopped > 0) setVerdict("danger", "Some keys are refused");
+  if (picture.groups_stopped > 0 || picture.keys_blocked) setVerdict("danger", "Some keys are refused");
   else if (problems.length > 0) setVerdict("warning", "Serving, but needs attention");
   else setVerdict("good", "All is well");
   // The keys of a stopped group are shown with the heat.

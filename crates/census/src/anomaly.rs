@@ -1,0 +1,64 @@
+//! What can keep keys from being served although every group has a leader.
+//!
+//! A healthy cluster shows most of these for a moment: a range is between two groups, or an entry is not committed yet.
+//! Machines also answer at different moments, so one census may count a moving range twice. An anomaly is therefore
+//! believed only if the very same one appears in each of a run of censuses. See [`Census::after`].
+
+use rightlink_protocol::admin::{Coverage, OpenHandoff, ReplicaStatus};
+use rightlink_protocol::{Index, MachineId};
+use rightlink_tree::{Fences, GroupId};
+
+use crate::{Census, Group};
+
+/// Something that is wrong if it lasts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Anomaly {
+    /// This bucket of the leaders' summed [`Coverage`] shows that some key is served by no group, or by two.
+    Coverage { bucket: usize },
+    /// A group has let go of some nodes, and their receiver has not confirmed them.
+    Handoff { giver: GroupId, handoff: OpenHandoff },
+    /// A leader's log goes on beyond this entry, and it has applied nothing more.
+    Stalled { group: GroupId, applied: Index },
+    /// No sound replica that answered can read these keys from its disk.
+    Unreadable { group: GroupId, keys: Fences },
+    /// A machine's disk does not keep up with its log, its checkpoints or its reads.
+    SlowDisk { machine: MachineId },
+}
+
+impl Anomaly {
+    /// Whether requests for some keys fail while it lasts. The other replicas make up for a slow disk.
+    pub fn affects_keys(&self) -> bool {
+        !matches!(self, Anomaly::SlowDisk { .. })
+    }
+}
+
+/// The anomalies that this census alone shows. There is no telling while a group of the tree has no leader.
+pub(crate) fn apparent(census: &Census) -> Option<Vec<Anomaly>> {
+    if census.tree_groups().iter().any(Group::is_unavailable) {
+        return None;
+    }
+    let (mut anomalies, mut served) = (Vec::new(), Coverage::default());
+    for group in census.groups() {
+        let Some(leader) = group.leading_replica() else { continue };
+        served.merge(&leader.served);
+        anomalies.extend(of_group(&group, leader));
+    }
+    anomalies.extend(served.unbalanced_buckets().map(|bucket| Anomaly::Coverage { bucket }));
+    let slow = census.up().filter(|status| status.disk_slow);
+    anomalies.extend(slow.map(|status| Anomaly::SlowDisk { machine: status.machine }));
+    Some(anomalies)
+}
+
+fn of_group(group: &Group, leader: &ReplicaStatus) -> impl Iterator<Item = Anomaly> {
+    let handoff = leader.oldest_handoff.clone().map(|handoff| Anomaly::Handoff { giver: group.id, handoff });
+    let stalled =
+        leader.has_unapplied.then_some(Anomaly::Stalled { group: group.id, applied: leader.applied });
+    let unreadable = unreadable_keys(group).map(|keys| Anomaly::Unreadable { group: group.id, keys });
+    [handoff, stalled, unreadable].into_iter().flatten()
+}
+
+/// Each replica names only its first damaged leaf. Those that a peer can repair soon go, and leave one that none can.
+fn unreadable_keys(group: &Group) -> Option<Fences> {
+    let damaged = group.sound().map(|(_, replica)| replica.first_damaged_leaf.clone());
+    damaged.reduce(|common, next| common?.intersect(&next?))?
+}

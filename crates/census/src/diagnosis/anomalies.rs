@@ -1,0 +1,55 @@
+//! The words for each lasting [`Anomaly`].
+
+use rightlink_client::ScanKey;
+use rightlink_tree::Level;
+
+use super::addresses;
+use crate::{Anomaly, Census};
+
+/// One line for each anomaly, and one for all the buckets of the coverage.
+pub fn describe(census: &Census) -> Vec<String> {
+    let anomalies = census.anomalies();
+    // The keys of a stuck handoff are served by nobody, and its own line says which they are.
+    let is_explained = anomalies.iter().any(
+        |anomaly| matches!(anomaly, Anomaly::Handoff { handoff, .. } if handoff.to.level == Level::LEAF),
+    );
+    let mut lines: Vec<_> =
+        anomalies.iter().filter_map(|anomaly| line(anomaly, is_explained, census)).collect();
+    lines.dedup();
+    lines
+}
+
+fn line(anomaly: &Anomaly, is_coverage_explained: bool, census: &Census) -> Option<String> {
+    let members = |group| addresses(census, census.roster.members_of(group).iter().copied());
+    Some(match anomaly {
+        Anomaly::Coverage { .. } if is_coverage_explained => return None,
+        Anomaly::Coverage { .. } => {
+            "The groups do not serve every key exactly once, so some keys are refused or have \
+             two homes. Change nothing, and run `rightlink check`"
+                .into()
+        }
+        Anomaly::Handoff { giver, handoff } => format!(
+            "A handoff from group {giver} to group {} is not finishing, so {} {} may be refused. Check that {} can \
+             reach {}, and look at their disks.",
+            handoff.to.group,
+            if handoff.to.level == Level::LEAF { "the keys" } else { "changes to the interior nodes over" },
+            ScanKey::show_range(&handoff.to.fences),
+            members(*giver),
+            members(handoff.to.group),
+        ),
+        Anomaly::Stalled { group, .. } => format!(
+            "Group {group} has a leader but commits nothing, so writes to it time out. Look at the disks of {}, and at \
+             the network between them.",
+            members(*group)
+        ),
+        Anomaly::Unreadable { group, keys } => format!(
+            "No replica of group {group} that answers can read the keys {}, so reads of them fail. Check the disks of {}.",
+            ScanKey::show_range(keys),
+            members(*group)
+        ),
+        Anomaly::SlowDisk { machine } => format!(
+            "The disk of {} is not keeping up, or has hung. If the load is not unusual, stop that machine.",
+            census.address(*machine)
+        ),
+    })
+}
