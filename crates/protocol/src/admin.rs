@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Link};
-use rightlink_wire::{Op, Outcome};
+use rightlink_wire::{MAX_PEER_FRAME, Op, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::roster::{Applicant, Roster};
@@ -130,7 +130,14 @@ impl From<&AdminRequest> for Op {
 
 impl From<AdminReply> for Outcome {
     fn from(reply: AdminReply) -> Outcome {
-        Outcome::Admin(codec::encode(&reply).into())
+        let encoded = codec::encode(&reply);
+        // The tool would refuse the frame, which harms nobody else. So only tests stop for it.
+        debug_assert!(
+            encoded.len() < MAX_PEER_FRAME,
+            "a reply of {} bytes should come in pages",
+            encoded.len()
+        );
+        Outcome::Admin(encoded.into())
     }
 }
 

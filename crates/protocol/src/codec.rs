@@ -18,6 +18,22 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, out: &mut Vec<u8>) {
     postcard::to_io(value, out).expect("every type here can be encoded");
 }
 
+/// Returns how many bytes [`encode`] would produce, without producing them.
+pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("every type here can be encoded")
+}
+
+/// Keeps the first of `items`, up to and including the one with which their encoded size reaches `bytes`.
+pub fn truncate_to<T: Serialize>(items: &mut Vec<T>, bytes: usize) {
+    let mut total = 0;
+    let last = items.iter().position(|item| {
+        total += encoded_len(item);
+        total >= bytes
+    });
+    items.truncate(last.map_or(usize::MAX, |last| last + 1));
+}
+
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
     postcard::from_bytes(bytes)
 }

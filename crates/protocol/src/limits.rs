@@ -20,7 +20,10 @@ pub struct Limits {
     /// A node that so many log entries have passed by is seldom at an edge. It may be saved ahead of its checkpoint,
     /// and lent to a scan.
     pub quiet_entries: u64,
-    pub snapshot_chunk_bytes: usize,
+    /// No envelope is larger than this, and a page of an operator's listing ends when it is this large.
+    pub frame_bytes: usize,
+    /// The largest piece of a snapshot, a handoff or a page repair. It should be at most half a frame.
+    pub piece_bytes: usize,
     /// A run is out of service while it moves, so runs are kept small and a large move is many of them.
     pub run_bytes: usize,
     /// A search that finds no forwarding fact asks the level above, which by then has long been told.
@@ -54,7 +57,8 @@ impl Default for Limits {
             backlog_bytes: 256 << 20,
             stage_bytes: 1 << 20,
             quiet_entries: 16,
-            snapshot_chunk_bytes: 512 << 10,
+            frame_bytes: 1 << 20,
+            piece_bytes: 512 << 10,
             run_bytes: 2 << 20,
             forwarding_facts_kept: 512,
             facts_a_post: 256,

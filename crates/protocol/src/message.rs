@@ -1,17 +1,17 @@
 //! Everything that machines say to each other.
 
 use rightlink_tree::{Fact, GroupId, Level};
-use rightlink_wire::{Op, Outcome, Stamp, Write};
+use rightlink_wire::{Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::Payload;
 use crate::gossip::Gossip;
 use crate::ops::handoff::HandoffMessage;
 use crate::query::{Answer, Ask, Outlook, Ticket};
 use crate::replica::{ReplicaMessage, Standing};
 use crate::roster::{Amendment, Change, Roster};
 use crate::routing::{RelayMessage, SurveyMessage};
-use crate::{MachineId, Start};
+use crate::transfer::{Piece, Pull};
+use crate::{MachineId, Start, codec};
 
 /// What one machine sends another at one time. It may be lost or overtaken, and see [`Envelope::may_repeat`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,13 +69,24 @@ pub(crate) enum Message {
     Roster(Box<Roster>),
     /// The sender knows that it was removed.
     Farewell,
+    /// A part of an envelope that is too large for a frame, and the request for the next part.
+    Piece(Piece),
+    Pull(Pull),
 }
 
 impl Envelope {
+    /// The most that the fields besides the messages can take when they are encoded.
+    pub(crate) const HEADER_BYTES: usize = 64;
+
     /// A refusal promises that the attempt which it answers will never apply, so an attempt at a write must
     /// arrive at most once, as it does over TCP. Everything else may arrive any number of times.
     pub fn may_repeat(&self) -> bool {
-        !self.messages.iter().any(|message| matches!(message, Message::Query { ask, .. } if ask.is_write()))
+        !self.messages.iter().any(|message| match message {
+            Message::Query { ask, .. } => ask.is_write(),
+            // The large envelope may hold a write, and its first piece decides how often it arrives.
+            Message::Piece(piece) => piece.is_first(),
+            _ => false,
+        })
     }
 }
 
@@ -98,33 +109,16 @@ impl Message {
         }
     }
 
-    /// An estimate of the encoded size, good enough to keep an envelope far below the limit of a frame.
-    pub fn weight(&self) -> usize {
-        const BULKY: usize = 1 << 20;
-        64 + match self {
-            Message::Replica(_, ReplicaMessage::Raft(message)) => {
-                let weigh =
-                    |payload: &Payload| if let Payload::Commands(bytes) = payload { bytes.len() } else { 0 };
-                message.entries.iter().map(|entry| weigh(&entry.payload)).sum()
+    /// Returns the encoded size, or for a page of rows a little more.
+    pub fn encoded_len(&self) -> usize {
+        /// Enough for the ticket, the tags and the lengths.
+        const PAGE_OVERHEAD: usize = 48;
+        match self {
+            // Rows are copied when they are encoded, even if only to be measured.
+            Message::Answer { answer: Answer::Done { outcome: Outcome::Page(page), found }, .. } => {
+                PAGE_OVERHEAD + page.rows.packed_len() + codec::encoded_len(&(&page.cursor, found))
             }
-            Message::Query { ask: Ask::Op(Op::Write { write: Write::Put { value, .. }, .. }), .. }
-            | Message::Answer { answer: Answer::Done { outcome: Outcome::Value(Some(value)), .. }, .. } => {
-                value.len()
-            }
-            Message::Answer { answer: Answer::Done { outcome: Outcome::Page(page), .. }, .. } => {
-                page.rows.packed_len()
-            }
-            Message::Query { ask: Ask::Post(facts), .. }
-            | Message::Relay(RelayMessage::Facts { facts, .. }) => {
-                facts.iter().map(|fact| 16 + 2 * fact.fences.low.len()).sum()
-            }
-            Message::Replica(_, ReplicaMessage::Mend(message)) => message.weight(),
-            Message::Survey(message) => message.weight(),
-            Message::Replica(_, ReplicaMessage::Snapshot(_))
-            | Message::Handoff { message: HandoffMessage::Parcel(_), .. }
-            | Message::Amendment(_)
-            | Message::Roster(_) => BULKY,
-            _ => 0,
+            _ => codec::encoded_len(self),
         }
     }
 }

@@ -40,6 +40,12 @@ pub enum Moment {
     LetGoProposed,
     LetGo,
     ParcelSent,
+    /// A piece of a payload has been applied, and more are to come.
+    HandoffPieceApplied,
+    /// The receiver had lost the beginning of a payload, so it is sent again.
+    HandoffStartedOver,
+    /// The sessions that go with a run did not fit in one batch.
+    SessionsInBatches,
     TakeOverProposed,
     TakenOver,
     HandoffConfirmed,
@@ -81,9 +87,15 @@ pub enum Moment {
     /// A quiet node was saved ahead of its checkpoint.
     SavedEarly,
     ChunkReceived,
+    /// A node changed before a snapshot had reached it, so the snapshot read the copy that was kept for it.
+    SnapshotReadCopy,
     SnapshotInMemory,
     SnapshotInstalled,
+    /// A piece of the answer to a page repair has arrived, and more are to come.
+    RepairInPieces,
     PageMended,
+    /// An envelope that was too large for a frame has arrived in pieces.
+    EnvelopeReassembled,
 
     ProvenByMark,
     /// An unproven replica has heard enough to know what it must catch up with.

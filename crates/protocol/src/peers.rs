@@ -20,7 +20,6 @@ const MOST_PATIENCE: Duration = Duration::from_millis(450);
 const LATELY: Duration = Duration::from_secs(2);
 /// A machine that was removed is answered for this long, so that it can finish its searches and hear the news.
 const FAREWELL: Duration = Duration::from_secs(5);
-const ENVELOPE_WEIGHT: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Peers {
@@ -29,6 +28,13 @@ pub struct Peers {
     /// The addresses of machines that the roster no longer lists, or not yet, and until when they are kept.
     unlisted: BTreeMap<MachineId, (Address, Time)>,
     lenience: Duration,
+}
+
+/// Whether a batch of messages fits in one frame.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Fit {
+    Fits,
+    TooLarge,
 }
 
 #[derive(Default)]
@@ -139,23 +145,26 @@ impl Peers {
         self.outbox.remove(&to).unwrap_or_default()
     }
 
-    /// Empties the outbox, an envelope's worth at a time.
+    /// Empties the outbox, in batches that encode to at most `most_bytes`. A message that is larger than that is a batch
+    /// of its own, and `post` is told that it does not fit.
     pub fn flush(
         &mut self,
         roster: &Roster,
-        mut post: impl FnMut(MachineId, &Address, Option<Start>, Vec<Message>),
+        most_bytes: usize,
+        mut post: impl FnMut(MachineId, &Address, Option<Start>, Vec<Message>, Fit),
     ) {
         while let Some((to, mut messages)) = self.outbox.pop_first() {
             let unlisted = || self.unlisted.get(&to).map(|(address, _)| address);
             let Some(address) = roster.address_of(to).or_else(unlisted) else { continue };
             while !messages.is_empty() {
-                let mut weight = 0;
-                let full_at = messages.iter().position(|message| {
-                    weight += message.weight();
-                    weight >= ENVELOPE_WEIGHT
+                let mut bytes = 0;
+                let first_beyond = messages.iter().position(|message| {
+                    bytes += message.encoded_len();
+                    bytes > most_bytes
                 });
-                let rest = full_at.map(|last| messages.split_off(last + 1)).unwrap_or_default();
-                post(to, address, self.start_of(to), std::mem::replace(&mut messages, rest));
+                let fit = if first_beyond == Some(0) { Fit::TooLarge } else { Fit::Fits };
+                let rest = first_beyond.map(|at| messages.split_off(at.max(1))).unwrap_or_default();
+                post(to, address, self.start_of(to), std::mem::replace(&mut messages, rest), fit);
             }
         }
     }

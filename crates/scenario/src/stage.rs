@@ -47,7 +47,7 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
         shortest_scrub_rest: Duration::from_secs(line.option_or("scrub-s", 60)?),
         tail_bytes: line.option_or("tail-bytes", usual.limits.tail_bytes)?,
         stage_bytes: line.option_or("stage-bytes", usual.limits.stage_bytes)?,
-        snapshot_chunk_bytes: line.option_or("chunk-bytes", usual.limits.snapshot_chunk_bytes)?,
+        piece_bytes: line.option_or("chunk-bytes", usual.limits.piece_bytes)?,
         ..usual.limits
     };
     let (machines, cache_bytes) =

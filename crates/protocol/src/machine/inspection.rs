@@ -3,14 +3,14 @@
 use std::hash::Hasher;
 use std::sync::Arc;
 
-use rightlink_tree::{Fences, GroupId, Key, Level, Records};
+use rightlink_tree::{Fences, GroupId, Key, Level, MAX_KEY_BYTES, Records};
 
 use crate::admin::{AdminReply, ContentsReport, NodeReport};
 use crate::env::Env;
 use crate::persist::{Pages, Unread};
 use crate::replica::Core;
 use crate::state::{Body, Node};
-use crate::{ClientId, Index};
+use crate::{ClientId, Index, Limits, codec};
 
 /// Bound the pause that one page of a `check` causes.
 const NODES_A_PAGE: usize = 1024;
@@ -34,8 +34,15 @@ impl Inspections {
         self.0.len() >= MAX_INSPECTIONS
     }
 
-    pub fn begin(&mut self, asker: (ClientId, u64), core: &Core, level: Level, keys: &Fences) {
-        self.0.push(Inspection::new(asker, core, level, keys));
+    pub fn begin(
+        &mut self,
+        asker: (ClientId, u64),
+        core: &Core,
+        level: Level,
+        keys: &Fences,
+        limits: &Limits,
+    ) {
+        self.0.push(Inspection::new(asker, core, level, keys, limits));
     }
 
     pub fn poll(&mut self, env: &mut Env) {
@@ -48,14 +55,15 @@ impl Inspections {
 }
 
 impl Inspection {
-    fn new(asker: (ClientId, u64), core: &Core, level: Level, keys: &Fences) -> Inspection {
-        let (mut nodes, mut bytes, mut next) = (Vec::new(), 0, None);
+    fn new(asker: (ClientId, u64), core: &Core, level: Level, keys: &Fences, limits: &Limits) -> Inspection {
+        let (mut nodes, mut bytes, mut reply_bytes, mut next) = (Vec::new(), 0, 0, None);
         for node in core.state.nodes.overlapping(level, keys) {
-            if nodes.len() >= NODES_A_PAGE || bytes >= BYTES_A_PAGE {
+            if nodes.len() >= NODES_A_PAGE || bytes >= BYTES_A_PAGE || reply_bytes >= limits.frame_bytes {
                 next = Some(node.fences().low.clone());
                 break;
             }
             bytes += node.bytes();
+            reply_bytes += report_bytes(node);
             nodes.push(node.clone());
         }
         Inspection { asker, group: core.state.group(), applied: core.consensus.applied().index, nodes, next }
@@ -76,6 +84,15 @@ impl Inspection {
 pub fn inspect(core: &Core) -> (GroupId, Index, Vec<NodeReport>) {
     let group = core.state.group();
     (group, core.consensus.applied().index, core.state.nodes.iter().map(|node| report(node, group)).collect())
+}
+
+/// Returns the most that the report of `node` can take when it is encoded. It need not read a leaf.
+fn report_bytes(node: &Node) -> usize {
+    /// Enough for the flags, the counts and the lengths.
+    const SMALL_FIELDS: usize = 64;
+    // The report of a leaf has its first and last keys.
+    let contents = node.children().map_or(2 * MAX_KEY_BYTES, codec::encoded_len);
+    SMALL_FIELDS + codec::encoded_len(&node.header) + contents
 }
 
 fn report(node: &Node, group: GroupId) -> NodeReport {

@@ -42,6 +42,7 @@ use crate::roster::Roster;
 use crate::routing::{Copies, Guide, Owner, Relays, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, Recovered};
 use crate::traffic::Traffic;
+use crate::transfer::envelopes::LargeEnvelopes;
 use crate::{ClientId, Index, Limits, MachineId, Moments, Start, Term, Time};
 
 /// A search that stays on this machine takes a few rounds for each level. A crash is better than a hang.
@@ -77,6 +78,7 @@ pub struct Machine {
     gossiper: Gossiper,
     upkeep: Upkeep,
     inspections: Inspections,
+    large_envelopes: LargeEnvelopes,
     traffic: Traffic,
     link_closed: bool,
     beat: Beat,
@@ -130,6 +132,7 @@ impl Machine {
             gossiper: Gossiper::default(),
             upkeep: Upkeep::default(),
             inspections: Inspections::default(),
+            large_envelopes: LargeEnvelopes::default(),
             traffic: Traffic::default(),
             link_closed: false,
             beat: Beat::new(now),
@@ -252,6 +255,7 @@ impl Machine {
         self.with_searches(|searches, guide| searches.poll(news, guide));
         self.deliver_finished();
         self.inspections.poll(&mut self.env);
+        self.large_envelopes.poll(&mut self.env);
         let env = &mut self.env;
         let ask_at = env.whereabouts.poll(env.now, &env.roster, &mut env.peers);
         env.wake_at(ask_at);

@@ -1,7 +1,7 @@
 //! The machine's answers to operators' tools.
 
 use rightlink_tree::{Fences, GroupId, Level, MAX_KEY_BYTES};
-use rightlink_wire::{FailureKind, Outcome};
+use rightlink_wire::{FailureKind, MAX_PEER_FRAME, Outcome};
 
 use super::Machine;
 use crate::admin::{AdminReply, AdminRequest, MachineStatus, Move};
@@ -86,7 +86,7 @@ impl Machine {
         if self.inspections.is_full() {
             return Err(Outcome::failed(FailureKind::Overloaded, "too many checks are under way"));
         }
-        self.inspections.begin(asker, replica.core(), level, keys);
+        self.inspections.begin(asker, replica.core(), level, keys, &self.env.limits);
         Ok(Sequel::Inspecting)
     }
 
@@ -128,8 +128,17 @@ impl Machine {
 
     fn copies_over(&self, level: Level, keys: &Fences) -> AdminReply {
         let mut all = self.copies.fences_on(level).filter(|fences| fences.overlaps(keys));
-        let copies =
-            all.by_ref().take(COPIES_A_PAGE).map(|fences| self.copies.copy_of(level, fences)).collect();
+        let (mut copies, mut bytes) = (Vec::new(), 0);
+        while copies.len() < COPIES_A_PAGE
+            && bytes < self.env.limits.frame_bytes
+            && let Some(fences) = all.next()
+        {
+            let mut copy = self.copies.copy_of(level, fences);
+            // Only a copy that has missed many splits can be this large, and `check` finds it stale either way.
+            codec::truncate_to(&mut copy.children, MAX_PEER_FRAME / 2);
+            bytes += codec::encoded_len(&copy);
+            copies.push(copy);
+        }
         AdminReply::Copies { copies, next: all.next().map(|fences| fences.low.clone()) }
     }
 }

@@ -25,6 +25,7 @@ pub use self::proposals::Proposals;
 use crate::admin::Counters;
 use crate::roster::Change;
 use crate::state::{GroupState, HandoffNumber};
+use crate::transfer::Piece;
 use crate::{Index, Limits, Moment};
 
 /// What a group's log holds.
@@ -52,7 +53,12 @@ pub enum Command<'a> {
     Relink(Fact),
     Told(post::Duty, Vec<Fact>),
     LetGo(handoff::Run, GroupId),
-    TakeOver(Box<handoff::Parcel>),
+    /// One piece of a handoff's payload. The last piece makes the run this group's.
+    TakeOver {
+        giver: GroupId,
+        number: HandoffNumber,
+        piece: Piece,
+    },
     Arrived {
         at: GroupId,
         number: HandoffNumber,
@@ -105,7 +111,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Relink(fact) => post::relink(&fact, at, &mut state.nodes),
         Command::Told(duty, facts) => post::discharge(duty, &facts, at, &mut state.nodes),
         Command::LetGo(run, receiver) => handoff::let_go(&run, receiver, at, state, limits),
-        Command::TakeOver(parcel) => handoff::take_over(*parcel, at, state),
+        Command::TakeOver { giver, number, piece } => handoff::take_piece(giver, number, &piece, at, state),
         Command::Arrived { at: receiver, number } => handoff::drop_arrived(receiver, number, state),
         Command::Seal(cleared) => retire::seal(&cleared, state),
         Command::ForgetGroup { gone, edition } => retire::forget(gone, edition, at, state),

@@ -10,6 +10,8 @@ use crate::{Index, codec};
 /// Commands gather while this many entries are in flight, so the busier a group, the larger its batches.
 const ENTRIES_IN_FLIGHT: usize = 4;
 const BACKLOG_BYTES: usize = 8 << 20;
+/// No command is larger than an operator's largest request, so an entry is at most this much over `entry_bytes`.
+const MAX_COMMAND_BYTES: usize = rightlink_wire::MAX_CLIENT_FRAME;
 
 pub struct Proposals {
     entry_bytes: usize,
@@ -48,9 +50,12 @@ impl Proposals {
             self.unsent.push_back(Batch::default());
         }
         let batch = self.unsent.back_mut().expect("just ensured");
-        self.bytes -= batch.commands.len();
+        let start = batch.commands.len();
         codec::encode_into(command, &mut batch.commands);
-        self.bytes += batch.commands.len();
+        let command_bytes = batch.commands.len() - start;
+        // A larger one would still be delivered, so only tests stop for it.
+        debug_assert!(command_bytes <= MAX_COMMAND_BYTES, "a command of {command_bytes} bytes is too large");
+        self.bytes += command_bytes;
         &mut batch.waiters
     }
 

@@ -52,6 +52,7 @@ pub fn seal(cleared: &BTreeMap<GroupId, HandoffNumber>, state: &mut GroupState) 
 /// The roster of this edition no longer lists `gone`.
 pub fn forget(gone: GroupId, edition: u64, at: Index, state: &mut GroupState) -> Applied {
     state.nodes.note(Moment::GroupForgotten);
+    state.ledger.incoming.forget(gone);
     for Outgoing { forwarding, .. } in state.ledger.handoffs.forget(gone, edition) {
         state.nodes.note(Moment::RunTakenBack);
         let nodes = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
@@ -93,7 +94,8 @@ impl Retirement {
         let (handoffs, edition) = (&state.ledger.handoffs, env.roster.edition);
         if self.tidy_in != edition || !handoffs.outgoing().is_empty() {
             self.tidy_in = edition;
-            for gone in handoffs.partners().filter(|&group| env.roster.has_removed_group(group)) {
+            let partners = handoffs.partners().chain(state.ledger.incoming.givers());
+            for gone in partners.filter(|&group| env.roster.has_removed_group(group)) {
                 proposals.push(&Command::ForgetGroup { gone, edition });
                 self.tidy_in = 0;
             }

@@ -1,19 +1,17 @@
 //! Replacing damaged pages with a peer's records.
 //!
 //! A request or the [`Scrub`] meets a damaged page. Each leaf that needs it is a *wound*. A peer sends its records for
-//! that leaf's fences, and they take the page's place once this replica has applied as much as the peer had.
+//! that leaf's fences ([`super::mend_transfer`]), and they take the page's place once this replica has applied as much as the peer had.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
-use rightlink_tree::{Fences, Key, Level, Point, Records};
-use serde::{Deserialize, Serialize};
+use rightlink_tree::{Fences, Key, Level, Point};
 
+use super::Core;
+use super::mend_transfer::{Fetch, MendMessage, Replacement, Supplies, Want};
 use super::scrub::Scrub;
 use super::tidy::Tidier;
-use super::{Core, ReplicaMessage};
 use crate::env::Env;
-use crate::persist::Unread;
 use crate::state::{Leaf, Node, NodeKey, Nodes};
 use crate::storage::PageId;
 use crate::{Index, MachineId, Moment};
@@ -31,31 +29,6 @@ const FEW_PAGES: usize = 64;
 /// asked about this often is measured again.
 const MAX_ASKS: u8 = 20;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum MendMessage {
-    /// Your records for these fences, as of this entry or a later one. The page's id is only echoed.
-    Want {
-        page: PageId,
-        fences: Fences,
-        since: Index,
-    },
-    Records {
-        page: PageId,
-        fences: Fences,
-        as_of: Index,
-        records: Arc<Records>,
-    },
-}
-
-impl MendMessage {
-    pub fn weight(&self) -> usize {
-        match self {
-            MendMessage::Want { fences, .. } => 2 * fences.low.len(),
-            MendMessage::Records { fences, records, .. } => 2 * fences.low.len() + records.bytes(),
-        }
-    }
-}
-
 #[derive(Default)]
 pub struct Mender {
     /// By damaged page, and the low key of a leaf that needs it. The parts of a split leaf share pages.
@@ -67,8 +40,11 @@ pub struct Mender {
     /// How many damaged pages the machine had met at the last tick.
     damage_seen: u64,
     has_ticked: bool,
-    /// What peers have asked for since the last tick that is still being read from disk.
-    wanted: Vec<(MachineId, PageId, Fences, Unread)>,
+    /// The one request that this replica has open.
+    fetch: Option<Fetch>,
+    /// A peer's leaves, which wait until this replica has applied as much as that peer had.
+    replacements: Vec<Replacement>,
+    supplies: Supplies,
     tidier: Tidier,
     scrub: Scrub,
 }
@@ -80,8 +56,6 @@ struct Wound {
     since: Index,
     bytes: usize,
     asks: u8,
-    /// A peer's records, waiting until this replica has applied as much as that peer had.
-    cure: Option<(Index, Arc<Records>)>,
 }
 
 impl Mender {
@@ -100,7 +74,6 @@ impl Mender {
 
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
         self.has_ticked = true;
-        self.wanted.clear();
         if self.wounds.len() < MAX_WOUNDS / 2
             && let Some(verified) = self.scrub.tick(core, env).filter(|_| !env.pages.damaged().is_empty())
         {
@@ -116,33 +89,36 @@ impl Mender {
         self.ask_for_cures(core, env);
     }
 
+    /// Asks one peer for the leaves of some wounds, once the last request has been dealt with.
     fn ask_for_cures(&mut self, core: &Core, env: &mut Env) {
+        self.fetch.take_if(|fetch| fetch.is_over(core, env));
+        let earliest = self.wounds.values().map(|wound| wound.since).min();
+        let Some(earliest) = earliest.filter(|_| self.fetch.is_none() && self.replacements.is_empty()) else {
+            return;
+        };
+        // A member that is behind cannot answer, and may be waiting for a snapshot that needs this page.
         let members = core.consensus.membership().members();
-        let peers: Vec<_> =
-            members.filter_map(|member| Some((member, core.mates.live(member, env)?.committed))).collect();
+        let peers = members.filter_map(|member| Some((member, core.mates.live(member, env)?.committed)));
+        let able: Vec<_> = peers.filter(|&(_, committed)| committed >= earliest).collect();
+        let Some((peer, committed)) = env.rng.choice(able) else { return };
         // Newest first, since a cure also replaces all the pages beneath the one that it is for.
-        let mut bytes = 0;
-        let uncured = self.wounds.iter_mut().rev().filter(|(_, wound)| wound.cure.is_none());
-        for (&(page, _), wound) in uncured.take(MENDS_A_TICK) {
-            if bytes >= MEND_BYTES_A_TICK {
+        let (mut wants, mut bytes) = (Vec::new(), 0);
+        for (&(page, _), wound) in self.wounds.iter_mut().rev().filter(|(_, wound)| wound.since <= committed)
+        {
+            if wants.len() >= MENDS_A_TICK || bytes >= MEND_BYTES_A_TICK {
                 break;
             }
-            bytes += wound.bytes;
-            // A member that is behind cannot answer, and may be waiting for a snapshot that needs this page.
-            let able: Vec<_> = peers.iter().filter(|(_, committed)| *committed >= wound.since).collect();
-            if let Some(&&(peer, _)) = env.rng.choice(&able) {
-                wound.asks += 1;
-                let want = MendMessage::Want { page, fences: wound.fences.clone(), since: wound.since };
-                core.send(peer, ReplicaMessage::Mend(want), env);
-            }
+            (bytes, wound.asks) = (bytes + wound.bytes, wound.asks + 1);
+            wants.push(Want { page, fences: wound.fences.clone(), since: wound.since });
         }
+        self.fetch = Some(Fetch::begin(peer, wants, core, env));
     }
 
     fn find_wounds(&mut self, core: &mut Core, env: &mut Env) {
         let damaged = env.pages.damaged();
         self.wounds.retain(|(page, _), _| damaged.contains(page));
         let before = self.wounds.len();
-        self.wounds.retain(|_, wound| wound.cure.is_some() || wound.asks < MAX_ASKS);
+        self.wounds.retain(|_, wound| wound.asks < MAX_ASKS);
         if self.wounds.len() < before {
             self.looked_for.clear();
         }
@@ -163,57 +139,49 @@ impl Mender {
                 return Some(node.fences().low.clone());
             }
             for page in node.leaf().into_iter().flat_map(Leaf::pages).filter(|page| damaged.contains(page)) {
-                let wound =
-                    Wound { fences: node.fences().clone(), since, bytes: node.bytes(), asks: 0, cure: None };
+                let wound = Wound { fences: node.fences().clone(), since, bytes: node.bytes(), asks: 0 };
                 self.wounds.entry((page, wound.fences.low.clone())).or_insert(wound);
             }
         }
         None
     }
 
-    pub fn handle(&mut self, from: MachineId, message: MendMessage, core: &mut Core, env: &mut Env) {
+    pub fn handle(&mut self, from: MachineId, message: MendMessage, env: &mut Env) {
         match message {
-            MendMessage::Want { page, fences, since } => {
-                if core.consensus.applied().index >= since {
-                    self.supply(from, page, fences, core, env);
+            MendMessage::Request(id, wants, pull) => self.supplies.handle_request(from, id, wants, pull, env),
+            MendMessage::Pull(pull) => self.supplies.handle_pull(from, pull, env),
+            MendMessage::Piece(id, piece) => {
+                let Some(fetch) = &mut self.fetch else { return };
+                let arrived = fetch.handle_piece(id, piece, env);
+                // A snapshot may have replaced the leaf meanwhile, and the peer may have gigabytes more in its fences.
+                if !arrived.is_empty() && !arrived.iter().any(|leaf| self.has_wound_from(leaf.page)) {
+                    self.fetch = None;
                 }
+                self.replacements.extend(arrived);
             }
-            MendMessage::Records { page, fences, as_of, records } => {
-                if let Some(wound) = self.wounds.get_mut(&(page, fences.low.clone()))
-                    && wound.fences == fences
-                    && as_of >= wound.since
-                {
-                    wound.cure.get_or_insert((as_of, records));
-                }
-            }
-        }
-    }
-
-    fn supply(&mut self, to: MachineId, page: PageId, fences: Fences, core: &mut Core, env: &mut Env) {
-        match gather(&fences, core, env) {
-            Some(Ok(records)) => {
-                let (as_of, records) = (core.consensus.applied().index, Arc::new(records));
-                let cure = MendMessage::Records { page, fences, as_of, records };
-                core.send(to, ReplicaMessage::Mend(cure), env);
-            }
-            Some(Err(unread @ Unread::Reading(_))) => self.wanted.push((to, page, fences, unread)),
-            _ => {}
         }
     }
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
-        let read: Vec<_> = self.wanted.extract_if(.., |(.., unread)| !env.pages.is_still(*unread)).collect();
-        read.into_iter().for_each(|(to, page, fences, _)| self.supply(to, page, fences, core, env));
-        self.treat_wounds(core, env);
+        self.supplies.poll(core, env);
+        // Records from this replica's future would show writes that it has not applied.
+        let applied = core.consensus.applied().index;
+        let usable: Vec<_> = self.replacements.extract_if(.., |leaf| leaf.as_of <= applied).collect();
+        // There may be thousands of wounds, and a poll comes with every request.
+        if std::mem::take(&mut self.has_ticked) || !usable.is_empty() {
+            usable.into_iter().for_each(|leaf| replace_page(leaf, &mut core.state.nodes, env));
+            self.close_wounds(core, env);
+        }
+        if let Some(fetch) = self.fetch.as_mut().filter(|_| self.replacements.is_empty()) {
+            fetch.poll(core, env);
+        }
     }
 
-    fn treat_wounds(&mut self, core: &mut Core, env: &mut Env) {
-        let (applied, has_ticked) = (core.consensus.applied().index, std::mem::take(&mut self.has_ticked));
+    /// Forgets the wounds whose leaves no longer need their page, and writes off each page that has none left.
+    fn close_wounds(&mut self, core: &mut Core, env: &mut Env) {
         let mut treated = BTreeSet::new();
         self.wounds.retain(|&(page, _), wound| {
-            // There may be thousands, and a poll comes with every request.
-            let is_worth_a_look = wound.cure.is_some() || has_ticked;
-            let is_healed = is_worth_a_look && wound.treat(page, applied, &mut core.state.nodes, env);
+            let is_healed = release_page(page, &wound.fences, &mut core.state.nodes);
             treated.extend(is_healed.then_some(page));
             !is_healed
         });
@@ -232,42 +200,30 @@ impl Mender {
     }
 }
 
-impl Wound {
-    /// Frees its leaves of `page`, by the cure or by their own records in memory. Returns whether it could.
-    fn treat(&mut self, page: PageId, applied: Index, nodes: &mut Nodes, env: &mut Env) -> bool {
-        let uses_page = |node: &&Node| node.leaf().is_some_and(|leaf| leaf.pages().any(|id| id == page));
-        // A left neighbour that shares the page may have grown into these fences. The cure lacks its keys.
-        let is_part = |node: &&Node| self.fences.low <= node.fences().low;
-        let hurt: Vec<&Node> =
-            nodes.overlapping(Level::LEAF, &self.fences).filter(is_part).filter(uses_page).collect();
-        let in_memory = hurt.iter().all(|node| node.leaf().and_then(Leaf::image).is_some());
-        // Records from this replica's future would show writes that it has not applied.
-        let cure = self.cure.take_if(|(as_of, _)| *as_of <= applied);
-        let sound = cure.map(|(_, records)| env.pages.save(records));
-        if !in_memory && sound.is_none() {
-            return false;
+/// Returns the leaves that begin within `fences` and need `page`. A left neighbour that shares the page may have grown
+/// into the fences, but a peer's records for them would lack its keys.
+fn leaves_using<'a>(page: PageId, fences: &'a Fences, nodes: &'a Nodes) -> impl Iterator<Item = &'a Node> {
+    let uses_page = move |node: &&Node| node.leaf().is_some_and(|leaf| leaf.pages().any(|id| id == page));
+    nodes.overlapping(Level::LEAF, fences).filter(|node| fences.low <= node.fences().low).filter(uses_page)
+}
+
+/// Puts a peer's records in the place of the damaged page. This replica has applied the split that bounds the peer's
+/// leaf, so that leaf encloses the share of the page that any leaf beginning within it has.
+fn replace_page(Replacement { page, fences, records, .. }: Replacement, nodes: &mut Nodes, env: &mut Env) {
+    let hurt: Vec<Fences> = leaves_using(page, &fences, nodes).map(|node| node.fences().clone()).collect();
+    if !hurt.is_empty() {
+        let sound = env.pages.save(records);
+        for fences in hurt {
+            nodes.rearrange(Point::At(&fences.low), |leaf| leaf.mend(page, &sound, fences.clone()));
         }
-        for fences in hurt.into_iter().map(|node| node.fences().clone()).collect::<Vec<_>>() {
-            nodes.rearrange(Point::At(&fences.low), |leaf| match &sound {
-                Some(sound) => leaf.mend(page, sound, fences.clone()),
-                None => leaf.flatten(),
-            });
-        }
-        true
     }
 }
 
-/// This replica's records for `fences`, or what they wait for. `None` unless it has leaves for all of them.
-fn gather(fences: &Fences, core: &mut Core, env: &mut Env) -> Option<Result<Records, Unread>> {
-    let (mut gathered, mut unread) = (Records::default(), None);
-    let mut next = Some(fences.low.clone());
-    while let Some(low) = next.filter(|low| fences.contains(low)) {
-        let (node, records) = core.state.nodes.fetch(Point::At(&low), &mut env.pages, &mut env.cache)?;
-        match records {
-            Ok(records) => assert!(records.within(fences).all(|record| gathered.push(record))),
-            Err(reason) => unread = Some(reason),
-        }
-        next = node.fences().high.key().cloned();
-    }
-    Some(unread.map_or(Ok(gathered), Err))
+/// Frees the leaves within `fences` of `page`, if all that still need it have their records in memory. Returns whether
+/// they are free of it now.
+fn release_page(page: PageId, fences: &Fences, nodes: &mut Nodes) -> bool {
+    let in_memory = |node: &Node| node.leaf().and_then(Leaf::image).map(|_| node.fences().low.clone());
+    let lows: Option<Vec<Key>> = leaves_using(page, fences, nodes).map(in_memory).collect();
+    lows.iter().flatten().for_each(|low| nodes.rearrange(Point::At(low), Leaf::flatten));
+    lows.is_some()
 }

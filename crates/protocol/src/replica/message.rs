@@ -3,7 +3,7 @@
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
-use super::mend::MendMessage;
+use super::mend_transfer::MendMessage;
 use super::read_queue::Round;
 use super::rejoin::{RejoinMessage, Report};
 use super::snapshot::SnapshotMessage;

@@ -400,7 +400,13 @@ mod tests {
         fn new() -> Pair {
             let voters = vec![LEADER, FOLLOWER, MachineId(3)];
             let saved = Saved::founded(Membership { voters, generation: 1, ..Membership::default() });
-            let member = |id| (id, Consensus::new(GroupId(1), id, saved.clone()), Log::new(LogSeq(0), 0));
+            let member = |id| {
+                (
+                    id,
+                    Consensus::new(GroupId(1), id, saved.clone(), &crate::Limits::default()),
+                    Log::new(LogSeq(0), 0),
+                )
+            };
             Pair([member(LEADER), member(FOLLOWER)])
         }
 

@@ -4,10 +4,13 @@ use rightlink_tree::Level;
 
 use super::{Core, Replica};
 use crate::admin::{Coverage, OpenHandoff, RepairStatus, ReplicaStatus};
+use crate::codec;
 use crate::env::Env;
 use crate::query::Outlook;
 
+/// Bound what one replica adds to its machine's status.
 const RUNS_SHOWN: usize = 256;
+const RUN_BYTES_SHOWN: usize = 16 << 10;
 
 impl Replica {
     pub fn status(&self, env: &Env) -> ReplicaStatus {
@@ -46,6 +49,7 @@ impl Replica {
         let mut stranded: Vec<_> = extents.map(|(_, run)| run).collect();
         let stranded_runs = stranded.len() as u64;
         stranded.truncate(RUNS_SHOWN);
+        codec::truncate_to(&mut stranded, RUN_BYTES_SHOWN);
         RepairStatus {
             silences: self.watch.silences(),
             fetched_bytes: self.intake.fetched_bytes(),

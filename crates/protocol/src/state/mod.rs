@@ -4,24 +4,26 @@
 //! disk in its own way. The operations that change it are in [`crate::ops`].
 
 mod coverage;
-mod export;
 mod handoffs;
+mod incoming;
 mod leaf;
 mod node;
 mod nodes;
 mod sessions;
 mod shelf;
+mod view;
 
 use rightlink_tree::{GroupId, Header, Level};
 use serde::{Deserialize, Serialize};
 
 pub use coverage::Coverage;
-pub use export::Export;
 pub use handoffs::{HandoffNumber, Handoffs, Outgoing, Tally};
+pub use incoming::Incoming;
 pub use leaf::{Leaf, LeafRow, Size};
-pub use node::{Body, Duties, Node, NodeImage};
+pub use node::{Body, Duties, Node, NodeImage, read_ahead};
 pub use nodes::{NodeKey, Nodes};
 pub use sessions::{Sessions, Verdict};
+pub use view::{Source, View};
 
 use crate::Index;
 use crate::roster::{Draft, FIRST_GROUP, Roster, Settings};
@@ -33,11 +35,12 @@ pub struct GroupState {
     pub draft: Draft,
 }
 
-/// All that a group replicates besides its nodes. It is small, and is saved and sent whole.
+/// All that a group replicates besides its nodes. A checkpoint saves it whole.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     pub sessions: Sessions,
     pub handoffs: Handoffs,
+    pub incoming: Incoming,
     /// Only the roster group has one.
     pub roster: Option<Roster>,
 }

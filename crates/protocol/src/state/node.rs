@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{Leaf, NodeKey};
 use crate::Index;
+use crate::persist::{Pages, Unread};
+
+/// How many leaves to ask the disk for at once, when many are read in turn.
+const READ_AHEAD: usize = 32;
 
 /// `L` is the form that a leaf's records take: live, written out whole, or as the names of pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -102,6 +106,13 @@ impl<L> Node<L> {
 }
 
 impl Node {
+    /// Returns the node with all its records, or asks for the pages that those are waiting for. What is read does not
+    /// enter the cache.
+    pub fn image(&self, pages: &mut Pages) -> Result<NodeImage, Unread> {
+        self.leaf().map_or(Ok(()), |leaf| leaf.request_pages(pages))?;
+        Ok(self.clone().map_leaf(|mut leaf| leaf.fetch(pages).expect("its pages are at hand").clone()))
+    }
+
     /// Roughly what it takes to send this node.
     pub fn bytes(&self) -> usize {
         let fact_bytes = 24 + 2 * self.header.fences.low.len();
@@ -111,4 +122,9 @@ impl Node {
                 Body::Interior(children) => children.len() * fact_bytes,
             }
     }
+}
+
+/// Asks the disk for the first few leaves among `coming`, so that they are at hand when their turn comes.
+pub fn read_ahead<'a>(coming: impl Iterator<Item = &'a Node>, pages: &mut Pages) {
+    coming.take(READ_AHEAD).filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(pages));
 }

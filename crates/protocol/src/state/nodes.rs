@@ -6,6 +6,7 @@ use std::sync::Arc;
 use rightlink_tree::{Fact, Fences, GroupId, Key, LeafLimits, Level, Point, RangeSet, Records, Visit};
 
 use super::shelf::{Shelf, Slot};
+use super::view::{View, Views};
 use super::{Body, Coverage, Leaf, Node, Size};
 use crate::persist::{Cache, Pages, Unread};
 use crate::roster::Settings;
@@ -25,6 +26,7 @@ pub struct Nodes {
     /// The checksum of the leaves that this group serves.
     coverage: Coverage,
     index: Indexes,
+    views: Views,
     /// Facts that copies should hear of: about interior nodes, and posted to them.
     news: Vec<Fact>,
     moments: Moments,
@@ -74,6 +76,7 @@ impl Nodes {
             extents: Vec::new(),
             coverage: Coverage::default(),
             index,
+            views: Views::default(),
             news: Vec::new(),
             moments: Moments::new(),
         }
@@ -116,6 +119,19 @@ impl Nodes {
 
     pub fn iter(&self) -> impl Iterator<Item = &Node> {
         self.levels.iter().flat_map(|shelf| shelf.slots.values()).map(|slot| &slot.node)
+    }
+
+    /// The nodes from `key` on, in the order of their levels and low keys.
+    pub fn iter_from<'a>(&'a self, key: &NodeKey) -> impl Iterator<Item = &'a Node> + use<'a> {
+        let (level, low) = key.clone();
+        let same_level = self.overlapping(level, &Fences::new(&low, None));
+        let above = self.levels.iter().skip(level.above().index()).flat_map(|shelf| shelf.slots.values());
+        same_level.skip_while(move |node| node.fences().low < low).chain(above.map(|slot| &slot.node))
+    }
+
+    /// Opens a view of the nodes as they are now. The group must have applied its log exactly up to `as_of`.
+    pub fn view(&mut self, as_of: Index) -> View {
+        self.views.open(as_of)
     }
 
     /// The run of neighbouring nodes around `point` that this group serves.
@@ -192,6 +208,7 @@ impl Nodes {
 
     pub fn remove(&mut self, key: &NodeKey) -> Node {
         let Slot { node, .. } = *self.levels[key.0.index()].slots.remove(&key.1).expect("the node is here");
+        self.views.preserve(&node);
         self.extents[key.0.index()].remove(node.fences());
         if key.0 == Level::LEAF && !node.leaving {
             self.coverage.remove(node.fences());
@@ -217,6 +234,7 @@ impl Nodes {
     #[inline]
     pub fn open(&mut self, level: Level, point: Point<'_>) -> Option<Opened<'_>> {
         let slot = covering_slot(&mut self.levels, level, point).filter(|slot| !slot.node.leaving)?;
+        self.views.preserve(&slot.node);
         Some(Opened { slot, index: &mut self.index })
     }
 

@@ -372,9 +372,5 @@ fn write_envelope(out: &mut Vec<u8>, encode: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     frame::write(out, encode);
     let bytes = out.len() - start;
-    if bytes > MAX_PEER_FRAME {
-        // The peer would close the link over it, and every group that shares the link would suffer.
-        tracing::error!(bytes, "dropped an envelope that is too large to send");
-        out.truncate(start);
-    }
+    assert!(bytes <= MAX_PEER_FRAME, "an envelope of {bytes} bytes was not sent in pieces");
 }

@@ -196,10 +196,16 @@ fn whole_envelopes_are_dropped_when_a_peer_is_far_behind() {
     let envelope = vec![7; 1 << 20];
     (0..100).for_each(|_| a.send(b.name(), &envelope));
     until([&mut a, &mut b], |[_, b]| b.heard.len() == MAX_UNSENT_BYTES / envelope.len());
-    a.send(b.name(), &vec![7; MAX_PEER_FRAME + 1]);
     a.send(b.name(), b"last");
     until([&mut a, &mut b], |[_, b]| b.heard.last() == Some(&frame(1, b"last")));
     assert_eq!(b.heard.len(), MAX_UNSENT_BYTES / envelope.len() + 1);
+}
+
+#[test]
+#[should_panic(expected = "was not sent in pieces")]
+fn an_envelope_that_is_larger_than_a_frame_is_a_bug() {
+    let (mut a, b) = linked_pair();
+    a.send(b.name(), &vec![7; MAX_PEER_FRAME + 1]);
 }
 
 #[test]

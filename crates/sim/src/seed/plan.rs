@@ -107,7 +107,7 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         backlog_bytes: pick(&[40_000, real.backlog_bytes, real.backlog_bytes], rng),
         quiet_entries: pick(&[1, 1, real.quiet_entries], rng),
         stage_bytes: pick(&[1, 500, real.stage_bytes], rng),
-        snapshot_chunk_bytes: pick(&[100, 1000, real.snapshot_chunk_bytes], rng),
+        piece_bytes: pick(&[100, 1000, real.piece_bytes], rng),
         run_bytes: pick(&[1500, real.run_bytes], rng),
         forwarding_facts_kept: pick(&[0, 2, 16, real.forwarding_facts_kept], rng),
         facts_a_post: pick(&[1, 3, real.facts_a_post], rng),

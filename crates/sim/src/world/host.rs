@@ -9,7 +9,7 @@ use rightlink_protocol::storage::{DiskEvent, DiskRequest};
 use rightlink_protocol::{
     ClientId, Config, Effect, Envelope, Machine, MachineId, Start, Time, TimeOfDay, codec,
 };
-use rightlink_wire::{Address, MAX_PEER_FRAME, Request};
+use rightlink_wire::{Address, Request};
 
 use super::DiskHealth;
 use super::agenda::Event;
@@ -297,10 +297,11 @@ impl World {
         // The roster may list a machine that has not yet heard that it was admitted.
         let Some(delay) = delay.filter(|_| self.hosts.contains_key(&to)) else { return };
         let bytes = Bytes::from(codec::encode(envelope));
-        if bytes.len() > MAX_PEER_FRAME {
-            // So does the server.
-            return self.remark(format_args!("{from} drops an envelope of {} bytes", bytes.len()));
-        }
+        assert!(
+            bytes.len() <= self.setup.limits.frame_bytes,
+            "{from} sent an envelope of {} bytes",
+            bytes.len()
+        );
         if let Some(later) = self.network.repeat(&mut self.rng).filter(|_| envelope.may_repeat()) {
             self.agenda.add(self.now + delay + later, Event::Input(to, Input::Envelope(from, bytes.clone())));
         }

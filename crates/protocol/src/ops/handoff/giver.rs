@@ -1,22 +1,24 @@
-//! The giver's leader: it offers a run, lets go of it, and sends the parcel until that is taken.
+//! The giver's leader: it offers a run, lets go of it, and sends its payload until that is taken.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, Level, Point};
+use rightlink_tree::{Fences, GroupId, Point};
 use rightlink_wire::{FailureKind, Outcome};
 
-use super::{HandoffMessage, Parcel, Run, send};
+use super::payload::{PayloadCursor, PayloadItem};
+use super::{HandoffMessage, Run, send};
 use crate::admin::{AdminReply, Move};
 use crate::env::Env;
 use crate::load::Bid;
 use crate::ops::{Command, Proposals};
-use crate::persist::Unread;
-use crate::state::{Export, GroupState, HandoffNumber, Nodes, Outgoing, Sessions};
+use crate::state::{GroupState, HandoffNumber, Nodes, Outgoing};
+use crate::transfer::{Pull, Sender, StreamId};
 use crate::{Moment, Time};
 
 const OFFER_LIFE: Duration = Duration::from_secs(2);
-const RESEND_AFTER: Duration = Duration::from_millis(200);
+/// With neither a pull nor a receipt for this long, a piece was lost or the receiver has a new leader.
+const PROBE_AFTER: Duration = Duration::from_millis(200);
 
 #[derive(Default)]
 pub struct Giver {
@@ -27,9 +29,17 @@ pub struct Giver {
 }
 
 enum Shipment {
-    Packing(Export),
-    Packed { parcel: Box<Parcel>, sent_at: Option<Time> },
+    Sending(PayloadStream),
+    /// The receipt has come, and `Arrived` is proposed.
     Taken,
+}
+
+/// One attempt to send a payload.
+struct PayloadStream {
+    sender: Sender<PayloadItem>,
+    cursor: PayloadCursor,
+    /// When the latest piece was sent, unless a probe has been made due since.
+    sent_at: Option<Time>,
 }
 
 impl Giver {
@@ -81,6 +91,22 @@ impl Giver {
         }
     }
 
+    pub fn handle_pull(&mut self, receiver: GroupId, number: HandoffNumber, pull: Pull, env: &Env) {
+        if let Some(Shipment::Sending(stream)) = self.shipments.get_mut(&(receiver, number)) {
+            stream.sender.handle_pull(pull, env.now);
+        }
+    }
+
+    /// Abandons `stream` if it is still being sent. The next poll opens another for the same handoff.
+    pub fn start_over(&mut self, receiver: GroupId, number: HandoffNumber, stream: StreamId, env: &mut Env) {
+        let key = (receiver, number);
+        if matches!(self.shipments.get(&key), Some(Shipment::Sending(open)) if open.sender.stream() == stream)
+        {
+            env.moments |= Moment::HandoffStartedOver;
+            self.shipments.remove(&key);
+        }
+    }
+
     pub fn handle_taken(&mut self, receiver: GroupId, number: HandoffNumber, proposals: &mut Proposals) {
         let shipments = self.shipments.range_mut((receiver, HandoffNumber::default())..=(receiver, number));
         let news = shipments.map(|(_, shipment)| std::mem::replace(shipment, Shipment::Taken));
@@ -95,47 +121,35 @@ impl Giver {
         let key = |outgoing: &Outgoing| (outgoing.forwarding.group, outgoing.number);
         self.shipments.retain(|shipped, _| open.iter().any(|outgoing| key(outgoing) == *shipped));
         for outgoing in open {
-            let shipment =
-                self.shipments.entry(key(outgoing)).or_insert_with(|| Shipment::of(outgoing, state));
-            match shipment.pack(outgoing, state, env) {
-                Ok(()) => shipment.send_if_due(outgoing.forwarding.group, env),
-                Err(Unread::Reading(_)) => {}
-                // Pack again from the live nodes, which are being mended.
-                Err(Unread::Damaged(_)) => drop(self.shipments.remove(&key(outgoing))),
+            let open = || Shipment::Sending(PayloadStream::new(outgoing, env));
+            if let Shipment::Sending(stream) = self.shipments.entry(key(outgoing)).or_insert_with(open) {
+                stream.poll(outgoing, state, env);
             }
         }
     }
 }
 
-impl Shipment {
-    fn of(Outgoing { forwarding, .. }: &Outgoing, state: &GroupState) -> Shipment {
-        Shipment::Packing(Export::new(state.nodes.overlapping(forwarding.level, &forwarding.fences)))
+impl PayloadStream {
+    /// Opens a stream whose first piece is of the full size, because requests are waiting for the run.
+    fn new(outgoing: &Outgoing, env: &mut Env) -> PayloadStream {
+        let sender = Sender::new(env.limits.piece_bytes, env.now, &mut env.rng);
+        let cursor = PayloadCursor::NodesFrom(outgoing.forwarding.fences.low.clone());
+        PayloadStream { sender, cursor, sent_at: None }
     }
 
-    fn pack(&mut self, outgoing: &Outgoing, state: &GroupState, env: &mut Env) -> Result<(), Unread> {
-        let Shipment::Packing(export) = self else { return Ok(()) };
-        let nodes = export.next_batch(usize::MAX, &mut env.pages)?;
-        let Outgoing { number, forwarding } = outgoing.clone();
-        let sessions = match forwarding.level {
-            Level::LEAF => state.ledger.sessions.concerning(&forwarding.fences),
-            _ => Sessions::default(),
-        };
-        env.counters.handoff_bytes += Run::of(&forwarding).bytes_in(&state.nodes) as u64;
-        env.counters.handoff_sessions += sessions.stamps().len() as u64;
-        let parcel = Box::new(Parcel { giver: state.group(), number, forwarding, nodes, sessions });
-        *self = Shipment::Packed { parcel, sent_at: None };
-        Ok(())
-    }
-
-    fn send_if_due(&mut self, receiver: GroupId, env: &mut Env) {
-        let Shipment::Packed { parcel, sent_at } = self else { return };
-        if sent_at.take_if(|at| env.now - *at >= RESEND_AFTER).is_some() {
+    fn poll(&mut self, Outgoing { number, forwarding }: &Outgoing, state: &GroupState, env: &mut Env) {
+        let receiver = forwarding.group;
+        self.cursor.fill(&mut self.sender, forwarding, state, env);
+        if self.sent_at.take_if(|at| env.now - *at >= PROBE_AFTER).is_some() {
             env.doubt(receiver);
+            self.sender.probe(env.now);
         }
-        if sent_at.is_none() && env.leader_of(receiver).is_known() {
-            send(parcel.giver, receiver, HandoffMessage::Parcel(parcel.clone()), env);
+        if env.leader_of(receiver).is_known()
+            && let Some(piece) = self.sender.poll_piece(env.now)
+        {
+            send(state.group(), receiver, HandoffMessage::Piece(*number, piece), env);
             env.moments |= Moment::ParcelSent;
-            *sent_at = Some(env.now);
+            self.sent_at = Some(env.now);
         }
     }
 }

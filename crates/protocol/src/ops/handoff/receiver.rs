@@ -1,31 +1,45 @@
-//! The receiver's leader: it accepts an offer, proposes each giver's parcels in order, and sends the receipts.
+//! The receiver's leader: it accepts an offer, proposes the pieces of each giver's payloads in order, and sends the
+//! receipts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::{GroupId, Level, Point};
 
-use super::{HandoffMessage, Parcel, Run};
+use super::{HandoffMessage, Run};
 use crate::env::Env;
 use crate::message::Message;
 use crate::ops::{Command, Proposals};
 use crate::planted::planted;
 use crate::state::{GroupState, HandoffNumber};
+use crate::transfer::{self, Piece};
 use crate::{MachineId, Moment, Time};
 
 /// How long a receiver tells searches to wait for what it has said it is ready for. The giver may keep it after all.
 const EXPECTATION: Duration = Duration::from_millis(250);
 const MAX_EARLY: usize = 32;
 const EARLY_LIFE: Duration = Duration::from_secs(2);
+/// No more is pulled while this many full pieces of a payload are proposed and not yet applied.
+const PIECES_IN_LOG: usize = 4;
 
 #[derive(Default)]
 pub struct Receiver {
     expected: Vec<(Run, Time)>,
-    /// For each giver, the latest handoff that is proposed, and where to send the receipt.
-    receiving: BTreeMap<GroupId, (HandoffNumber, MachineId)>,
-    /// Parcels that overtook an earlier one, as when that had to be read from disk. If they were dropped,
-    /// their runs would be out of service until they were sent again.
-    early: BTreeMap<(GroupId, HandoffNumber), (Box<Parcel>, Time)>,
+    arrivals: BTreeMap<GroupId, Arrivals>,
+    /// The first pieces of payloads that overtook an earlier one, as when that had to be read from disk. If they were
+    /// dropped, their runs would be out of service until they were sent again.
+    early: BTreeMap<(GroupId, HandoffNumber), (Piece, Time)>,
+}
+
+/// The state of the handoffs from one giver.
+struct Arrivals {
+    /// The machine that last sent a piece.
+    sender: MachineId,
+    /// The latest handoff whose last piece has been proposed.
+    proposed: HandoffNumber,
+    /// The stream of the handoff after that, if it has begun.
+    stream: Option<transfer::Receiver>,
+    owes_receipt: bool,
 }
 
 impl Receiver {
@@ -37,32 +51,38 @@ impl Receiver {
     pub fn accept(&mut self, run: Run, giver: (MachineId, GroupId), group: GroupId, env: &mut Env) {
         env.moments |= Moment::OfferAccepted;
         self.expected.push((run.clone(), env.now + EXPECTATION));
-        env.send(giver.0, Message::Handoff { from: group, to: giver.1, message: HandoffMessage::Ready(run) });
+        reply(giver, group, HandoffMessage::Ready(run), env);
     }
 
-    pub fn handle_parcel(
+    /// Proposes `piece` if it is the next of the next handoff from `giver`.
+    pub fn handle_piece(
         &mut self,
-        parcel: Box<Parcel>,
-        from: MachineId,
+        (sender, giver): (MachineId, GroupId),
+        number: HandoffNumber,
+        piece: Piece,
         state: &GroupState,
         proposals: &mut Proposals,
         env: &mut Env,
     ) {
-        let (giver, taken) = (parcel.giver, state.ledger.handoffs.taken_from(parcel.giver));
-        let (proposed, reply_to) = self.receiving.entry(giver).or_insert((taken, from));
-        *reply_to = from;
-        if parcel.number == proposed.next() || planted!(TakeAnyHandoff) {
-            env.moments |= Moment::TakeOverProposed;
-            *proposed = parcel.number;
-            proposals.push(&Command::TakeOver(parcel));
-            while let Some((parcel, _)) = self.early.remove(&(giver, proposed.next())) {
-                *proposed = parcel.number;
-                proposals.push(&Command::TakeOver(parcel));
+        let taken = state.ledger.handoffs.taken_from(giver);
+        let fresh = Arrivals { sender, proposed: taken, stream: None, owes_receipt: false };
+        let arrivals = self.arrivals.entry(giver).or_insert(fresh);
+        arrivals.sender = sender;
+        if number == arrivals.proposed.next() || planted!(TakeAnyHandoff) {
+            if !piece.is_first() && !arrivals.is_receiving(&piece) {
+                // An earlier leader of this group received the beginning, or else this one has given up on it.
+                let start_over = HandoffMessage::StartOver(number, piece.stream);
+                return reply((sender, giver), state.group(), start_over, env);
             }
-        } else if parcel.number <= taken {
+            arrivals.propose(giver, number, piece, proposals, env);
+            while let Some((piece, _)) = self.early.remove(&(giver, arrivals.proposed.next())) {
+                arrivals.propose(giver, arrivals.proposed.next(), piece, proposals, env);
+            }
+        } else if number <= taken {
             env.moments |= Moment::ParcelRepeated;
-        } else if parcel.number > *proposed && self.early.len() < MAX_EARLY {
-            self.early.insert((giver, parcel.number), (parcel, env.now + EARLY_LIFE));
+            arrivals.owes_receipt = true;
+        } else if number > arrivals.proposed && piece.is_first() && self.early.len() < MAX_EARLY {
+            self.early.insert((giver, number), (piece, env.now + EARLY_LIFE));
         }
     }
 
@@ -72,13 +92,58 @@ impl Receiver {
             env.now < *until && !state.nodes.serves(run.level, Point::At(&run.fences.low))
         });
         self.early.retain(|_, (_, until)| env.now < *until);
-        self.receiving.retain(|&giver, &mut (proposed, reply_to)| {
-            let taken = state.ledger.handoffs.taken_from(giver);
-            if taken >= proposed {
-                let message = HandoffMessage::Taken(taken);
-                env.send(reply_to, Message::Handoff { from: state.group(), to: giver, message });
-            }
-            taken < proposed
+        self.arrivals.retain(|&giver, arrivals| {
+            arrivals.poll(giver, state, env);
+            arrivals.owes_receipt || arrivals.stream.is_some()
         });
     }
+}
+
+impl Arrivals {
+    fn is_receiving(&self, piece: &Piece) -> bool {
+        self.stream.as_ref().is_some_and(|stream| stream.stream() == Some(piece.stream))
+    }
+
+    /// Proposes what is new in `piece`. The first piece of another stream takes the place of the present one.
+    fn propose(
+        &mut self,
+        giver: GroupId,
+        number: HandoffNumber,
+        piece: Piece,
+        proposals: &mut Proposals,
+        env: &mut Env,
+    ) {
+        if !self.is_receiving(&piece) {
+            self.stream = Some(transfer::Receiver::new(env.limits.piece_bytes, env.now));
+        }
+        let Some(piece) = self.stream.as_mut().and_then(|stream| stream.accept(piece, env.now)) else {
+            return;
+        };
+        if piece.is_last {
+            env.moments |= Moment::TakeOverProposed;
+            (self.proposed, self.stream, self.owes_receipt) = (number, None, true);
+        }
+        proposals.push(&Command::TakeOver { giver, number, piece });
+    }
+
+    /// Sends the receipt once all that was proposed has been taken, and pulls the next piece if the log keeps up.
+    fn poll(&mut self, giver: GroupId, state: &GroupState, env: &mut Env) {
+        let taken = state.ledger.handoffs.taken_from(giver);
+        if taken >= self.proposed && std::mem::take(&mut self.owes_receipt) {
+            reply((self.sender, giver), state.group(), HandoffMessage::Taken(taken), env);
+        }
+        self.stream.take_if(|stream| stream.has_timed_out(env.now));
+        let Some(stream) = &mut self.stream else { return };
+        let applied = state.ledger.incoming.applied_bytes(giver, stream.stream());
+        if stream.received_bytes() < applied + (PIECES_IN_LOG * env.limits.piece_bytes) as u64
+            && let Some(pull) = stream.poll_pull(env.now, &mut env.wake)
+        {
+            let pull = HandoffMessage::Pull(self.proposed.next(), pull);
+            reply((self.sender, giver), state.group(), pull, env);
+        }
+    }
+}
+
+fn reply((machine, giver): (MachineId, GroupId), group: GroupId, message: HandoffMessage, env: &mut Env) {
+    env.send(machine, Message::Handoff { from: group, to: giver, message });
 }

@@ -171,12 +171,6 @@ impl Survey {
     }
 }
 
-impl SurveyMessage {
-    pub fn weight(&self) -> usize {
-        if let SurveyMessage::Report(_, holdings, _) = self { holdings.weight() } else { 0 }
-    }
-}
-
 fn send(to: MachineId, message: SurveyMessage, env: &mut Env) {
     env.send(to, Message::Survey(message));
 }

@@ -45,11 +45,6 @@ impl Holdings {
     pub fn of(state: &GroupState) -> Holdings {
         Holdings { extents: state.nodes.extents().collect(), tally: state.ledger.handoffs.tally().clone() }
     }
-
-    pub fn weight(&self) -> usize {
-        let extents: usize = self.extents.iter().map(|(_, fences)| 8 + 2 * fences.low.len()).sum();
-        extents + 8 * (self.tally.given.len() + self.tally.taken.len())
-    }
 }
 
 #[derive(Default)]

@@ -1,0 +1,60 @@
+//! Catching up a replica that needs more of the log than its leader has kept.
+//!
+//! Every node knows the entry that last changed it, so only those that changed since the replica's own last
+//! entry are sent. With keys that arrive in time order that is a small part of a group, and a machine that
+//! was down for a minute does not copy gigabytes.
+//!
+//! A snapshot is a [stream](crate::transfer) of [`SnapshotItem`]s. The leader writes it from a copy-on-write view of
+//! its nodes ([`sender`]). The replica writes the leaves to its disk as they come. Its old state stays whole until
+//! the last piece has arrived, and a checkpoint then makes the change in one step ([`receiver`]).
+
+mod receiver;
+mod sender;
+
+use rightlink_tree::{Fences, Level};
+use serde::{Deserialize, Serialize};
+
+pub use self::receiver::Intake;
+pub use self::sender::Snapshots;
+use crate::consensus::{Membership, Position};
+use crate::state::{Ledger, NodeImage, Sessions};
+use crate::transfer::{Piece, Pull};
+use crate::{Index, Term};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SnapshotMessage {
+    /// From the leader of this term: the log up to here is gone.
+    Behind(Term, Position),
+    Fetch(Request, Pull),
+    Piece(Request, Piece),
+}
+
+/// One attempt of a replica to fetch a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// Drawn at random for each attempt.
+    id: u64,
+    /// The replica has applied the log up to here.
+    since: Index,
+}
+
+/// The items of a snapshot. The header comes first.
+#[derive(Debug, Serialize, Deserialize)]
+enum SnapshotItem {
+    Header(Box<SnapshotHeader>),
+    /// A node that has changed since the replica's last entry.
+    Changed(NodeImage),
+    /// A run of nodes that the replica already has as they are.
+    Unchanged(Level, Fences),
+    Sessions(Sessions),
+}
+
+/// All of a snapshot that grows neither with the nodes nor with the clients.
+#[derive(Debug, Serialize, Deserialize)]
+struct SnapshotHeader {
+    /// The snapshot reflects the log up to here.
+    as_of: Position,
+    membership: Membership,
+    /// Its sessions are left out, and follow in batches.
+    ledger: Ledger,
+}

@@ -1,0 +1,176 @@
+//! The side of the replica that takes a snapshot.
+
+use std::collections::BTreeMap;
+
+use rightlink_tree::{Level, RangeSet};
+
+use super::{Request, SnapshotHeader, SnapshotItem, SnapshotMessage};
+use crate::consensus::Consensus;
+use crate::env::Env;
+use crate::persist::LogRecord;
+use crate::planted::planted;
+use crate::replica::{Core, ReplicaMessage};
+use crate::state::{Leaf, Node, Sessions};
+use crate::transfer::{Decoder, Piece, Receiver};
+use crate::{MachineId, Moment};
+
+/// No more is pulled while this much waits in memory for the disk.
+const UNSTORED_BYTES: usize = 16 << 20;
+
+/// How far a replica has come with a snapshot.
+#[derive(Default)]
+pub enum Intake {
+    #[default]
+    Idle,
+    Fetching(Box<IncomingSnapshot>),
+    /// The new state is in memory only. The replica says nothing until a checkpoint holds it.
+    Installing {
+        checkpoint_taken: bool,
+    },
+}
+
+/// A snapshot that is being fetched, and the state that it has brought so far.
+pub struct IncomingSnapshot {
+    leader: MachineId,
+    request: Request,
+    receiver: Receiver,
+    decoder: Decoder,
+    header: Option<Box<SnapshotHeader>>,
+    /// Their records are already on their way to disk.
+    changed: Vec<Node>,
+    unchanged: BTreeMap<Level, RangeSet>,
+    sessions: Sessions,
+}
+
+impl Intake {
+    pub fn is_installing(&self) -> bool {
+        matches!(self, Intake::Installing { .. })
+    }
+
+    pub fn fetched_bytes(&self) -> u64 {
+        if let Intake::Fetching(snapshot) = self { snapshot.receiver.received_bytes() } else { 0 }
+    }
+
+    pub fn awaits_checkpoint(&self) -> bool {
+        matches!(self, Intake::Installing { checkpoint_taken: false })
+    }
+
+    pub fn handle(&mut self, from: MachineId, message: SnapshotMessage, core: &mut Core, env: &mut Env) {
+        match (message, &mut *self) {
+            (SnapshotMessage::Behind(term, base), Intake::Idle) if term == core.consensus.term() => {
+                // An unproven replica acknowledges only what it knows to be committed, and may have far more.
+                core.consensus.learn_committed(base);
+                if core.consensus.committed() >= base.index {
+                    return core.consensus.acknowledge_committed(from);
+                }
+                *self = Intake::Fetching(Box::new(IncomingSnapshot::new(from, core, env)));
+            }
+            (SnapshotMessage::Piece(request, piece), Intake::Fetching(snapshot))
+                if request == snapshot.request =>
+            {
+                let Some(piece) = snapshot.receiver.accept(piece, env.now) else { return };
+                snapshot.take(&piece, env);
+                let committed = core.consensus.committed();
+                if snapshot.header.as_ref().is_some_and(|header| header.as_of.index <= committed) {
+                    // The log has brought the replica this far after all.
+                    *self = Intake::Idle;
+                } else if piece.is_last {
+                    env.moments |= Moment::SnapshotInMemory;
+                    snapshot.install(core, env);
+                    *self = Intake::Installing { checkpoint_taken: false };
+                } else {
+                    env.moments |= Moment::ChunkReceived;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    pub fn tick(&mut self, core: &Core, env: &Env) {
+        if let Intake::Fetching(snapshot) = self
+            && (snapshot.receiver.has_timed_out(env.now) || core.consensus.leader() != Some(snapshot.leader))
+        {
+            *self = Intake::Idle;
+        }
+    }
+
+    /// Pulls the next piece, if the disk keeps up.
+    pub fn poll(&mut self, core: &Core, env: &mut Env) {
+        if let Intake::Fetching(snapshot) = self
+            && env.pages.unstored_bytes() <= UNSTORED_BYTES
+            && !env.health.disk_full
+            && let Some(pull) = snapshot.receiver.poll_pull(env.now, &mut env.wake)
+        {
+            let fetch = SnapshotMessage::Fetch(snapshot.request, pull);
+            core.send(snapshot.leader, ReplicaMessage::Snapshot(fetch), env);
+        }
+    }
+
+    pub fn handle_checkpoint_taken(&mut self) {
+        if let Intake::Installing { checkpoint_taken } = self {
+            *checkpoint_taken = true;
+        }
+    }
+
+    pub fn handle_checkpoint_durable(&mut self, core: &mut Core, env: &mut Env) {
+        if let Intake::Installing { checkpoint_taken: true } = self {
+            let record =
+                LogRecord::Installed { group: core.state.group(), index: core.consensus.applied().index };
+            core.consensus.record(&record, &mut env.log);
+            env.counters.snapshots_installed += 1;
+            env.moments |= Moment::SnapshotInstalled;
+            *self = Intake::Idle;
+        }
+    }
+}
+
+impl IncomingSnapshot {
+    fn new(leader: MachineId, core: &Core, env: &mut Env) -> IncomingSnapshot {
+        IncomingSnapshot {
+            leader,
+            request: Request { id: env.rng.u64(..), since: core.consensus.applied().index },
+            receiver: Receiver::new(env.limits.piece_bytes, env.now),
+            decoder: Decoder::default(),
+            header: None,
+            changed: Vec::new(),
+            unchanged: BTreeMap::new(),
+            sessions: Sessions::default(),
+        }
+    }
+
+    /// Takes in the items that `piece` completes, and pays the machine's throttle for it.
+    fn take(&mut self, piece: &Piece, env: &mut Env) {
+        self.receiver.pause_until(env.throttle.spend(env.now, piece.len()));
+        for item in self.decoder.decode(piece) {
+            match item {
+                SnapshotItem::Header(header) => self.header = Some(header),
+                SnapshotItem::Changed(image) => {
+                    self.changed.push(image.map_leaf(|records| Leaf::spilled(records, &mut env.pages)));
+                }
+                SnapshotItem::Unchanged(level, run) => self.unchanged.entry(level).or_default().insert(&run),
+                SnapshotItem::Sessions(batch) => self.sessions.extend(batch),
+            }
+        }
+    }
+
+    /// Replaces the replica's state in memory with the snapshot, which must be complete.
+    fn install(&mut self, core: &mut Core, env: &mut Env) {
+        let SnapshotHeader { as_of, membership, mut ledger } = *self.header.take().expect("it comes first");
+        let is_unchanged = |node: &Node| {
+            self.unchanged.get(&node.header.level).is_some_and(|runs| runs.encloses(node.fences()))
+        };
+        core.state.nodes.retain(is_unchanged);
+        self.changed.drain(..).for_each(|node| core.state.nodes.insert(node));
+        let sessions = if planted!(SnapshotLacksWriteIds) {
+            &mut core.state.ledger.sessions
+        } else {
+            &mut self.sessions
+        };
+        ledger.sessions = std::mem::take(sessions);
+        core.state.ledger = ledger;
+        // What the old Raft had yet to write must not be lost with it.
+        core.consensus.flush(&mut env.log, |_, _| {});
+        let saved = core.consensus.save_from(as_of, membership);
+        core.consensus = Consensus::new(core.state.group(), env.me, saved, &env.limits);
+    }
+}

@@ -1,0 +1,146 @@
+//! The receiving side of a stream: [`Receiver`] puts its pieces in order, and [`Decoder`] turns them back into items.
+//!
+//! The two are separate because a handoff's pieces pass through the receiving group's log on the way.
+
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{LENGTH_BYTES, Piece, Pull, SMALLEST_PIECE_BYTES, StreamId, TIMEOUT};
+use crate::{Time, codec};
+
+/// A pull is repeated when its answer is this much later than the fastest one so far.
+const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
+/// Pieces halve when one is this much later than the fastest, and double while they are less than half as late. The
+/// heartbeats that share the link wait behind a piece, so this is well below an election timeout.
+const TARGET_DELAY: Duration = Duration::from_millis(50);
+
+/// Pulls the pieces of one stream in order, with delay-based congestion control.
+pub struct Receiver {
+    stream: Option<StreamId>,
+    /// How many bytes have arrived.
+    offset: u64,
+    /// The size of the next piece, and the most that it may grow to.
+    piece_bytes: usize,
+    largest_piece_bytes: usize,
+    /// When the piece at `offset` was first pulled, if it has been.
+    pulled_at: Option<Time>,
+    next_pull_at: Time,
+    fastest_round_trip: Option<Duration>,
+    advanced_at: Time,
+}
+
+impl Receiver {
+    /// Makes a receiver that adopts the stream of the first opening piece that it is given.
+    pub fn new(largest_piece_bytes: usize, now: Time) -> Receiver {
+        Receiver {
+            stream: None,
+            offset: 0,
+            piece_bytes: largest_piece_bytes.min(SMALLEST_PIECE_BYTES),
+            largest_piece_bytes,
+            pulled_at: None,
+            next_pull_at: now,
+            fastest_round_trip: None,
+            advanced_at: now,
+        }
+    }
+
+    pub fn stream(&self) -> Option<StreamId> {
+        self.stream
+    }
+
+    pub fn received_bytes(&self) -> u64 {
+        self.offset
+    }
+
+    /// Returns the part of `piece` that is new, if that continues the stream.
+    pub fn accept(&mut self, mut piece: Piece, now: Time) -> Option<Piece> {
+        let is_ours = self.stream.is_none_or(|stream| stream == piece.stream);
+        let is_news = piece.end() > self.offset || (piece.is_last && piece.end() == self.offset);
+        if !is_ours || piece.offset > self.offset || !is_news {
+            return None;
+        }
+        match self.pulled_at.take() {
+            Some(pulled_at) => self.adapt(now - pulled_at),
+            // The sender chose this size, and the link has carried it.
+            None => self.resize(self.piece_bytes.max(piece.len())),
+        }
+        piece.bytes = piece.bytes.slice((self.offset - piece.offset) as usize..);
+        piece.offset = self.offset;
+        (self.stream, self.offset) = (Some(piece.stream), piece.end());
+        (self.next_pull_at, self.advanced_at) = (now, now);
+        Some(piece)
+    }
+
+    /// Sizes the next piece by the queueing delay of the last, so that distance is not mistaken for congestion.
+    fn adapt(&mut self, round_trip: Duration) {
+        let fastest = self.fastest_round_trip.map_or(round_trip, |fastest| fastest.min(round_trip));
+        self.fastest_round_trip = Some(fastest);
+        if round_trip - fastest >= TARGET_DELAY {
+            self.resize(self.piece_bytes / 2);
+        } else if round_trip - fastest < TARGET_DELAY / 2 {
+            self.resize(self.piece_bytes * 2);
+        }
+    }
+
+    fn resize(&mut self, piece_bytes: usize) {
+        self.piece_bytes = piece_bytes.max(SMALLEST_PIECE_BYTES).min(self.largest_piece_bytes);
+    }
+
+    /// Holds the next pull back until `time`.
+    pub fn pause_until(&mut self, time: Time) {
+        self.next_pull_at = self.next_pull_at.max(time);
+    }
+
+    /// Returns the pull to send now, if one is due, and brings `wake` forward to when the next will be. A caller that
+    /// cannot take more applies back pressure by not calling this.
+    pub fn poll_pull(&mut self, now: Time, wake: &mut Time) -> Option<Pull> {
+        let is_due = now >= self.next_pull_at;
+        if is_due {
+            if self.pulled_at.is_some() {
+                // The piece may be late rather than lost, and a large copy would only make the link slower.
+                self.resize(SMALLEST_PIECE_BYTES);
+            }
+            self.pulled_at.get_or_insert(now);
+            self.next_pull_at = now + RETRANSMIT_AFTER + self.fastest_round_trip.unwrap_or_default();
+        }
+        *wake = self.next_pull_at.min(*wake);
+        is_due.then(|| self.next_pull())
+    }
+
+    /// Returns the pull that acknowledges all that has arrived.
+    pub fn next_pull(&self) -> Pull {
+        Pull { stream: self.stream, offset: self.offset, most_bytes: self.piece_bytes }
+    }
+
+    /// Says whether the stream has stood still for so long that it should be given up.
+    pub fn has_timed_out(&self, now: Time) -> bool {
+        now - self.advanced_at >= TIMEOUT
+    }
+}
+
+/// Holds the beginning of the item that the pieces so far have left incomplete.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Decoder {
+    #[serde(with = "serde_bytes")]
+    incomplete: Vec<u8>,
+}
+
+impl Decoder {
+    /// Takes the next piece of a stream, as [`Receiver::accept`] returned it, and returns the items that it completes.
+    pub fn decode<T: DeserializeOwned>(&mut self, piece: &Piece) -> Vec<T> {
+        self.incomplete.extend_from_slice(&piece.bytes);
+        let (mut items, mut rest) = (Vec::new(), &self.incomplete[..]);
+        while let Some((length, body)) = rest.split_first_chunk::<LENGTH_BYTES>()
+            && let Some((item, after)) = body.split_at_checked(u32::from_le_bytes(*length) as usize)
+        {
+            items.push(codec::decode(item).expect("a sender encoded it"));
+            rest = after;
+        }
+        assert!(rest.is_empty() || !piece.is_last, "a stream ended within an item");
+        let decoded = self.incomplete.len() - rest.len();
+        self.incomplete.drain(..decoded);
+        items
+    }
+}

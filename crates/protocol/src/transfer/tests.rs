@@ -1,0 +1,131 @@
+//! One sender and one receiver, joined by a model of a link.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+
+use super::{Decoder, Piece, Pull, Receiver, Sender};
+use crate::Time;
+
+const MILLISECOND: Duration = Duration::from_millis(1);
+const PIECE_BYTES: usize = 512 << 10;
+
+/// Pieces queue for the link's bandwidth. Pulls are too small to.
+#[derive(Clone, Copy)]
+struct Link {
+    bytes_per_millisecond: usize,
+    one_way: Duration,
+    /// The chance that a message is lost, and the chance that it comes again later.
+    mishaps: f64,
+}
+
+enum Packet {
+    Pull(Pull),
+    Piece(Piece),
+}
+
+#[derive(Default)]
+struct Outcome {
+    items: Vec<Bytes>,
+    bytes_sent: usize,
+    largest_piece: usize,
+    longest_queue: Duration,
+    /// The most by which the sender's reading of items ran ahead of the receiver.
+    most_bytes_ahead: usize,
+}
+
+fn transfer(items: &[Bytes], piece_bytes: usize, link: Link, rng: &mut Rng) -> Outcome {
+    let (mut now, mut free_at, mut wake) = (Time::ZERO, Time::ZERO, Time::NEVER);
+    let (mut receiver, mut decoder) = (Receiver::new(piece_bytes, now), Decoder::default());
+    let (mut sender, mut sender_rng) = (None::<Sender<Bytes>>, rng.fork());
+    let (mut unread, mut read_bytes, mut outcome) = (items.iter(), 0_usize, Outcome::default());
+    let mut in_flight: BTreeMap<(Time, u64), Packet> = BTreeMap::new();
+    let mut post = |in_flight: &mut BTreeMap<_, _>, at: Time, packet: &dyn Fn() -> Packet| {
+        if rng.f64() >= link.mishaps {
+            in_flight.insert((at + link.one_way, rng.u64(..)), packet());
+        }
+        if rng.f64() < link.mishaps {
+            in_flight.insert((at + MILLISECOND * rng.u32(..500), rng.u64(..)), packet());
+        }
+    };
+    loop {
+        now = now + MILLISECOND;
+        assert!(!receiver.has_timed_out(now));
+        while let Some(arrival) = in_flight.first_entry().filter(|arrival| arrival.key().0 <= now) {
+            match arrival.remove() {
+                Packet::Pull(pull) => sender
+                    .get_or_insert_with(|| Sender::answering(pull, now, &mut sender_rng))
+                    .handle_pull(pull, now),
+                Packet::Piece(piece) => {
+                    let Some(piece) = receiver.accept(piece, now) else { continue };
+                    outcome.items.extend(decoder.decode::<Bytes>(&piece));
+                    if piece.is_last {
+                        return outcome;
+                    }
+                }
+            }
+        }
+        if let Some(pull) = receiver.poll_pull(now, &mut wake) {
+            post(&mut in_flight, now, &|| Packet::Pull(pull));
+        }
+        let Some(sender) = &mut sender else { continue };
+        while sender.has_room() {
+            match unread.next() {
+                Some(item) => {
+                    sender.push(item);
+                    read_bytes += item.len();
+                }
+                None => sender.close(),
+            }
+        }
+        let ahead = read_bytes.saturating_sub(receiver.received_bytes() as usize);
+        outcome.most_bytes_ahead = outcome.most_bytes_ahead.max(ahead);
+        if let Some(piece) = sender.poll_piece(now) {
+            free_at = free_at.max(now) + MILLISECOND * (piece.len() / link.bytes_per_millisecond) as u32;
+            outcome.bytes_sent += piece.len();
+            outcome.largest_piece = outcome.largest_piece.max(piece.len());
+            outcome.longest_queue = outcome.longest_queue.max(free_at - now);
+            post(&mut in_flight, free_at, &|| Packet::Piece(piece.clone()));
+        }
+    }
+}
+
+fn draw_items(count: usize, most_bytes: usize, rng: &mut Rng) -> Vec<Bytes> {
+    (0..count).map(|_| vec![rng.u8(..); rng.usize(..=most_bytes)].into()).collect()
+}
+
+#[test]
+fn items_arrive_once_and_in_order_although_messages_are_lost_repeated_and_late() {
+    for seed in 0..100 {
+        let mut rng = Rng::with_seed(seed);
+        let piece_bytes = [50, 3000, 100_000][seed as usize % 3];
+        let items = draw_items(rng.usize(..20), 3 * piece_bytes, &mut rng);
+        let link = Link { bytes_per_millisecond: 1 << 20, one_way: MILLISECOND, mishaps: 0.1 };
+        let outcome = transfer(&items, piece_bytes, link, &mut rng);
+        assert!(outcome.items == items, "seed {seed}");
+        assert!(outcome.largest_piece <= piece_bytes);
+        assert!(outcome.most_bytes_ahead <= 2 * piece_bytes + 3 * piece_bytes, "two pieces and an item");
+    }
+}
+
+#[test]
+fn a_slow_link_carries_each_byte_once_and_keeps_a_short_queue() {
+    let mut rng = Rng::with_seed(1);
+    let items = draw_items(500, 32 << 10, &mut rng);
+    // At 8 Mbit/s, a piece of the full size would take half a second.
+    let link = Link { bytes_per_millisecond: 1000, one_way: MILLISECOND, mishaps: 0.0 };
+    let outcome = transfer(&items, PIECE_BYTES, link, &mut rng);
+    let stream_bytes: usize = items.iter().map(Bytes::len).sum();
+    assert!(outcome.bytes_sent < stream_bytes + stream_bytes / 100);
+    assert!(outcome.longest_queue < 100 * MILLISECOND, "{:?}", outcome.longest_queue);
+}
+
+#[test]
+fn a_distant_sender_is_not_mistaken_for_a_slow_link() {
+    let mut rng = Rng::with_seed(1);
+    let items = draw_items(500, 32 << 10, &mut rng);
+    let link = Link { bytes_per_millisecond: 100_000, one_way: 150 * MILLISECOND, mishaps: 0.0 };
+    assert_eq!(transfer(&items, PIECE_BYTES, link, &mut rng).largest_piece, PIECE_BYTES);
+}
