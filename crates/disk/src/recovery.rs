@@ -55,7 +55,19 @@ pub(crate) fn recover(context: &Arc<Context>, mark_path: Option<PathBuf>) -> Res
     let (log, batches) = found_log.resume(mark_file)?;
     context.sync_dir()?;
     context.set_covered(covered);
-    Ok((log, store, Recovered { rows, pages, covered, log: batches, mark, damaged: stamp.damaged }))
+    Ok((
+        log,
+        store,
+        Recovered {
+            rows,
+            pages,
+            covered,
+            log: batches,
+            mark,
+            damaged: stamp.damaged,
+            ..Recovered::default()
+        },
+    ))
 }
 
 /// `None` if there is no store, or it cannot be trusted.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::roster::{Applicant, Roster};
 pub use crate::state::Coverage;
 use crate::state::HandoffNumber;
+use crate::storage::WatermarkPlace;
 use crate::traffic::Traffic;
 use crate::{Index, MachineId, Term, TimeOfDay, codec};
 
@@ -159,6 +160,7 @@ pub struct MachineStatus {
     pub busy: f32,
     pub handicap: f32,
     pub free_bytes: Option<u64>,
+    pub watermark: WatermarkPlace,
     pub counters: Counters,
     pub traffic: Traffic,
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::Time;
+use crate::storage::WatermarkPlace;
 
 /// A log batch that has waited this long is late.
 const LATE: Duration = Duration::from_millis(30);
@@ -24,6 +25,7 @@ pub struct Health {
     pub disk_full: bool,
     pub log_full: bool,
     pub free_bytes: Option<u64>,
+    pub watermark: WatermarkPlace,
     /// The machine is about to be stopped.
     pub stopping: bool,
     /// When the disk will count as slow, if it stays late.

@@ -103,6 +103,12 @@ pub enum Moment {
     ProvenByWord,
     ProvenAfterLoss,
     Vouched,
+    /// A replica that is stopping cleanly has ceased to take part.
+    TokenLogged,
+    TrustedByToken,
+    TrustedByWatermark,
+    /// A token's holder has reported on behalf of the stopped member.
+    ReportRelayed,
 
     ReplacementAsked,
     ReplicaDropped,

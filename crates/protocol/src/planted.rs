@@ -50,6 +50,8 @@ mod switch {
         CallUnknownRefused,
         VoteWithoutProof,
         VoteForOlderLog,
+        TokenUsedTwice,
+        MarkIgnoresToken,
         FreePageEarly,
         ServeDamagedPage,
         SickLeaderStays,

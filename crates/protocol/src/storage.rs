@@ -3,7 +3,7 @@
 //! There are three places. The *log* is a numbered sequence of batches, shared by all of the machine's
 //! groups, and read only after a restart. The *store* holds immutable pages of records and small named rows,
 //! changed by atomic writes. The *mark* is a note kept away from both, which shows whether they have gone
-//! back in time.
+//! back in time. A reboot clears it, so a machine may keep a copy of it, the *watermark*, on another disk.
 //!
 //! A sync that fails is never reported here: the driver stops the machine.
 
@@ -36,6 +36,19 @@ pub struct Mark {
     pub synced: LogSeq,
     /// The groups for which the disk is proven to have forgotten nothing.
     pub proven: Vec<GroupId>,
+    /// The groups for which it has forgotten nothing either, on the word of a watermark or a token. Their replicas
+    /// ask the other voters before they take part.
+    pub provisional: Vec<GroupId>,
+}
+
+/// Where a machine keeps its watermark.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WatermarkPlace {
+    #[default]
+    Nowhere,
+    /// A copy of the data directory is detected, but a snapshot of the whole file system is not.
+    SameFileSystem,
+    OtherFileSystem,
 }
 
 #[derive(Clone, Debug)]
@@ -46,7 +59,7 @@ pub enum DiskRequest {
     Read(PageId),
 }
 
-/// Append the batch, sync it, save the mark, and only then report [`DiskEvent::Logged`]. Batches that are
+/// Append the batch, sync it, save the mark, sync the watermark, and only then report [`DiskEvent::Logged`]. Batches that are
 /// queued together may share one sync, one mark and one report.
 #[derive(Clone, Debug)]
 pub struct LogBatch {
@@ -102,6 +115,10 @@ pub struct Recovered {
     /// The batches that follow `covered`, up to the first that is missing or damaged.
     pub log: Vec<Bytes>,
     pub mark: Option<Mark>,
+    /// `None` unless every start of this disk since the watermark was written has kept it.
+    pub watermark: Option<Mark>,
+    /// Where this start keeps the watermark.
+    pub watermark_place: WatermarkPlace,
     /// Something that had been synced is known to be lost. A torn last batch does not count.
     pub damaged: bool,
 }

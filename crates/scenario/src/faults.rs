@@ -26,6 +26,10 @@ pub fn parse(verb: &str, line: &mut Line<'_>, cast: &Cast, world: &mut World) ->
             longest_delay: Duration::from_millis(line.option_or("delay-ms", 0)?),
         }),
         "at" => ambush(line)?,
+        "reboot" => {
+            let steps = |id| [Fault::Crash(id, Crash::PowerCut), Fault::Restart(id)];
+            return Ok(cast.machines(line, world)?.into_iter().flat_map(steps).collect());
+        }
         "disk" => {
             let (machines, _is) = (cast.machines(line, world)?, line.word()?);
             let health = disk_health(line.word()?)?;
@@ -50,6 +54,8 @@ fn of_one_machine(verb: &str) -> Result<fn(MachineId) -> Fault> {
         "isolate" => Fault::Isolate,
         "back-up" => Fault::Backup,
         "restore" => |id| Fault::Injure(id, Injury::Restore),
+        "restore-with-watermark" => |id| Fault::Injure(id, Injury::RestoreWithWatermark),
+        "lose-watermark" => |id| Fault::Injure(id, Injury::LoseWatermark),
         "wipe" => |id| Fault::Injure(id, Injury::Wipe),
         "damage-log" => |id| Fault::Injure(id, Injury::DamageLog),
         "damage-store" => |id| Fault::Injure(id, Injury::DamageStore),

@@ -53,7 +53,17 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
     let (machines, cache_bytes) =
         (line.option_or("machines", 3)?, line.option_or("cache", usual.cache_bytes)?);
     let settings = Settings { leaf_records, fanout, ..Settings::default() };
-    line.finish().map(|()| Setup { seed, machines, settings, limits, cache_bytes, detail, ..usual })
+    let watermarks = line.option_or("watermarks", false)?;
+    line.finish().map(|()| Setup {
+        seed,
+        machines,
+        watermarks,
+        settings,
+        limits,
+        cache_bytes,
+        detail,
+        ..usual
+    })
 }
 
 impl Stage {
@@ -87,6 +97,10 @@ impl Stage {
             "name" => self.cast.name(&mut line, &mut self.world)?,
             verb @ ("hold" | "release") => self.hold(verb == "hold", line.word()?)?,
             verb @ ("move" | "begin-move") => self.move_nodes(&mut line, verb == "move")?,
+            "stop" => {
+                let machines = self.cast.machines(&mut line, &mut self.world)?;
+                self.world.stop(&machines)?;
+            }
             "vouch" => {
                 let machines = self.cast.machines(&mut line, &mut self.world)?;
                 machines.into_iter().for_each(|id| self.world.tell(id, &AdminRequest::Vouch));

@@ -58,6 +58,8 @@ mod hunt {
             Bug::CallUnknownRefused => "shipped-committed-write-called-failed",
             Bug::VoteWithoutProof => "rule9-old-disk",
             Bug::VoteForOlderLog => "rule9-witness-falls-silent",
+            Bug::TokenUsedTwice => "rule9-token-is-used-once",
+            Bug::MarkIgnoresToken => "rule9-token-outranks-the-mark",
             Bug::FreePageEarly => "disk-crash-after-mending",
             Bug::ServeDamagedPage => "disk-flipped-bit-met-by-read",
             Bug::SickLeaderStays => "disk-hung-under-reads",

@@ -46,6 +46,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         disk_slow: false,
         damaged_pages: 0,
         time_of_day: Default::default(),
+        watermark: Default::default(),
         free_bytes: None,
         counters: Default::default(),
         traffic: Default::default(),

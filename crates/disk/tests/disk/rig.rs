@@ -171,7 +171,7 @@ pub fn batches(seqs: impl Iterator<Item = u64>) -> Vec<Bytes> {
 }
 
 pub fn mark(seq: u64) -> Mark {
-    Mark { start: Start(7), synced: LogSeq(seq), proven: Vec::new() }
+    Mark { start: Start(7), synced: LogSeq(seq), proven: Vec::new(), provisional: Vec::new() }
 }
 
 /// From 1 to 150 records, some of them deletions.

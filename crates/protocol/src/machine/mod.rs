@@ -40,7 +40,7 @@ use crate::petitions::Petitions;
 use crate::query::Ask;
 use crate::roster::Roster;
 use crate::routing::{Copies, Guide, Owner, Relays, Searches, Survey};
-use crate::storage::{DiskEvent, DiskRequest, Recovered};
+use crate::storage::{DiskEvent, DiskRequest, Recovered, WatermarkPlace};
 use crate::traffic::Traffic;
 use crate::transfer::envelopes::LargeEnvelopes;
 use crate::{ClientId, Index, Limits, MachineId, Moments, Start, Term, Time};
@@ -87,6 +87,7 @@ pub struct Machine {
 impl Machine {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Machine {
         let Config { me, start, roster, cache_bytes, limits } = config;
+        let watermark = recovered.watermark_place;
         let Recovery { replicas, lineage, roster, clock, log, pages } =
             Recovery::new(recovered, roster, start);
         let mut env = Env {
@@ -119,6 +120,7 @@ impl Machine {
             pulse_now: true,
             wake: now,
         };
+        env.health.watermark = watermark;
         env.overlay.follow_roster(&env.roster, me);
         if env.roster.machines.len() == 1 {
             env.clock.hear(now, clock);
@@ -283,6 +285,20 @@ impl Machine {
     pub fn prepare_to_stop(&mut self, now: Time) {
         self.env.health.stopping = true;
         self.beat = Beat::new(now);
+    }
+
+    /// Ends a planned stop. Each replica that could not prove its disk after a reboot, because one of its peers is
+    /// down, ceases to take part and leaves a token with another. A machine with a watermark needs no tokens.
+    pub fn leave_tokens(&mut self, now: Time) {
+        self.env.now = now;
+        if self.env.health.watermark == WatermarkPlace::Nowhere {
+            self.replicas.iter_mut().for_each(|replica| replica.leave_token(&mut self.env));
+        }
+    }
+
+    /// Whether some token has yet to reach its holder. It is safe to exit all the same.
+    pub fn is_leaving_tokens(&self) -> bool {
+        self.replicas.iter().any(|replica| replica.is_leaving_token())
     }
 
     pub fn leads_any_group(&self) -> bool {

@@ -65,11 +65,11 @@ impl Machine {
                 done
             }
             AdminRequest::Vouch => {
-                self.replicas.vouch();
+                self.replicas.vouch(self.env.now);
                 done
             }
             AdminRequest::AcceptLoss(groups) => {
-                self.replicas.accept_loss(&groups);
+                self.replicas.accept_loss(&groups, self.env.now);
                 done
             }
         })
@@ -114,6 +114,7 @@ impl Machine {
             busy: self.env.gauge.burden.busy,
             handicap: self.env.gauge.burden.handicap,
             free_bytes: self.env.health.free_bytes,
+            watermark: self.env.health.watermark,
             counters: self.env.counters.clone(),
             traffic: self.traffic.clone(),
         }

@@ -16,7 +16,7 @@ use crate::replica::{Replica, Standing};
 use crate::roster::{FIRST_EDITION, ROSTER_GROUP, Roster};
 use crate::state::GroupState;
 use crate::storage::DiskRequest;
-use crate::{MachineId, Moment};
+use crate::{MachineId, Moment, Time};
 
 pub struct Replicas {
     by_group: BTreeMap<GroupId, Replica>,
@@ -144,13 +144,13 @@ impl Replicas {
     /// The operator speaks for the disk. A replica that was dropped and made again has forgotten its promises
     /// on a perfect disk, and a member that missed its removal may still count it as a voter. It cannot be told
     /// from one that was wiped, so neither is covered.
-    pub fn vouch(&mut self) {
-        self.iter_mut().filter(|replica| !replica.is_forgetful()).for_each(Replica::vouch);
+    pub fn vouch(&mut self, now: Time) {
+        self.iter_mut().filter(|replica| !replica.is_forgetful()).for_each(|replica| replica.vouch(now));
     }
 
-    pub fn accept_loss(&mut self, groups: &[GroupId]) {
+    pub fn accept_loss(&mut self, groups: &[GroupId], now: Time) {
         let named = self.by_group.iter_mut().filter(|(group, _)| groups.contains(group));
-        named.for_each(|(_, replica)| replica.vouch());
+        named.for_each(|(_, replica)| replica.vouch(now));
     }
 
     pub fn handle_pulse(&mut self, from: MachineId, standings: Vec<Standing>, env: &mut Env) {
@@ -219,10 +219,11 @@ impl Replicas {
 
     /// Hands the disk all that has gathered for it, and keeps the cache within its bound.
     pub fn persist(&mut self, env: &mut Env, mut request: impl FnMut(DiskRequest)) {
-        let proven = || {
-            self.by_group.iter().filter(|(_, replica)| replica.is_proven()).map(|(&group, _)| group).collect()
+        let groups = |is_listed: fn(&Replica) -> bool| {
+            self.by_group.iter().filter(|(_, replica)| is_listed(replica)).map(|(&group, _)| group).collect()
         };
-        if let Some(batch) = env.log.seal(env.now, env.start, proven) {
+        if let Some(mut batch) = env.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
+            batch.mark.provisional = groups(Replica::is_provisional);
             request(DiskRequest::Append(batch));
         }
         self.by_group.values_mut().for_each(|replica| replica.gather(&mut self.checkpoints, env));

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::consensus::Saved;
 use crate::env::Env;
+use crate::replica::Token;
 use crate::roster::Roster;
 use crate::state::{Body, LeafRow, Ledger, Node, NodeKey, Nodes};
 use crate::storage::{DiskRequest, StoreWrite};
@@ -46,7 +47,7 @@ const ROSTER_INTERVAL: (Duration, Duration) = (Duration::from_secs(1), Duration:
 pub enum Row<'a> {
     Machine { lineage: Vec<Start>, clock: Stamp },
     Roster(Cow<'a, Roster>),
-    Group { group: GroupId, saved: Saved, forgetful: bool, ledger: Cow<'a, Ledger> },
+    Group { group: GroupId, saved: Saved, forgetful: bool, token: Option<Token>, ledger: Cow<'a, Ledger> },
     Node { group: GroupId, node: Node<LeafRow> },
 }
 

@@ -8,6 +8,7 @@ use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{Ballot, Entry, Membership};
+use crate::replica::Token;
 use crate::roster::Roster;
 use crate::storage::{LogBatch, LogSeq, Mark};
 use crate::{Index, Start, Time, codec};
@@ -32,6 +33,11 @@ pub enum LogRecord<'a> {
     Forgetful {
         group: GroupId,
         forgetful: bool,
+    },
+    /// The replica has stopped cleanly and left this token, or with `None` takes part again.
+    Token {
+        group: GroupId,
+        token: Option<Token>,
     },
     /// They replace any earlier entries from `first` on.
     Entries {
@@ -107,7 +113,7 @@ impl Log {
         self.unsynced.push_back((now, self.open.len()));
         self.unsynced_bytes += self.open.len();
         self.bytes_since_checkpoint += self.open.len();
-        let mark = Mark { start, synced: self.sealed, proven: proven() };
+        let mark = Mark { start, synced: self.sealed, proven: proven(), provisional: Vec::new() };
         let room = Vec::with_capacity((2 * self.open.len()).min(LARGEST_GUESS_BYTES));
         Some(LogBatch { seq: self.sealed, bytes: std::mem::replace(&mut self.open, room).into(), mark })
     }

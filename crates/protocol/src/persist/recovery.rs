@@ -8,6 +8,7 @@ use rightlink_wire::Stamp;
 use super::checkpoint::Row;
 use super::{Log, LogRecord, Page, Pages};
 use crate::consensus::{Membership, Saved};
+use crate::replica::Token;
 use crate::roster::{Roster, Settings};
 use crate::state::{GroupState, Leaf};
 use crate::storage::{LogSeq, Mark, PageId, Recovered};
@@ -32,13 +33,24 @@ pub struct RecoveredReplica {
     pub forgetful: bool,
     /// The mark proves that it has lost none.
     pub proven: bool,
+    /// A watermark or the mark says that it has lost none, but it must first ask the other voters.
+    pub provisional: bool,
+    /// What its last clean stop left, if it has not taken part since.
+    pub token: Option<Token>,
 }
 
 impl RecoveredReplica {
     /// A replica with nothing in it. For all that it knows, it once had something.
     pub fn empty(group: GroupId, settings: &Settings) -> RecoveredReplica {
         let state = GroupState::empty(group, settings);
-        RecoveredReplica { saved: Saved::default(), state, forgetful: true, proven: false }
+        RecoveredReplica {
+            saved: Saved::default(),
+            state,
+            forgetful: true,
+            proven: false,
+            provisional: false,
+            token: None,
+        }
     }
 
     /// Gives an empty replica the state with which its group began.
@@ -50,6 +62,7 @@ impl RecoveredReplica {
     /// Empties a replica that was dropped, in such a way that the next checkpoint removes its rows.
     fn reset(&mut self) {
         self.state.nodes.retain(|_| false);
+        self.token = None;
         (self.saved, self.forgetful, self.state.ledger) = (Saved::default(), true, Default::default());
     }
 }
@@ -70,7 +83,7 @@ impl Recovery {
         for batch in &disk.log {
             recovery.replay(batch, &mut misfits);
         }
-        recovery.judge(disk.mark, last, !disk.damaged && misfits.is_empty());
+        recovery.judge(disk.mark, disk.watermark, last, !disk.damaged && misfits.is_empty());
         recovery.lineage.push(start);
         recovery.lineage.drain(..recovery.lineage.len().saturating_sub(LINEAGE_KEPT));
         recovery.log.append(&LogRecord::Started(start));
@@ -92,8 +105,9 @@ impl Recovery {
                     self.roster = roster.into_owned()
                 }
                 Row::Roster(_) => {}
-                Row::Group { group, saved, forgetful, ledger } => {
+                Row::Group { group, saved, forgetful, token, ledger } => {
                     let replica = self.replica(group);
+                    replica.token = token;
                     (replica.saved, replica.forgetful, replica.state.ledger) =
                         (saved, forgetful, ledger.into_owned());
                 }
@@ -122,6 +136,7 @@ impl Recovery {
                 }
                 LogRecord::Ballot { group, ballot } => self.replica(group).saved.ballot = ballot,
                 LogRecord::Forgetful { group, forgetful } => self.replica(group).forgetful = forgetful,
+                LogRecord::Token { group, token } => self.replica(group).token = token,
                 // A later entry might happen to have the right index, and would then follow the wrong ones.
                 LogRecord::Entries { group, .. } if misfits.contains(&group) => {}
                 LogRecord::Entries { group, first, entries, committed } => {
@@ -141,18 +156,22 @@ impl Recovery {
     }
 
     /// The first proof of Rule 9: the mark moved with every sync, so a disk that is not behind it has
-    /// forgotten nothing. Without a mark, as after a reboot, nothing is known either way.
-    fn judge(&mut self, mark: Option<Mark>, last: LogSeq, whole: bool) {
-        let went_back =
-            mark.as_ref().is_some_and(|mark| last < mark.synced || !self.lineage.contains(&mark.start));
+    /// forgotten nothing. The watermark is a copy of the mark that outlives a reboot. Without either, nothing is
+    /// known either way.
+    fn judge(&mut self, mark: Option<Mark>, watermark: Option<Mark>, last: LogSeq, whole: bool) {
+        let marks = || mark.iter().chain(&watermark);
+        let went_back = marks().any(|mark| last < mark.synced || !self.lineage.contains(&mark.start));
         for (&group, replica) in &mut self.replicas {
             if went_back || !whole {
                 // The next sync moves the mark, so this must be on disk by then to survive another restart.
                 replica.forgetful = true;
                 self.log.append(&LogRecord::Forgetful { group, forgetful: true });
             }
-            replica.proven =
-                !replica.forgetful && mark.as_ref().is_some_and(|mark| mark.proven.contains(&group));
+            replica.provisional = !replica.forgetful
+                && marks().any(|mark| mark.proven.contains(&group) || mark.provisional.contains(&group));
+            replica.proven = !replica.forgetful
+                && replica.token.is_none()
+                && mark.as_ref().is_some_and(|mark| mark.proven.contains(&group));
         }
     }
 }

@@ -9,12 +9,16 @@
 //! 2. It never again votes in a term up to the highest reported.
 //! 3. It is proven once its log is as new as the newest reported. Until then it does not campaign or
 //!    confirm reads, its acknowledgments commit nothing, and it votes only for a log that is that new.
+//!
+//! While a voter is silent, [`super::trust`] may let the replica go on with the reports that it has.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
+use super::token::{Departure, Deposits, Token};
+use super::trust::Trust;
 use super::{Ability, Core, ReplicaMessage};
 use crate::admin::ProofStatus;
 use crate::consensus::{Kind, Membership, Position, RaftMessage};
@@ -23,7 +27,7 @@ use crate::persist::LogRecord;
 use crate::planted::planted;
 use crate::roster::GroupEntry;
 use crate::storage::LogSeq;
-use crate::{Index, MachineId, Moment, Term};
+use crate::{Index, MachineId, Moment, Term, Time};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RejoinMessage {
@@ -32,6 +36,11 @@ pub enum RejoinMessage {
     Report(u64, Box<Report>),
     /// Tells the leader of this term how far an unproven replica's log goes. See [`receipt_for`].
     Receipt(Term, Index),
+    /// A replica that is stopping leaves its token and its last report with the holder.
+    Deposit(Token, Box<Report>),
+    Deposited(Token),
+    /// The holder answers an `Ask` on behalf of this stopped member.
+    ReportFor(u64, MachineId, Box<Report>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,17 +48,29 @@ pub struct Report {
     term: Term,
     leads: bool,
     last: Position,
-    membership: Membership,
+    pub(super) membership: Membership,
     /// Memberships in its log that it has not applied. Another replica may have.
     coming: Vec<Membership>,
     forgetful: bool,
     /// From a machine that has no replica, or an empty one: who the roster says may have one. It may have left the
     /// group and been given its seat back, so those that are only now leaving count too.
     successors: Vec<MachineId>,
+    /// The reporter's own disk is proven.
+    pub(super) proven: bool,
+    /// The token that the reporter holds for the incarnation that asked.
+    pub(super) confirms: Option<Token>,
+    /// The reporter left this report with the holder of its token, and then stopped.
+    is_last: bool,
 }
 
-/// `None` once the disk is proven.
-pub struct Proof(Option<Inquiry>);
+/// Whether a replica may take part in its group.
+pub struct Proof {
+    /// `None` once the disk is proven.
+    inquiry: Option<Inquiry>,
+    /// Set once the replica has logged a token, and so takes part no more.
+    departure: Option<Departure>,
+    deposits: Deposits,
+}
 
 struct Inquiry {
     number: u64,
@@ -60,7 +81,7 @@ struct Inquiry {
     fenced: BTreeSet<MachineId>,
     /// Set once the reports suffice: the log that this replica must match.
     newest: Option<Position>,
-    vouched: bool,
+    trust: Trust,
     /// The batch which records that a forgetful replica has caught up.
     recovered_in: Option<LogSeq>,
 }
@@ -81,7 +102,18 @@ impl Report {
             coming,
             forgetful,
             successors: successors(core, env),
+            ..Report::default()
         }
+    }
+
+    /// The report that a stopping replica leaves with its token.
+    pub(super) fn last(core: &Core, env: &Env) -> Report {
+        Report { is_last: true, ..Report::of(core, false, env) }
+    }
+
+    /// The generation of the newest membership in the reporter's log, whether applied or not.
+    pub(super) fn newest_generation(&self) -> u64 {
+        self.coming.last().unwrap_or(&self.membership).generation
     }
 
     fn has_as_voter(&self, machine: MachineId) -> bool {
@@ -99,21 +131,23 @@ fn holders(group: GroupId, env: &Env) -> Vec<MachineId> {
 }
 
 impl Proof {
-    pub fn new(proven: bool, forgetful: bool, env: &mut Env) -> Proof {
+    pub fn new(proven: bool, forgetful: bool, trust: Trust, env: &mut Env) -> Proof {
         let number = env.rng.u64(..);
-        Proof((!proven && !planted!(VoteWithoutProof)).then(|| Inquiry {
+        let inquiry = (!proven && !planted!(VoteWithoutProof)).then(|| Inquiry {
             number,
             forgetful,
             reports: BTreeMap::new(),
             fenced: BTreeSet::new(),
             newest: None,
-            vouched: false,
+            trust,
             recovered_in: None,
-        }))
+        });
+        Proof { inquiry, departure: None, deposits: Deposits::default() }
     }
 
     pub fn ability(&self) -> Ability {
-        match &self.0 {
+        match &self.inquiry {
+            None if self.departure.is_some() => Ability::Asking,
             None => Ability::Proven,
             Some(Inquiry { newest: Some(_), .. }) => Ability::CatchingUp,
             Some(_) => Ability::Asking,
@@ -121,11 +155,37 @@ impl Proof {
     }
 
     pub fn is_forgetful(&self) -> bool {
-        self.0.as_ref().is_some_and(|inquiry| inquiry.forgetful)
+        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.forgetful)
+    }
+
+    /// Whether the disk is believed to have forgotten nothing, although the replica does not take part.
+    pub fn is_provisional(&self) -> bool {
+        self.departure.is_some()
+            || self.inquiry.as_ref().is_some_and(|inquiry| inquiry.trust.is_provisional())
+    }
+
+    /// The token that belongs on the disk.
+    pub fn token(&self) -> Option<Token> {
+        let found = self.inquiry.as_ref().and_then(|inquiry| inquiry.trust.token);
+        found.or(self.departure.as_ref().map(|departure| departure.token))
+    }
+
+    /// Ends a proven replica's part in its group with a token, if it will need one to return.
+    pub fn leave_token(&mut self, core: &mut Core, env: &mut Env) {
+        if self.ability() == Ability::Proven {
+            self.departure = Departure::begin(core, env);
+            // Its last report says for good that it confirms nobody's token.
+            self.deposits = Deposits::default();
+        }
+    }
+
+    /// Whether it has a token that the holder has not acknowledged yet.
+    pub fn is_leaving_token(&self) -> bool {
+        self.departure.as_ref().is_some_and(|departure| !departure.is_delivered())
     }
 
     pub fn admits(&self, message: &RaftMessage) -> bool {
-        let Some(inquiry) = &self.0 else { return true };
+        let Some(inquiry) = &self.inquiry else { return self.departure.is_none() };
         inquiry.newest.is_some_and(|newest| match message.kind {
             Kind::Append | Kind::Heartbeat => true,
             // After a power cut there is no leader to catch up from, so one has to be elected first.
@@ -137,10 +197,20 @@ impl Proof {
     }
 
     pub fn handle(&mut self, from: MachineId, message: RejoinMessage, core: &mut Core, env: &mut Env) {
-        match (message, &mut self.0) {
+        let proven = self.ability() == Ability::Proven;
+        match (message, &mut self.inquiry) {
             (RejoinMessage::Ask(number), _) => {
-                let report = Box::new(Report::of(core, self.is_forgetful(), env));
+                let confirms = self.deposits.reserved_for(from);
+                let report =
+                    Box::new(Report { proven, confirms, ..Report::of(core, self.is_forgetful(), env) });
                 core.send(from, ReplicaMessage::Rejoin(RejoinMessage::Report(number, report)), env);
+                for (owner, report) in self.deposits.last_reports() {
+                    core.send(
+                        from,
+                        ReplicaMessage::Rejoin(RejoinMessage::ReportFor(number, owner, report)),
+                        env,
+                    );
+                }
             }
             (RejoinMessage::Report(number, report), Some(inquiry)) if number == inquiry.number => {
                 // Under load, a goal that moved with every report would never be reached.
@@ -149,7 +219,21 @@ impl Proof {
                     inquiry.conclude(core, env);
                 }
             }
-            (RejoinMessage::Report(..), _) => {}
+            (RejoinMessage::ReportFor(number, owner, report), Some(inquiry)) if number == inquiry.number => {
+                if inquiry.newest.is_none() && owner != env.me && !inquiry.reports.contains_key(&owner) {
+                    env.moments |= Moment::ReportRelayed;
+                    inquiry.reports.insert(owner, *report);
+                    inquiry.conclude(core, env);
+                }
+            }
+            (RejoinMessage::Deposit(token, report), _) if proven => {
+                self.deposits.accept(from, token, report);
+                core.send(from, ReplicaMessage::Rejoin(RejoinMessage::Deposited(token)), env);
+            }
+            (RejoinMessage::Deposited(token), _) => {
+                self.departure.iter_mut().for_each(|departure| departure.handle_acknowledgment(token));
+            }
+            (RejoinMessage::Report(..) | RejoinMessage::ReportFor(..) | RejoinMessage::Deposit(..), _) => {}
             (RejoinMessage::Receipt(term, index), _) => core.consensus.handle_receipt(from, term, index),
         }
     }
@@ -157,29 +241,33 @@ impl Proof {
     /// A witness that starts again may have lost the unsynced end of the log that it reported. Ask it anew,
     /// or no log might ever be new enough.
     pub fn handle_restart(&mut self, peer: MachineId) {
-        if let Some(inquiry) = &mut self.0 {
+        self.deposits.handle_restart(peer);
+        if let Some(inquiry) = &mut self.inquiry {
             inquiry.reports.remove(&peer);
         }
     }
 
-    pub fn vouch(&mut self) {
-        if let Some(inquiry) = &mut self.0 {
-            inquiry.vouched = true;
+    pub fn vouch(&mut self, now: Time) {
+        if let Some(inquiry) = &mut self.inquiry {
+            inquiry.trust.vouch(now);
         }
     }
 
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
-        let Some(inquiry) = &mut self.0 else { return };
+        if let Some(departure) = &self.departure {
+            departure.tick(core, env);
+        }
+        let Some(inquiry) = &mut self.inquiry else { return };
         inquiry.ask(core, env);
         if inquiry.newest.is_none() {
             inquiry.conclude(core, env);
-        } else if inquiry.vouched {
+        } else {
             inquiry.give_up_unreachable_logs(core, env);
         }
     }
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
-        let Some(inquiry) = &mut self.0 else { return };
+        let Some(inquiry) = &mut self.inquiry else { return };
         if inquiry.newest.is_none_or(|newest| core.consensus.last_synced() < newest) {
             return;
         }
@@ -191,7 +279,10 @@ impl Proof {
         }
         if inquiry.recovered_in.is_none_or(|batch| batch <= env.log.synced()) {
             env.moments |= inquiry.recovered_in.map_or(Moment::ProvenByWord, |_| Moment::ProvenAfterLoss);
-            self.0 = None;
+            if inquiry.trust.token.is_some() {
+                env.log.append(&LogRecord::Token { group: core.state.group(), token: None });
+            }
+            self.inquiry = None;
             // The batch that holds this record also enters the group in the mark.
             core.consensus.record(&record, &mut env.log);
             env.pulse_now = true;
@@ -199,7 +290,7 @@ impl Proof {
     }
 
     pub fn status(&self, core: &Core, env: &Env) -> ProofStatus {
-        match &self.0 {
+        match &self.inquiry {
             None => ProofStatus::Proven,
             Some(inquiry) if inquiry.newest.is_some() => inquiry.catch_up_status(core, env),
             Some(inquiry) => inquiry.obstacle(core, env).unwrap_or(ProofStatus::CatchingUp),
@@ -218,6 +309,13 @@ struct Witnesses {
 }
 
 impl Witnesses {
+    /// Whether this replica and those that have reported are a majority of the voters.
+    fn has_majority_in(&self, reports: &BTreeMap<MachineId, Report>) -> bool {
+        let heard = self.voters.iter().filter(|voter| reports.contains_key(voter)).count();
+        let me = usize::from(self.is_voter);
+        2 * (heard + me) > self.voters.len() + me
+    }
+
     /// The log to catch up with. One that only a learner or a former member has could never be elected. A nominee whose
     /// own log does not promote it is such a learner: whatever was committed with its help came after that entry.
     fn newest_log(&self, reports: &BTreeMap<MachineId, Report>) -> Position {
@@ -314,33 +412,47 @@ impl Inquiry {
     }
 
     fn conclude(&mut self, core: &mut Core, env: &mut Env) {
-        if !self.vouched && self.obstacle(core, env).is_some() {
+        // A stopped member may have returned without its holder's knowledge if the membership has changed.
+        let generation = self.reports.values().map(Report::newest_generation).max().unwrap_or_default();
+        self.reports.retain(|_, report| !report.is_last || report.newest_generation() == generation);
+        let trusted = self.review_trust(core, env);
+        if trusted.is_none() && self.obstacle(core, env).is_some() {
             return;
         }
         let is_fenced = self.reports.keys().all(|witness| self.fenced.contains(witness));
-        if !self.vouched && self.newest.is_none() && !is_fenced {
+        if trusted.is_none() && self.newest.is_none() && !is_fenced {
             // Between one report and the next, a leader may have committed with a forgotten acknowledgment.
             // If it then lost its own copy, no report of this round shows the entry.
             self.fenced.extend(std::mem::take(&mut self.reports).into_keys());
             self.number = env.rng.u64(..);
             return self.ask(core, env);
         }
-        env.moments |= if self.vouched { Moment::Vouched } else { Moment::WordGiven };
+        env.moments |= trusted.unwrap_or(Moment::WordGiven);
         core.consensus
             .abstain_through(self.reports.values().map(|report| report.term).max().unwrap_or_default());
         self.newest = Some(self.witnesses(core, env).newest_log(&self.reports));
         env.pulse_now = true;
     }
 
+    /// Returns the ground on which the disk is trusted, if there is one by now.
+    fn review_trust(&mut self, core: &Core, env: &Env) -> Option<Moment> {
+        if !self.forgetful {
+            let hears_majority = self.witnesses(core, env).has_majority_in(&self.reports);
+            self.trust.review(&self.reports, hears_majority, core, env);
+        }
+        self.trust.granted()
+    }
+
     /// Lowers the goal to the newest log that a witness can still supply. Only a replica whose disk is trusted
     /// may do this, for the entries that it gives up might otherwise be some that it acknowledged and forgot.
     fn give_up_unreachable_logs(&mut self, core: &Core, env: &mut Env) {
+        let Some(trusted) = self.review_trust(core, env) else { return };
         let mut reports = self.reports.clone();
-        reports.retain(|&witness, _| core.mates.live(witness, env).is_some_and(|mate| !mate.ailing));
+        reports.retain(|&witness, _| self.trust.waits_for(witness, core, env));
         let reachable = Some(self.witnesses(core, env).newest_log(&reports));
         if reachable < self.newest {
             self.newest = reachable;
-            env.moments |= Moment::Vouched;
+            env.moments |= trusted;
         }
     }
 
@@ -385,10 +497,10 @@ mod tests {
     use rightlink_tree::GroupId;
 
     use super::*;
+    use crate::Start;
     use crate::consensus::{Consensus, Payload, Saved};
     use crate::persist::Log;
     use crate::storage::LogSeq;
-    use crate::{Start, Time};
 
     const LEADER: MachineId = MachineId(1);
     const FOLLOWER: MachineId = MachineId(2);

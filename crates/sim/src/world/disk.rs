@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::{
-    DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, PageId, Recovered, StoreWrite,
+    DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, PageId, Recovered, StoreWrite, WatermarkPlace,
 };
 use rightlink_tree::Records;
 
@@ -124,6 +124,11 @@ pub enum Job {
 pub struct Disk {
     pub image: Image,
     pub mark: Option<Mark>,
+    /// Whether the machine is started with a watermark.
+    pub keeps_watermark: bool,
+    pub watermark: Option<Mark>,
+    /// The watermark as it was when the last backup of the image was made.
+    pub old_watermark: Option<Mark>,
     pub health: DiskHealth,
     sync_time: Duration,
     appends: VecDeque<LogBatch>,
@@ -136,20 +141,44 @@ pub struct Disk {
 impl Disk {
     pub fn new(image: Image, sync_time: Duration) -> Disk {
         let (mark, health, appends, stores, reads, syncing, storing) = Default::default();
-        Disk { image, mark, health, sync_time, appends, stores, reads, syncing, storing }
+        let (keeps_watermark, watermark, old_watermark) = Default::default();
+        Disk {
+            image,
+            mark,
+            keeps_watermark,
+            watermark,
+            old_watermark,
+            health,
+            sync_time,
+            appends,
+            stores,
+            reads,
+            syncing,
+            storing,
+        }
     }
 
     pub fn recover(&mut self) -> Recovered {
         let image = &self.image;
         let mark = self.mark.clone();
         // The log is about to use the lost numbers again, after which the old mark would seem to fit.
-        self.mark.take_if(|mark| image.damaged || mark.synced > image.last());
+        let is_ahead = |mark: &mut Mark| image.damaged || mark.synced > image.last();
+        self.mark.take_if(is_ahead);
+        self.watermark.take_if(|_| !self.keeps_watermark);
+        let watermark = self.watermark.clone();
+        self.watermark.take_if(is_ahead);
         Recovered {
             rows: image.rows.clone().into_iter().collect(),
             pages: image.pages.keys().copied().collect(),
             covered: image.covered,
             log: image.log.iter().cloned().collect(),
             mark,
+            watermark,
+            watermark_place: if self.keeps_watermark {
+                WatermarkPlace::OtherFileSystem
+            } else {
+                WatermarkPlace::Nowhere
+            },
             damaged: image.damaged,
         }
     }
@@ -192,6 +221,7 @@ impl Disk {
                     self.image.append(&batch)?;
                     self.mark = Some(batch.mark);
                 }
+                self.watermark = self.mark.clone().filter(|_| self.keeps_watermark);
                 // The machine's first batch records what it made of the damage.
                 (self.syncing, self.image.damaged) = (false, false);
                 Ok(DiskEvent::Logged(self.mark.as_ref().expect("there was a batch").synced))

@@ -35,6 +35,8 @@ pub enum Fault {
     WallClock(MachineId, i64),
 
     Disk(MachineId, DiskHealth),
+    /// Turns the watermark on or off. The machine must be down.
+    KeepWatermark(MachineId, bool),
     /// Copies the disk as it is, for [`Injury::Restore`].
     Backup(MachineId),
     /// Damaged pages aside, the machine must be down.
@@ -64,6 +66,10 @@ pub enum Crash {
 pub enum Injury {
     Wipe,
     Restore,
+    /// The watermark goes back with the disk, as when an image of the whole machine is restored.
+    RestoreWithWatermark,
+    /// The watermark's directory is found empty or damaged.
+    LoseWatermark,
     /// The disk finds its store unreadable, and begins again.
     DamageStore,
     DamageLog,
@@ -103,8 +109,14 @@ impl World {
             Fault::CloseLink(machine, peer) => self.close_link(peer, machine),
             Fault::WallClock(machine, error) => self.host(machine).wall_clock_error = error,
             Fault::Disk(machine, health) => self.set_disk_health(machine, health),
+            Fault::KeepWatermark(machine, keeps) => {
+                if self.machine(machine).is_none() {
+                    self.host(machine).disk.keeps_watermark = keeps;
+                }
+            }
             Fault::Backup(machine) => {
                 let host = self.host(machine);
+                host.disk.old_watermark = host.disk.watermark.clone();
                 host.backup = Some(host.disk.image.clone());
             }
             Fault::Injure(machine, injury) => self.injure(machine, injury),
@@ -230,6 +242,11 @@ impl World {
             _ if host.process.is_some() => {}
             Injury::Wipe => *image = Image::blank(roster),
             Injury::Restore => host.backup.iter().for_each(|backup| *image = backup.clone()),
+            Injury::RestoreWithWatermark => {
+                host.backup.iter().for_each(|backup| *image = backup.clone());
+                host.disk.watermark = host.disk.old_watermark.clone();
+            }
+            Injury::LoseWatermark => host.disk.watermark = None,
             Injury::DamageLog => image.damage_log(&mut self.rng),
             Injury::DamageStore => {
                 *image = Image::blank(image.roster.clone());

@@ -137,7 +137,8 @@ impl World {
     /// Sets up the computer of a machine that `roster` lists.
     pub(super) fn admit(&mut self, applicant: &Applicant, roster: Roster) {
         let id = roster.machine_at(&applicant.address).expect("the roster lists the applicant");
-        let disk = Disk::new(Image::blank(roster), self.setup.sync_time);
+        let mut disk = Disk::new(Image::blank(roster), self.setup.sync_time);
+        disk.keeps_watermark = self.setup.watermarks;
         let host = Host {
             address: applicant.address.clone(),
             disk,
@@ -237,6 +238,14 @@ impl World {
         let now = self.now;
         if let Some(process) = &mut self.host(id).process {
             process.machine.prepare_to_stop(process.clock.read(now));
+        }
+        self.poll_soon(id);
+    }
+
+    pub(super) fn leave_tokens(&mut self, id: MachineId) {
+        let now = self.now;
+        if let Some(process) = self.host(id).process.as_mut().filter(|process| process.backlog.is_none()) {
+            process.machine.leave_tokens(process.clock.read(now));
         }
         self.poll_soon(id);
     }

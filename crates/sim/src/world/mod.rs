@@ -19,6 +19,7 @@ mod host;
 mod network;
 mod operator;
 mod settle;
+mod stop;
 mod trace;
 mod watch;
 
@@ -63,6 +64,8 @@ pub struct Setup {
     pub sync_time: Duration,
     /// Each machine's clock runs up to so many times too fast or too slow.
     pub clock_error: f64,
+    /// Whether machines keep a watermark, until [`Fault::KeepWatermark`] says otherwise.
+    pub watermarks: bool,
     pub detail: Detail,
 }
 
@@ -78,6 +81,7 @@ impl Default for Setup {
             latency: Duration::from_micros(200),
             sync_time: Duration::from_millis(1),
             clock_error: 1.0,
+            watermarks: false,
             detail: Detail::Nothing,
         }
     }

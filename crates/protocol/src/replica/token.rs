@@ -1,0 +1,141 @@
+//! The proof that a clean stop leaves: a token that can be used once.
+//!
+//! A replica that reboots needs a report from every other voter (see [`super::rejoin`]), so while one of them is
+//! down, a planned reboot of another would stop the group. A replica that is stopped in that situation therefore
+//! ceases to take part, logs a random number, the *token*, and leaves it with one other voter, the *holder*.
+//! The holder confirms the token to the next incarnation of that machine and to no later one. A disk with a
+//! confirmed token has forgotten nothing: a copy from before the stop lacks the token, and a copy made during the
+//! stop is out of date only once the replica has run again, by which time the token is spent.
+//!
+//! Three rules keep that true:
+//!
+//! 1. There is one holder. Two could each confirm the token to a different copy of the disk.
+//! 2. The holder keeps the token in memory only, so no restart and no restored disk can bring back a spent one.
+//! 3. A replica with a token on its disk does not take part, even with a mark, until the holder has heard from it.
+//!    The holder may leave the group in the meantime, so a change of membership voids the token.
+//!
+//! By the third rule, the replica cannot change while the holder has its token. So the holder also keeps the
+//! replica's last report, and gives it to any other member that has to prove its disk.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::rejoin::{RejoinMessage, Report};
+use super::{Ability, Core, ReplicaMessage};
+use crate::env::Env;
+use crate::persist::LogRecord;
+use crate::planted::planted;
+use crate::storage::LogSeq;
+use crate::{MachineId, Moment};
+
+/// What a clean stop writes to the disk, for one group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Token {
+    secret: u64,
+    pub holder: MachineId,
+    /// The membership under which the token is valid.
+    generation: u64,
+}
+
+impl Token {
+    /// Whether the holder has confirmed this token, and a majority shows that it is not void.
+    ///
+    /// A change of membership that was committed without this replica is in the log of some other member of
+    /// every majority, provided that those members have forgotten nothing themselves.
+    pub fn is_confirmed(&self, reports: &BTreeMap<MachineId, Report>, core: &Core, env: &Env) -> bool {
+        let is_unchanged = |report: &Report| report.proven && report.newest_generation() <= self.generation;
+        let agrees = |voter| voter == env.me || reports.get(&voter).is_some_and(is_unchanged);
+        reports.get(&self.holder).is_some_and(|report| report.confirms == Some(*self))
+            && core.consensus.membership().has_majority(agrees)
+    }
+
+    /// Whether it is certain that no later incarnation can have this token confirmed.
+    pub fn is_spent(&self, reports: &BTreeMap<MachineId, Report>) -> bool {
+        reports.contains_key(&self.holder)
+            || reports.values().any(|report| report.membership.generation > self.generation)
+            || planted!(MarkIgnoresToken)
+    }
+}
+
+/// The state of a replica that has ceased to take part, and is handing its token to the holder.
+pub struct Departure {
+    pub token: Token,
+    /// The batch that holds the token. The holder must not speak for a replica that a crash would set free.
+    logged_in: LogSeq,
+    is_delivered: bool,
+}
+
+impl Departure {
+    /// Logs a token if the replica will need one, which is when some voter is away and another can hold it.
+    /// The replica must be proven, and from this call on it must promise nothing.
+    pub fn begin(core: &mut Core, env: &mut Env) -> Option<Departure> {
+        let membership = core.consensus.membership();
+        let others = || membership.voters.iter().copied().filter(|&voter| voter != env.me);
+        let staying = |voter| core.mates.live(voter, env).filter(|mate| !mate.stopping);
+        // A token makes the next start depend on its holder, so none is left where the reports should suffice.
+        let is_needed = membership.voters.contains(&env.me) && others().any(|voter| staying(voter).is_none());
+        if !is_needed || core.consensus.coming_memberships().next().is_some() {
+            return None;
+        }
+        let can_hold =
+            |&voter: &MachineId| staying(voter).is_some_and(|mate| mate.ability == Ability::Proven);
+        let holder = others().find(can_hold)?;
+        let token = Token { secret: env.rng.u64(..), holder, generation: membership.generation };
+        core.consensus.follow(core.consensus.term(), None);
+        let logged_in = env.log.append(&LogRecord::Token { group: core.state.group(), token: Some(token) });
+        env.moments |= Moment::TokenLogged;
+        env.pulse_now = true;
+        Some(Departure { token, logged_in, is_delivered: false })
+    }
+
+    /// Sends the token to the holder once it is on the disk, and again on each tick until that is acknowledged.
+    pub fn tick(&self, core: &Core, env: &mut Env) {
+        if !self.is_delivered && self.logged_in <= env.log.synced() {
+            let deposit = RejoinMessage::Deposit(self.token, Box::new(Report::last(core, env)));
+            core.send(self.token.holder, ReplicaMessage::Rejoin(deposit), env);
+        }
+    }
+
+    pub fn handle_acknowledgment(&mut self, token: Token) {
+        self.is_delivered |= token == self.token;
+    }
+
+    pub fn is_delivered(&self) -> bool {
+        self.is_delivered
+    }
+}
+
+/// The tokens that a replica holds for other members of its group, at most one for each.
+#[derive(Default)]
+pub struct Deposits(BTreeMap<MachineId, Deposit>);
+
+struct Deposit {
+    token: Token,
+    /// The owner's last report, until the owner is heard from again.
+    report: Option<Box<Report>>,
+}
+
+impl Deposits {
+    pub fn accept(&mut self, owner: MachineId, token: Token, report: Box<Report>) {
+        self.0.insert(owner, Deposit { token, report: Some(report) });
+    }
+
+    /// Reserves the token for the first new incarnation of its owner, and forgets it at the second.
+    pub fn handle_restart(&mut self, owner: MachineId) {
+        let is_first = self.0.get_mut(&owner).is_some_and(|deposit| deposit.report.take().is_some());
+        if !is_first && !planted!(TokenUsedTwice) {
+            self.0.remove(&owner);
+        }
+    }
+
+    /// The token that the present incarnation of `owner` may use.
+    pub fn reserved_for(&self, owner: MachineId) -> Option<Token> {
+        self.0.get(&owner).filter(|deposit| deposit.report.is_none()).map(|deposit| deposit.token)
+    }
+
+    /// The last reports of the members that are still stopped.
+    pub fn last_reports(&self) -> impl Iterator<Item = (MachineId, Box<Report>)> {
+        self.0.iter().filter_map(|(&owner, deposit)| Some((owner, deposit.report.clone()?)))
+    }
+}

@@ -1,0 +1,89 @@
+//! When a replica may believe its disk although some voter has not reported.
+//!
+//! There are three grounds: an operator's `vouch`, a confirmed [token](super::token), and a watermark that the disk
+//! is not behind. A watermark may have been restored together with the disk, which the voters' reports would
+//! reveal. So the replica first gives them a little time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::rejoin::Report;
+use super::token::Token;
+use super::{Ability, Core};
+use crate::env::Env;
+use crate::{MachineId, Moment, Time};
+
+/// How long a replica with a watermark waits for the rest of the voters, once a majority has reported. It is also
+/// how long a trusted replica waits for a witness with a longer log to prove itself.
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ground {
+    Operator,
+    Token,
+    Watermark,
+}
+
+/// What speaks for the disk of an unproven replica, apart from the reports of all the other voters.
+pub struct Trust {
+    /// The disk is not behind a watermark, or behind a mark that lists the replica as provisional.
+    is_provisional: bool,
+    /// The token that the last clean stop left on the disk.
+    pub token: Option<Token>,
+    majority_heard_at: Option<Time>,
+    /// Why the disk is trusted, and since when. Trust is never withdrawn.
+    granted: Option<(Ground, Time)>,
+}
+
+impl Trust {
+    pub fn new(is_provisional: bool, token: Option<Token>) -> Trust {
+        Trust { is_provisional, token, majority_heard_at: None, granted: None }
+    }
+
+    pub fn vouch(&mut self, now: Time) {
+        self.granted.get_or_insert((Ground::Operator, now));
+    }
+
+    /// Looks for a ground in the reports so far. The replica must not be known to have lost data.
+    pub fn review(
+        &mut self,
+        reports: &BTreeMap<MachineId, Report>,
+        hears_majority: bool,
+        core: &Core,
+        env: &Env,
+    ) {
+        if hears_majority {
+            self.majority_heard_at.get_or_insert(env.now);
+        }
+        let has_waited = self.majority_heard_at.is_some_and(|at| env.now - at >= TIMEOUT);
+        if self.token.is_some_and(|token| token.is_confirmed(reports, core, env)) {
+            self.is_provisional = true;
+            self.granted.get_or_insert((Ground::Token, env.now));
+        } else if self.is_provisional && has_waited && self.token.is_none_or(|token| token.is_spent(reports))
+        {
+            self.granted.get_or_insert((Ground::Watermark, env.now));
+        }
+    }
+
+    /// If the disk is trusted, the moment that records why.
+    pub fn granted(&self) -> Option<Moment> {
+        self.granted.map(|(ground, _)| match ground {
+            Ground::Operator => Moment::Vouched,
+            Ground::Token => Moment::TrustedByToken,
+            Ground::Watermark => Moment::TrustedByWatermark,
+        })
+    }
+
+    /// Whether the mark should go on listing the replica as provisional, so that another crash changes nothing.
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
+    }
+
+    /// Whether the replica should go on waiting for the log of `witness`. A trusted one does so only while that
+    /// witness could become the leader.
+    pub fn waits_for(&self, witness: MachineId, core: &Core, env: &Env) -> bool {
+        let Some((_, since)) = self.granted else { return true };
+        let mate = core.mates.live(witness, env).filter(|mate| !mate.ailing);
+        mate.is_some_and(|mate| mate.ability > Ability::Asking || env.now - since < TIMEOUT)
+    }
+}
