@@ -42,8 +42,13 @@ impl Replica {
 
     pub fn prove_if_caught_up(&mut self) {
         if self.goal().is_some_and(|goal| self.disk.log.last() >= goal) {
-            (self.inquiry, self.disk.forgetful) = (None, false);
+            self.prove();
         }
+    }
+
+    pub fn prove(&mut self) {
+        (self.inquiry, self.trust) = Default::default();
+        (self.disk.forgetful, self.disk.has_token) = (false, false);
     }
 
     /// `peer` has started again, so nothing that it said before may be counted.
@@ -65,6 +70,7 @@ impl Rejoin {
         if is_first && !self.has(Flaw::NoFence) {
             world.replicas[witness].fence(to);
         }
+        self.meet(world, witness, to);
         let report = world.replicas[witness].disk;
         self.hear(world, witness, to, report)
     }

@@ -4,16 +4,18 @@
 //! reply are one step, but *counting* the replies is another. So a vote or an acknowledgment can be counted
 //! long after the replica that gave it has forgotten it, which is the danger that rejoin exists for.
 //!
-//! `raft` has the ordinary steps, `inquiry` those of a replica that has to prove its disk, and this file
-//! the faults and the properties.
+//! `raft` has the ordinary steps, `inquiry` those of a replica that has to prove its disk, `trust` the
+//! tokens and watermarks by which it does so while a witness is silent, and this file the faults and the properties.
 
 mod inquiry;
 mod raft;
+mod trust;
 
 use stateright::{Model, Property};
 
 use self::inquiry::Inquiry;
 use self::raft::{Disk, Log, Replica, Role};
+use self::trust::Trust;
 
 const MAX_REPLICAS: usize = 5;
 const MAX_TERM: usize = 3;
@@ -28,6 +30,7 @@ pub const GOAL_IS_HELD: &str = "some replica has the log that a rejoining one wa
 pub const ONLY_COPY: &str = "a committed entry is left on fewer disks than a majority";
 pub const UNPROVEN_VOTE: &str = "a replica votes while it is catching up";
 pub const RESTARTED_TWICE: &str = "a replica that lost data restarts again before it is proven";
+pub const MAY_TRUST: &str = "after the loss of a disk, a replica may go on without a witness";
 pub const RECOVERS: &str = "after all of its faults the group commits again, with every replica proven";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,6 +51,24 @@ pub enum Flaw {
     IgnoresForgetful,
     /// A witness that restarts is not asked again.
     KeepsStaleReport,
+
+    /// A token is confirmed to every incarnation that shows it.
+    TokenUsedTwice,
+    /// Both peers hold the token, so that it would not matter which of them dies.
+    TwoHolders,
+    /// The holder has the token on its disk, and spends it only in memory.
+    HolderSavesToken,
+    /// A replica that was not rebooted goes on by its mark, and leaves its token unspent.
+    MarkIgnoresToken,
+    /// A replica goes on voting and acknowledging after it has logged its token.
+    PromisesAfterToken,
+    /// The holder goes on giving the last report of a member that has returned.
+    RelaysAfterReturn,
+
+    /// The log and the watermark sync at the same time, so a log that lacks its last write has to be accepted.
+    SyncsSideBySide,
+    /// The watermark is restored with the disk. This is the documented limit of the real one.
+    WatermarkGoesBack,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,7 +85,18 @@ pub struct Rejoin {
     pub amid_elections: bool,
     /// Of one process or one machine, or of all machines at once.
     pub restarts: u8,
+    /// It may happen at any time. The return from it is not counted among the restarts.
+    pub clean_stop: Option<CleanStop>,
+    /// Whether every machine keeps a watermark.
+    pub watermarks: bool,
     pub flaw: Option<Flaw>,
+}
+
+/// A replica stops cleanly, and leaves a token with another.
+#[derive(Clone, Copy, Debug)]
+pub struct CleanStop {
+    pub owner: Id,
+    pub holder: Id,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -73,6 +105,8 @@ pub struct World {
     backup: Option<(Id, Disk)>,
     lost_disks: Set,
     restarts: u8,
+    /// The disk of the replica that stopped cleanly, as it was then.
+    last_report: Option<Disk>,
     history: History,
 }
 
@@ -130,6 +164,17 @@ pub enum Step {
         to: Id,
     },
 
+    Stop,
+    /// A replica that was stopped cleanly starts again.
+    Return {
+        id: Id,
+        reboots: bool,
+    },
+    Relay {
+        to: Id,
+    },
+    Trust(Id),
+
     BackUp(Id),
     Restore(Id),
     Wipe(Id),
@@ -155,10 +200,14 @@ impl Rejoin {
 
     /// Starts the process again, with what its disk has synced.
     fn restart(&self, world: &mut World, id: Id, has_mark: bool) {
+        self.forget_token(world, id);
         let replica = &mut world.replicas[id];
         let was_proven = replica.inquiry.is_none() || self.has(Flaw::SecondRestartProves);
-        let inquiry = (!(has_mark && was_proven)).then(Inquiry::default);
-        *replica = Replica { disk: replica.synced(), inquiry, ..Replica::default() };
+        let inquiry = (!(has_mark && was_proven) || replica.disk.has_token).then(Inquiry::default);
+        let is_listed = (was_proven || replica.trust.provisional) && (has_mark || self.watermarks);
+        let trust = Trust::new(is_listed && inquiry.is_some());
+        let (disk, deposit) = (replica.synced(), replica.deposit);
+        *replica = Replica { disk, inquiry, trust, deposit, ..Replica::default() };
         world.history.committed_since_fault = false;
         if !self.has(Flaw::KeepsStaleReport) {
             let inquiries = world.replicas.iter_mut().filter_map(|other| other.inquiry.as_mut());
@@ -166,11 +215,15 @@ impl Rejoin {
         }
     }
 
-    fn replace_disk(&self, world: &mut World, id: Id, disk: Disk) {
+    fn replace_disk(&self, world: &mut World, id: Id, mut disk: Disk) {
         world.lost_disks.set(id, true);
         world.backup.take_if(|(of, _)| *of == id);
-        world.replicas[id] = Replica { disk, ..Replica::default() };
+        let replica = &mut world.replicas[id];
+        let is_accepted = self.watermarks && self.watermark_accepts(disk, replica.synced());
+        disk.forgetful |= self.watermarks && !is_accepted;
+        (replica.disk, replica.unsynced) = (disk, false);
         self.restart(world, id, false);
+        world.replicas[id].trust.provisional &= is_accepted;
     }
 
     fn fault(&self, world: &mut World, step: Step) -> Option<()> {
@@ -183,6 +236,7 @@ impl Rejoin {
                 world.history.restarted_twice |= world.replicas[id].disk.forgetful;
                 self.restart(world, id, step == Step::Crash(id));
             }
+            Step::Return { id, reboots } => self.restart(world, id, !reboots),
             Step::PowerCut => self.ids().for_each(|id| self.restart(world, id, false)),
             _ => return None,
         }
@@ -237,12 +291,13 @@ impl Model for Rejoin {
                     steps.extend([Step::Sync(id), Step::Commit(id)]);
                 }
             }
-            if world.replicas[id].inquiry.is_some() {
+            if world.replicas[id].inquiry.is_some() && !world.replicas[id].trust.stopped {
                 steps.extend(others().map(|witness| Step::Report { witness, to: id }));
                 let ancient = others().map(|witness| Step::AncientReport { witness, to: id });
                 steps.extend(ancient.filter(|_| self.has(Flaw::NoEcho)));
             }
         }
+        self.trust_steps(world, steps);
         self.faults(world, steps);
     }
 
@@ -257,6 +312,9 @@ impl Model for Rejoin {
             Step::Commit(id) => self.commit(&mut world, id),
             Step::Report { witness, to } => self.report(&mut world, witness, to),
             Step::AncientReport { witness, to } => self.hear(&mut world, witness, to, Disk::default()),
+            Step::Stop => self.stop(&mut world),
+            Step::Relay { to } => self.relay(&mut world, to),
+            Step::Trust(id) => self.trust(&mut world, id),
             fault => self.fault(&mut world, fault),
         }?;
         Some(world)
@@ -283,6 +341,10 @@ impl Model for Rejoin {
                 unproven.any(|id| world.replicas[id].disk.vote.is_some_and(|vote| usize::from(vote) != id))
             }),
             Claim::sometimes(RESTARTED_TWICE, |_, world| world.history.restarted_twice),
+            Claim::sometimes(MAY_TRUST, |_, world| {
+                world.replicas.iter().any(|replica| replica.trust.provisional && !replica.trust.stopped)
+                    && world.lost_disks.len() > 0
+            }),
             Claim::sometimes(RECOVERS, |model, world| {
                 (world.lost_disks.len(), world.restarts) == (model.victims.len(), model.restarts)
                     && world.history.committed_since_fault

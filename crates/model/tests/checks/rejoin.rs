@@ -9,12 +9,23 @@ const ONE_WIPE: Rejoin = Rejoin {
     backups: false,
     amid_elections: true,
     restarts: 1,
+    clean_stop: None,
+    watermarks: false,
     flaw: None,
 };
 const OLD_DISK: Rejoin = Rejoin { backups: true, ..ONE_WIPE };
 const THREE_TERMS: Rejoin = Rejoin { terms: 3, backups: true, restarts: 0, ..ONE_WIPE };
 const TWO_WIPES: Rejoin = Rejoin { victims: &[0, 1], restarts: 0, ..ONE_WIPE };
 const FIVE: Rejoin = Rejoin { replicas: 5, candidates: &[1, 2], restarts: 0, ..ONE_WIPE };
+/// The machine that is restored is the one that left a token.
+const OWN_TOKEN: Rejoin =
+    Rejoin { clean_stop: Some(CleanStop { owner: 0, holder: 1 }), restarts: 0, ..OLD_DISK };
+/// Another machine left one, so its holder can report for it.
+const PEERS_TOKEN: Rejoin =
+    Rejoin { clean_stop: Some(CleanStop { owner: 1, holder: 2 }), candidates: &[1, 2], ..OWN_TOKEN };
+const TOKEN_AND_RESTART: Rejoin = Rejoin { restarts: 1, terms: 1, candidates: &[1, 2], ..OWN_TOKEN };
+const WATERMARKS: Rejoin = Rejoin { watermarks: true, restarts: 0, ..OLD_DISK };
+const WATERMARKS_AND_RESTART: Rejoin = Rejoin { restarts: 1, terms: 1, ..WATERMARKS };
 
 fn with(flaw: Flaw, model: Rejoin) -> Rejoin {
     Rejoin { flaw: Some(flaw), ..model }
@@ -63,5 +74,50 @@ fn every_other_flaw_is_caught() {
         (Flaw::IgnoresForgetful, TWO_WIPES, NOTHING_LOST),
     ] {
         refute(with(flaw, model), invariant);
+    }
+}
+
+#[test]
+fn a_copy_made_before_during_or_after_a_clean_stop() {
+    verify(OWN_TOKEN, &[ONLY_COPY, MAY_TRUST, RECOVERS]);
+}
+
+#[test]
+fn an_old_disk_that_hears_a_stopped_members_last_report() {
+    verify(PEERS_TOKEN, &[ONLY_COPY, MAY_TRUST, RECOVERS]);
+}
+
+#[test]
+fn a_token_and_a_crash_a_reboot_or_a_power_cut() {
+    verify(TOKEN_AND_RESTART, &[ONLY_COPY, MAY_TRUST, RECOVERS]);
+}
+
+#[test]
+fn watermarks_an_old_or_empty_disk_and_a_power_cut() {
+    verify(WATERMARKS, &[ONLY_COPY, MAY_TRUST, RECOVERS]);
+    verify(WATERMARKS_AND_RESTART, &[ONLY_COPY, MAY_TRUST, RESTARTED_TWICE, RECOVERS]);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn tokens_and_watermarks_with_a_restart_over_two_terms() {
+    for model in [TOKEN_AND_RESTART, WATERMARKS_AND_RESTART] {
+        verify(Rejoin { terms: 2, candidates: &[1, 2], ..model }, &[ONLY_COPY, MAY_TRUST, RECOVERS]);
+    }
+}
+
+#[test]
+fn every_flaw_of_a_token_or_a_watermark_is_caught() {
+    refute(with(Flaw::HolderSavesToken, TOKEN_AND_RESTART), ONE_LEADER);
+    for (flaw, model) in [
+        (Flaw::TokenUsedTwice, OWN_TOKEN),
+        (Flaw::TwoHolders, OWN_TOKEN),
+        (Flaw::MarkIgnoresToken, OWN_TOKEN),
+        (Flaw::PromisesAfterToken, OWN_TOKEN),
+        (Flaw::RelaysAfterReturn, PEERS_TOKEN),
+        (Flaw::SyncsSideBySide, WATERMARKS),
+        (Flaw::WatermarkGoesBack, WATERMARKS),
+    ] {
+        refute(with(flaw, model), NOTHING_LOST);
     }
 }
