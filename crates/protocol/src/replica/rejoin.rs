@@ -214,7 +214,7 @@ impl Proof {
             }
             (RejoinMessage::Report(number, report), Some(inquiry)) if number == inquiry.number => {
                 // Under load, a goal that moved with every report would never be reached.
-                if inquiry.newest.is_none() || !inquiry.reports.contains_key(&from) {
+                if inquiry.wants_report_of(from) {
                     inquiry.reports.insert(from, *report);
                     inquiry.conclude(core, env);
                 }
@@ -398,6 +398,11 @@ impl Inquiry {
         silent
     }
 
+    /// A relayed report gives way to the member's own, for that member may have returned with less than it left.
+    fn wants_report_of(&self, witness: MachineId) -> bool {
+        self.newest.is_none() || self.reports.get(&witness).is_none_or(|report| report.is_last)
+    }
+
     fn ask(&self, core: &Core, env: &mut Env) {
         let mut witnesses = self.witnesses(core, env).voters;
         witnesses.extend(core.mates.all(core, env));
@@ -405,7 +410,7 @@ impl Inquiry {
         witnesses.extend(self.reports.values().flat_map(|report| &report.successors));
         witnesses.extend(successors(core, env));
         witnesses.remove(&env.me);
-        witnesses.retain(|witness| self.newest.is_none() || !self.reports.contains_key(witness));
+        witnesses.retain(|&witness| self.wants_report_of(witness));
         for witness in witnesses {
             core.send(witness, ReplicaMessage::Rejoin(RejoinMessage::Ask(self.number)), env);
         }

@@ -8,6 +8,7 @@ mod plan;
 mod plot;
 mod probe;
 mod rarity;
+mod reboots;
 mod turnover;
 mod upkeep;
 mod workload;
@@ -45,9 +46,11 @@ pub fn run(seed: u64, detail: Detail) -> Run {
     let mut rng = Rng::with_seed(seed);
     let mut run = run_cluster(Plan::draw(&mut rng), detail, &mut rng);
     let mut rng = Rng::with_seed(!seed);
-    if run.verdict.is_ok()
-        && let Some(plan) = flood::draw(&mut rng)
-    {
+    let flood = flood::draw(&mut rng).map(|plan| (plan, rng));
+    for (plan, mut rng) in flood.into_iter().chain(reboots::draw(seed)) {
+        if run.verdict.is_err() {
+            break;
+        }
         let second = run_cluster(plan, detail, &mut rng);
         run.verdict = second.verdict;
         run.coverage.add(&second.coverage);
@@ -86,6 +89,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         Theme::Faults | Theme::Flood => {
             upkeep.map_or(Ok(()), |upkeep| upkeep.finish(world, &mut workload))?
         }
+        Theme::Reboots => reboots::stage(plan, world, &mut workload, rng)?,
         Theme::Outage => outage::stage(world, &mut workload, rng)?,
         Theme::BeyondPromise => {
             workload.run_for(AFTERMATH, world)?;

@@ -24,6 +24,8 @@ pub enum Theme {
     BeyondPromise,
     /// Like `Faults`, but it begins with a flood, and ranges are scattered. Only a seed's second cluster has it.
     Flood,
+    /// Machines are stopped, copied, rebooted and restored. Only a further cluster of a seed has it.
+    Reboots,
 }
 
 #[derive(Clone, Debug)]

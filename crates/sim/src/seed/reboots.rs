@@ -1,0 +1,138 @@
+//! A further cluster for some seeds, whose machines are stopped, copied, rebooted and restored in any order.
+//!
+//! It tests the proofs that stand in for a silent member's report: the token of a clean stop, and the watermark. It is
+//! drawn from a generator of its own, so a seed's other clusters do the same with it as without.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use enumset::EnumSet;
+use fastrand::Rng;
+use rightlink_protocol::{MachineId, Moment};
+
+use super::{CRASHES, INJURIES, Plan, Theme, Workload, millis, pick};
+use crate::world::{Crash, Fault, Injury, Strike, World};
+use crate::{Broken, Violation};
+
+const ONE_SEED_IN: u8 = 4;
+const STEPS: u32 = 24;
+/// The time within which two sound disks of three are promised to serve.
+const PROMISED: Duration = Duration::from_secs(10);
+const MOMENTS: [Moment; 4] =
+    [Moment::TokenLogged, Moment::TrustedByToken, Moment::TrustedByWatermark, Moment::ReportRelayed];
+
+pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
+    let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 9);
+    if rng.u8(..ONE_SEED_IN) > 0 {
+        return None;
+    }
+    let is_suitable = |plan: &Plan| plan.theme == Theme::Faults && (3..=6).contains(&plan.setup.machines);
+    let mut plan = std::iter::repeat_with(|| Plan::draw(&mut rng)).find(is_suitable)?;
+    plan.setup.watermarks = rng.u8(..3) == 0;
+    let (mischief, length) = (EnumSet::empty(), Duration::from_millis(100));
+    Some((Plan { theme: Theme::Reboots, mischief, length, ..plan }, rng))
+}
+
+/// Plays the faults, and leaves the cluster healed.
+pub fn stage(
+    plan: &Plan,
+    world: &mut World,
+    workload: &mut Workload,
+    rng: &mut Rng,
+) -> Result<(), Violation> {
+    // A repair would change the membership, which voids a token.
+    if !plan.upkeep {
+        demand_two_of_three(world, workload, rng)?;
+    }
+    let mut mixer = Mixer { copied: BTreeSet::new(), injured: None };
+    for _ in 0..STEPS {
+        mixer.step(world, rng)?;
+        workload.run_for(millis(&[0, 20, 150, 400], rng), world)?;
+        if rng.u8(..6) == 0 {
+            // Long enough for a replica to rely on its watermark.
+            world.run_for(Duration::from_millis(2200))?;
+        }
+    }
+    world.heal();
+    Ok(())
+}
+
+/// One machine goes down and another reboots. The second must prove all of its replicas with no operator.
+fn demand_two_of_three(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {
+    let mut machines = world.machines();
+    rng.shuffle(&mut machines);
+    let (absent, rebooted) = (machines[0], machines[1]);
+    world.inject(Fault::Crash(absent, pick(&CRASHES, rng)))?;
+    workload.run_for(Duration::from_millis(700), world)?;
+    if !world.setup().watermarks {
+        world.stop(&[rebooted])?;
+    }
+    world.inject(Fault::Crash(rebooted, Crash::PowerCut))?;
+    world.run_for(millis(&[0, 50, 1000], rng))?;
+    world.inject(Fault::Restart(rebooted))?;
+    for _ in 0..PROMISED.as_millis() / 100 {
+        world.run_for(Duration::from_millis(100))?;
+        if world.has_recovered(rebooted) {
+            return Ok(());
+        }
+    }
+    Err(Broken::Progress.by(format!("{rebooted} has not proven its disk while only {absent} is down")))
+}
+
+/// Draws one fault at a time, and lets only one disk forget at a time.
+struct Mixer {
+    copied: BTreeSet<MachineId>,
+    injured: Option<MachineId>,
+}
+
+impl Mixer {
+    fn step(&mut self, world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
+        self.injured.take_if(|&mut machine| world.has_recovered(machine));
+        let machine = pick(&world.machines(), rng);
+        if world.machine(machine).is_none() {
+            return self.bring_back(machine, world, rng);
+        }
+        match rng.u8(..12) {
+            0..=3 => {
+                let mut machines = vec![machine];
+                machines.extend((rng.u8(..5) == 0).then(|| pick(&world.machines(), rng)));
+                world.stop(&machines)?;
+                // A stopped machine is the one that operators copy, and its copy has the token.
+                if rng.bool() { self.copy(machine, world) } else { Ok(()) }
+            }
+            4 | 5 => world.inject(Fault::Crash(machine, pick(&CRASHES, rng))),
+            6 => self.copy(machine, world),
+            7 => world.inject(Fault::Isolate(machine)),
+            8 => {
+                let strike = Strike::Crash(pick(&CRASHES, rng));
+                world.inject(Fault::Ambush { moment: pick(&MOMENTS, rng), strike, cuts_short: rng.bool() })
+            }
+            _ => world.inject(Fault::Reconnect),
+        }
+    }
+
+    fn copy(&mut self, machine: MachineId, world: &mut World) -> Result<(), Violation> {
+        self.copied.insert(machine);
+        world.inject(Fault::Backup(machine))
+    }
+
+    fn bring_back(&mut self, machine: MachineId, world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
+        if self.injured.is_none_or(|injured| injured == machine)
+            && self.copied.contains(&machine)
+            && rng.bool()
+        {
+            self.injured = Some(machine);
+            let injury = if rng.bool() { Injury::Restore } else { pick(&INJURIES, rng) };
+            world.inject(Fault::Injure(machine, injury))?;
+        }
+        match rng.u8(..12) {
+            0 => world.inject(Fault::Injure(machine, Injury::LoseWatermark))?,
+            1 => world.inject(Fault::KeepWatermark(machine, rng.bool()))?,
+            _ => {}
+        }
+        if rng.u8(..3) > 0 {
+            world.inject(Fault::Crash(machine, Crash::PowerCut))?;
+        }
+        world.inject(Fault::Restart(machine))
+    }
+}
