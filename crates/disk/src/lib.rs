@@ -7,10 +7,11 @@
 //! | `pages` | Pages of records, wherever there was room |
 //! | `index` | The rows, and the place and checksum of each page, in sorted runs |
 //! | `stamp` | Which commit of the index counts, and its checksum |
+//! | `watermark.link` | Which watermark belongs to this disk, if it has ever had one |
 //! | `ballast` | Nothing. It is given up when the disk is full |
 //! | `damaged/` | The files that were last found to be unusable |
 //!
-//! One thread writes the log, one writes the store, and a few read pages. None wakes without work to do.
+//! One thread writes the log, one writes the store, one the watermark if there is one, and a few read pages. None wakes without work to do.
 //! There is no clean shutdown: every start recovers as if from a crash.
 
 mod context;
@@ -26,6 +27,7 @@ mod seal;
 mod space;
 mod stamp;
 pub mod store;
+mod watermark;
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -40,6 +42,8 @@ pub use crate::error::DiskError;
 use crate::fs::{FileSystem, OsFs};
 pub use crate::mark::mark_path;
 use crate::store::{Job, Readers};
+use crate::watermark::Watermark;
+pub use crate::watermark::watermark_path;
 
 /// Called with a file's path before each sync of it. An error stands for the failure of that sync.
 pub type SyncHook = Arc<dyn Fn(&Path) -> io::Result<()> + Send + Sync>;
@@ -50,13 +54,15 @@ pub struct Options {
     pub fs: Arc<dyn FileSystem>,
     /// Where the mark is kept: see [`mark_path`]. With `None` there is no mark.
     pub mark_path: Option<PathBuf>,
+    /// Where the watermark is kept, as an absolute path: see [`watermark_path`]. With `None` there is none.
+    pub watermark_path: Option<PathBuf>,
     /// Lets a test make the disk fail or hang.
     pub before_sync: Option<SyncHook>,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { fs: Arc::new(OsFs), mark_path: None, before_sync: None }
+        Options { fs: Arc::new(OsFs), mark_path: None, watermark_path: None, before_sync: None }
     }
 }
 
@@ -93,7 +99,8 @@ impl Disk {
             Box::new(on_event),
             Box::new(move || drop(wake_store.send(Job::WatchRoom))),
         ));
-        let (log, store, recovered) = recovery::recover(&context, options.mark_path)?;
+        let mut watermark = Watermark::open(&context, options.watermark_path.as_deref())?;
+        let (log, store, recovered) = recovery::recover(&context, options.mark_path, watermark.as_mut())?;
         context.set_running(true);
         let mut disk = Disk {
             readers: store.readers(),
@@ -103,7 +110,13 @@ impl Disk {
             writers: Vec::new(),
             _lock: lock,
         };
-        disk.writers.push(context.spawn("log", move || log.run(&batches))?);
+        let mut to_watermark = None;
+        if let Some(watermark) = watermark {
+            let (sender, marks) = mpsc::channel();
+            to_watermark = Some(sender);
+            disk.writers.push(context.spawn("watermark", move || watermark.run(&marks))?);
+        }
+        disk.writers.push(context.spawn("log", move || log.run(&batches, to_watermark))?);
         disk.writers.push(context.spawn("store", move || store.run(&jobs))?);
         Ok((disk, recovered))
     }

@@ -17,6 +17,7 @@ use crate::mark::MarkFile;
 use crate::note::Note;
 use crate::stamp::{self, DiskId, Stamp};
 use crate::store::{self, FoundStore, Store};
+use crate::watermark::Watermark;
 
 const SET_ASIDE: &str = "damaged";
 const DATA_FILES: [&str; 4] = [store::INDEX_FILE, store::PAGE_FILE, log::FILE, log::HEAD_FILE];
@@ -31,7 +32,11 @@ pub(crate) fn lock(fs: &dyn FileSystem, dir: &Path) -> Result<Lock> {
     }
 }
 
-pub(crate) fn recover(context: &Arc<Context>, mark_path: Option<PathBuf>) -> Result<(Log, Store, Recovered)> {
+pub(crate) fn recover(
+    context: &Arc<Context>,
+    mark_path: Option<PathBuf>,
+    watermark_file: Option<&mut Watermark>,
+) -> Result<(Log, Store, Recovered)> {
     let (note, stamp) = Note::open::<Stamp>(context, stamp::FILE)?;
     // The stamp is the first file to be written, so if there are others it has been lost.
     let has_data = !data_files(context)?.is_empty();
@@ -44,10 +49,13 @@ pub(crate) fn recover(context: &Arc<Context>, mark_path: Option<PathBuf>) -> Res
     note.write(&stamp)?;
 
     let (mut mark_file, mark) = MarkFile::open(mark_path);
-    if stamp.damaged || mark.as_ref().is_some_and(|mark| mark.synced > found_log.last()) {
+    let watermark = watermark_file.as_ref().and_then(|file| file.mark().cloned());
+    let watermark_place = watermark_file.as_ref().map(|file| file.place()).unwrap_or_default();
+    if stamp.damaged || mark.iter().chain(&watermark).any(|mark| mark.synced > found_log.last()) {
         // The log is about to use the lost numbers again. If the process died before it saved a new mark,
         // the old one would seem to fit.
         mark_file.erase()?;
+        watermark_file.map_or(Ok(()), Watermark::erase)?;
     }
 
     let (rows, pages, covered) = (found_store.take_rows(), found_store.page_ids(), found_store.covered());
@@ -65,7 +73,8 @@ pub(crate) fn recover(context: &Arc<Context>, mark_path: Option<PathBuf>) -> Res
             log: batches,
             mark,
             damaged: stamp.damaged,
-            ..Recovered::default()
+            watermark,
+            watermark_place,
         },
     ))
 }

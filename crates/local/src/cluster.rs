@@ -117,6 +117,11 @@ impl LocalCluster {
         self.dir.join(format!("node-{node}"))
     }
 
+    /// Where the node keeps its watermark, if the cluster has them.
+    pub fn watermark_dir(&self, node: usize) -> Option<PathBuf> {
+        Some(self.settings.watermark_dir.as_ref()?.join(format!("node-{node}")))
+    }
+
     pub fn log_path(&self, node: usize) -> PathBuf {
         self.data_dir(node).with_extension("log")
     }
@@ -211,6 +216,10 @@ impl LocalCluster {
         if !sponsors.is_empty() {
             command.args(["--join", &sponsors.join(",")]);
         }
+        match self.watermark_dir(node) {
+            Some(dir) => command.arg("--watermark-dir").arg(dir),
+            None => command.env_remove("RIGHTLINK_WATERMARK_DIR"),
+        };
         if let Some(megabytes) = self.settings.cache_mb {
             command.args(["--cache-mb", &megabytes.to_string()]);
         }
@@ -257,6 +266,7 @@ impl LocalCluster {
         self.kill(&nodes)?;
         for node in nodes {
             remove(&self.data_dir(node), fs::remove_dir_all)?;
+            self.watermark_dir(node).iter().try_for_each(|dir| remove(dir, fs::remove_dir_all))?;
             remove(&self.log_path(node), fs::remove_file)?;
             remove(&self.pid_path(node), fs::remove_file)?;
         }

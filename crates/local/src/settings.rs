@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::net::Ipv4Addr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,8 @@ pub struct Settings {
     /// With TLS, under an authority of its own.
     #[serde(default)]
     pub secure: bool,
+    /// An absolute path. Node I keeps its watermark in the subdirectory `node-I`.
+    pub watermark_dir: Option<PathBuf>,
 }
 
 impl Settings {

@@ -21,6 +21,7 @@ fn settings(ports: &PortLease) -> Settings {
     Settings {
         nodes: 3,
         base_port: ports.base(),
+        watermark_dir: None,
         leaf_records: Some(8),
         fanout: None,
         cache_mb: None,

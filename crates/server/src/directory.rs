@@ -89,3 +89,27 @@ impl Directory {
         Ok(path)
     }
 }
+
+/// Returns the absolute path of the watermark's directory, unless a copy of the data directory would include it.
+pub fn resolve_watermark_dir(watermark_dir: &Path, data_dir: &Path) -> Result<PathBuf, ServerError> {
+    let bad = |cause| ServerError::BadWatermarkDir { path: watermark_dir.to_owned(), cause };
+    let resolved = resolve(watermark_dir).map_err(bad)?;
+    if resolve(data_dir).is_ok_and(|data_dir| resolved.starts_with(data_dir)) {
+        return Err(bad(io::Error::other("it is inside the data directory, and would be restored with it")));
+    }
+    if resolved.exists() && !resolved.is_dir() {
+        return Err(bad(io::ErrorKind::NotADirectory.into()));
+    }
+    Ok(resolved)
+}
+
+/// Follows the symbolic links in a path whose last components need not exist yet.
+fn resolve(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    match (path.canonicalize(), path.parent().zip(path.file_name())) {
+        (Err(error), Some((parent, name))) if error.kind() == io::ErrorKind::NotFound => {
+            Ok(resolve(parent)?.join(name))
+        }
+        (result, _) => result,
+    }
+}

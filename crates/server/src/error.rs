@@ -31,6 +31,9 @@ pub enum ServerError {
     #[error("{path} cannot be the data directory: {cause}. Nothing was changed.")]
     BadDirectory { path: PathBuf, cause: io::Error },
 
+    #[error("{path} cannot be the watermark's directory: {cause}. Nothing was changed.")]
+    BadWatermarkDir { path: PathBuf, cause: io::Error },
+
     #[error(
         "{0} is locked: it is in use by another running node. Nothing was changed. Stop that node, or \
          choose another --dir."

@@ -12,7 +12,7 @@ use rightlink_protocol::{ClusterId, Start};
 use rightlink_wire::Address;
 
 use crate::clients::{Clients, MAX_ROOMS};
-use crate::directory::{Contents, Directory};
+use crate::directory::{self, Contents, Directory};
 use crate::door::{self, Door, Rooms};
 use crate::driver::{Driver, Host, Phase};
 use crate::join::{self, Joiner};
@@ -27,6 +27,8 @@ use crate::{ServerError, Web, address};
 #[derive(Clone, Debug)]
 pub struct Options {
     pub dir: PathBuf,
+    /// A directory on another disk, for the watermark that proves after a reboot that `dir` has lost nothing.
+    pub watermark_dir: Option<PathBuf>,
     /// As `host:port`, like the other addresses.
     pub listen: String,
     /// Where others reach this machine, if not at `listen`. The cluster knows the machine by this address.
@@ -76,7 +78,7 @@ impl Stopper {
 
 impl Server {
     /// With no `io_threads`, the thread that calls [`Server::serve`] serves the clients' sockets too.
-    pub fn open(options: Options, io_threads: usize) -> Result<Server, ServerError> {
+    pub fn open(mut options: Options, io_threads: usize) -> Result<Server, ServerError> {
         let (listen, address) = own_addresses(&options)?;
         if !listen.ip().to_canonical().is_loopback() && options.tls.is_none() && !options.insecure {
             return Err(ServerError::Exposed(options.listen));
@@ -89,6 +91,9 @@ impl Server {
             ErrorKind::AddrInUse => ServerError::PortInUse(options.listen.clone()),
             _ => address::bad("--listen", &options.listen, error),
         })?;
+        if let Some(watermark_dir) = &mut options.watermark_dir {
+            *watermark_dir = directory::resolve_watermark_dir(watermark_dir, &options.dir)?;
+        }
         let directory = Directory::lock(&options.dir)?;
         let contents = directory.inspect(&address)?;
 
@@ -197,5 +202,19 @@ fn start_threads(
         cache_bytes: options.cache_mb.saturating_mul(1 << 20),
         take_reading: options.take_memory_reading,
     };
-    Ok((Host { me, memory, cluster, events, notices, clients, readings, directory, sentry }, door))
+    Ok((
+        Host {
+            me,
+            memory,
+            cluster,
+            events,
+            notices,
+            clients,
+            readings,
+            directory,
+            sentry,
+            watermark_dir: options.watermark_dir,
+        },
+        door,
+    ))
 }

@@ -37,13 +37,28 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn create(nodes: usize, hosts: Vec<Host>, secure: bool, keep: bool) -> Result<Cluster> {
+    pub fn create(
+        nodes: usize,
+        hosts: Vec<Host>,
+        secure: bool,
+        watermarks: bool,
+        keep: bool,
+    ) -> Result<Cluster> {
         let binary = env::current_exe()?.with_file_name("rightlink");
         ensure!(binary.is_file(), "{} is missing. `cargo build --release` makes it.", binary.display());
         let dir = tempfile::Builder::new().prefix("rightlink-torture-").disable_cleanup(keep).tempdir()?;
         let ports = lease_ports(nodes as u16)?;
         let (leaf_records, fanout, cache_mb) = (Some(LEAF_RECORDS), Some(FANOUT), Some(CACHE_MB));
-        let settings = Settings { nodes, base_port: ports.base(), leaf_records, fanout, cache_mb, secure };
+        let watermark_dir = watermarks.then(|| dir.path().join("watermarks"));
+        let settings = Settings {
+            nodes,
+            base_port: ports.base(),
+            leaf_records,
+            fanout,
+            cache_mb,
+            secure,
+            watermark_dir,
+        };
         let local = LocalCluster::create(dir.path(), &binary, settings)?.on_hosts(hosts);
         let tls = local.admin_dir().map(|dir| Credentials::load(&dir)).transpose()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

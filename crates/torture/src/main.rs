@@ -57,6 +57,9 @@ struct Args {
     /// Use TLS, for clients and between machines
     #[arg(long)]
     secure: bool,
+    /// Give each node a watermark, which outlives its reboots and the harm to its disk
+    #[arg(long)]
+    watermarks: bool,
     /// Only these faults [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
@@ -111,8 +114,13 @@ fn set_up(args: &Args) -> Result<(Stopwatch, Cluster, Option<Network>)> {
     let stopwatch = Stopwatch::start()?;
     let hosts =
         |network: &Network| if args.disaster { network.hosts_in_zones(nodes) } else { network.hosts() };
-    let cluster =
-        Cluster::create(nodes, network.as_ref().map(hosts).unwrap_or_default(), args.secure, args.keep)?;
+    let cluster = Cluster::create(
+        nodes,
+        network.as_ref().map(hosts).unwrap_or_default(),
+        args.secure,
+        args.watermarks,
+        args.keep,
+    )?;
     Ok((stopwatch, cluster, network))
 }
 
@@ -149,8 +157,9 @@ impl Args {
         let faults = if self.disaster { " --disaster" } else { &faults };
         let secure = if self.secure { " --secure" } else { "" };
         let hot = if self.hot { " --hot" } else { "" };
+        let watermarks = if self.watermarks { " --watermarks" } else { "" };
         format!(
-            "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}{hot}"
+            "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}{hot}{watermarks}"
         )
     }
 }

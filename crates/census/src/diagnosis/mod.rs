@@ -2,6 +2,7 @@
 
 mod advice;
 mod anomalies;
+mod notes;
 mod repairs;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use rightlink_protocol::admin::MachineStatus;
 use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
 
 pub use self::advice::{Advice, advice};
+pub use self::notes::notes;
 pub use self::repairs::{activities, obstacle};
 use crate::words::{count, list};
 use crate::{Census, Group, Lag, Presence};

@@ -56,6 +56,9 @@ struct Wishes {
     /// Each node's memory for leaves, in MiB
     #[arg(long, value_name = "M", value_parser = clap::value_parser!(u64).range(1..=1 << 24))]
     cache_mb: Option<u64>,
+    /// Node I keeps its watermark in W/node-I/, so that any two members serve after a power cut
+    #[arg(long, value_name = "W", value_parser = absolute_path)]
+    watermark_dir: Option<PathBuf>,
     /// Use TLS, under an authority of its own in D/certs. The line that is printed makes you its admin
     #[arg(long)]
     secure: bool,
@@ -76,6 +79,11 @@ pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
     }
 }
 
+/// The cluster may be restarted from another working directory.
+fn absolute_path(text: &str) -> io::Result<PathBuf> {
+    std::path::absolute(text)
+}
+
 pub fn this_program() -> Result<PathBuf> {
     std::env::current_exe()
         .map_err(|error| Exit::Refused.because(format!("cannot find this program: {error}")))
@@ -94,6 +102,7 @@ async fn up(
             fanout: None,
             cache_mb: None,
             secure: false,
+            watermark_dir: None,
         };
         let local = LocalCluster::create(dir, &this_program()?, wishes.over(&usual))?;
         // Data that was there before the settings is not ours to delete.
@@ -129,6 +138,7 @@ impl Wishes {
             fanout: self.shape.fanout.or(settings.fanout),
             cache_mb: self.cache_mb.or(settings.cache_mb),
             secure: self.secure || settings.secure,
+            watermark_dir: self.watermark_dir.clone().or(settings.watermark_dir.clone()),
         }
     }
 }

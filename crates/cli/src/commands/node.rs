@@ -14,6 +14,10 @@ pub struct Args {
     /// The data directory, which is made if it does not exist
     #[arg(long, value_name = "D")]
     dir: PathBuf,
+    /// A directory on another disk, never restored with --dir. It lets this machine prove after a reboot that it
+    /// lost nothing, so that any two members of a group serve. It costs a second sync for each batch of writes
+    #[arg(long, value_name = "D")]
+    watermark_dir: Option<PathBuf>,
     /// Where to listen for clients and other machines, as HOST:PORT
     #[arg(long, value_name = "ADDR")]
     listen: String,
@@ -42,11 +46,12 @@ pub struct Args {
 
 pub fn run(
     target: &Target,
-    Args { dir, listen, advertise, join, zone, cache_mb, insecure, console_hosts, log_json }: Args,
+    Args { dir, watermark_dir, listen, advertise, join, zone, cache_mb, insecure, console_hosts, log_json }: Args,
 ) -> Result {
     let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
     let mut options = Options {
         dir,
+        watermark_dir,
         listen,
         advertise,
         join,

@@ -5,6 +5,7 @@ use rightlink_census::{Census, Presence, diagnosis, total};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::ReplicaStatus;
 use rightlink_protocol::roster::Stage;
+use rightlink_protocol::storage::WatermarkPlace;
 use serde_json::{Value, json};
 
 use crate::failure::Result;
@@ -42,6 +43,7 @@ fn to_json(census: &Census) -> Value {
             "busy": presence.status().map(|status| status.busy),
             "handicap": presence.status().map(|status| status.handicap),
             "interior_nodes": sum(|replica| replica.nodes.iter().skip(1).sum()),
+            "watermark": presence.status().map(|status| status.watermark != WatermarkPlace::Nowhere),
             "cache_bytes": presence.status().map(|status| status.cache_bytes),
             "counters": presence.status().map(|status| &status.counters),
         })
@@ -68,6 +70,7 @@ fn to_json(census: &Census) -> Value {
         "repair_after_ms": census.roster.settings.repair_after.as_millis() as u64,
         "retention_ms": census.roster.settings.retention.map(|span| span.as_millis() as u64),
         "problems": diagnosis::problems(census),
+        "notes": diagnosis::notes(census),
         "activities": diagnosis::activities(census),
         "groups_moving": census.groups().iter().filter(|group| group.entry.reseating.is_some() || group.entry.stage != Stage::Open).count(),
         "group_details": details.collect::<Vec<_>>(),
@@ -89,7 +92,8 @@ fn to_text(census: &Census) -> String {
     let problems: Vec<_> = diagnosis::problems(census).iter().map(|problem| format!("! {problem}")).collect();
     let verdict = if problems.is_empty() { "All is well.".into() } else { problems.join("\n") };
     let activities: String = diagnosis::activities(census).iter().map(|line| format!("\n> {line}")).collect();
-    format!("{summary}\n\n{}\n\n{verdict}{activities}", machine_table(census))
+    let notes: String = diagnosis::notes(census).iter().map(|note| format!("Note: {note}\n\n")).collect();
+    format!("{summary}\n\n{}\n\n{notes}{verdict}{activities}", machine_table(census))
 }
 
 fn machine_table(census: &Census) -> String {

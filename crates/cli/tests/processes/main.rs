@@ -18,6 +18,7 @@ mod failures;
 mod growth;
 mod monitoring;
 mod other_clusters;
+mod reboots;
 mod repair;
 mod settings;
 mod split_storm;

@@ -11,3 +11,4 @@ mod killed;
 mod marks;
 mod merges;
 mod rig;
+mod watermarks;

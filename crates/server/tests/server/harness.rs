@@ -39,6 +39,7 @@ pub fn options(dir: &Path) -> Options {
         cluster: None,
         zone: String::new(),
         cache_mb: 8,
+        watermark_dir: None,
         take_memory_reading: || None,
         tls: None,
         insecure: false,

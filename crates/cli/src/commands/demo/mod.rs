@@ -53,6 +53,7 @@ pub async fn run(args: Args) -> Result {
     let dir = std::env::temp_dir().join(format!("rightlink-demo-{:08x}", rand::random::<u32>()));
     let settings = Settings {
         secure: false,
+        watermark_dir: None,
         nodes: args.nodes.into(),
         base_port: ports.base(),
         // Small nodes, so that the tree is seen to grow within a minute.

@@ -42,8 +42,15 @@ impl Cluster {
         let (turn, dir) = (Turn::take(), tempfile::tempdir().unwrap());
         let ports = lease_ports(nodes + SPARE_PORTS).unwrap();
         let (nodes, base_port) = (nodes.into(), ports.base());
-        let settings =
-            Settings { nodes, base_port, leaf_records: None, fanout: None, cache_mb: None, secure: false };
+        let settings = Settings {
+            nodes,
+            base_port,
+            leaf_records: None,
+            fanout: None,
+            cache_mb: None,
+            secure: false,
+            watermark_dir: None,
+        };
         let local = LocalCluster::create(dir.path(), Path::new(BINARY), settings).unwrap();
         let cluster = Cluster { local, dir, _ports: ports, _turn: turn };
         for node in 0..nodes {

@@ -1,0 +1,104 @@
+//! Two sound disks of three serve after a reboot, with no operator, and an old copy of a disk does not.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+
+use crate::support::*;
+
+const SMALL_NODES: &str = "--leaf-records 8 --fanout 16 --cache-mb 8";
+
+/// Returns a function that does to a stopped node what a reboot does: it clears the node's mark, and starts it.
+async fn rebooter(cluster: &Cluster) -> impl Fn(usize) {
+    let reply =
+        rightlink_client::admin(&cluster.local.address(0), AdminRequest::Roster, PATIENCE, None).await;
+    let Ok(AdminReply::Roster(roster)) = reply else { panic!("{reply:?}") };
+    move |node| {
+        let (id, machine) = (roster.cluster, roster.machine_at(&cluster.local.address(node)));
+        rightlink_disk::mark_path(id, machine.unwrap()).into_iter().try_for_each(fs::remove_file).unwrap();
+        cluster.local_command(&format!("start --node {node}")).succeeds();
+    }
+}
+
+fn replace_with_copy(of: &Path, at: &Path) {
+    let _ = fs::remove_dir_all(at);
+    assert!(Command::new("cp").arg("-a").arg(of).arg(at).status().unwrap().success());
+}
+
+/// Waits until every group has a leader, and the machines have heard so.
+async fn until_serving(cluster: &Cluster) {
+    until("every group serves", || cluster.status()["groups_unavailable"] == 0).await;
+    until("a scan is served", || !cluster.run("scan").stderr.contains("refused")).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_one_machine_down_the_others_are_stopped_cleanly_and_rebooted() {
+    let cluster = Cluster::up(3, SMALL_NODES);
+    let status = cluster.run("status").succeeds();
+    assert!(status.contains("Note: No watermark") && status.contains("All is well."), "{status}");
+    let reboot = rebooter(&cluster).await;
+    let load = Load::start(&cluster, 16, 4).await;
+    load.advance(500).await;
+    cluster.local.kill(&[2]).unwrap();
+    load.advance(500).await;
+    let acknowledged = load.finish().await;
+
+    let copy = cluster.dir().join("copy");
+    for node in [1, 0] {
+        cluster.local.stop(&[node]).unwrap();
+        replace_with_copy(&cluster.local.data_dir(node), &copy);
+        reboot(node);
+        until_serving(&cluster).await;
+        assert_holds_exactly(&cluster, &acknowledged).await;
+    }
+
+    // The copy holds the token that has just been used.
+    cluster.run("put 1/1/later x").succeeds();
+    cluster.local.kill(&[0]).unwrap();
+    replace_with_copy(&copy, &cluster.local.data_dir(0));
+    reboot(0);
+    until("status asks for an operator", || cluster.run("status").stdout.contains("`rightlink vouch")).await;
+    cluster.run("get 1/1/later --timeout 2s").fails(3, "refused");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn with_watermarks_any_two_machines_serve_after_a_power_cut_unless_one_was_restored() {
+    let other_disk = tempfile::tempdir().unwrap();
+    let cluster = Cluster::up(3, &format!("{SMALL_NODES} --watermark-dir {}", other_disk.path().display()));
+    let status = cluster.status();
+    assert_eq!(status["nodes"][0]["watermark"], true);
+    assert!(status["notes"][0].as_str().unwrap().contains("same file system"), "{status}");
+    assert_eq!(fs::read_dir(other_disk.path().join("node-2")).unwrap().count(), 1);
+    let reboot = rebooter(&cluster).await;
+    let load = Load::start(&cluster, 16, 4).await;
+    load.advance(1_000).await;
+    let acknowledged = load.finish().await;
+
+    let copy = cluster.dir().join("copy");
+    cluster.local.kill(&[0, 1, 2]).unwrap();
+    replace_with_copy(&cluster.local.data_dir(0), &copy);
+    [0, 1].into_iter().for_each(&reboot);
+    until_serving(&cluster).await;
+    assert_holds_exactly(&cluster, &acknowledged).await;
+
+    // Only nodes 0 and 1 have this write. Node 0 forgets it, and node 1 stays away.
+    cluster.run("put 1/1/later x").succeeds();
+    cluster.local.kill(&[0, 1]).unwrap();
+    replace_with_copy(&copy, &cluster.local.data_dir(0));
+    [0, 2].into_iter().for_each(&reboot);
+    until("status sees the loss", || cluster.run("status").stdout.contains("--accept-loss")).await;
+    cluster.run("get 1/1/later --timeout 2s").fails(3, "refused");
+    reboot(1);
+    until("the write is back", || cluster.run("get 1/1/later").stdout.trim() == "x").await;
+}
+
+#[test]
+fn a_watermark_inside_the_data_directory_is_refused() {
+    let (dir, ports) = (tempfile::tempdir().unwrap(), rightlink_local::lease_ports(1).unwrap());
+    let (path, port) = (dir.path().display(), ports.base());
+    rightlink(&format!("node --dir {path}/d --watermark-dir {path}/d/w --listen 127.0.0.1:{port}"))
+        .fails(2, "inside the data directory");
+    assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
+}

@@ -1,0 +1,177 @@
+//! The watermark: a copy of the mark that is synced to another disk, and so outlives a reboot.
+//!
+//! It is written after the log's sync and before that sync is reported, so it covers everything that the machine
+//! has promised and nothing that the log may lack. The two syncs cannot run side by side: a log that ended one frame
+//! short of the watermark could then be either a power cut or a restored copy. But the watermark has a thread of its
+//! own, so the log syncs its next frame in the meantime.
+//!
+//! A watermark that some start did not keep would vouch for an old copy of the disk. So each start that keeps it
+//! raises an epoch in the watermark, and then in a file of the data directory, the *link*. A watermark whose epoch
+//! is behind the link's is stale, and is ignored.
+
+use std::ffi::OsStr;
+use std::io::ErrorKind;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::Receiver;
+
+use rightlink_protocol::storage::{DiskEvent, Mark, WatermarkPlace};
+use rightlink_protocol::{ClusterId, MachineId};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::error::{DiskError, Doing, Result};
+use crate::fs::{File, Lock, SECTOR_BYTES, aligned, create_dir_durably, retry_read};
+use crate::note::Note;
+use crate::seal::{seal, unseal};
+
+const LINK_FILE: &str = "watermark.link";
+/// The file has two slots of this size, which are written in turn, so that a torn write spares the last value.
+const SLOT_BYTES: usize = 64 << 10;
+
+/// Where in `dir` that machine keeps its watermark.
+pub fn watermark_path(dir: &Path, cluster: ClusterId, machine: MachineId) -> PathBuf {
+    dir.join(format!("{cluster}-{machine}.watermark"))
+}
+
+/// What the data directory knows of its watermark.
+#[derive(Serialize, Deserialize)]
+struct Link {
+    /// The watermark that the last start kept, or `None` if it kept none.
+    path: Option<Vec<u8>>,
+    epoch: u64,
+}
+
+/// One value of the watermark.
+#[derive(Default, Serialize, Deserialize)]
+struct Slot {
+    epoch: u64,
+    /// Counts the writes, to tell which of the two slots is the newer.
+    number: u64,
+    mark: Option<Mark>,
+}
+
+/// The open watermark file.
+pub(crate) struct Watermark {
+    context: Arc<Context>,
+    path: PathBuf,
+    file: Box<dyn File>,
+    slot: Slot,
+    buffer: Vec<u8>,
+    _lock: Lock,
+}
+
+impl Watermark {
+    /// Opens or creates the watermark at `path`, and invalidates any other that this disk has kept. Call this at
+    /// every start, even with no `path`, before the log is appended to.
+    pub fn open(context: &Arc<Context>, path: Option<&Path>) -> Result<Option<Watermark>> {
+        let has_link = context.exists(LINK_FILE)?;
+        if path.is_none() && !has_link {
+            return Ok(None);
+        }
+        let (note, link) = Note::open::<Link>(context, LINK_FILE)?;
+        // A damaged link may have said that the watermark is stale.
+        let link = link.unwrap_or(Link { path: None, epoch: 0 });
+        let linked_path = link.path.as_deref().map(|bytes| Path::new(OsStr::from_bytes(bytes)));
+        if let Some(old) = linked_path.filter(|&old| Some(old) != path) {
+            // Its disk may have failed, which must not prevent a start without it. The new link disowns it anyway.
+            let _ = context.fs.remove(old).and_then(|()| context.fs.sync_dir(parent(old)));
+        }
+
+        let mut watermark = path.map(|path| Watermark::read(context, path)).transpose()?;
+        let mut epoch = link.epoch;
+        if let Some(watermark) = &mut watermark {
+            let is_stale = has_link && (linked_path != path || watermark.slot.epoch < link.epoch);
+            watermark.slot.mark.take_if(|_| is_stale);
+            epoch = epoch.max(watermark.slot.epoch) + 1;
+            watermark.slot.epoch = epoch;
+            watermark.write_both_slots()?;
+        }
+        note.write(&Link { path: path.map(|path| path.as_os_str().as_bytes().to_vec()), epoch })?;
+        Ok(watermark)
+    }
+
+    fn read(context: &Arc<Context>, path: &Path) -> Result<Watermark> {
+        let (fs, dir) = (&*context.fs, parent(path));
+        create_dir_durably(fs, dir).doing("create the watermark's directory", dir)?;
+        let _lock = match fs.lock(path) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                return Err(DiskError::Locked { dir: dir.to_owned() });
+            }
+            result => result.doing("lock", path)?,
+        };
+        let file = fs.open(path).doing("open", path)?;
+        fs.sync_dir(dir).doing("sync", dir)?;
+        let size = file.size().doing("measure", path)? as usize;
+        let mut bytes = vec![0; size.min(2 * SLOT_BYTES)];
+        retry_read(|| file.read_device(0, &mut bytes)).doing("read", path)?;
+        let slots = bytes.chunks(SLOT_BYTES).filter_map(|bytes| unseal::<Slot>(bytes).ok());
+        let slot = slots.max_by_key(|slot| slot.number).unwrap_or_default();
+        Ok(Watermark {
+            context: context.clone(),
+            path: path.to_owned(),
+            file,
+            slot,
+            buffer: Vec::new(),
+            _lock,
+        })
+    }
+
+    /// The mark that the watermark holds, unless it was missing, damaged or stale.
+    pub fn mark(&self) -> Option<&Mark> {
+        self.slot.mark.as_ref()
+    }
+
+    /// Says whether a snapshot of the data's file system would include the watermark.
+    pub fn place(&self) -> WatermarkPlace {
+        let device = |path: &Path| path.metadata().map(|about| about.dev()).ok();
+        if device(&self.path) == device(&self.context.dir) {
+            WatermarkPlace::SameFileSystem
+        } else {
+            WatermarkPlace::OtherFileSystem
+        }
+    }
+
+    /// Leaves no mark until the next is saved.
+    pub fn erase(&mut self) -> Result<()> {
+        self.slot.mark = None;
+        self.write_both_slots()
+    }
+
+    /// Saves the newest of the marks that are waiting, and reports its batch as logged, until the log's thread ends.
+    /// A failure stops the machine, because a watermark that has fallen behind must not be left to vouch for it.
+    pub fn run(mut self, marks: &Receiver<Mark>) -> Result<()> {
+        while let Ok(oldest) = marks.recv() {
+            let newest = marks.try_iter().last().unwrap_or(oldest);
+            let synced = newest.synced;
+            self.slot.mark = Some(newest);
+            self.write_next_slot(SECTOR_BYTES)?;
+            self.context.report(DiskEvent::Logged(synced));
+        }
+        Ok(())
+    }
+
+    /// Also gives both slots all of their space, so that no later write needs any.
+    fn write_both_slots(&mut self) -> Result<()> {
+        (0..2).try_for_each(|_| self.write_next_slot(SLOT_BYTES))
+    }
+
+    /// Overwrites the older slot, padded to a multiple of `unit` bytes, and syncs it.
+    fn write_next_slot(&mut self, unit: usize) -> Result<()> {
+        self.slot.number += 1;
+        let sealed = seal(&self.slot);
+        assert!(sealed.len() <= SLOT_BYTES, "a machine has far fewer groups than fit in a slot");
+        let sectors = aligned(&mut self.buffer, sealed.len().next_multiple_of(unit));
+        sectors.fill(0);
+        sectors[..sealed.len()].copy_from_slice(&sealed);
+        let offset = self.slot.number % 2 * SLOT_BYTES as u64;
+        self.file.write_device(offset, sectors).doing("write", &self.path)?;
+        self.context.before_sync(&self.path).and_then(|()| self.file.sync()).doing("sync", &self.path)
+    }
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().expect("a watermark is a file in a directory")
+}

@@ -1,0 +1,150 @@
+//! The watermark outlives a power cut, and is believed only if it has followed every sync.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
+
+use rightlink_disk::fs::{FileSystem, MemoryFs, read_whole};
+use rightlink_disk::{Disk, DiskError, Options};
+use rightlink_protocol::storage::{DiskEvent, Recovered};
+
+use crate::rig::{Open, batch, mark};
+
+const WATERMARK: &str = "/other/m1.watermark";
+
+/// A machine with no mark, as after a reboot.
+struct Computer(MemoryFs);
+
+impl Computer {
+    fn new(seed: u64) -> Computer {
+        Computer(MemoryFs::new(1 << 30, seed))
+    }
+
+    fn try_start(&self, dir: &str, watermark: Option<&str>) -> Result<(Open, Recovered), DiskError> {
+        let (sender, events) = mpsc::channel();
+        let (fs, watermark_path) = (Arc::new(self.0.clone()), watermark.map(PathBuf::from));
+        let options = Options { fs, watermark_path, ..Options::default() };
+        let (disk, recovered) = Disk::open(dir, options, move |event| drop(sender.send(event)))?;
+        Ok((Open { disk, events, full: false.into(), log_full: false.into() }, recovered))
+    }
+
+    fn start(&self) -> (Open, Recovered) {
+        self.try_start("/data", Some(WATERMARK)).unwrap()
+    }
+
+    fn read_watermark(&self) -> Option<Vec<u8>> {
+        read_whole(&self.0, Path::new(WATERMARK)).unwrap()
+    }
+
+    fn write_watermark(&self, bytes: &[u8]) {
+        let file = self.0.open(Path::new(WATERMARK)).unwrap();
+        file.write(0, bytes).and_then(|()| file.sync()).unwrap();
+    }
+}
+
+#[test]
+fn after_a_power_cut_at_any_step_it_covers_what_was_reported_and_no_more_than_the_log() {
+    for (seed, last_step) in (0..4).flat_map(|seed| (0..120).map(move |step| (seed, step))) {
+        let computer = Computer::new(seed);
+        computer.start().0.append_all(1..=2);
+        let (steps, fs) = (AtomicUsize::new(0), computer.0.clone());
+        computer.0.set_hook(move |_, _| {
+            if steps.fetch_add(1, SeqCst) == last_step {
+                fs.halt();
+            }
+            Ok(())
+        });
+        let mut reported = 2;
+        if let Ok((open, _)) = computer.try_start("/data", Some(WATERMARK)) {
+            for seq in 3..=8 {
+                open.submit_batch(seq, batch(seq));
+                let mut events = std::iter::repeat_with(|| open.any_event());
+                match events.find(|event| matches!(event, Ok(DiskEvent::Logged(_)) | Err(_))) {
+                    Some(Ok(_)) => reported = seq,
+                    _ => break,
+                }
+            }
+        }
+        computer.0.power_cut();
+        let (_, recovered) = computer.start();
+        let synced = recovered.watermark.expect("a power cut does not cost the proof").synced.0;
+        assert!(
+            (reported..=recovered.log.len() as u64).contains(&synced),
+            "seed {seed}, step {last_step}: {reported} reported, {synced} marked, {} logged",
+            recovered.log.len()
+        );
+    }
+}
+
+#[test]
+fn a_failed_sync_of_it_is_a_failure_of_the_disk() {
+    let computer = Computer::new(0);
+    let (open, _) = computer.start();
+    let is_failing = Arc::new(AtomicBool::new(true));
+    let hook = is_failing.clone();
+    computer.0.set_hook(move |_, path| match hook.load(SeqCst) && path == Path::new(WATERMARK) {
+        true => Err(io::Error::other("worn out")),
+        false => Ok(()),
+    });
+    open.submit_batch(1, batch(1));
+    assert!(open.any_event().is_err_and(|error| error.to_string().contains(WATERMARK)));
+    drop(open);
+
+    assert!(computer.try_start("/data", Some(WATERMARK)).is_err());
+    computer.try_start("/data", None).unwrap().0.append_all(2..=2);
+    is_failing.store(false, SeqCst);
+    assert_eq!(computer.start().1.watermark, None);
+}
+
+#[test]
+fn a_start_without_it_removes_it_and_disowns_any_copy_of_it() {
+    let computer = Computer::new(0);
+    computer.start().0.append_all(1..=2);
+    let copy = computer.read_watermark().unwrap();
+    computer.try_start("/data", None).unwrap().0.append_all(3..=3);
+    assert_eq!(computer.read_watermark(), None);
+    computer.write_watermark(&copy);
+    assert_eq!(computer.start().1.watermark, None);
+}
+
+#[test]
+fn one_that_was_unmounted_during_a_start_is_stale() {
+    let computer = Computer::new(0);
+    computer.start().0.append_all(1..=2);
+    let unmounted = computer.read_watermark().unwrap();
+    computer.0.remove(Path::new("/other")).unwrap();
+    let (open, recovered) = computer.start();
+    assert_eq!(recovered.watermark, None);
+    open.append_all(3..=3);
+    drop(open);
+    assert_eq!(computer.start().1.watermark, Some(mark(3)));
+    computer.write_watermark(&unmounted);
+    assert_eq!(computer.start().1.watermark, None);
+}
+
+#[test]
+fn a_damaged_one_is_none() {
+    let computer = Computer::new(0);
+    computer.start().0.append_all(1..=2);
+    for sector in computer.0.written_sectors(Path::new(WATERMARK)) {
+        computer.0.flip_bit(Path::new(WATERMARK), sector + 20, 0);
+    }
+    assert_eq!(computer.start().1.watermark, None);
+}
+
+#[test]
+fn one_that_is_ahead_of_the_disk_is_shown_once_and_cannot_fit_later() {
+    let computer = Computer::new(0);
+    computer.start().0.append_all(1..=2);
+    let start_empty = || computer.try_start("/empty", Some(WATERMARK)).unwrap().1.watermark;
+    assert_eq!(start_empty(), Some(mark(2)));
+    assert_eq!(start_empty(), None);
+}
+
+#[test]
+fn two_processes_cannot_share_one() {
+    let computer = Computer::new(0);
+    let _first = computer.start();
+    assert!(matches!(computer.try_start("/copy", Some(WATERMARK)), Err(DiskError::Locked { .. })));
+}
