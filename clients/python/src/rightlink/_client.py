@@ -10,6 +10,7 @@ from typing import TypeVar
 
 from . import _batch
 from . import store_pb2 as pb
+from ._binding import Binding
 from ._errors import Error, Incomplete, Refused
 from ._key import Key
 from ._machines import Machines
@@ -30,15 +31,31 @@ class Client:
     `addresses` are some of the machines, each as HOST:PORT, in a list or between commas. When one fails, calls go on
     through another, and a write still takes effect at most once. `timeout` is in seconds, for each call, batch or page
     of a scan, retries included. `tls` is a directory from `rightlink cert issue`, with ca.pem, cert.pem and key.pem.
+
+    The client keeps to one cluster for life: the one whose id is `cluster_id`, as `rightlink status` prints it, or else
+    the one that it first reaches. Machines of any other refuse its calls.
     """
 
-    def __init__(self, addresses: str | Sequence[str], *, timeout: float = 10, tls: str | Path | None = None) -> None:
+    def __init__(
+        self,
+        addresses: str | Sequence[str],
+        *,
+        timeout: float = 10,
+        tls: str | Path | None = None,
+        cluster_id: str | None = None,
+    ) -> None:
         addresses = addresses.split(",") if isinstance(addresses, str) else addresses
         if not addresses or not all(address.rpartition(":")[2].isdigit() for address in addresses):
             raise ValueError(f"{addresses} are not addresses of the form HOST:PORT")
-        self._machines = Machines([address.strip() for address in addresses], Path(tls) if tls else None)
+        addresses = [address.strip() for address in addresses]
+        self._machines = Machines(addresses, Path(tls) if tls else None, Binding(cluster_id))
         self._session = Session()
         self._timeout = min(timeout, MAX_TIMEOUT_S)
+
+    @property
+    def cluster_id(self) -> str | None:
+        """The cluster that this client keeps to. Unless it was given, it is `None` until a machine has answered."""
+        return self._machines.binding.cluster_id
 
     def get(self, key: bytes) -> bytes | None:
         """The value of the latest write that was acknowledged before this call, or of a later one."""

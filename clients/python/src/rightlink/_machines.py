@@ -7,12 +7,13 @@ import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import grpc
 from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 
 from . import store_pb2 as pb
+from ._binding import Binding, cluster_of
 from ._setbacks import Setbacks, failure_of
 
 T = TypeVar("T")
@@ -36,7 +37,7 @@ def read_credentials(tls: Path | None) -> list[bytes]:
 
 
 class Machine:
-    def __init__(self, address: str, credentials: list[bytes]) -> None:
+    def __init__(self, address: str, credentials: list[bytes], binding: Binding) -> None:
         self.address, self.credentials = address, credentials
         self.is_trusted = False
         # A channel dials only when it is first used.
@@ -44,19 +45,27 @@ class Machine:
             self.channel = grpc.secure_channel(address, grpc.ssl_channel_credentials(*credentials), CHANNEL_OPTIONS)
         else:
             self.channel = grpc.insecure_channel(address, CHANNEL_OPTIONS)
-        store, unary, stream = "/rightlink.store.v1.Store", self.channel.unary_unary, self.channel.unary_stream
-        self.batch = unary(f"{store}/Batch", pb.BatchRequest.SerializeToString, pb.BatchResponse.FromString)
-        self.stamp = unary(f"{store}/GetStamp", pb.GetStampRequest.SerializeToString, pb.GetStampResponse.FromString)
-        self.scan = stream(f"{store}/Scan", pb.ScanRequest.SerializeToString, pb.ScanResponse.FromString)
+        unary, stream = self.channel.unary_unary, self.channel.unary_stream
+
+        def method(kind: Any, name: str, request: Any, response: Any) -> Callable[[Any, float], Any]:
+            call = kind(f"/rightlink.store.v1.Store/{name}", request.SerializeToString, response.FromString)
+            return lambda message, patience: call(message, patience, binding.metadata)
+
+        self.batch: Callable[[pb.BatchRequest, float], pb.BatchResponse]
+        self.stamp: Callable[[pb.GetStampRequest, float], pb.GetStampResponse]
+        self.scan: Callable[[pb.ScanRequest, float], Iterator[pb.ScanResponse]]
+        self.batch = method(unary, "Batch", pb.BatchRequest, pb.BatchResponse)
+        self.stamp = method(unary, "GetStamp", pb.GetStampRequest, pb.GetStampResponse)
+        self.scan = method(stream, "Scan", pb.ScanRequest, pb.ScanResponse)
         self.health = unary(
             "/grpc.health.v1.Health/Check", HealthCheckRequest.SerializeToString, HealthCheckResponse.FromString
         )
 
 
 class Machines:
-    def __init__(self, addresses: Sequence[str], tls: Path | None) -> None:
-        self._tls, credentials = tls, read_credentials(tls)
-        self._all = [Machine(address, credentials) for address in addresses]
+    def __init__(self, addresses: Sequence[str], tls: Path | None, binding: Binding) -> None:
+        self._tls, self.binding, credentials = tls, binding, read_credentials(tls)
+        self._all = [Machine(address, credentials, binding) for address in addresses]
         # So that clients which were given the same list spread over it, and so do those of a machine that dies.
         random.shuffle(self._all)
         self._current = 0
@@ -66,6 +75,8 @@ class Machines:
         """Whom to ask, and how long to wait. To take the next pair is to say that this machine failed."""
         pause, patience, probe_patience = FIRST_PAUSE_S, FIRST_PATIENCE_S, PROBE_PATIENCE_S
         while (now := time.monotonic()) < deadline:
+            if self.binding.cluster_id is None and len(self._all) > 1:
+                self._compare_clusters(min(probe_patience, (deadline - now) / 2))
             place = self._current
             machine = self._renewed(place)
             if machine.is_trusted or self._probe(machine, min(probe_patience, deadline - now)):
@@ -98,14 +109,29 @@ class Machines:
         if not machine.is_trusted:
             with suppress(OSError):  # They are being replaced just now.
                 if (credentials := read_credentials(self._tls)) != machine.credentials:
-                    machine = self._all[place] = Machine(machine.address, credentials)
+                    machine = self._all[place] = Machine(machine.address, credentials, self.binding)
         return machine
+
+    def _compare_clusters(self, patience: float) -> None:
+        """If the addresses spanned two clusters, it would be luck which one the client kept to."""
+        # Channels of their own, so that no connection is left open to the machines that the client does not use.
+        machines = [Machine(machine.address, machine.credentials, self.binding) for machine in self._all]
+        try:
+            self.binding.compare({m.address: m.health.future(HealthCheckRequest(), patience) for m in machines})
+        finally:
+            for machine in machines:
+                machine.channel.close()
 
     def _probe(self, machine: Machine, patience: float) -> bool:
         """gRPC does not say whether a failed call was ever sent, so a write to a dead machine would be left in doubt."""
         try:
-            machine.is_trusted = machine.health(HealthCheckRequest(), patience).status == HealthCheckResponse.SERVING
-            trouble = f"{machine.address} is not serving."
+            health, call = machine.health.with_call(HealthCheckRequest(), patience)
+            if health.status != HealthCheckResponse.SERVING or (theirs := cluster_of(call)) is None:
+                trouble = f"{machine.address} is not serving."
+            else:
+                # So the client is bound before its first real call, and every one of those names the cluster.
+                machine.is_trusted = self.binding.accepts(theirs)
+                trouble = f"{machine.address} is in cluster {theirs}, not {self.binding.cluster_id}."
         except grpc.RpcError as error:
             trouble = failure_of(error, machine.address).message
         if not machine.is_trusted:

@@ -1,0 +1,70 @@
+"""Keeping to one cluster. An address can pass to a machine of another, and gRPC reconnects without a word."""
+
+from __future__ import annotations
+
+import queue
+import re
+import threading
+import time
+from collections.abc import Mapping
+from contextlib import suppress
+from typing import Any
+
+import grpc
+
+from ._errors import Invalid
+
+HEADER = "rightlink-cluster-id"
+# How long a silent machine is waited for, once the silent ones can no longer outnumber those that have answered.
+SHORT_WAIT_S = 0.1
+
+
+def cluster_of(call: grpc.Call) -> str | None:
+    """The cluster that a machine named in its answer, unless it is in none."""
+    headers: dict[str, str | bytes] = {each.key: each.value for each in call.initial_metadata() or ()}
+    return str(headers[HEADER]) if HEADER in headers else None
+
+
+class Binding:
+    """The one cluster that a client may talk to: the one that it was given, or else the first that it hears of."""
+
+    def __init__(self, cluster_id: str | None) -> None:
+        if cluster_id is not None and not re.fullmatch("[0-9a-fA-F]{16}", cluster_id):
+            raise ValueError(f"{cluster_id!r} is not the 16 hexadecimal digits that `rightlink status` prints")
+        self.cluster_id = cluster_id and cluster_id.lower()
+        self._lock = threading.Lock()
+
+    @property
+    def metadata(self) -> tuple[tuple[str, str], ...]:
+        """Goes with every call, so that a machine of another cluster refuses it."""
+        return ((HEADER, self.cluster_id),) if self.cluster_id else ()
+
+    def accepts(self, cluster_id: str) -> bool:
+        """Binds to this cluster if it is the first, and says whether it is the one that is bound."""
+        with self._lock:
+            self.cluster_id = self.cluster_id or cluster_id
+        return self.cluster_id == cluster_id
+
+    def compare(self, calls: Mapping[str, Any]) -> None:
+        """Binds to the cluster that these calls, by address, name. Raises `Invalid` if they name more than one."""
+        ended: queue.SimpleQueue[str] = queue.SimpleQueue()
+        for address, call in calls.items():
+            call.add_done_callback(lambda _, address=address: ended.put(address))
+        named: dict[str, str] = {}
+        agreeing, deadline = 0, None
+        with suppress(queue.Empty):
+            for silent in reversed(range(len(calls))):
+                address = ended.get(timeout=deadline and max(0, deadline - time.monotonic()))
+                if cluster_id := cluster_of(calls[address]):
+                    named.setdefault(cluster_id, address)
+                    agreeing += 1
+                if agreeing > silent:
+                    deadline = deadline or time.monotonic() + SHORT_WAIT_S
+        if len(named) > 1:
+            machines = " and ".join(f"{address} ({cluster_id})" for cluster_id, address in named.items())
+            raise Invalid(
+                f"{machines} are in different clusters. Nothing was changed. Give the addresses of one cluster, or say "
+                "with `cluster_id` which is meant."
+            )
+        for cluster_id in named:
+            self.accepts(cluster_id)
