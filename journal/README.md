@@ -19,6 +19,8 @@ that the work began from.
 | [server-threads](server-threads.md), [peer-links](peer-links.md) | Which thread has the sockets, and how machines connect |
 | [tls](tls.md) | What TLS costs, and a default that made it collapse |
 | [client-retries](client-retries.md) | When a client asks a second machine |
+| [strangers](strangers.md) | What a caller with no certificate, or another site's page, can make a machine do |
+| [cluster-id](cluster-id.md) | Keeping every client and joining machine to one cluster |
 | [grpc](grpc.md) | Any language, and who holds a write's id |
 
 | A cluster that looks after itself | |

@@ -533,3 +533,16 @@ The group serves meanwhile, with a replica short. And by reading, a new leader p
 
 It asked the first machine that was up, which had been cut off a moment before, and ended with "outcome unknown" although the roster's other members were well. Found by the earlier outside check's `membership` story
 with seed 5, at `b74257a`. It now asks the others in turn. `set` still asks once, on purpose: an attempt that arrived late could bring back a retention that had since been lifted.
+
+## Commands, clients and joining machines crossed into another cluster
+
+- **Symptom.** At a reused address, `set retention` emptied another cluster, a scan ended early with exit code 0, and an empty machine joined a cluster that its `--join` did not name.
+- **Found by** an outside review. While mending it we found that each thread of `bench` chose a cluster of its own, and never compared a greeting's answer with it.
+- **Cause.** Operators' requests and gRPC named no cluster, a connection outlived its machine's entry into one, and a joining machine followed any caller.
+- **Fix.** [cluster-id](cluster-id.md).
+
+## A caller with no certificate could keep everyone out, and any web page could write
+
+- **Symptom.** A made-up certificate chain held a handshake thread for seconds. A cross-site POST of `text/plain` was carried out as a gRPC call.
+- **Found by** an outside review. Reading for more of the kind, we found that a machine that is called could show the same chain, and that one IPv6 host counted as many callers.
+- **Fix.** [strangers](strangers.md).

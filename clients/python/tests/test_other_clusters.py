@@ -45,13 +45,14 @@ def test_addresses_of_two_clusters_are_invalid_unless_the_id_says_which_is_meant
 
 def test_plain_grpc_is_told_its_cluster_and_may_name_it(shared: Cluster) -> None:
     cluster_id, channel = shared.json("status")["cluster"], plain(shared.addresses[0]).channel
-    put = channel.unary_unary("/rightlink.store.v1.Store/Put", pb.PutRequest.SerializeToString, pb.PutResponse.FromString)
+    method = "/rightlink.store.v1.Store/Put"
+    put = channel.unary_unary(method, pb.PutRequest.SerializeToString, pb.PutResponse.FromString)
 
     def put_in(named: str) -> grpc.Call:
         request = pb.PutRequest(key=KEY, value=named.encode())
         return put.with_call(request, PATIENCE_S, (("rightlink-cluster-id", named),))[1]
 
-    assert {each.key: each.value for each in put_in(cluster_id).initial_metadata()}["rightlink-cluster-id"] == cluster_id
+    assert dict(put_in(cluster_id).initial_metadata())["rightlink-cluster-id"] == cluster_id
     assert failure(lambda: put_in("0123456789abcdef")) == (grpc.StatusCode.FAILED_PRECONDITION, REFUSED)
     assert failure(lambda: put_in("12")) == (grpc.StatusCode.INVALID_ARGUMENT, REFUSED)
     assert shared.client().get(KEY) == cluster_id.encode()

@@ -21,8 +21,7 @@ SHORT_WAIT_S = 0.1
 
 def cluster_of(call: grpc.Call) -> str | None:
     """The cluster that a machine named in its answer, unless it is in none."""
-    headers: dict[str, str | bytes] = {each.key: each.value for each in call.initial_metadata() or ()}
-    return str(headers[HEADER]) if HEADER in headers else None
+    return next((str(value) for key, value in call.initial_metadata() or () if key == HEADER), None)
 
 
 class Binding:

@@ -79,7 +79,7 @@ class Machines:
                 self._compare_clusters(min(probe_patience, (deadline - now) / 2))
             place = self._current
             machine = self._renewed(place)
-            if machine.is_trusted or self._probe(machine, min(probe_patience, deadline - now)):
+            if machine.is_trusted or self._probe(machine, min(probe_patience, deadline - time.monotonic())):
                 yield machine, min(patience, deadline - time.monotonic())
             # Another thread may have moved on already.
             machine.is_trusted = False

@@ -3,7 +3,9 @@ package rightlink.ycsb;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.grpc.ManagedChannelBuilder;
+import io.grpc.Metadata;
 import io.grpc.StatusRuntimeException;
+import io.grpc.stub.MetadataUtils;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,9 +14,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.Vector;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import rightlink.store.v1.BatchRequest;
+import rightlink.store.v1.GetStampRequest;
 import rightlink.store.v1.OperationResult;
 import rightlink.store.v1.Row;
 import rightlink.store.v1.ScanRequest;
@@ -22,6 +27,7 @@ import rightlink.store.v1.StoreGrpc;
 import site.ycsb.ByteArrayByteIterator;
 import site.ycsb.ByteIterator;
 import site.ycsb.DB;
+import site.ycsb.DBException;
 import site.ycsb.Status;
 import site.ycsb.workloads.CoreWorkload;
 
@@ -30,23 +36,60 @@ import site.ycsb.workloads.CoreWorkload;
  *
  * <p>Each field is a key of its own: TABLE, RECORD and FIELD with a zero byte after the first two. If a record were one
  * value, an update would have to read it first, and two updates of different fields could undo each other.
+ *
+ * <p>The property {@code rightlink.cluster} lists the machines. Every call names their cluster, whose id is the property
+ * {@code rightlink.clusterid}, or else the one that they all give at the start.
  */
 public class Binding extends DB {
   private static final Map<String, ManagedChannel> CHANNELS = new ConcurrentHashMap<>();
   private static final AtomicInteger THREADS = new AtomicInteger();
+  private static final Metadata.Key<String> CLUSTER_ID =
+      Metadata.Key.of("rightlink-cluster-id", Metadata.ASCII_STRING_MARSHALLER);
+  private static String commonCluster;
 
   private StoreGrpc.StoreBlockingStub store;
   private long fieldCount;
 
   /** YCSB makes a binding for each of its threads. They share one connection to each machine. */
   @Override
-  public void init() {
+  public void init() throws DBException {
     String[] machines = getProperties().getProperty("rightlink.cluster", "127.0.0.1:7400").split(",");
     String machine = machines[THREADS.getAndIncrement() % machines.length];
-    store = StoreGrpc.newBlockingStub(
-        CHANNELS.computeIfAbsent(machine, address -> ManagedChannelBuilder.forTarget(address).usePlaintext().build()));
+    String given = getProperties().getProperty("rightlink.clusterid");
+    Metadata headers = new Metadata();
+    headers.put(CLUSTER_ID, given != null ? given : commonCluster(machines));
+    store = stub(machine).withInterceptors(MetadataUtils.newAttachHeadersInterceptor(headers));
     fieldCount = Long.parseLong(
         getProperties().getProperty(CoreWorkload.FIELD_COUNT_PROPERTY, CoreWorkload.FIELD_COUNT_PROPERTY_DEFAULT));
+  }
+
+  private static StoreGrpc.StoreBlockingStub stub(String machine) {
+    return StoreGrpc.newBlockingStub(
+        CHANNELS.computeIfAbsent(machine, address -> ManagedChannelBuilder.forTarget(address).usePlaintext().build()));
+  }
+
+  /** Returns the id of the one cluster that the machines are in. Only the first thread asks them. */
+  private static synchronized String commonCluster(String[] machines) throws DBException {
+    if (commonCluster == null) {
+      Map<String, String> machineByCluster = new TreeMap<>();
+      for (String machine : machines) {
+        AtomicReference<Metadata> headers = new AtomicReference<>();
+        try {
+          stub(machine)
+              .withInterceptors(MetadataUtils.newCaptureMetadataInterceptor(headers, new AtomicReference<>()))
+              .withDeadlineAfter(10, TimeUnit.SECONDS)
+              .getStamp(GetStampRequest.getDefaultInstance());
+          machineByCluster.put(headers.get().get(CLUSTER_ID), machine);
+        } catch (StatusRuntimeException error) {
+          System.err.println(machine + " did not name its cluster: " + error.getMessage());
+        }
+      }
+      if (machineByCluster.size() != 1) {
+        throw new DBException("rightlink.cluster must lead to exactly one cluster, and leads to " + machineByCluster);
+      }
+      commonCluster = machineByCluster.keySet().iterator().next();
+    }
+    return commonCluster;
   }
 
   @Override
