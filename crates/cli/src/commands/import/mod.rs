@@ -3,6 +3,7 @@
 //! Input that is in key order, as `scan --json` prints it, is stored several stretches at a time, each on machines
 //! of its own.
 
+mod csv_rows;
 mod parse;
 mod source;
 mod stretch;
@@ -43,11 +44,13 @@ pub async fn run(target: &Target, args: Args) -> Result {
     let clients = try_join_all((0..LANES).map(|_| target.client())).await?;
 
     let (sender, input) = mpsc::channel(1);
-    std::thread::spawn(move || {
+    let reader = std::thread::spawn(move || {
         stretches(parse::lines(source.read())).try_for_each(|s| sender.blocking_send(s))
     });
     let tally = store_all(&clients, input, Progress::begin("Importing", total).into()).await;
-    tally.conclude()
+    // The input also seems to end if its reader panics. After a failure, that thread may be waiting for a pipe.
+    assert!(tally.failure.is_some() || reader.join().is_ok(), "the input was not read to its end");
+    tally.conclude(total)
 }
 
 /// Returns the number of records.
@@ -140,9 +143,12 @@ impl Tally {
         self.bad_line = later.bad_line;
     }
 
-    fn conclude(self) -> Result {
+    /// `validated` is the number of records that the input had when it was first read, if it was.
+    fn conclude(self, validated: Option<u64>) -> Result {
         let stored = count(self.stored, "record");
-        match (self.failure, self.bad_line) {
+        match (self.failure, &self.bad_line) {
+            (None, bad) if validated.is_some_and(|validated| validated != self.stored || bad.is_some()) => Err(Exit::Unknown
+                .because(format!("the input changed while it was read. Its first {stored} were imported."))),
             (None, None) => output::line(format!("Imported {stored}.")),
             (None, Some(bad)) => Err(Exit::BadInput.because(format!(
                 "{bad}\nThe input was too long to validate first. The {stored} before that line were imported."
@@ -155,4 +161,10 @@ impl Tally {
             ))),
         }
     }
+}
+
+#[test]
+fn an_input_that_shrank_after_it_was_validated_is_no_success() {
+    let failure = Tally { stored: 9, ..Tally::default() }.conclude(Some(10)).unwrap_err();
+    assert_eq!(failure.exit, Exit::Unknown);
 }

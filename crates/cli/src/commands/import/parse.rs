@@ -4,10 +4,9 @@ use std::fmt;
 use std::io::{self, BufRead, Read};
 
 use bytes::Bytes;
-use csv::ByteRecord;
-use rightlink_client::ScanKey;
 use rightlink_wire::{Op, Write};
 
+use super::csv_rows;
 use crate::record::JsonRecord;
 
 pub const FORMATS: &str = "\
@@ -20,8 +19,7 @@ CSV. The header is optional, and may give the columns in another order. A time i
 
 const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 /// More than the largest record takes when every byte of it is escaped.
-const MAX_JSON_LINE: u64 = 1 << 20;
-const COLUMN_NAMES: [&[&str]; 4] = [&["depot"], &["micros", "time", "timestamp"], &["parcel"], &["value"]];
+pub const MAX_RECORD_TEXT: u64 = 1 << 20;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Line {
@@ -50,7 +48,7 @@ pub fn lines<'a>(mut input: impl BufRead + 'a) -> Box<dyn Iterator<Item = Parsed
     let text = head.strip_prefix(BYTE_ORDER_MARK).unwrap_or(head);
     let (skipped, is_json) = (head.len() - text.len(), text.trim_ascii_start().starts_with(b"{"));
     input.consume(skipped);
-    if is_json { Box::new(json_lines(input)) } else { Box::new(csv_lines(input)) }
+    if is_json { Box::new(json_lines(input)) } else { Box::new(csv_rows::rows(input)) }
 }
 
 fn json_lines(mut input: impl BufRead) -> impl Iterator<Item = Parsed> {
@@ -75,8 +73,8 @@ fn json_lines(mut input: impl BufRead) -> impl Iterator<Item = Parsed> {
 }
 
 fn read_line(input: &mut impl BufRead, text: &mut Vec<u8>) -> io::Result<usize> {
-    let length = input.take(MAX_JSON_LINE).read_until(b'\n', text)?;
-    if length as u64 == MAX_JSON_LINE {
+    let length = input.take(MAX_RECORD_TEXT).read_until(b'\n', text)?;
+    if length as u64 == MAX_RECORD_TEXT {
         Err(io::Error::other("it is longer than any record"))
     } else {
         Ok(length)
@@ -88,78 +86,8 @@ fn json_record(text: &[u8]) -> Result<(Bytes, Bytes), String> {
     record.map_err(|error| error.to_string().replace("line 1 column", "column"))?.key_and_value()
 }
 
-fn csv_lines(input: impl BufRead) -> impl Iterator<Item = Parsed> {
-    let input = LineByLine { input, begun: 0, is_mid_line: false };
-    let mut reader = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(input);
-    let (mut row, mut layout) = (ByteRecord::new(), None);
-    std::iter::from_fn(move || {
-        loop {
-            match reader.read_byte_record(&mut row) {
-                Ok(true) => {}
-                Ok(false) => return None,
-                Err(e) => {
-                    return Some(checked(reader.get_ref().begun + 1, Err(format!("cannot be read: {e}"))));
-                }
-            }
-            if layout.is_none()
-                && let Some(columns) = header(&row)
-            {
-                layout = Some((columns, row.len()));
-                continue;
-            }
-            let (columns, width) = *layout.get_or_insert(([0, 1, 2, 3], 4));
-            let breaks = row.as_slice().iter().filter(|&&byte| byte == b'\n').count() as u64;
-            let number = reader.get_ref().begun.saturating_sub(breaks).max(1);
-            return Some(checked(number, csv_record(&row, columns, width)));
-        }
-    })
-}
-
-/// Never hands over more than one line, so it knows on which one a row ended. The CSV reader's own count is
-/// off after a blank line or a CRLF.
-struct LineByLine<R> {
-    input: R,
-    begun: u64,
-    is_mid_line: bool,
-}
-
-impl<R: BufRead> Read for LineByLine<R> {
-    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
-        let mut line =
-            self.input.fill_buf()?.split_inclusive(|&byte| byte == b'\n').next().unwrap_or_default();
-        let length = line.read(out)?;
-        self.input.consume(length);
-        if let Some(&last) = out[..length].last() {
-            self.begun += u64::from(!self.is_mid_line);
-            self.is_mid_line = last != b'\n';
-        }
-        Ok(length)
-    }
-}
-
-fn header(row: &ByteRecord) -> Option<[usize; 4]> {
-    let is_one_of = |field: &[u8], names: &[&str]| {
-        names.iter().any(|name| field.trim_ascii().eq_ignore_ascii_case(name.as_bytes()))
-    };
-    let [depot, time, parcel, value] = COLUMN_NAMES.map(|names| row.iter().position(|f| is_one_of(f, names)));
-    Some([depot?, time?, parcel?, value?])
-}
-
-fn csv_record(row: &ByteRecord, columns: [usize; 4], width: usize) -> Result<(Bytes, Bytes), String> {
-    if row.len() != width {
-        return Err(format!("expected {width} fields (depot, time, parcel, value), and found {}", row.len()));
-    }
-    let [depot, time, parcel, value] = columns.map(|column| &row[column]);
-    let [depot, time] = [depot, time].map(|field| String::from_utf8_lossy(field.trim_ascii()));
-    let depot = depot.parse().map_err(|_| rightlink_client::KeyError::Depot(depot.into()).to_string())?;
-    let micros = ScanKey::parse_time(&time).map_err(|error| error.to_string())?;
-    if parcel.is_empty() {
-        return Err("the parcel is empty".into());
-    }
-    Ok((ScanKey::new(depot, micros, parcel.to_vec()).encode(), value.to_vec().into()))
-}
-
-fn checked(number: u64, record: Result<(Bytes, Bytes), String>) -> Parsed {
+/// Numbers a record or its fault, and checks the record against the store's limits.
+pub fn checked(number: u64, record: Result<(Bytes, Bytes), String>) -> Parsed {
     let within_limits = |(key, value): (Bytes, Bytes)| {
         Op::Write { id: None, write: Write::Put { key: key.clone(), value: value.clone() } }.validate()?;
         Ok(Line { number, key, value })
@@ -169,6 +97,8 @@ fn checked(number: u64, record: Result<(Bytes, Bytes), String>) -> Parsed {
 
 #[cfg(test)]
 mod tests {
+    use rightlink_client::ScanKey;
+
     use super::*;
 
     fn parsed(input: &str) -> Vec<String> {
@@ -204,6 +134,31 @@ mod tests {
     fn csv_lines_are_numbered_as_an_editor_would() {
         assert_eq!(parsed("depot,time,parcel,value\r\nx\r\n\r\n\r\ny\r\n"), ["2 bad", "5 bad"]);
         assert_eq!(parsed("\nx\n\n\ny"), ["2 bad", "5 bad"]);
+    }
+
+    #[test]
+    fn a_stray_quote_is_a_bad_line_whatever_follows_it() {
+        for later in ["belt", "9\" box", "box 9\"", "\"other", "\"sound\""] {
+            for (layout, between) in [("D,0,p,V", 0), ("D,0,p,V", 3), ("D,0,p,V", 200_000), ("V,D,0,p", 0)] {
+                let header = layout.replace('V', "value").replace("D,0,p", "depot,time,parcel");
+                let values = [&["belt", "\"fragile"][..], &vec!["belt"; between], &[later]].concat();
+                let rows = values.iter().map(|value| layout.replace('D', "7").replace('V', value) + "\r\n");
+                let outcomes = parsed(&format!("{header}\n{}", rows.collect::<String>()));
+                assert_eq!(outcomes[..2], ["2 7/1970-01-01T00:00:00Z/p belt", "3 bad"], "{later} {layout}");
+            }
+        }
+        assert_eq!(parsed("1,0,p,\"last"), ["1 bad"]);
+        assert_eq!(parsed("depot,time,parcel,value,\"note\n1,0,p,v,n\n"), ["1 bad"]);
+    }
+
+    #[test]
+    fn honest_quotes_are_kept() {
+        let values = |input| lines(str::as_bytes(input)).map(|line| line.unwrap().value).collect::<Vec<_>>();
+        assert_eq!(
+            values("1,0,p,9\" box\r1,1,p,\"\"\"a\"\"\"\r1,2,p,\"a,\nb,c\""),
+            ["9\" box", "\"a\"", "a,\nb,c"]
+        );
+        assert_eq!(values("value,depot,time,parcel\n\"a,\nb\",1,0,p\n"), ["a,\nb"]);
     }
 
     #[test]
