@@ -46,7 +46,16 @@ pub fn verify_slice(evidence: &Evidence, slice: &Fences) -> Report {
     parents::check(&levels, &evidence::levels(&evidence.reread), slice, &mut report);
     copies::check(&evidence.copies, &levels, slice, &mut report);
     measure(&levels, slice, &mut report);
+    evidence.replicas.iter().for_each(|replica| note_damage(replica, slice, &mut report));
     report
+}
+
+fn note_damage(replica: &Replica, slice: &Fences, report: &mut Report) {
+    let nodes = replica.nodes().filter(|node| slice.contains(&node.fact.fences.low));
+    let leaves = nodes.filter(|node| node.contents == ContentsReport::Unreadable).count() as u64;
+    if leaves > 0 {
+        report.damaged.insert((replica.machine, replica.group), leaves);
+    }
 }
 
 /// A node counts in the slice where it begins.

@@ -1,10 +1,10 @@
 //! What the verifier found.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use rightlink_protocol::MachineId;
-use rightlink_tree::{Fact, Fences, Key, Level};
+use rightlink_tree::{Fact, Fences, GroupId, Key, Level};
 
 /// One fault can spoil a million nodes. Beyond this many findings of a grade, they are only counted.
 const MAX_LISTED: usize = 100;
@@ -21,7 +21,10 @@ pub struct Report {
     pub nodes: Vec<u64>,
     /// In the leaves that could be read.
     pub records: u64,
+    /// The leaves that are missing from `records`, because the replica that speaks for them cannot read them.
     pub unreadable_leaves: u64,
+    /// How many leaves each replica cannot read, whether it leads or follows.
+    pub damaged: BTreeMap<(MachineId, GroupId), u64>,
     /// Most are about to be absorbed. One may stay at the head of each extent.
     pub empty_leaves: u64,
     /// The children of the widest interior node.
@@ -90,6 +93,10 @@ impl Report {
         self.nodes.iter_mut().zip(other.nodes).for_each(|(ours, theirs)| *ours += theirs);
         self.records += other.records;
         self.unreadable_leaves += other.unreadable_leaves;
+        other
+            .damaged
+            .into_iter()
+            .for_each(|(replica, leaves)| *self.damaged.entry(replica).or_default() += leaves);
         self.empty_leaves += other.empty_leaves;
         self.most_children = self.most_children.max(other.most_children);
         self.most_copies = self.most_copies.max(other.most_copies);

@@ -273,7 +273,9 @@ fn replicas_agree_wherever_they_describe_one_moment() {
     assert!(rewrite(51, 60).is_converged());
     assert_violation(after_one_replica(|page| drop(page.nodes.remove(1))), Flaw::ReplicasDiffer);
     assert!(after_one_replica(|page| (page.nodes, page.applied) = (vec![], Index(0))).is_converged());
-    assert!(after_one_replica(|page| page.nodes[0].contents = ContentsReport::Unreadable).is_converged());
+    let one_damaged = after_one_replica(|page| page.nodes[0].contents = ContentsReport::Unreadable);
+    assert!(one_damaged.is_converged());
+    assert_eq!(one_damaged.damaged.into_values().collect::<Vec<_>>(), [1]);
     assert_eq!(after(|nodes| nodes[0].contents = ContentsReport::Unreadable).unreadable_leaves, 1);
 }
 

@@ -9,6 +9,7 @@ mod backup_files;
 mod bad_input;
 mod balance;
 mod browsers;
+mod check_gaps;
 mod commands;
 mod demo;
 mod drain;

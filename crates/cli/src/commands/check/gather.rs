@@ -20,6 +20,8 @@ pub struct Gathered {
     pub unreachable: BTreeSet<GroupId>,
     /// The members that gave no replica, or only part of it.
     pub unread: BTreeSet<(Address, GroupId)>,
+    /// The machines that are up and did not give all their copies of interior nodes, each with the reason.
+    pub unread_copies: BTreeMap<Address, String>,
 }
 
 struct Reader<'a> {
@@ -49,19 +51,35 @@ pub async fn gather(fleet: &Fleet, census: &Census, slice: &Fences) -> Gathered 
     let depths = census.up().flat_map(|status| &status.replicas).map(|replica| replica.nodes.len());
     let top = depths.max().unwrap_or(0).saturating_sub(1) as u8;
 
-    let copies = for_each(census.up(), |status| reader.copies(status.machine, top)).await;
+    let (mut copies, mut unread_copies) = (Vec::new(), BTreeMap::new());
+    for (status, read) in
+        census.up().zip(for_each(census.up(), |status| reader.copies(status.machine, top)).await)
+    {
+        match read {
+            Ok(read) => copies.push(read),
+            Err(failure) => {
+                let reason = failure.message.lines().next().unwrap_or_default().trim_end_matches('.');
+                unread_copies.insert(census.address(status.machine), reason.to_owned());
+            }
+        }
+    }
     let replicas = reader.levels(blank.clone(), (0..=top).rev()).await;
     blank.retain(|replica| replica.leads);
     let reread = reader.levels(blank, 1..=top).await;
 
-    let led: BTreeSet<_> = replicas.iter().filter(|replica| replica.leads).map(|r| r.group).collect();
-    let read: BTreeSet<_> = replicas.iter().map(|replica| (replica.machine, replica.group)).collect();
-    let seats = groups.iter().flat_map(|group| group.members.iter().map(|&member| (member, group.id)));
+    let seat = |replica: &Replica| (replica.machine, replica.group);
+    let read_again: BTreeSet<_> = reread.iter().map(seat).collect();
+    let whole = || replicas.iter().filter(|replica| !replica.leads || read_again.contains(&seat(replica)));
+    let led: BTreeSet<_> = whole().filter(|replica| replica.leads).map(|replica| replica.group).collect();
+    let read: BTreeSet<_> = whole().map(seat).collect();
+    let seats =
+        groups.iter().flat_map(|group| group.members.iter().chain(group.voters()).map(|&m| (m, group.id)));
     let unread = seats.filter(|seat| !read.contains(seat));
     Gathered {
         unread: unread.map(|(machine, group)| (census.address(machine), group)).collect(),
+        unread_copies,
         unreachable: groups.iter().map(|group| group.id).filter(|group| !led.contains(group)).collect(),
-        evidence: Evidence { replicas, reread, copies: copies.into_iter().flatten().collect() },
+        evidence: Evidence { replicas, reread, copies },
     }
 }
 

@@ -125,12 +125,15 @@ async fn until_settled(
 
 async fn read_and_verify(fleet: &Fleet, slice: &Fences) -> Result<Verdict> {
     let census = Census::take(fleet).await?;
-    let gather::Gathered { evidence, unreachable, unread } = gather::gather(fleet, &census, slice).await;
+    let gather::Gathered { evidence, unreachable, unread, unread_copies } =
+        gather::gather(fleet, &census, slice).await;
     Ok(Verdict {
         report: rightlink_check::verify_slice(&evidence, slice),
         fanout: census.roster.settings.fanout,
         stray_replicas: census.stray_replicas(),
         unreachable,
         unread,
+        unread_copies,
+        addresses: census.roster.machines.iter().map(|(&id, entry)| (id, entry.address.clone())).collect(),
     })
 }

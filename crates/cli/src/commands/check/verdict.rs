@@ -1,10 +1,11 @@
 //! The outcome of a check, for scripts and for people.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use indicatif::HumanCount;
 use rightlink_check::{Finding, Report};
 use rightlink_client::ScanKey;
+use rightlink_protocol::MachineId;
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 use serde_json::{Value, json};
@@ -17,6 +18,9 @@ pub struct Verdict {
     pub stray_replicas: usize,
     pub unreachable: BTreeSet<GroupId>,
     pub unread: BTreeSet<(Address, GroupId)>,
+    pub unread_copies: BTreeMap<Address, String>,
+    /// For naming the machines of the report.
+    pub addresses: BTreeMap<MachineId, Address>,
 }
 
 impl Verdict {
@@ -26,19 +30,26 @@ impl Verdict {
         self.stray_replicas = self.stray_replicas.max(other.stray_replicas);
         self.unreachable.extend(other.unreachable);
         self.unread.extend(other.unread);
+        self.unread_copies.extend(other.unread_copies);
+        self.addresses.extend(other.addresses);
         self
     }
 
-    /// Every key was read from its leader, and nothing that was read is wrong.
+    /// Every key was read from its leader, and no replica that was read is wrong or damaged.
     pub fn is_ok(&self) -> bool {
-        self.report.is_whole() && self.report.unreadable_leaves == 0 && self.unreachable.is_empty()
+        self.report.is_whole() && self.report.damaged.is_empty() && self.unreachable.is_empty()
+    }
+
+    /// Every leaf of every replica was read, and every machine's copies.
+    fn is_complete(&self) -> bool {
+        self.unverified().is_none() && self.unreachable.is_empty() && self.report.damaged.is_empty()
     }
 
     pub fn to_json(&self) -> Value {
         let report = &self.report;
         json!({
             "ok": self.is_ok(),
-            "complete": self.unread.is_empty() && self.unreachable.is_empty(),
+            "complete": self.is_complete(),
             "depth": report.depth(),
             "fanout": self.fanout,
             "leaves": report.leaves(),
@@ -50,6 +61,7 @@ impl Verdict {
             "nodes_by_level": report.nodes,
             "most_children": report.most_children,
             "replicas_unread": self.unread.len(),
+            "damaged_leaves": report.damaged.values().sum::<u64>(),
             "stray_replicas": self.stray_replicas,
             "unreachable_groups": self.unreachable,
             "problems": self.problems(),
@@ -88,7 +100,7 @@ impl Verdict {
     /// What this check cannot speak for.
     pub fn unverified(&self) -> Option<String> {
         let (machines, groups): (BTreeSet<_>, BTreeSet<_>) = self.unread.iter().cloned().unzip();
-        (!self.unread.is_empty()).then(|| {
+        let replicas = (!self.unread.is_empty()).then(|| {
             format!(
                 "Not verified: {} on {}, of group {}. They could not be read, so they may be damaged or differ \
                  from the others. See `rightlink status`, and check again when they are back.",
@@ -96,7 +108,14 @@ impl Verdict {
                 list(machines),
                 list(groups),
             )
-        })
+        });
+        let copies = self.unread_copies.values().next().map(|reason| {
+            let machines = list(self.unread_copies.keys());
+            format!(
+                "Not verified: the copies of interior nodes on {machines}. They could not be read ({reason})."
+            )
+        });
+        replicas.into_iter().chain(copies).reduce(|replicas, copies| format!("{replicas} {copies}"))
     }
 
     fn problems(&self) -> Vec<String> {
@@ -111,10 +130,11 @@ impl Verdict {
             problems
                 .push(format!("Not serving, and so not verified: group {groups}. See `rightlink status`."));
         }
-        if report.unreadable_leaves > 0 {
-            problems
-                .push(format!("Damaged and not yet repaired: {}.", count(report.unreadable_leaves, "leaf")));
-        }
+        problems.extend(report.damaged.iter().map(|((machine, group), &leaves)| {
+            let machine =
+                self.addresses.get(machine).map_or(machine.to_string(), |address| address.to_string());
+            format!("Damaged and not yet repaired: {} of group {group} on {machine}.", count(leaves, "leaf"))
+        }));
         problems.extend(report.unsettled.iter().map(|finding| describe("Did not settle", finding)));
         if report.unlisted > 0 {
             problems.push(format!("And {} more.", HumanCount(report.unlisted)));
