@@ -150,3 +150,15 @@ tests:
         exp_samples:
           - { labels: '{alertname="RightlinkClockOff"}', value: 1 }
           - { labels: '{alertname="RightlinkCertificateExpiring"}', value: 1 }
+
+  - name: Every clock jumps, and expiry stops
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - { series: 'rightlink_expiry_stopped{instance="a"}', values: 0x5 1x20 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 5m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="RightlinkExpiryStopped"}', value: 1 }

@@ -117,6 +117,12 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "The clock of {{ $labels.instance }} is more than a minute off" }
 
+      - alert: RightlinkExpiryStopped
+        expr: max by (job) (rightlink_expiry_stopped) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "Old records are no longer removed, because the time of day has jumped" }
+
       - alert: RightlinkCertificateExpiring
         expr: rightlink_certificate_expiry_seconds - time() < 14 * 86400
         labels: { severity: ticket }

@@ -546,3 +546,36 @@ with seed 5, at `b74257a`. It now asks the others in turn. `set` still asks once
 - **Symptom.** A made-up certificate chain held a handshake thread for seconds. A cross-site POST of `text/plain` was carried out as a gRPC call.
 - **Found by** an outside review. Reading for more of the kind, we found that a machine that is called could show the same chain, and that one IPv6 host counted as many callers.
 - **Fix.** [strangers](strangers.md).
+
+## Retention removed records that were not old
+
+- **Symptom.** With all three clocks a year ahead for 10 s, 84,055 records fell to 1,112. And `set retention 30d` at once removed fresh records whose keys held a counter or milliseconds.
+- **Found by** an outside review, at `77fe66f`.
+- **Cause.** Wall clocks were checked only against each other, and any eight bytes after the first four were taken for a time.
+- **Fix.** Expiry checks the wall clocks against elapsed time, and covers only named depots and dates from 1990 on ([clock-jumps](clock-jumps.md)).
+
+## The first guard against clock jumps let one clock decide
+
+Found by the seeds' new jumps before it was committed: 5 of seeds 0 to 599 lost a record early. Two clocks were far ahead and the third by one second, while the cluster's clock ran fast enough to bear that one out.
+The guard looked only at the earliest reading. A majority of the readings must now agree with the elapsed time.
+
+## Commands that reported a success which they had not had
+
+An outside review found the first six at `77fe66f`, and reading every command found the rest ([no-false-success](no-false-success.md)).
+
+| Command | What it did |
+|---|---|
+| `import` | A stray quote in CSV swallowed the lines after it, and it exited with 0 |
+| `scan` | The bound to resume from was padded with zeros, and so skipped a short key |
+| `check` | It counted only the leader's damaged leaves |
+| `check` | It dropped the copies of a machine that failed to give them, and called itself complete |
+| `backup` | `s3://bucket` became a local directory, and its files could be read by others in a directory that existed already |
+| `cert revoke` | It accepted a name that was never issued |
+| `backup` | It did not sync the name of a directory that it had made |
+| `check` | A leader that failed during the second reading of the parents still counted as read |
+| `import` | A file that shrank after it was validated, or a panic of the thread that read it, looked like the end of the input |
+| `scan` | The advice for resuming left out what remained of `--limit`, and broke on a key with a single quote |
+| `set` | It said "retention is now off" while machines that had not heard went on expiring |
+| `cert reinstate`, `drain --cancel` | They reported undoing what had never been done |
+| `cert rotate`, `cert retire` | They passed over a holder's directory that could not be examined |
+| `hold` | When every machine denied it, it said "no answer" and that the others had been told |

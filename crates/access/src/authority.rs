@@ -99,6 +99,11 @@ impl Authority {
         Ok(dir)
     }
 
+    /// Whether the directory still holds a certificate of this name.
+    pub fn has_issued(&self, name: &str) -> bool {
+        self.dir.join(name).join(CERTIFICATE_FILE).exists()
+    }
+
     fn begin(dir: &Path, also_trusted: &str) -> Result<Authority, AccessError> {
         let key = new_key();
         // Some libraries find an issuer by its name alone, so each key has its own.
@@ -114,9 +119,10 @@ impl Authority {
 
     /// Brings each identity's copy of `ca.pem` up to date.
     fn spread_trust(self) -> Result<Authority, AccessError> {
-        let entries = fs::read_dir(&self.dir).map_err(|error| AccessError::bad_file(&self.dir, error))?;
-        for dir in entries.flatten().map(|entry| entry.path()) {
-            if dir.join(CERTIFICATE_FILE).exists() {
+        let unreadable = |error| AccessError::bad_file(&self.dir, error);
+        for entry in fs::read_dir(&self.dir).map_err(unreadable)? {
+            let dir = entry.map_err(unreadable)?.path();
+            if dir.is_dir() && dir.join(CERTIFICATE_FILE).try_exists().map_err(unreadable)? {
                 replace(&dir.join(TRUSTED_FILE), &self.trusted, PUBLIC)?;
             }
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rightlink_client::{Error, FailureKind};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Counters, MachineStatus, ReplicaStatus};
 use rightlink_protocol::roster::{ROSTER_GROUP, Roster};
-use rightlink_protocol::{MachineId, TimeOfDay};
+use rightlink_protocol::{ClockReading, MachineId, TimeOfDay};
 use rightlink_wire::Address;
 
 use crate::anomaly::{self, Anomaly};
@@ -145,6 +145,16 @@ impl Census {
         let mut readings: Vec<_> = self.up().map(|status| status.time_of_day).collect();
         readings.sort_unstable();
         readings.get(readings.len() / 2).copied()
+    }
+
+    /// Both clocks of the machine whose time of day is the median, allowing for when each machine answered.
+    pub fn clocks(&self) -> Option<ClockReading> {
+        let reading = |status: &MachineStatus| {
+            Some(ClockReading { time_of_day: status.time_of_day, elapsed: status.clock? })
+        };
+        let mut readings: Vec<_> = self.up().filter_map(reading).collect();
+        readings.sort_unstable_by_key(|reading| reading.offset());
+        readings.get(readings.len().saturating_sub(1) / 2).copied()
     }
 
     /// A machine that is newer than this roster goes by its number.

@@ -3,6 +3,7 @@
 mod archive;
 mod bulk;
 mod commands;
+mod confirm;
 mod crew;
 mod divide;
 mod failure;
@@ -10,6 +11,7 @@ mod files;
 mod founding;
 mod level;
 mod memory;
+mod notation;
 mod output;
 mod progress;
 mod record;
@@ -30,6 +32,7 @@ Getting started:
   rightlink scan --from 17 --to 18
 
 A key is DEPOT/TIME/PARCEL, where TIME is RFC 3339 or whole microseconds since 1970.
+A key with no slash is plain text, and --hex gives or prints any bytes.
 
 Exit codes:
   0  done

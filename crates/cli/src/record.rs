@@ -14,6 +14,9 @@ pub struct JsonRecord<'a> {
     depot: Option<u32>,
     micros: Option<u64>,
     parcel: Option<Cow<'a, str>>,
+    /// A key that is no parcel scan's, as the command line writes it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    key: Option<String>,
     value: Option<Cow<'a, str>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     key_hex: Option<String>,
@@ -22,26 +25,28 @@ pub struct JsonRecord<'a> {
 }
 
 impl<'a> JsonRecord<'a> {
-    pub fn new(key: &[u8], value: &'a [u8]) -> JsonRecord<'a> {
-        let scan = ScanKey::decode(key);
-        let is_exact =
-            scan.as_ref().is_some_and(|scan| str::from_utf8(&scan.parcel).is_ok_and(|p| !p.is_empty()));
+    /// With `hex`, both `key_hex` and `value_hex` are always given.
+    pub fn new(key: &[u8], value: &'a [u8], hex: bool) -> JsonRecord<'a> {
+        let scan = ScanKey::recognise(key);
+        let is_exact = scan.as_ref().is_some_and(|scan| str::from_utf8(&scan.parcel).is_ok());
         JsonRecord {
             depot: scan.as_ref().map(|scan| scan.depot),
             micros: scan.as_ref().map(|scan| scan.micros),
+            key: scan.is_none().then(|| ScanKey::show_key(key)),
             parcel: scan.map(|scan| String::from_utf8_lossy(&scan.parcel).into_owned().into()),
             value: Some(String::from_utf8_lossy(value)),
-            key_hex: (!is_exact).then(|| hex::encode(key)),
-            value_hex: str::from_utf8(value).is_err().then(|| hex::encode(value)),
+            key_hex: (hex || !is_exact).then(|| hex::encode(key)),
+            value_hex: (hex || str::from_utf8(value).is_err()).then(|| hex::encode(value)),
         }
     }
 
     pub fn key_and_value(self) -> Result<(Bytes, Bytes), String> {
         let missing = |field| format!("the field `{field}` is missing");
         let unhex = |text: String| hex::decode(text).map(Bytes::from).map_err(|e| format!("bad hex: {e}"));
-        let key = match self.key_hex {
-            Some(text) => unhex(text)?,
-            None => ScanKey::new(
+        let key = match (self.key_hex, self.key) {
+            (Some(text), _) => unhex(text)?,
+            (None, Some(text)) => ScanKey::parse_key(&text).map_err(|error| error.to_string())?,
+            (None, None) => ScanKey::new(
                 self.depot.ok_or_else(|| missing("depot"))?,
                 self.micros.ok_or_else(|| missing("micros"))?,
                 self.parcel
@@ -64,7 +69,7 @@ mod tests {
     use super::*;
 
     fn line(key: &[u8], value: &[u8]) -> String {
-        serde_json::to_string(&JsonRecord::new(key, value)).unwrap()
+        serde_json::to_string(&JsonRecord::new(key, value, false)).unwrap()
     }
 
     #[test]

@@ -19,7 +19,7 @@
 //! let mut pages = client.scan(depot.reversed().limit(20));
 //! while let Some(rows) = pages.next_page().await? {
 //!     for (key, value) in rows.iter() {
-//!         println!("{}: {} bytes", ScanKey::show(key), value.len());
+//!         println!("{}: {} bytes", ScanKey::show_key(key), value.len());
 //!     }
 //! }
 //! # Ok(())
@@ -36,6 +36,7 @@ mod client;
 mod connection;
 mod driver;
 mod error;
+mod key_text;
 mod scan;
 mod scan_key;
 

@@ -1,14 +1,15 @@
 //! The key of a parcel scan, `DEPOT/TIME/PARCEL`, as a person writes it and as the store holds it.
 
-use std::fmt::{self, Write};
+use std::fmt;
 use std::str::FromStr;
 
 use bytes::Bytes;
 use jiff::Timestamp;
-use rightlink_tree::Fences;
 
-const DEPOT_BYTES: usize = 4;
-const PREFIX_BYTES: usize = DEPOT_BYTES + 8;
+use crate::key_text::{escape, unescape};
+
+pub(crate) const DEPOT_BYTES: usize = 4;
+pub(crate) const PREFIX_BYTES: usize = DEPOT_BYTES + 8;
 
 /// Stored as the depot and the time, both big-endian, then the parcel. So keys sort as their fields do.
 ///
@@ -30,7 +31,10 @@ pub struct ScanKey {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum KeyError {
-    #[error("`{0}` is not a key: write DEPOT/TIME/PARCEL, such as 17/2027-01-01T08:00:00Z/1Z9")]
+    #[error(
+        "`{0}` is not a key: write DEPOT/TIME/PARCEL, such as 17/2027-01-01T08:00:00Z/1Z9, or plain text with \\x2f \
+         for each slash"
+    )]
     Shape(String),
     #[error("`{0}` is not a depot: write a whole number from 0 to 4294967295")]
     Depot(String),
@@ -68,17 +72,6 @@ impl ScanKey {
         if micros.is_some() { key } else { key.slice(..DEPOT_BYTES) }
     }
 
-    /// Reads `DEPOT`, `DEPOT/TIME` or a whole key.
-    pub fn parse_bound(text: &str) -> Result<Bytes, KeyError> {
-        let (depot, rest) = text.split_once('/').unwrap_or((text, ""));
-        let depot = parse_depot(depot)?;
-        if rest.is_empty() {
-            return Ok(ScanKey::bound(depot, None));
-        }
-        let (time, parcel) = rest.split_once('/').unwrap_or((rest, ""));
-        Ok(ScanKey::new(depot, ScanKey::parse_time(time)?, unescape(parcel)).encode())
-    }
-
     /// Reads RFC 3339 or whole microseconds since 1970, and gives the latter.
     pub fn parse_time(text: &str) -> Result<u64, KeyError> {
         if is_number(text) {
@@ -87,31 +80,6 @@ impl ScanKey {
         let nanos = text.parse::<Timestamp>().map_err(|_| KeyError::Time(text.into()))?.as_nanosecond();
         let micros = u64::try_from(nanos / 1000).ok().filter(|_| nanos % 1000 == 0);
         micros.ok_or_else(|| KeyError::TimeOutOfRange(text.into()))
-    }
-
-    /// Any key, fence or cursor, as text that [`ScanKey::parse_bound`] reads.
-    ///
-    /// Fences are often cut short inside the depot or the time. They are shown filled up with zeros, which
-    /// divides whole keys at the same place.
-    pub fn show(key: &[u8]) -> String {
-        let mut filled = key.to_vec();
-        filled.resize(key.len().max(PREFIX_BYTES), 0);
-        let whole = ScanKey::decode(&filled).expect("it was filled up");
-        match key.len() {
-            len if len <= DEPOT_BYTES => whole.depot.to_string(),
-            len if len <= PREFIX_BYTES => format!("{}/{}", whole.depot, show_time(whole.micros)),
-            _ => whole.to_string(),
-        }
-    }
-
-    /// `LOW..HIGH`, leaving out a side that is the end of the key space.
-    pub fn show_range(range: &Fences) -> String {
-        let low = if range.low.is_empty() { String::new() } else { ScanKey::show(&range.low) };
-        match range.high.key() {
-            Some(high) => format!("{low}..{}", ScanKey::show(high)),
-            None if low.is_empty() => "all keys".into(),
-            None => format!("{low}.."),
-        }
     }
 }
 
@@ -130,53 +98,24 @@ impl FromStr for ScanKey {
 
 impl fmt::Display for ScanKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}/{}/", self.depot, show_time(self.micros))?;
-        let escape =
-            |f: &mut fmt::Formatter<'_>, bytes: &[u8]| bytes.iter().try_for_each(|b| write!(f, "\\x{b:02x}"));
-        for chunk in self.parcel.utf8_chunks() {
-            for c in chunk.valid().chars() {
-                if c.is_control() || c == '\\' {
-                    escape(f, c.encode_utf8(&mut [0; 4]).as_bytes())?;
-                } else {
-                    f.write_char(c)?;
-                }
-            }
-            escape(f, chunk.invalid())?;
-        }
-        Ok(())
+        // A scanner's clock can be wrong by more than RFC 3339 can say.
+        let time = to_timestamp(self.micros).map_or_else(|| self.micros.to_string(), |time| time.to_string());
+        write!(f, "{}/{time}/{}", self.depot, escape(&self.parcel))
     }
 }
 
 /// Rust's own parser would also take a sign.
-fn is_number(text: &str) -> bool {
-    text.bytes().all(|byte| byte.is_ascii_digit())
+pub(crate) fn is_number(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-fn parse_depot(text: &str) -> Result<u32, KeyError> {
+pub(crate) fn parse_depot(text: &str) -> Result<u32, KeyError> {
     text.parse().ok().filter(|_| is_number(text)).ok_or_else(|| KeyError::Depot(text.into()))
 }
 
-/// A scanner's clock can be wrong by more than RFC 3339 can say.
-fn show_time(micros: u64) -> String {
-    let time = i64::try_from(micros).ok().and_then(|micros| Timestamp::from_microsecond(micros).ok());
-    time.map_or_else(|| micros.to_string(), |time| time.to_string())
-}
-
-fn unescape(text: &str) -> Vec<u8> {
-    let digit = |byte: u8| char::from(byte).to_digit(16);
-    let (mut rest, mut bytes) = (text.as_bytes(), Vec::new());
-    while let Some((&first, tail)) = rest.split_first() {
-        if let [b'\\', b'x', high, low, after @ ..] = rest
-            && let (Some(high), Some(low)) = (digit(*high), digit(*low))
-        {
-            bytes.push((high * 16 + low) as u8);
-            rest = after;
-        } else {
-            bytes.push(first);
-            rest = tail;
-        }
-    }
-    bytes
+/// `None` for a time that RFC 3339 cannot write.
+pub(crate) fn to_timestamp(micros: u64) -> Option<Timestamp> {
+    Timestamp::from_microsecond(micros.try_into().ok()?).ok()
 }
 
 #[cfg(test)]
@@ -198,15 +137,6 @@ mod tests {
             prop_assert_eq!(&a.to_string().parse::<ScanKey>()?, &a);
             prop_assert_eq!(ScanKey::decode(&a.encode()), Some(a.clone()));
             prop_assert_eq!(a.encode().cmp(&b.encode()), a.cmp(&b));
-        }
-
-        #[test]
-        fn a_shown_fence_divides_keys_where_the_fence_does(a in scan_key(), b in scan_key(), len in 0..16usize) {
-            let fence = a.encode().slice(..len.min(a.encode().len()));
-            let shown = ScanKey::parse_bound(&ScanKey::show(&fence))?;
-            for key in [a.encode(), b.encode()] {
-                prop_assert_eq!(key < fence, key < shown);
-            }
         }
     }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Link};
-use rightlink_wire::{MAX_PEER_FRAME, Op, Outcome};
+use rightlink_wire::{MAX_PEER_FRAME, Op, Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::roster::{Applicant, Roster};
@@ -14,7 +14,7 @@ pub use crate::state::Coverage;
 use crate::state::HandoffNumber;
 use crate::storage::WatermarkPlace;
 use crate::traffic::Traffic;
-use crate::{Index, MachineId, Term, TimeOfDay, codec};
+use crate::{Index, MachineId, Retention, Term, TimeOfDay, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -74,7 +74,7 @@ pub struct Move {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Setting {
     RepairAfter(Duration),
-    Retention(Option<Duration>),
+    Retention(Option<Retention>),
     /// An identity, by its name.
     Revoke(String),
     Reinstate(String),
@@ -156,6 +156,10 @@ pub struct MachineStatus {
     /// The pages that it has failed to read, and has not yet replaced.
     pub damaged_pages: u64,
     pub time_of_day: TimeOfDay,
+    /// The cluster's clock at that time of day. A machine that has just started does not know it yet.
+    pub clock: Option<Stamp>,
+    /// A group that it leads expires nothing, because its clocks disagree. See [`Retention::horizon`].
+    pub expiry_stopped: bool,
     /// The share of the time in which its thread has work, and by how much its requests weigh more for that.
     pub busy: f32,
     pub handicap: f32,

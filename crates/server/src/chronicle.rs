@@ -31,6 +31,15 @@ impl Chronicle {
             (true, false) => info!(event = "disk_freed", "the disk has room again"),
             _ => {}
         }
+        match (before.expiry_stopped, after.expiry_stopped) {
+            (false, true) => warn!(
+                event = "expiry_stopped",
+                "expiry has stopped, because the time of day has jumped or the whole cluster was down. See \
+                 `rightlink status`"
+            ),
+            (true, false) => info!(event = "expiry_resumed", "expiry is no longer stopped on this machine"),
+            _ => {}
+        }
         let name = |id: MachineId| machine.roster().address_of(id).map_or(id.to_string(), |a| a.to_string());
         let mut gone: BTreeMap<_, _> =
             before.replicas.iter().map(|replica| (replica.group, replica)).collect();

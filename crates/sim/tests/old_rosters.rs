@@ -28,7 +28,8 @@ fn order(world: &mut World, request: AdminRequest) -> Result<(), Violation> {
 fn a_retention_that_was_switched_off_removes_nothing_after_a_restart() -> Result<(), Violation> {
     for seed in 0..10 {
         let mut world = cluster(seed, 9)?;
-        order(&mut world, AdminRequest::Set(Setting::Retention(Some(100 * SECOND))))?;
+        let retention = world.retention(100 * SECOND, "7");
+        order(&mut world, retention)?;
         let client = world.add_client(ClientKind::Smart(world.machines()));
         let scanned = World::time_of_day(world.now()).earlier_by(80 * SECOND);
         let key: Bytes = [&[0, 0, 0, 7], &scanned.0.to_be_bytes()[..], b"parcel"].concat().into();
@@ -46,7 +47,8 @@ fn a_retention_that_was_switched_off_removes_nothing_after_a_restart() -> Result
         for machine in early {
             world.inject(Fault::Restart(machine))?;
         }
-        world.run_for(10 * SECOND)?;
+        // The time in which all were down does not count for expiry, so the key must get old enough now.
+        world.run_for(45 * SECOND)?;
         world.heal();
         world.await_groups()?;
         let read = world.call(client, Op::Get { key }, 5 * SECOND)?.result;

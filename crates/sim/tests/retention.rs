@@ -3,16 +3,17 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::roster::{FIRST_GROUP, ROSTER_GROUP, Settings};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, ClientNo, Fault, Setup, World};
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, World};
 use rightlink_wire::{Op, Outcome, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
 const SECOND: Duration = Duration::from_secs(1);
 const HOUR: Duration = Duration::from_secs(3600);
+/// Long enough for whatever has expired to be removed.
+const PASSES: Duration = Duration::from_secs(12);
 const DEPOT: u32 = 7;
 
 /// A cluster with small leaves, and one client of it.
@@ -54,9 +55,28 @@ impl Stage {
 
     fn retain(&mut self, span: Duration) -> Result {
         let leader = self.world.leader_of(ROSTER_GROUP).expect("the roster has a leader");
-        let request = AdminRequest::Set(Setting::Retention(Some(span)));
+        let request = self.world.retention(span, &DEPOT.to_string());
         self.world.ask(leader, &request)?.expect("the roster takes it");
         Ok(())
+    }
+
+    /// Sets every wall clock so far ahead. With `restart`, that happens while every machine is down.
+    fn set_clocks(&mut self, ahead: Duration, restart: bool) -> Result {
+        let machines = self.world.machines();
+        for &machine in &machines {
+            if restart {
+                self.world.inject(Fault::Crash(machine, Crash::PowerCut))?;
+            }
+            self.world.inject(Fault::WallClock(machine, ahead.as_micros() as i64))?;
+        }
+        machines.into_iter().try_for_each(|machine| self.world.inject(Fault::Restart(machine)))?;
+        self.world.await_groups()?;
+        self.world.run_for(PASSES)
+    }
+
+    fn says_that_expiry_has_stopped(&self) -> bool {
+        let mut machines = self.world.machines().into_iter().filter_map(|id| self.world.machine(id));
+        machines.any(|machine| machine.status().expiry_stopped)
     }
 }
 
@@ -68,7 +88,7 @@ fn the_leaders_clock_alone_expires_nothing() -> Result {
     let leader = stage.world.leader_of(FIRST_GROUP).expect("it has served");
     stage.world.inject(Fault::WallClock(leader, 10 * HOUR.as_micros() as i64))?;
     stage.retain(HOUR)?;
-    stage.world.run_for(12 * SECOND)?;
+    stage.world.run_for(PASSES)?;
     assert!(!stage.holds(&old)? && stage.holds(&young)?);
     Ok(())
 }
@@ -82,11 +102,95 @@ fn an_undated_key_that_overtakes_the_expiry_of_its_leaf_is_kept() -> Result {
         old.iter().try_for_each(|key| stage.put(key))?;
         let undated = old[10].slice(..12);
         let leader = stage.world.leader_of(ROSTER_GROUP).expect("the roster has a leader");
-        stage.world.tell(leader, &AdminRequest::Set(Setting::Retention(Some(HOUR))));
+        let request = stage.world.retention(HOUR, &DEPOT.to_string());
+        stage.world.tell(leader, &request);
         stage.world.run_for(delay)?;
         stage.put(&undated)?;
-        stage.world.run_for(12 * SECOND)?;
+        stage.world.run_for(PASSES)?;
         assert!(stage.holds(&undated)? && !stage.holds(&old[10])?, "put after {delay:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn expiry_stops_while_every_clock_is_ahead_and_resumes_when_they_are_right_or_confirmed() -> Result {
+    for (machines, restart) in [(3, false), (3, true), (1, false), (1, true)] {
+        let mut stage = Stage::new(Setup { machines, ..Setup::default() })?;
+        let (old, young) = (stage.key(2 * HOUR, "p"), stage.key(SECOND, "p"));
+        stage.put(&young)?;
+        stage.retain(HOUR)?;
+        stage.world.run_for(PASSES)?;
+        assert!(!stage.says_that_expiry_has_stopped());
+
+        stage.set_clocks(2 * HOUR, restart)?;
+        stage.put(&old)?;
+        stage.world.run_for(PASSES)?;
+        assert!(stage.says_that_expiry_has_stopped() && stage.holds(&old)? && stage.holds(&young)?);
+        stage.set_clocks(Duration::ZERO, restart)?;
+        assert!(!stage.says_that_expiry_has_stopped() && !stage.holds(&old)? && stage.holds(&young)?);
+
+        // To the machines, an outage is the same as a jump. Here the operator confirms that the time is right.
+        for machine in stage.world.machines() {
+            stage.world.inject(Fault::Crash(machine, Crash::PowerCut))?;
+        }
+        stage.world.run_for(2 * HOUR)?;
+        stage.set_clocks(Duration::ZERO, true)?;
+        assert!(stage.says_that_expiry_has_stopped() && stage.holds(&young)?);
+        stage.retain(HOUR)?;
+        stage.world.run_for(PASSES)?;
+        assert!(!stage.says_that_expiry_has_stopped() && !stage.holds(&young)?);
+    }
+    Ok(())
+}
+
+/// The cluster's clock runs fast here, so it would bear out the one wall clock that is only a little ahead.
+#[test]
+fn one_clock_does_not_decide_alone_when_the_others_are_far_ahead() -> Result {
+    let mut stage = Stage::new(Setup { clock_error: 1.5, ..Setup::default() })?;
+    stage.retain(HOUR)?;
+    stage.set_clocks(2 * HOUR, false)?;
+    stage.world.run_for(100 * SECOND)?;
+    let young = stage.key(HOUR - PASSES - 2 * SECOND, "p");
+    stage.put(&young)?;
+    stage.world.inject(Fault::WallClock(stage.world.machines()[0], 60_000_000))?;
+    stage.world.run_for(PASSES)?;
+    assert!(stage.says_that_expiry_has_stopped() && stage.holds(&young)?);
+    Ok(())
+}
+
+#[test]
+fn a_jump_that_is_too_small_to_stop_expiry_removes_nothing_early() -> Result {
+    for restart in [false, true] {
+        let mut stage = Stage::new(Setup::default())?;
+        let (old, young) = (stage.key(2 * HOUR, "p"), stage.key(HOUR - 60 * SECOND, "p"));
+        stage.put(&young)?;
+        stage.retain(HOUR)?;
+        stage.set_clocks(200 * SECOND, restart)?;
+        stage.put(&old)?;
+        stage.world.run_for(PASSES)?;
+        assert!(!stage.says_that_expiry_has_stopped() && !stage.holds(&old)? && stage.holds(&young)?);
+    }
+    Ok(())
+}
+
+#[test]
+fn whole_leaves_of_other_depots_and_of_keys_with_no_plausible_date_stay() -> Result {
+    let mut stage = Stage::new(Setup::default())?;
+    let (mut doomed, mut spared) = (Vec::new(), Vec::new());
+    for n in 0..20 {
+        let old = stage.key(2 * HOUR + n * SECOND, "p");
+        let in_millis = u64::from_be_bytes(old[4..12].try_into().unwrap()) / 1000;
+        spared.push([&old[..4], &in_millis.to_be_bytes(), b"p"].concat().into());
+        spared.extend(
+            [DEPOT - 1, DEPOT + 1].map(|depot| Bytes::from([&depot.to_be_bytes(), &old[4..]].concat())),
+        );
+        doomed.push(old);
+    }
+    doomed.iter().chain(&spared).try_for_each(|key| stage.put(key))?;
+    stage.retain(HOUR)?;
+    stage.world.run_for(PASSES)?;
+    for key in doomed.iter().chain(&spared) {
+        assert_eq!(stage.holds(key)?, spared.contains(key), "{key:?}");
     }
     Ok(())
 }

@@ -31,7 +31,9 @@ const GAP: Duration = Duration::from_millis(2);
 const MAX_UNDER_WAY: usize = 256;
 
 pub fn switch_on(cluster: &Cluster) -> Result<()> {
-    let set = cluster.rightlink(&["set", "retention", &format!("{}s", RETENTION.as_secs())])?;
+    let (span, depots) =
+        (format!("{}s", RETENTION.as_secs()), format!("{}-{}", DEPOTS.start, DEPOTS.end - 1));
+    let set = cluster.rightlink(&["set", "retention", &span, "--depots", &depots, "--yes"])?;
     ensure!(set.status.success(), "cannot set the retention: {}", String::from_utf8_lossy(&set.stderr));
     Ok(())
 }

@@ -2,6 +2,7 @@
 
 mod advice;
 mod anomalies;
+mod expiry;
 mod notes;
 mod repairs;
 #[cfg(test)]
@@ -36,6 +37,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(missing_voters(&serving));
     problems.extend(laggards(census));
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
+    problems.extend(expiry::stopped(census));
     problems.extend(wrong_clocks(census));
     problems
 }
@@ -126,7 +128,7 @@ fn disk_trouble(census: &Census, status: &MachineStatus) -> impl Iterator<Item =
 
 /// Clocks matter only to retention.
 fn wrong_clocks(census: &Census) -> Option<String> {
-    let median = census.roster.settings.retention.and(census.time_of_day())?.0;
+    let median = census.roster.settings.retention.as_ref().and(census.time_of_day())?.0;
     let wrong = census.up().filter(|status| status.time_of_day.0.abs_diff(median) > CLOCK_TOLERANCE);
     let wrong: Vec<_> = wrong.map(|status| status.machine).collect();
     (!wrong.is_empty()).then(|| {

@@ -47,6 +47,8 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         damaged_pages: 0,
         time_of_day: Default::default(),
         watermark: Default::default(),
+        clock: None,
+        expiry_stopped: false,
         free_bytes: None,
         counters: Default::default(),
         traffic: Default::default(),

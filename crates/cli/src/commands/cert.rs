@@ -1,18 +1,16 @@
 //! `rightlink cert`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rightlink_access::{Authority, Credentials, Identity, Role, check_name};
-use rightlink_census::{Census, Fleet};
-use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
-use tokio::time::Instant;
+use rightlink_census::Census;
+use rightlink_protocol::admin::Setting;
 
 use super::set;
 use crate::failure::{Exit, Result};
-use crate::output::{self, list, note};
+use crate::output::{self, note};
 use crate::target::{self, Target};
-use crate::wait;
 
 pub const EXAMPLE: &str = "\
 Getting started:
@@ -58,6 +56,9 @@ enum Action {
     Revoke {
         #[arg(value_parser = name)]
         name: String,
+        /// Revoke the name even if the authority's directory no longer has its certificate
+        #[arg(long)]
+        force: bool,
     },
     /// Let a revoked name in again, with every certificate that was ever issued to it
     Reinstate {
@@ -92,8 +93,8 @@ pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
             let expires = humantime::format_rfc3339_seconds(certificate.expires);
             output::line(format!("{}, until {expires}", certificate.identity))?;
         }
-        Action::Revoke { name } => change_standing(target, name, true).await?,
-        Action::Reinstate { name } => change_standing(target, name, false).await?,
+        Action::Revoke { name, force } => revoke(target, &dir, name, force).await?,
+        Action::Reinstate { name } => reinstate(target, name).await?,
         Action::Revoked => {
             Census::take(&target.fleet()?).await?.roster.settings.revoked.iter().try_for_each(output::line)?
         }
@@ -112,47 +113,49 @@ pub async fn run(target: &Target, Args { dir, action }: Args) -> Result {
     Ok(())
 }
 
-async fn change_standing(target: &Target, name: String, revoke: bool) -> Result {
-    let own = target.credentials()?.as_ref().map(Credentials::certificate);
-    let Some(own) = own else {
-        return Err(
-            Exit::BadInput.because("give an admin's certificate with --tls DIR. Nothing was changed.")
-        );
-    };
-    if own.identity.name == name {
-        return Err(Exit::BadInput
-            .because(format!("`{name}` is you. Nothing was changed. Use another admin's --tls.")));
-    }
-    let fleet = target.fleet()?;
-    let setting = if revoke { Setting::Revoke(name.clone()) } else { Setting::Reinstate(name.clone()) };
-    let census = set::change(&fleet, setting).await?;
-    note(format!("`{name}` is {}.", if revoke { "revoked" } else { "no longer revoked" }));
-
-    let deadline = Instant::now() + target.timeout;
-    let mut unaware: Vec<_> = census.up().map(|status| census.address(status.machine)).collect();
-    loop {
-        let knows = async |address: &str| verdict(&fleet, address, &name).await == Some(revoke);
-        let answers = rightlink_census::fleet::for_each(&unaware, |address| knows(address)).await;
-        unaware = unaware.into_iter().zip(answers).filter(|(_, knows)| !knows).map(|(at, _)| at).collect();
-        if unaware.is_empty() || Instant::now() > deadline {
-            break;
-        }
-        wait::pause(unaware.len()).await;
-    }
-    unaware.extend(census.roster.machines.keys().filter(|&&m| !census.is_up(m)).map(|&m| census.address(m)));
-    if !unaware.is_empty() {
+async fn revoke(target: &Target, dir: &Path, name: String, force: bool) -> Result {
+    require_other_admin(target, &name)?;
+    // The cluster keeps no list of names, so only the authority can tell a slip from a holder. It is looked for
+    // in D, and beside the caller's own certificate, where `cert issue` put that.
+    let places = [Some(dir), target.tls_dir().and_then(Path::parent)];
+    let authorities: Vec<_> =
+        places.into_iter().flatten().filter_map(|dir| Authority::open(dir).ok()).collect();
+    if authorities.is_empty() {
         note(format!(
-            "Not yet confirmed by {}. A machine hears of it once it reaches the others.",
-            list(unaware)
+            "There is no authority in {}, so check for yourself that `{name}` is spelt right.",
+            dir.display()
         ));
+    } else if !force && !authorities.iter().any(|authority| authority.has_issued(&name)) {
+        return Err(Exit::BadInput.because(format!(
+            "the authority has no record of a certificate named `{name}`. Nothing was changed. Check the name and \
+             --dir, or add --force to revoke it all the same."
+        )));
     }
+    set::change(target, Setting::Revoke(name.clone())).await?;
+    note(format!("`{name}` is revoked."));
     Ok(())
 }
 
-/// Whether this machine takes the name for revoked, if it answers.
-async fn verdict(fleet: &Fleet, address: &str, name: &str) -> Option<bool> {
-    match fleet.probe(address, AdminRequest::Roster).await {
-        Ok(AdminReply::Roster(roster)) => Some(roster.settings.revoked.contains(name)),
-        _ => None,
+async fn reinstate(target: &Target, name: String) -> Result {
+    require_other_admin(target, &name)?;
+    let before = set::change(target, Setting::Reinstate(name.clone())).await?;
+    if !before.roster.settings.revoked.contains(&name) {
+        return Err(
+            Exit::Negative.because(format!("`{name}` was not revoked. See `rightlink cert revoked`."))
+        );
     }
+    note(format!("`{name}` is no longer revoked."));
+    Ok(())
+}
+
+/// Nobody may change their own standing, since they could not undo it.
+fn require_other_admin(target: &Target, name: &str) -> Result {
+    let problem = match target.credentials()?.as_ref().map(Credentials::certificate) {
+        None => "give an admin's certificate with --tls DIR. Nothing was changed.".into(),
+        Some(own) if own.identity.name == name => {
+            format!("`{name}` is you. Nothing was changed. Use another admin's --tls.")
+        }
+        Some(_) => return Ok(()),
+    };
+    Err(Exit::BadInput.because(problem))
 }

@@ -2,44 +2,57 @@
 
 use bytes::Bytes;
 use indicatif::ProgressBar;
-use rightlink_client::ScanKey;
+use rightlink_client::{Client, ScanKey};
 use rightlink_tree::Fences;
 
+use crate::confirm::{self, Consent};
 use crate::failure::{Exit, Result};
+use crate::notation::Notation;
 use crate::output::note;
 use crate::target::Target;
 
 #[derive(clap::Args)]
 #[command(arg_required_else_help = true)]
 pub struct Args {
-    /// DEPOT/TIME/PARCEL, such as 17/2027-01-01T08:00:00Z/1Z9
+    /// DEPOT/TIME/PARCEL, such as 17/2027-01-01T08:00:00Z/1Z9, or plain text with no slash
     #[arg(conflicts_with_all = ["from", "to"], required_unless_present_any = ["from", "to"])]
-    key: Option<ScanKey>,
-    /// Remove a range, from this key on: DEPOT, DEPOT/TIME or DEPOT/TIME/PARCEL [default: the beginning]
-    #[arg(long, value_name = "K", value_parser = ScanKey::parse_bound)]
-    from: Option<Bytes>,
+    key: Option<String>,
+    /// Remove a range, from this key on: DEPOT, DEPOT/TIME, DEPOT/TIME/PARCEL or plain text [default: the beginning]
+    // An empty bound is most likely a script's variable that was never set.
+    #[arg(long, value_name = "K", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    from: Option<String>,
     /// The first key to keep, written likewise [default: the end]
-    #[arg(long, value_name = "K", value_parser = ScanKey::parse_bound)]
-    to: Option<Bytes>,
+    #[arg(long, value_name = "K")]
+    to: Option<String>,
+    #[command(flatten)]
+    consent: Consent,
+    #[command(flatten)]
+    notation: Notation,
 }
 
-pub async fn run(target: &Target, Args { key, from, to }: Args) -> Result {
+pub async fn run(target: &Target, Args { key, from, to, consent, notation }: Args) -> Result {
     if let Some(key) = key {
-        return Ok(target.client().await?.delete(key.encode()).await?);
+        let key = notation.key(&key)?;
+        return Ok(target.client().await?.delete(key).await?);
     }
-    let from = from.unwrap_or_default();
+    let from = notation.bound(&from.unwrap_or_default())?;
+    let to = to.map(|to| notation.bound(&to)).transpose()?;
     let range = Fences::new(&from, to.as_deref());
     if range.is_empty() {
         return Err(Exit::BadInput.because("--to must come after --from. Nothing was removed."));
     }
-    clear(target, from, to).await?;
-    note(format!("Removed the records in {}.", ScanKey::show_range(&range)));
+    let client = target.client().await?;
+    note(format!("Every record in {} is to be deleted.", notation.show_range(&range)));
+    confirm::show(&client, &range).await;
+    consent.require()?;
+    clear(&client, from, to).await?;
+    note(format!("Removed the records in {}.", notation.show_range(&range)));
     Ok(())
 }
 
 /// Shows how far it has got, if stderr is a terminal. Nobody counts the records, as they are not read.
-pub async fn clear(target: &Target, from: Bytes, to: Option<Bytes>) -> Result {
-    let (client, progress) = (target.client().await?, ProgressBar::new_spinner());
+pub async fn clear(client: &Client, from: Bytes, to: Option<Bytes>) -> Result {
+    let progress = ProgressBar::new_spinner();
     let show = |reached: &[u8]| progress.set_message(format!("removed up to {}", ScanKey::show(reached)));
     let cleared = client.clear_with_progress(from, to, show).await;
     progress.finish_and_clear();

@@ -18,7 +18,7 @@ pub struct Args {
 
 pub async fn run(target: &Target, Args { depot, before }: Args) -> Result {
     let (from, to) = (ScanKey::bound(depot, None), ScanKey::bound(depot, Some(before)));
-    super::delete::clear(target, from, Some(to.clone())).await?;
+    super::delete::clear(&target.client().await?, from, Some(to.clone())).await?;
     note(format!("Removed the records of depot {depot} before {}.", ScanKey::show(&to)));
     Ok(())
 }

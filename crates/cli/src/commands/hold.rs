@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rightlink_census::Census;
+use rightlink_client::Error;
 use rightlink_protocol::admin::{AdminRequest, Chore};
 
 use crate::failure::{Exit, Result};
@@ -40,9 +41,17 @@ pub async fn run(target: &Target, args: Args) -> Result {
     let roster = Census::take(&fleet).await?.roster;
     let addresses: Vec<_> = roster.machines.into_values().map(|entry| entry.address).collect();
     let replies = fleet.probe_all(&addresses, &AdminRequest::Hold(chore, args.duration)).await;
-    let silent: Vec<_> = addresses.iter().zip(replies).filter(|(_, r)| r.is_err()).map(|(a, _)| a).collect();
-    if !silent.is_empty() {
-        return Err(Exit::Unknown.because(format!("no answer from {}. The others were told.", list(silent))));
+    let missed: Vec<_> =
+        addresses.iter().zip(replies).filter_map(|(at, reply)| Some((at, reply.err()?))).collect();
+    if let Some((_, error)) = missed.first() {
+        if missed.len() == addresses.len() && missed.iter().all(|(_, e)| !matches!(e, Error::Unknown { .. }))
+        {
+            return Err(error.clone().into());
+        }
+        let (names, reason) = (list(missed.iter().map(|(at, _)| at)), error.reason());
+        return Err(
+            Exit::Unknown.because(format!("not confirmed by {names}: {reason}. Any others were told."))
+        );
     }
     note(format!("Told {}.", count(addresses.len(), "machine")));
     Ok(())

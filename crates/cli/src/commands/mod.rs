@@ -54,6 +54,8 @@ pub enum Command {
     /// Print a record's value. Exits with 1 if there is none
     Get(get::Args),
     /// Remove a record, if there is one, or all the records in a range
+    ///
+    /// For a range, it first shows what it would remove, and asks.
     Delete(delete::Args),
     /// Print records in key order
     ///
@@ -86,7 +88,7 @@ pub enum Command {
     Locate(locate::Args),
     /// Show every machine, what is wrong, and what to do about it
     Status(status::Args),
-    /// Verify the whole tree. Exits with 1 if it is unsound, or a group is not serving
+    /// Verify the whole tree. Exits with 1 if it is unsound, a replica is damaged, or a group is not serving
     ///
     /// Reads every replica that is up, and checks that each level's fences tile the key space, that right links and
     /// parents agree with the nodes, and that replicas hold the same data. It is safe under load: moves between

@@ -201,7 +201,7 @@ async fn a_range_that_is_larger_than_a_part_is_cut_with_nothing_lost_at_the_cut(
     fill(&cluster, &records).await;
     cluster.run(&format!("backup {}", dir.path().display())).succeeds();
     assert_eq!((cluster.check()["depth"].as_u64(), parts_in(dir.path()).len()), (Some(2), 2));
-    cluster.run("delete --from 0").succeeds();
+    cluster.run("delete --from 0 --yes").succeeds();
     cluster.run(&format!("restore {}", dir.path().display())).succeeds();
     assert_holds_exactly(&cluster, &records).await;
 }
@@ -296,10 +296,10 @@ async fn a_restore_speaks_of_retention_and_leaves_the_setting_alone() {
     let path = scratch.path().display();
     cluster.run("put 17/2001-01-01T00:00:00Z/old kept").succeeds();
     cluster.run("put 17/2901-01-01T00:00:00Z/new kept").succeeds();
-    cluster.run("set retention 99years").succeeds();
+    cluster.run("set retention 99years --depots 17 --yes").succeeds();
     cluster.run(&format!("backup {path}")).succeeds();
 
-    cluster.run("set retention 1h").succeeds();
+    cluster.run("set retention 1h --depots 17 --yes").succeeds();
     let said = cluster.run(&format!("restore {path}")).stderr;
     assert!(said.contains("will remove 1 restored record as too old"), "{said}");
     until("it expired", || cluster.run("scan").succeeds().lines().count() == 1).await;

@@ -22,7 +22,10 @@ fn harmlessly(misuse: impl FnOnce(&Cluster)) {
 #[test]
 fn malformed_arguments_are_explained_before_any_machine_is_asked() {
     for (words, complaint) in [
-        ("put 17 v", "DEPOT/TIME/PARCEL"),
+        ("put 17/5 v", "DEPOT/TIME/PARCEL"),
+        ("get 1 --hex", "not hexadecimal"),
+        ("set retention 30d --yes", "--depots"),
+        ("set retention off --depots 3", "every depot"),
         ("get 17/5/", "DEPOT/TIME/PARCEL"),
         ("get x/5/P", "not a depot"),
         ("delete 4294967296/5/P", "not a depot"),

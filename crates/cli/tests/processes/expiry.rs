@@ -38,7 +38,7 @@ async fn a_range_delete_spares_its_neighbours_and_an_emptied_tree_shrinks_to_one
     let mut expected = load.finish().await;
     // Scanners expect to read what they wrote, so they go on only beside the range, up to its very fence.
     let load = Load::start(&cluster, 32, 2).await;
-    cluster.run("delete --from 3 --to 7").succeeds();
+    cluster.run("delete --from 3 --to 7 --yes").succeeds();
     until("the emptied nodes are being absorbed", || cluster.counter("merges") > 0).await;
     expected.extend(load.finish().await);
     expected.retain(|key, _| !(3..7).contains(&ScanKey::decode(key).unwrap().depot));
@@ -47,7 +47,7 @@ async fn a_range_delete_spares_its_neighbours_and_an_emptied_tree_shrinks_to_one
     assert!(depth >= 4);
 
     cluster.run("delete --from 9 --to 2").fails(2, "Nothing was removed");
-    cluster.run("delete --from 0").succeeds();
+    cluster.run("delete --from 0 --yes").succeeds();
     let nodes = || -> u64 {
         let status = cluster.status();
         let groups = status["group_details"].as_array().unwrap().iter();
@@ -77,7 +77,7 @@ async fn retention_removes_exactly_the_old_dated_records_and_a_stale_replica_bri
     assert_eq!(cluster.converged().await["records"], old.len() + kept.len());
 
     cluster.local.kill(&[0]).unwrap();
-    cluster.run("set retention 8h").succeeds();
+    cluster.run("set retention 8h --depots 0-4294967295 --yes").succeeds();
     until_it_holds(&cluster, &kept).await;
     // A late upload is taken like any other write, and expires in its turn.
     put_all(&client, &scans(now - 10 * HOUR, 3)).await;
@@ -103,7 +103,7 @@ async fn under_retention_the_benchmark_finds_live_records_there_and_old_ones_gon
     let report = bench();
     assert!(report["wrong_examples"][0].as_str().unwrap().contains("expired long ago"), "{report}");
 
-    cluster.run("set retention 2s").succeeds();
+    cluster.run("set retention 2s --depots 1-8 --yes").succeeds();
     let report = bench();
     assert!(report["wrong_answers"] == 0 && report["errors"] == 0, "{report}");
     until_it_holds(&cluster, &Records::new()).await;

@@ -21,7 +21,7 @@ fn an_operators_request_is_not_sent_to_a_machine_that_would_misread_it() {
         stream.write_all(&std::mem::take(&mut bytes)).and_then(|()| stream.read_to_end(&mut bytes)).unwrap();
         sender.send(bytes)
     });
-    rightlink(&format!("set retention 1s --cluster {address} --timeout 60s"))
+    rightlink(&format!("set retention 1s --depots 1 --yes --cluster {address} --timeout 60s"))
         .fails(3, &format!("writes format {later}"));
     let mut only_the_greeting = Vec::new();
     Hello::new(None).encode_frame(&mut only_the_greeting);

@@ -128,6 +128,11 @@ impl Page<'_> {
             status.time_of_day.0 as f64 / MICROS_A_SECOND,
         )?;
         self.gauge(
+            "expiry_stopped",
+            "Whether a group that it leads expires nothing, because the time of day has jumped",
+            status.expiry_stopped.into(),
+        )?;
+        self.gauge(
             "tree_depth",
             "Levels of the tree, as far as it has heard",
             f64::from(status.root_level.0) + 1.0,

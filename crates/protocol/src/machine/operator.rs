@@ -111,6 +111,8 @@ impl Machine {
             disk_slow: self.env.health.is_disk_slow(self.env.now),
             damaged_pages: self.env.pages.damaged().len() as u64,
             time_of_day: self.env.time_of_day,
+            clock: self.env.clock.issue(self.env.now),
+            expiry_stopped: self.replicas.iter().any(|replica| replica.is_expiry_stopped(&self.env)),
             busy: self.env.gauge.burden.busy,
             handicap: self.env.gauge.burden.handicap,
             free_bytes: self.env.health.free_bytes,

@@ -2,6 +2,7 @@
 
 use rightlink_tree::Level;
 
+use super::mates::NoHorizon;
 use super::{Core, Replica};
 use crate::admin::{Coverage, OpenHandoff, RepairStatus, ReplicaStatus};
 use crate::codec;
@@ -40,6 +41,15 @@ impl Replica {
             load: env.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
             repair: self.repair_status(env),
         }
+    }
+
+    /// Whether this replica leads a group that holds part of the tree, and its clocks disagree so that nothing may expire.
+    pub fn is_expiry_stopped(&self, env: &Env) -> bool {
+        env.roster.settings.retention.as_ref().is_some_and(|retention| {
+            self.core.state.nodes.iter().next().is_some()
+                && self.outlook(env) == Outlook::Leading
+                && self.core.mates.horizon(retention, &self.core, env) == Err(NoHorizon::ClocksDisagree)
+        })
     }
 
     fn repair_status(&self, env: &Env) -> RepairStatus {

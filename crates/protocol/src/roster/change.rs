@@ -12,6 +12,8 @@ use crate::{MachineId, Start};
 
 /// Every amendment carries them all.
 const MAX_REVOKED_BYTES: usize = 64 * 1024;
+/// Every machine has the roster, and searches this list for each key that it trims.
+const MAX_DEPOT_RUNS: usize = 256;
 
 /// Each may be applied twice or late, so each is checked against the roster that it finds.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,7 +79,10 @@ impl Roster {
         match change {
             Change::Join(applicant) => growth::admit(self, &applicant),
             Change::Set(Setting::RepairAfter(span)) => self.settings.repair_after = span,
-            Change::Set(Setting::Retention(span)) => self.settings.retention = span,
+            Change::Set(Setting::Retention(Some(new))) if new.depots.runs() > MAX_DEPOT_RUNS => {
+                return Err(format!("a retention can name at most {MAX_DEPOT_RUNS} separate runs of depots"));
+            }
+            Change::Set(Setting::Retention(retention)) => self.settings.retention = retention,
             Change::Set(Setting::Revoke(name)) => self.revoke(name)?,
             Change::Set(Setting::Reinstate(name)) => _ = self.settings.revoked.remove(&name),
             Change::Drain(machine) => drain::begin(self, machine)?,

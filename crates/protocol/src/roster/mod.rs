@@ -35,7 +35,7 @@ pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
 pub(crate) use self::change::{Change, Draft};
 pub use self::repair::{Delay, Outage};
-use crate::{ClusterId, MachineId, Start};
+use crate::{ClusterId, MachineId, Retention, Start};
 
 /// The group whose log holds the roster. It holds no part of the tree.
 pub const ROSTER_GROUP: GroupId = GroupId(0);
@@ -74,8 +74,8 @@ pub struct Settings {
     pub fanout: u32,
     /// How long a machine may be down before its replicas are made again elsewhere.
     pub repair_after: Duration,
-    /// How old the time in a key may get before its record is removed. `None` keeps all for ever.
-    pub retention: Option<Duration>,
+    /// Which records are removed as they get old. `None` keeps all for ever.
+    pub retention: Option<Retention>,
     /// The names of identities that no machine lets in.
     pub revoked: BTreeSet<String>,
 }

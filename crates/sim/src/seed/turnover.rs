@@ -1,5 +1,5 @@
 //! A last act for some seeds: retention is switched on, and the faults begin again, with one wall clock that
-//! jumps about. Then everything is deleted, and the tree must shrink to nothing.
+//! jumps about, and spells in which all of them are far ahead. Then everything is deleted, and the tree must shrink to nothing.
 //!
 //! Each dated key is put once, and the history is told of a delete with an unknown outcome that begins when the
 //! key's time is up. So the usual check finds a record that went early, and one that came back.
@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_protocol::admin::{AdminRequest, Chore, Setting};
+use rightlink_protocol::admin::Chore;
 use rightlink_protocol::{Time, TimeOfDay};
 use rightlink_wire::{Op, Outcome, Scan, Write};
 
 use super::nemesis::Nemesis;
 use super::{Plan, Workload, millis, pick};
-use crate::world::{ClientKind, Fault, World};
+use crate::world::{ClientKind, Crash, Fault, World};
 use crate::{Broken, Violation};
 
 /// Merges begin only after a few seconds, and they too should meet faults.
@@ -32,14 +32,17 @@ pub fn stage(
     rng: &mut Rng,
 ) -> Result<(), Violation> {
     let mut scanners = Scanners { retention: millis(&[300, 1500], rng), keys: Vec::new(), rng: rng.fork() };
-    let (liar, setting) = (pick(&world.machines(), rng), Setting::Retention(Some(scanners.retention)));
+    let liar = pick(&world.machines(), rng);
     insist("the retention was not set", world, |world| {
-        Ok(world.ask(liar, &AdminRequest::Set(setting.clone()))?.is_some())
+        let request = world.retention(scanners.retention, &format!("0-{}", DEPOTS - 1));
+        Ok(world.ask(liar, &request)?.is_some())
     })?;
     world.hold(Chore::Moves, Duration::ZERO);
 
     let (mut nemesis, end) = (Nemesis::new(plan, workload, rng.fork()), world.now() + LENGTH);
+    let mut jumps = Jumps { until: None, rng: Rng::with_seed(plan.setup.seed) };
     while world.now() < end {
+        jumps.step(world)?;
         // A machine that is all alone has nobody to contradict it.
         if rng.u8(..30) == 0 && plan.setup.machines > 1 {
             let error = pick(&[YEAR_MICROS, YEAR_MICROS, 1_000_000, 0, -YEAR_MICROS], rng);
@@ -50,6 +53,7 @@ pub fn stage(
         nemesis.step(world)?;
     }
     nemesis.finish(world)?;
+    jumps.end(world)?;
     world.inject(Fault::WallClock(liar, YEAR_MICROS * i64::from(plan.setup.machines > 1)))?;
     world.await_groups()?;
     workload.drain(world)?;
@@ -59,6 +63,39 @@ pub fn stage(
     world.check_history()?;
     world.run_for(LONGEST_STRAGGLE)?;
     demand_shrinking(world)
+}
+
+/// Spells in which every wall clock is ahead, so that no machine can contradict another.
+struct Jumps {
+    until: Option<Time>,
+    rng: Rng,
+}
+
+impl Jumps {
+    fn step(&mut self, world: &mut World) -> Result<(), Violation> {
+        match self.until {
+            Some(until) if world.now() >= until => self.end(world),
+            None if self.rng.u16(..500) == 0 => self.begin(world),
+            _ => Ok(()),
+        }
+    }
+
+    /// Half of the jumps happen while no machine runs, so that none sees its own clock move.
+    fn begin(&mut self, world: &mut World) -> Result<(), Violation> {
+        self.until = Some(world.now() + millis(&[300, 1000, 2000], &mut self.rng));
+        let (error, restarts) = (pick(&[YEAR_MICROS, 3_600_000_000], &mut self.rng), self.rng.bool());
+        let mut stopped = world.machines();
+        stopped.retain(|&machine| restarts && world.machine(machine).is_some());
+        let faults = (stopped.iter().map(|&machine| Fault::Crash(machine, Crash::Kill)))
+            .chain(world.machines().into_iter().map(|machine| Fault::WallClock(machine, error)))
+            .chain(stopped.iter().map(|&machine| Fault::Restart(machine)));
+        faults.into_iter().try_for_each(|fault| world.inject(fault))
+    }
+
+    fn end(&mut self, world: &mut World) -> Result<(), Violation> {
+        self.until = None;
+        world.machines().into_iter().try_for_each(|machine| world.inject(Fault::WallClock(machine, 0)))
+    }
 }
 
 struct Scanners {

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, Setting};
 use rightlink_protocol::roster::{Applicant, Roster};
-use rightlink_protocol::{ClientId, MachineId, codec};
+use rightlink_protocol::{ClientId, ClockReading, MachineId, Retention, codec};
 use rightlink_tree::GroupId;
 use rightlink_wire::{Op, Outcome, Request, Response};
 
@@ -53,6 +53,15 @@ impl World {
         for machine in self.machines() {
             self.send_as_operator(machine, &AdminRequest::Hold(chore, span));
         }
+    }
+
+    /// The request that sets a retention for these depots, such as `"1-200"`, from an operator who knows the true time.
+    pub fn retention(&self, span: Duration, depots: &str) -> AdminRequest {
+        let elapsed =
+            self.running().filter_map(|(_, machine)| machine.status().clock).max().unwrap_or_default();
+        let anchor = ClockReading { time_of_day: World::time_of_day(self.now), elapsed };
+        let depots = depots.parse().expect("a list of depots");
+        AdminRequest::Set(Setting::Retention(Some(Retention { span, depots, anchor })))
     }
 
     /// The newest roster that any machine has.

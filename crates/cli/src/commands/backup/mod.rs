@@ -101,7 +101,8 @@ fn begin_or_resume(archive: &Archive, roster: &Roster) -> Result<Origin> {
             format!("the directory already holds {occupant}. Nothing was changed. Choose an empty one.");
         return Err(Exit::BadInput.because(problem));
     }
-    let (cluster, retention) = (roster.cluster, roster.settings.retention);
+    let (cluster, retention) =
+        (roster.cluster, roster.settings.retention.as_ref().map(|retention| retention.span));
     let origin = Origin { cluster, began: SystemTime::now(), retention };
     archive.write_manifest(&Manifest { origin, parts: None })?;
     Ok(origin)

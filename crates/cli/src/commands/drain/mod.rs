@@ -51,9 +51,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
         target.fleet_of(up.into_iter().take(SEEDS).map(|machine| census.address(machine)).collect())?;
     let names = list(&args.machines);
     if args.cancel {
-        ask(&fleet, leaving.iter().copied().map(AdminRequest::CancelDrain)).await?;
-        note(format!("No longer draining {names}."));
-        return Ok(());
+        return cancel(&fleet, &census, &leaving).await;
     }
     if !leaving.iter().all(|&machine| census.roster.is_draining(machine)) {
         if let Some(reason) = feasibility::objection(&census, &leaving, args.fewer_zones) {
@@ -69,6 +67,24 @@ pub async fn run(target: &Target, args: Args) -> Result {
         "Drained and removed {names}. A removed node erases its data and exits, now or when it next runs."
     ));
     Ok(())
+}
+
+/// The roster takes the request for any machine, so only a look before and after it tells what came of it.
+async fn cancel(fleet: &Fleet, before: &Census, machines: &BTreeSet<MachineId>) -> Result {
+    ask(fleet, machines.iter().copied().map(AdminRequest::CancelDrain)).await?;
+    let unseen = |error| Exit::Unknown.because(format!("the request was taken, but then: {error}"));
+    let after = Census::take(fleet).await.map_err(unseen)?.roster;
+    let mut is_too_late = false;
+    for &machine in machines {
+        let address = before.address(machine);
+        is_too_late |= after.has_removed_machine(machine);
+        note(match (before.roster.is_draining(machine), after.has_removed_machine(machine)) {
+            (_, true) => format!("{address} had just been removed."),
+            (true, _) => format!("No longer draining {address}."),
+            (false, _) => format!("{address} was not being drained."),
+        });
+    }
+    if is_too_late { Err(Exit::Negative.because("it was too late to cancel.")) } else { Ok(()) }
 }
 
 fn identify(census: &Census, address: &str) -> Result<MachineId> {

@@ -98,7 +98,7 @@ async fn roles_hold_on_every_machine_whether_it_forwards_or_serves() {
     let write = |write| Op::Write { id: None, write };
     let clear = |from, to| write(Write::Clear { from, to });
     let changes = [
-        AdminRequest::Set(Setting::Retention(Some(Duration::from_secs(1)))),
+        AdminRequest::Set(Setting::Retention(None)),
         AdminRequest::Set(Setting::Revoke("admin".into())),
         AdminRequest::Drain(MachineId(1)),
         AdminRequest::Hold(Chore::Posts, Duration::from_secs(1000)),

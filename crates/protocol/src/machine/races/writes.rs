@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_wire::{FailureKind, Op, Outcome, Write};
+use rightlink_wire::{FailureKind, Op, Outcome, Stamp, Write};
 
 use super::trio::{FIRST_TIME_OF_DAY, Packet, Trio, found, get, put};
 use crate::admin::{AdminRequest, Setting};
 use crate::consensus::Kind;
 use crate::message::Message;
+use crate::{ClockReading, Retention};
 
 #[track_caller]
 fn assert_unknown(outcome: Outcome) {
@@ -77,7 +78,9 @@ fn a_key_without_a_date_outlasts_splits_and_expiry() {
         assert_eq!(trio.call(leader, Op::Write { id: None, write }), Outcome::Written);
     }
 
-    trio.call(leader, Op::from(&AdminRequest::Set(Setting::Retention(Some(Duration::from_secs(3600))))));
+    let anchor = ClockReading { time_of_day: FIRST_TIME_OF_DAY, elapsed: Stamp(0) };
+    let retention = Retention { span: Duration::from_secs(3600), depots: "7".parse().unwrap(), anchor };
+    trio.call(leader, Op::from(&AdminRequest::Set(Setting::Retention(Some(retention)))));
     trio.run_ms(5000);
     assert_eq!(trio.call(leader, Op::Get { key: key(20, "parcel") }), Outcome::Value(None));
     assert_eq!(trio.call(leader, Op::Get { key: undated }), found("value"));

@@ -1,0 +1,33 @@
+//! Says that expiry has stopped, why, and how to resume it.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use humantime::{format_duration, format_rfc3339_seconds};
+use rightlink_protocol::Retention;
+
+use crate::Census;
+
+/// The problem, if any group has stopped expiring its records because its clocks disagree.
+pub fn stopped(census: &Census) -> Option<String> {
+    let retention = census.roster.settings.retention.as_ref()?;
+    let now = census.clocks().filter(|_| census.up().any(|status| status.expiry_stopped))?;
+    if retention.horizon(now).is_some() {
+        return Some(
+            "Expiry has stopped in the groups that have a wrong clock, until it is set right.".into(),
+        );
+    }
+    let gained = (now.offset() - retention.anchor.offset()) / 1_000_000;
+    let by = format_duration(Duration::from_secs(gained.unsigned_abs() as u64));
+    let cause = match gained > 0 {
+        true => format!("the clocks have jumped ahead by {by}, or the whole cluster was down for that long"),
+        false => format!("the clocks have gone back by {by}, or a loss was accepted"),
+    };
+    let time = format_rfc3339_seconds(UNIX_EPOCH + now.time_of_day.since_1970());
+    let (Retention { span, depots, .. }, cluster) = (retention, census.roster.cluster);
+    let span = format_duration(*span).to_string().replace(' ', "");
+    Some(format!(
+        "Expiry has stopped, so old records are piling up: {cause}. The clocks say that it is {time}. If that is \
+         wrong, set them right, and expiry resumes by itself. If it is right, resume it with `rightlink set \
+         retention {span} --depots {depots} --cluster-id {cluster}`, which shows what it would remove and asks."
+    ))
+}

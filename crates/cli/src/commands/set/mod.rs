@@ -1,0 +1,105 @@
+//! `rightlink set`
+
+mod retention;
+
+use std::time::{Duration, Instant};
+
+use rightlink_census::fleet::for_each;
+use rightlink_census::{Census, Fleet, Group};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
+use rightlink_protocol::roster::{ROSTER_GROUP, Settings};
+use rightlink_wire::Address;
+
+use crate::failure::{Exit, Result};
+use crate::output::{list, note};
+use crate::target::{self, Target};
+use crate::wait;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    change: Change,
+}
+
+#[derive(clap::Subcommand)]
+enum Change {
+    /// How long a machine may be down before its replicas are made again elsewhere
+    RepairAfter {
+        /// Such as 30s or 5m
+        #[arg(value_parser = target::duration)]
+        duration: Duration,
+    },
+    /// Remove the records of some depots as they get old. It first shows what it would remove, and asks
+    ///
+    /// A key that is not DEPOT/TIME/PARCEL, or is dated before 1990, never expires. If the clocks jump, expiry stops
+    /// until they are set right or this command is given again.
+    Retention(retention::Args),
+}
+
+pub async fn run(target: &Target, args: Args) -> Result {
+    match args.change {
+        Change::RepairAfter { duration } => {
+            change(target, Setting::RepairAfter(duration)).await?;
+            note(format!("repair-after is now {}.", humantime::format_duration(duration)));
+            Ok(())
+        }
+        Change::Retention(args) => retention::run(target, args).await,
+    }
+}
+
+/// Changes a setting, and waits until the machines have heard of it, since until then they obey the old one. It names
+/// those that have not. Returns the cluster as it was just before.
+pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
+    let fleet = target.fleet()?;
+    let census = Census::take(&fleet).await?;
+    let leader = census.groups().iter().find(|group| group.id == ROSTER_GROUP).and_then(Group::leader);
+    // During an election any machine will do, since it passes the request on.
+    let machine = leader.or_else(|| census.up().next().map(|status| status.machine));
+    let machine = machine.ok_or_else(|| Exit::Refused.because("no machine answers. Nothing was changed."))?;
+    fleet.ask(&census.address(machine), AdminRequest::Set(setting.clone())).await?;
+
+    let up: Vec<_> = census.up().map(|status| census.address(status.machine)).collect();
+    let mut unaware = until_heard(&fleet, &up, &setting, target.timeout).await;
+    if unaware.len() == up.len() {
+        return Err(Exit::Unknown
+            .because("the change was accepted, but no machine shows it. See `rightlink status`."));
+    }
+    unaware.extend(census.roster.machines.keys().filter(|&&m| !census.is_up(m)).map(|&m| census.address(m)));
+    if !unaware.is_empty() {
+        note(format!(
+            "Not yet confirmed by {}. A machine hears of it once it reaches the others.",
+            list(unaware)
+        ));
+    }
+    Ok(census)
+}
+
+/// Returns the machines that still do not show the setting when the time is up.
+async fn until_heard(
+    fleet: &Fleet,
+    machines: &[Address],
+    setting: &Setting,
+    timeout: Duration,
+) -> Vec<Address> {
+    let (deadline, mut unaware) = (Instant::now() + timeout, machines.to_vec());
+    let unless_aware = async |address: Address| match fleet.probe(&address, AdminRequest::Roster).await {
+        Ok(AdminReply::Roster(roster)) if is_in_force(setting, &roster.settings) => None,
+        _ => Some(address),
+    };
+    loop {
+        unaware = for_each(unaware, &unless_aware).await.into_iter().flatten().collect();
+        if unaware.is_empty() || Instant::now() > deadline {
+            return unaware;
+        }
+        wait::pause(unaware.len()).await;
+    }
+}
+
+fn is_in_force(setting: &Setting, settings: &Settings) -> bool {
+    match setting {
+        Setting::RepairAfter(span) => settings.repair_after == *span,
+        Setting::Retention(retention) => settings.retention == *retention,
+        Setting::Revoke(name) => settings.revoked.contains(name),
+        Setting::Reinstate(name) => !settings.revoked.contains(name),
+    }
+}

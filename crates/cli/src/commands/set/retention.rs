@@ -1,0 +1,104 @@
+//! `rightlink set retention`
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use humantime::{format_duration, format_rfc3339_seconds};
+use rightlink_census::Census;
+use rightlink_protocol::admin::Setting;
+use rightlink_protocol::{Depots, Retention, TimeOfDay};
+use rightlink_tree::Fences;
+
+use crate::confirm::{self, Consent, Selection};
+use crate::failure::{Exit, Result};
+use crate::output::note;
+use crate::target::{self, Target};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How old the TIME in a key may get, such as 8h or 30d, or off
+    #[arg(value_parser = span)]
+    duration: Span,
+    /// The depots whose records expire, such as 1-200 or 3,17,40-49. All others keep theirs
+    #[arg(long, value_name = "LIST")]
+    depots: Option<Depots>,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+/// `None` is off. The alias keeps `clap` from taking the argument for an optional one.
+type Span = Option<Duration>;
+
+fn span(text: &str) -> std::result::Result<Span, String> {
+    match text {
+        "off" => Ok(None),
+        _ => target::duration(text).map(Some).map_err(|problem| format!("{problem}, or off")),
+    }
+}
+
+pub async fn run(target: &Target, Args { duration, depots, consent }: Args) -> Result {
+    let (retention, outcome) = match (duration, depots) {
+        (Some(span), Some(depots)) => {
+            let retention = propose(target, span, depots).await?;
+            consent.require()?;
+            let outcome = describe(&retention);
+            (Some(retention), outcome)
+        }
+        (None, None) => (None, "off".into()),
+        (Some(_), None) => {
+            let problem = "for which depots? Add a list such as --depots 1-200. Nothing was changed.";
+            return Err(Exit::BadInput.because(problem));
+        }
+        (None, Some(_)) => {
+            return Err(Exit::BadInput.because(
+                "`off` applies to every depot. To spare only some, set the retention again with the others. \
+                 Nothing was changed.",
+            ));
+        }
+    };
+    super::change(target, Setting::Retention(retention)).await?;
+    note(format!("retention is now {outcome}."));
+    Ok(())
+}
+
+/// Shows what the retention would remove. It is anchored to the time that was shown, so the user's consent covers
+/// no jump of the clocks that comes later, not even one while the question is open.
+async fn propose(target: &Target, span: Duration, depots: Depots) -> Result<Retention> {
+    let census = Census::take(&target.fleet()?).await?;
+    let unknown =
+        || Exit::Refused.because("no machine that answers knows the time yet. Nothing was changed.");
+    let anchor = census.clocks().ok_or_else(unknown)?;
+    let retention = Retention { span, depots, anchor };
+    let horizon = retention.horizon(anchor).expect("a reading agrees with itself");
+    let [now, before] =
+        [anchor.time_of_day, horizon].map(|t| format_rfc3339_seconds(UNIX_EPOCH + t.since_1970()));
+    note(format!(
+        "By the cluster's clocks it is {now}. A retention of {} expires what is dated before {before}, and from \
+         then on whatever gets that old.",
+        describe(&retention)
+    ));
+    if let Some(old) = &census.roster.settings.retention {
+        note(format!("It replaces the retention of {}.", describe(old)));
+    }
+    confirm::show(&target.client().await?, &Expired { retention: &retention, horizon }).await;
+    Ok(retention)
+}
+
+fn describe(retention: &Retention) -> String {
+    format!("{} for depots {}", format_duration(retention.span), retention.depots)
+}
+
+/// The records that a retention removes at once.
+struct Expired<'a> {
+    retention: &'a Retention,
+    horizon: TimeOfDay,
+}
+
+impl Selection for Expired<'_> {
+    fn range_from(&self, key: &[u8]) -> Option<Fences> {
+        self.retention.expired_range_from(key, self.horizon)
+    }
+
+    fn includes(&self, key: &[u8]) -> bool {
+        self.retention.has_expired(key, self.horizon)
+    }
+}

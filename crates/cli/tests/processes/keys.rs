@@ -1,0 +1,69 @@
+//! Keys of any bytes on the command line: plain text, `--hex`, and the bound from which a scan resumes.
+
+use std::process::Command;
+
+use bytes::Bytes;
+use rightlink_client::ScanKey;
+
+use crate::support::*;
+
+fn with_args(mut command: Command, args: &[&str]) -> Ran {
+    run(command.args(args), "")
+}
+
+#[tokio::test]
+async fn every_key_that_a_scan_prints_can_be_typed_back() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("put hello world").succeeds();
+    assert_eq!(cluster.run("scan").succeeds(), "hello\tworld\n");
+    assert_eq!(cluster.run("get 68656c6c6f --hex").succeeds(), "776f726c64\n");
+    cluster.run("put 17 text").succeeds();
+    cluster.run("put --hex 00000011 00ff").succeeds();
+    assert_eq!(cluster.run("scan --from 17 --to 18").succeeds(), "\\x00\\x00\\x00\\x11\t\\x00\\xff\n");
+
+    let odd: [&[u8]; 7] =
+        [b"", b"-x", b"a/b", b"it's\n\\x41", &[0; 12], &[0xff; 16], b"a key of some length"];
+    put_all(
+        &cluster.client().await,
+        &odd.map(|key| (Bytes::from(key), Bytes::from(hex::encode(key)))).into(),
+    )
+    .await;
+    let (exported, records) = (cluster.run("scan --json").succeeds(), all_records(&cluster).await);
+    for flags in ["", "--hex"] {
+        let printed = cluster.run(&format!("scan {flags}")).succeeds();
+        assert_eq!(printed.lines().count(), 10);
+        for line in printed.lines() {
+            let key = line.split_once('\t').unwrap().0;
+            let from_there = with_args(cluster.command(&format!("scan {flags} --limit 1")), &["--from", key]);
+            assert_eq!(from_there.succeeds(), format!("{line}\n"));
+            with_args(cluster.command(&format!("get {flags}")), &[key]).succeeds();
+            with_args(cluster.command(&format!("delete {flags}")), &[key]).succeeds();
+        }
+        assert_eq!(cluster.run("scan").succeeds(), "");
+        run(&mut cluster.command("import"), &exported).succeeds();
+        assert_holds_exactly(&cluster, &records).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_scan_that_meets_a_range_that_is_down_resumes_exactly_there() {
+    let cluster = Cluster::up(6, "--leaf-records 4");
+    cluster.run("hold balance 1h").succeeds();
+    // These keys end inside the time of a parcel scan's key, and each fence between them is a key itself.
+    let key = |n: u64| ScanKey::bound(7, Some((1 << 50) + (n << 16))).slice(..10);
+    put_all(&cluster.client().await, &(0..40).map(|n| (key(n), Bytes::new())).collect()).await;
+    let victims = cluster.move_leaf_apart(&key(20)).await;
+    let variants = ["", "--reverse", "--hex", "--hex --reverse", "--reverse --limit 30"];
+    let whole = variants.map(|flags| cluster.run(&format!("scan {flags}")).succeeds());
+
+    cluster.local.kill(&victims).unwrap();
+    let begun = variants.map(|flags| cluster.run(&format!("scan {flags}")).fails(3, "has skipped nothing"));
+    cluster.local_command("up").succeeds();
+    for ((flags, whole), begun) in variants.into_iter().zip(whole).zip(begun) {
+        let advice = begun.stderr.split_once("Resume with ").unwrap().1.replace('\'', "");
+        let flags = flags.trim_end_matches(" --limit 30");
+        let rest =
+            cluster.run(&format!("scan {flags} {}", advice.trim_end().trim_end_matches('.'))).succeeds();
+        assert!(!begun.stdout.is_empty() && begun.stdout + &rest == whole, "{flags} {advice}");
+    }
+}

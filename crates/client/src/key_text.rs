@@ -1,0 +1,179 @@
+//! Any key or bound as text that can be typed back, and gives exactly the same bytes.
+//!
+//! | Text | Bytes | As a key | As a bound |
+//! |---|---|---|---|
+//! | `17/2027-01-01T08:00:00Z/1Z9` | a [`ScanKey`] | yes | yes |
+//! | `hello`, `caf\xe9` | that text, where `\xNN` is any byte | yes | yes |
+//! | `17` | as a key, that text; as a bound, the depot's 4 bytes | yes | yes |
+//! | `17/2027-01-01T08:00:00Z` | the depot and the time, 12 bytes | no | yes |
+//! | `17/2027-01-01T08:00:00Z~10` | the first 10 of those, as the tree's fences often are | no | yes |
+
+use std::fmt::Write;
+
+use bytes::Bytes;
+use rightlink_tree::Fences;
+
+use crate::scan_key::{DEPOT_BYTES, PREFIX_BYTES, is_number, parse_depot, to_timestamp};
+use crate::{KeyError, ScanKey};
+
+impl ScanKey {
+    /// Reads `DEPOT/TIME/PARCEL`, or any text without a slash.
+    pub fn parse_key(text: &str) -> Result<Bytes, KeyError> {
+        if text.contains('/') { Ok(text.parse::<ScanKey>()?.encode()) } else { Ok(unescape(text).into()) }
+    }
+
+    /// Reads `DEPOT`, `DEPOT/TIME`, `DEPOT/TIME~LENGTH` or a key.
+    pub fn parse_bound(text: &str) -> Result<Bytes, KeyError> {
+        let (depot, rest) = match text.split_once('/') {
+            Some(split) => split,
+            None if is_number(text) => (text, ""),
+            None => return ScanKey::parse_key(text),
+        };
+        let depot = parse_depot(depot)?;
+        match (rest.split_once('/'), rest.split_once('~')) {
+            _ if rest.is_empty() => Ok(ScanKey::bound(depot, None)),
+            (Some((time, parcel)), _) => {
+                Ok(ScanKey::new(depot, ScanKey::parse_time(time)?, unescape(parcel)).encode())
+            }
+            (None, Some((time, length))) => {
+                let length = length.parse::<usize>().ok().filter(|&length| length <= PREFIX_BYTES);
+                let length = length.ok_or_else(|| KeyError::Time(rest.into()))?;
+                Ok(ScanKey::bound(depot, Some(ScanKey::parse_time(time)?)).slice(..length))
+            }
+            (None, None) => Ok(ScanKey::bound(depot, Some(ScanKey::parse_time(rest)?))),
+        }
+    }
+
+    /// The key, if it has a parcel and a time before the year 10000. Text and random bytes hardly ever do.
+    pub fn recognise(key: &[u8]) -> Option<ScanKey> {
+        ScanKey::decode(key).filter(|scan| !scan.parcel.is_empty() && to_timestamp(scan.micros).is_some())
+    }
+
+    /// A record's key, as text that both [`ScanKey::parse_key`] and [`ScanKey::parse_bound`] read.
+    pub fn show_key(key: &[u8]) -> String {
+        if let Some(scan) = ScanKey::recognise(key) {
+            return scan.to_string();
+        }
+        let text = escape(key).replace('/', r"\x2f");
+        // As they stand, digits would be taken for a depot, and a hyphen for a flag.
+        if is_number(&text) || text.starts_with('-') {
+            format!(r"\x{:02x}{}", key[0], &text[1..])
+        } else {
+            text
+        }
+    }
+
+    /// Any key, fence or cursor, as text that [`ScanKey::parse_bound`] reads.
+    pub fn show(bound: &[u8]) -> String {
+        let is_text = str::from_utf8(bound).is_ok_and(|text| !text.contains(char::is_control));
+        if is_text || !(DEPOT_BYTES..=PREFIX_BYTES).contains(&bound.len()) {
+            return ScanKey::show_key(bound);
+        }
+        let mut filled = [0; PREFIX_BYTES];
+        filled[..bound.len()].copy_from_slice(bound);
+        let ScanKey { depot, micros, .. } = ScanKey::decode(&filled).expect("it was filled up");
+        match (bound.len(), to_timestamp(micros)) {
+            (DEPOT_BYTES, _) => depot.to_string(),
+            (PREFIX_BYTES, Some(time)) => format!("{depot}/{time}"),
+            (length, Some(time)) => format!("{depot}/{time}~{length}"),
+            (_, None) => ScanKey::show_key(bound),
+        }
+    }
+
+    /// `LOW..HIGH`, leaving out a side that is the end of the key space.
+    pub fn show_range(range: &Fences) -> String {
+        let low = ScanKey::show(&range.low);
+        match range.high.key() {
+            Some(high) => format!("{low}..{}", ScanKey::show(high)),
+            None if low.is_empty() => "all keys".into(),
+            None => format!("{low}.."),
+        }
+    }
+}
+
+/// Writes `\xNN` for each byte that could not be shown, or could not stand between a shell's single quotes.
+pub(crate) fn escape(bytes: &[u8]) -> String {
+    let in_hex =
+        |text: &mut String, bytes: &[u8]| bytes.iter().for_each(|byte| _ = write!(text, r"\x{byte:02x}"));
+    let mut text = String::new();
+    for chunk in bytes.utf8_chunks() {
+        for c in chunk.valid().chars() {
+            if c.is_control() || c == '\\' || c == '\'' {
+                in_hex(&mut text, c.encode_utf8(&mut [0; 4]).as_bytes());
+            } else {
+                text.push(c);
+            }
+        }
+        in_hex(&mut text, chunk.invalid());
+    }
+    text
+}
+
+/// Undoes [`escape`]. A backslash that begins no `\xNN` stands for itself.
+pub(crate) fn unescape(text: &str) -> Vec<u8> {
+    let digit = |byte: u8| char::from(byte).to_digit(16);
+    let (mut rest, mut bytes) = (text.as_bytes(), Vec::new());
+    while let Some((&first, tail)) = rest.split_first() {
+        if let [b'\\', b'x', high, low, after @ ..] = rest
+            && let (Some(high), Some(low)) = (digit(*high), digit(*low))
+        {
+            bytes.push((high * 16 + low) as u8);
+            rest = after;
+        } else {
+            bytes.push(first);
+            rest = tail;
+        }
+    }
+    bytes
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// Noise, text made of the characters that mean something, and a parcel scan's key cut off anywhere.
+    fn any_key() -> impl Strategy<Value = Vec<u8>> {
+        let scan =
+            (any::<u32>(), prop_oneof![0..1u64 << 58, any::<u64>()], vec(any::<u8>(), 0..4), 0..17usize);
+        prop_oneof![
+            vec(any::<u8>(), 0..20),
+            r"[-\\x012/~'é]{0,14}".prop_map(String::into_bytes),
+            "[0-9]{1,14}".prop_map(String::into_bytes),
+            scan.prop_map(|(d, m, p, length)| ScanKey::new(d, m, p)
+                .encode()
+                .into_iter()
+                .take(length)
+                .collect()),
+        ]
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(10_000))]
+
+        #[test]
+        fn whatever_is_shown_reads_back_as_the_same_bytes(key in any_key()) {
+            let (as_key, as_bound) = (ScanKey::show_key(&key), ScanKey::show(&key));
+            prop_assert_eq!(ScanKey::parse_key(&as_key)?, &key);
+            for text in [as_key, as_bound] {
+                prop_assert_eq!(ScanKey::parse_bound(&text)?, &key);
+                prop_assert!(!text.starts_with('-') && !text.contains(|c: char| c == '\'' || c.is_control()));
+            }
+        }
+    }
+
+    #[test]
+    fn text_stays_text_and_digits_are_a_depot_only_as_a_bound() {
+        for text in ["hello", "user", "a key of more than twelve bytes", "café"] {
+            assert_eq!([ScanKey::show_key(text.as_bytes()), ScanKey::show(text.as_bytes())], [text; 2]);
+        }
+        assert_eq!(ScanKey::parse_key("17").unwrap(), "17");
+        assert_eq!(ScanKey::parse_bound("17").unwrap(), &b"\0\0\0\x11"[..]);
+        assert_eq!(
+            ScanKey::show(&ScanKey::bound(17, Some(1 << 16))[..10]),
+            "17/1970-01-01T00:00:00.065536Z~10"
+        );
+    }
+}
