@@ -15,7 +15,7 @@ use crate::certificates::Certificates;
 use crate::settings::SETTINGS_FILE;
 use crate::{LocalError, Settings, Signal, process};
 
-/// Each node is told of this many others, so that it can join with an empty disk even if some are down.
+/// Each node is told of this many founders and added nodes, so that it can join with an empty disk even if some are down.
 const SPONSORS: usize = 4;
 const SPAWNING_THREADS: usize = 8;
 /// How long nodes get to stop by themselves before they are killed.
@@ -194,7 +194,10 @@ impl LocalCluster {
     fn command(&self, node: usize) -> Result<Command, LocalError> {
         let founders = self.settings.nodes;
         let others = (1..=founders).map(|step| (node + step) % founders).filter(|&other| other != node);
-        let sponsors: Vec<_> = others.take(SPONSORS).map(|other| self.address(other)).collect();
+        // The founders may all have been drained since, and a node with seeds joins through nobody else.
+        let added = self.nodes().into_iter().rev().filter(|&other| other >= founders && other != node);
+        let sponsors = others.take(SPONSORS).chain(added.take(SPONSORS));
+        let sponsors: Vec<_> = sponsors.map(|other| self.address(other)).collect();
         let mut command = Command::new(&self.binary);
         if let Some((launcher, words)) = self.hosts.get(node).and_then(|host| host.launcher.split_first()) {
             command = Command::new(launcher);

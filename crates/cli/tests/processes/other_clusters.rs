@@ -100,3 +100,19 @@ async fn a_client_does_not_follow_a_waiting_machine_into_another_cluster() {
     assert!(given.get(key(1)).await.unwrap_err().reason().contains("this machine is in cluster"));
     assert_eq!(new.run("scan").succeeds(), "");
 }
+
+/// A machine with seeds does not follow whoever calls it, so `local` must give it seeds that are still there.
+#[tokio::test]
+async fn a_local_node_that_lost_its_disk_returns_after_the_founder_has_gone() {
+    let cluster = Cluster::up(1, "--cache-mb 8");
+    for node in 1..=4 {
+        cluster.local_command(&format!("start --node {node}")).succeeds();
+    }
+    cluster.at_rest(5).await;
+    cluster.run(&format!("drain {}", cluster.local.address(0))).succeeds();
+    cluster.at_rest(4).await;
+    cluster.local.kill(&[0, 1]).unwrap();
+    fs::remove_dir_all(cluster.local.data_dir(1)).unwrap();
+    cluster.local_command("start --node 1").succeeds();
+    until("it is back", || cluster.status()["nodes_up"] == 4).await;
+}
