@@ -4,7 +4,8 @@
 //! Machines also answer at different moments, so one census may count a moving range twice. An anomaly is therefore
 //! believed only if the very same one appears in each of a run of censuses. See [`Census::after`].
 
-use rightlink_protocol::admin::{Coverage, OpenHandoff, ReplicaStatus};
+use rightlink_protocol::admin::{Coverage, MachineStatus, OpenHandoff, ReplicaStatus};
+use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
 use rightlink_protocol::{Index, MachineId};
 use rightlink_tree::{Fences, GroupId};
 
@@ -21,6 +22,8 @@ pub enum Anomaly {
     Stalled { group: GroupId, applied: Index },
     /// No sound replica that answered can read these keys from its disk.
     Unreadable { group: GroupId, keys: Fences },
+    /// A machine cannot reach the leader of a group, so it refuses the requests that it should pass on.
+    Unreachable { machine: MachineId, group: GroupId },
     /// A machine's disk does not keep up with its log, its checkpoints or its reads.
     SlowDisk { machine: MachineId },
 }
@@ -44,8 +47,7 @@ pub(crate) fn apparent(census: &Census) -> Option<Vec<Anomaly>> {
         anomalies.extend(of_group(&group, leader));
     }
     anomalies.extend(served.unbalanced_buckets().map(|bucket| Anomaly::Coverage { bucket }));
-    let slow = census.up().filter(|status| status.disk_slow);
-    anomalies.extend(slow.map(|status| Anomaly::SlowDisk { machine: status.machine }));
+    anomalies.extend(census.up().flat_map(|status| of_machine(status, census)));
     Some(anomalies)
 }
 
@@ -57,8 +59,22 @@ fn of_group(group: &Group, leader: &ReplicaStatus) -> impl Iterator<Item = Anoma
     [handoff, stalled, unreadable].into_iter().flatten()
 }
 
-/// Each replica names only its first damaged leaf. Those that a peer can repair soon go, and leave one that none can.
+fn of_machine(status: &MachineStatus, census: &Census) -> impl Iterator<Item = Anomaly> {
+    let machine = status.machine;
+    let has_keys = |group: &&GroupId| {
+        census.roster.groups.get(group).is_some_and(|entry| entry.stage != Stage::Unborn)
+            && **group != ROSTER_GROUP
+    };
+    let unreachable = status
+        .unreachable_groups
+        .iter()
+        .filter(has_keys)
+        .map(move |&group| Anomaly::Unreachable { machine, group });
+    unreachable.chain(status.disk_slow.then_some(Anomaly::SlowDisk { machine }))
+}
+
+/// Each replica names only its first run of damaged leaves. Those that a peer can repair soon go, and leave one that none can.
 fn unreadable_keys(group: &Group) -> Option<Fences> {
-    let damaged = group.sound().map(|(_, replica)| replica.first_damaged_leaf.clone());
+    let damaged = group.sound().map(|(_, replica)| replica.unreadable.clone());
     damaged.reduce(|common, next| common?.intersect(&next?))?
 }

@@ -155,6 +155,8 @@ pub struct MachineStatus {
     pub disk_slow: bool,
     /// The pages that it has failed to read, and has not yet replaced.
     pub damaged_pages: u64,
+    /// The first few of the groups whose leaders it has lately needed and could not reach.
+    pub unreachable_groups: Vec<GroupId>,
     pub time_of_day: TimeOfDay,
     /// The cluster's clock at that time of day. A machine that has just started does not know it yet.
     pub clock: Option<Stamp>,
@@ -195,8 +197,8 @@ pub struct ReplicaStatus {
     /// Its log has entries after `applied`.
     pub has_unapplied: bool,
     pub damaged_pages: u64,
-    /// Of the leaves that wait for a damaged page to be repaired, the one with the lowest keys.
-    pub first_damaged_leaf: Option<Fences>,
+    /// The first run of keys that it cannot read until a damaged page is repaired.
+    pub unreadable: Option<Fences>,
     /// Requests a second, if it leads.
     pub load: u64,
     pub repair: RepairStatus,

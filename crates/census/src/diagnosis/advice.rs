@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::ProofStatus;
-use rightlink_tree::GroupId;
+use rightlink_tree::{Fences, GroupId};
 
 use super::addresses;
-use crate::{Census, Group, Presence};
+use crate::{Anomaly, Census, Group, Presence};
 
 /// One thing for an operator to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,6 +19,8 @@ pub enum Advice {
     Vouch { machines: Vec<MachineId> },
     /// Give up whatever these groups have lost, so that their keys are served again.
     AcceptLoss { groups: Vec<GroupId>, machines: Vec<MachineId> },
+    /// Give up these keys, which no replica can read, so that the range can be written and scanned again.
+    Delete { keys: Fences },
     /// Start these machines again. If that can be done, it makes the other advice needless.
     Restart { machines: Vec<MachineId> },
 }
@@ -41,7 +43,20 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     let down: Vec<_> = down.map(|(&machine, _)| machine).collect();
     let vouch = (!vouchable.is_empty()).then(|| Advice::Vouch { machines: vouchable.into_iter().collect() });
     let restart = (!down.is_empty()).then_some(Advice::Restart { machines: down });
-    [vouch, accept_loss(&lost, census), restart].into_iter().flatten().collect()
+    [vouch, accept_loss(&lost, census), delete(&groups, census), restart].into_iter().flatten().collect()
+}
+
+/// A leaf is given up only when every voter has answered, since one that is away may have a sound copy.
+fn delete(groups: &[Group], census: &Census) -> Option<Advice> {
+    let is_all_up = |id| {
+        groups.iter().any(|group| group.id == id && group.voters().iter().all(|&voter| census.is_up(voter)))
+    };
+    census.anomalies().iter().find_map(|anomaly| match anomaly {
+        Anomaly::Unreadable { group, keys } if is_all_up(*group) => {
+            Some(Advice::Delete { keys: keys.clone() })
+        }
+        _ => None,
+    })
 }
 
 /// What gives a stopped group a majority again, if none of its absent machines returns.
@@ -117,8 +132,9 @@ impl Advice {
         match self {
             Advice::Vouch { machines } => format!(
                 "Some machines cannot prove that their disks forgot nothing while others are away. If those will not \
-                 return, and these disks were not wiped or restored, give your word: `rightlink vouch {}`",
-                arguments(machines)
+                 return, and these disks were not wiped or restored, give your word: `rightlink vouch {} --cluster-id {}`",
+                arguments(machines),
+                census.roster.cluster
             ),
             Advice::AcceptLoss { groups, machines } => format!(
                 "Too many disks of one group have lost data, so acknowledged writes may be gone. If no better disk \
@@ -126,10 +142,27 @@ impl Advice {
                 groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
                 arguments(machines)
             ),
+            Advice::Delete { keys } => format!(
+                "If none of those disks can be made to read again, give up these records, and then bring back what a \
+                 backup has of them with restore --merge: `rightlink delete --hex {} --yes --cluster {} --cluster-id {}`",
+                range_arguments(keys),
+                census.up().next().map(|status| census.address(status.machine)).unwrap_or_default(),
+                census.roster.cluster,
+            ),
             Advice::Restart { machines } => format!(
                 "No answer from {}. Start `rightlink node` there again, or check the network.",
                 addresses(census, machines.iter().copied())
             ),
         }
     }
+}
+
+/// `--from` and `--to` in hexadecimal, which no shell can take amiss. The first key of all needs no bound.
+fn range_arguments(keys: &Fences) -> String {
+    let hex = |key: &[u8]| key.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    let from = (!keys.low.is_empty()).then(|| format!("--from {}", hex(&keys.low)));
+    let to = keys.high.key().map(|high| format!("--to {}", hex(high)));
+    let bounds: Vec<_> = from.into_iter().chain(to).collect();
+    // The command wants one bound at least, and only the empty key comes before this one.
+    if bounds.is_empty() { "--from 00".into() } else { bounds.join(" ") }
 }

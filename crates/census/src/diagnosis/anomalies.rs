@@ -1,12 +1,15 @@
 //! The words for each lasting [`Anomaly`].
 
+use std::collections::BTreeSet;
+
 use rightlink_client::ScanKey;
 use rightlink_tree::Level;
 
 use super::addresses;
+use crate::words::list;
 use crate::{Anomaly, Census};
 
-/// One line for each anomaly, and one for all the buckets of the coverage.
+/// One line for each anomaly, but only one for all the buckets of the coverage, and one for a whole partition.
 pub fn describe(census: &Census) -> Vec<String> {
     let anomalies = census.anomalies();
     // The keys of a stuck handoff are served by nobody, and its own line says which they are.
@@ -16,7 +19,25 @@ pub fn describe(census: &Census) -> Vec<String> {
     let mut lines: Vec<_> =
         anomalies.iter().filter_map(|anomaly| line(anomaly, is_explained, census)).collect();
     lines.dedup();
+    lines.extend(partition(census));
     lines
+}
+
+fn partition(census: &Census) -> Option<String> {
+    let (machines, groups): (BTreeSet<_>, BTreeSet<_>) = (census.anomalies().iter())
+        .filter_map(|anomaly| match anomaly {
+            Anomaly::Unreachable { machine, group } => Some((*machine, *group)),
+            _ => None,
+        })
+        .unzip();
+    (!machines.is_empty()).then(|| {
+        format!(
+            "Requests are refused by {}, which cannot reach groups that are serving, such as {}. Check the network \
+             between the machines.",
+            addresses(census, machines),
+            list(groups)
+        )
+    })
 }
 
 fn line(anomaly: &Anomaly, is_coverage_explained: bool, census: &Census) -> Option<String> {
@@ -32,7 +53,11 @@ fn line(anomaly: &Anomaly, is_coverage_explained: bool, census: &Census) -> Opti
             "A handoff from group {giver} to group {} is not finishing, so {} {} may be refused. Check that {} can \
              reach {}, and look at their disks.",
             handoff.to.group,
-            if handoff.to.level == Level::LEAF { "the keys" } else { "changes to the interior nodes over" },
+            if handoff.to.level == Level::LEAF {
+                "requests for"
+            } else {
+                "changes to the interior nodes over"
+            },
             ScanKey::show_range(&handoff.to.fences),
             members(*giver),
             members(handoff.to.group),
@@ -43,10 +68,12 @@ fn line(anomaly: &Anomaly, is_coverage_explained: bool, census: &Census) -> Opti
             members(*group)
         ),
         Anomaly::Unreadable { group, keys } => format!(
-            "No replica of group {group} that answers can read the keys {}, so reads of them fail. Check the disks of {}.",
+            "Reads of {} fail, since their pages are damaged on every replica of group {group} that answers. Check the \
+             disks of {}.",
             ScanKey::show_range(keys),
             members(*group)
         ),
+        Anomaly::Unreachable { .. } => return None,
         Anomaly::SlowDisk { machine } => format!(
             "The disk of {} is not keeping up, or has hung. If the load is not unusual, stop that machine.",
             census.address(*machine)

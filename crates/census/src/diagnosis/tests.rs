@@ -30,7 +30,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         served,
         has_unapplied: false,
         damaged_pages: 0,
-        first_damaged_leaf: None,
+        unreadable: None,
         load: 0,
         repair: Default::default(),
     };
@@ -45,6 +45,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         disk_full: false,
         disk_slow: false,
         damaged_pages: 0,
+        unreachable_groups: Vec::new(),
         time_of_day: Default::default(),
         watermark: Default::default(),
         clock: None,
@@ -108,7 +109,10 @@ fn a_lost_majority_names_the_machines_to_bring_back() {
 #[test]
 fn after_a_power_cut_the_operator_is_given_the_command() {
     let text = diagnose([awaiting_third(false), awaiting_third(false), None], false);
-    assert!(text.contains("give your word: `rightlink vouch m1:1 m2:1`"), "{text}");
+    assert!(
+        text.contains("give your word: `rightlink vouch m1:1 m2:1 --cluster-id 0000000000000001`"),
+        "{text}"
+    );
 }
 
 /// The machine that was vouched for has the older log, and cannot catch up until the other counts too.

@@ -117,7 +117,8 @@ async fn after_a_power_cut_an_operator_is_needed_only_if_a_machine_stays_away() 
     cluster.local_command("start --node 0").succeeds();
     cluster.local_command("start --node 1").succeeds();
     cluster.run("scan --timeout 2s").fails(3, "refused");
-    let vouch = format!("vouch {} {}", cluster.local.address(0), cluster.local.address(1));
+    let id = cluster.status()["cluster"].as_str().unwrap().to_string();
+    let vouch = format!("vouch {} {} --cluster-id {id}", cluster.local.address(0), cluster.local.address(1));
     until("status gives the command", || {
         cluster.run("status").stdout.contains(&format!("`rightlink {vouch}`"))
     })

@@ -14,6 +14,8 @@ use crate::{ClientId, codec};
 const COPIES_A_PAGE: usize = 32;
 /// With the longest keys as fences, a page of extents takes about 64 KiB.
 const EXTENTS_PER_PAGE: usize = 32;
+/// A machine that is cut off from more groups than this is reported all the same.
+const UNREACHABLE_GROUPS_SHOWN: usize = 8;
 
 /// What follows from a request that is in order.
 enum Sequel {
@@ -52,7 +54,12 @@ impl Machine {
             AdminRequest::Set(setting) => change(Change::Set(setting)),
             AdminRequest::Drain(machine) => change(Change::Drain(machine)),
             AdminRequest::CancelDrain(machine) => change(Change::CancelDrain(machine)),
-            AdminRequest::Status => Sequel::Reply(AdminReply::Status(Box::new(self.status()))),
+            AdminRequest::Status => {
+                let status = self.status();
+                // Asking after them again means that the next status lists only those that are still unreachable.
+                status.unreachable_groups.iter().for_each(|&group| _ = self.env.leader_of(group));
+                Sequel::Reply(AdminReply::Status(Box::new(status)))
+            }
             AdminRequest::Nodes { group, level, keys } => {
                 self.begin_inspection(asker, group, level, &keys)?
             }
@@ -101,6 +108,8 @@ impl Machine {
     }
 
     pub fn status(&self) -> MachineStatus {
+        let down =
+            self.env.whereabouts.down_groups().filter(|group| self.env.roster.groups.contains_key(group));
         MachineStatus {
             machine: self.env.me,
             roster_edition: self.env.roster.edition,
@@ -110,6 +119,7 @@ impl Machine {
             disk_full: self.env.health.disk_full,
             disk_slow: self.env.health.is_disk_slow(self.env.now),
             damaged_pages: self.env.pages.damaged().len() as u64,
+            unreachable_groups: down.take(UNREACHABLE_GROUPS_SHOWN).collect(),
             time_of_day: self.env.time_of_day,
             clock: self.env.clock.issue(self.env.now),
             expiry_stopped: self.replicas.iter().any(|replica| replica.is_expiry_stopped(&self.env)),

@@ -63,9 +63,17 @@ impl Mender {
         self.wounds.keys().map(|(page, _)| page).collect::<BTreeSet<_>>().len()
     }
 
-    /// The fences of the lowest leaf that is known to need a damaged page.
-    pub fn first_damaged_leaf(&self) -> Option<&Fences> {
-        self.wounds.values().map(|wound| &wound.fences).min_by_key(|fences| &fences.low)
+    /// The keys of the first run of neighbouring leaves that this replica is known to be unable to read.
+    pub fn first_unreadable_keys(&self, nodes: &Nodes, env: &Env) -> Option<Fences> {
+        // A wound only says where to look, since its leaf may have been split or cleared after it was found.
+        let from = self.wounds.keys().map(|(_, low)| low).min()?;
+        let leaves = nodes.overlapping(Level::LEAF, &Fences::new(from, None)).take(LOOKS_A_TICK);
+        let mut unreadable = leaves.filter(|node| node.is_unreadable(&env.pages)).map(Node::fences);
+        let mut run = unreadable.next()?.clone();
+        while let Some(next) = unreadable.next().filter(|next| run.high.is(&next.low)) {
+            run.high = next.high.clone();
+        }
+        Some(run)
     }
 
     pub fn tidy(&mut self, leaves: Vec<NodeKey>) {

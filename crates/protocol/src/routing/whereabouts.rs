@@ -98,6 +98,11 @@ impl Whereabouts {
         if is_down && now >= seeking.believed_at { Target::Down } else { Target::Seeking }
     }
 
+    /// The groups that were down when they were last wanted. One that is not wanted any more may be back by now.
+    pub fn down_groups(&self) -> impl Iterator<Item = GroupId> {
+        self.seeking.iter().filter(|(_, seeking)| seeking.rest_at != Time::NEVER).map(|(&group, _)| group)
+    }
+
     pub fn is_fresh(&self, group: GroupId, now: Time) -> bool {
         self.leaders.get(&group).and_then(|&(_, shown_at)| shown_at).is_some_and(|at| now - at < FRESH)
     }

@@ -113,6 +113,12 @@ impl Node {
         Ok(self.clone().map_leaf(|mut leaf| leaf.fetch(pages).expect("its pages are at hand").clone()))
     }
 
+    /// Whether it is a leaf that is not in memory, and that needs a page which this machine has failed to read.
+    pub fn is_unreadable(&self, pages: &Pages) -> bool {
+        let on_disk = self.leaf().filter(|leaf| leaf.image().is_none());
+        on_disk.is_some_and(|leaf| leaf.pages().any(|page| pages.damaged().contains(&page)))
+    }
+
     /// Roughly what it takes to send this node.
     pub fn bytes(&self) -> usize {
         let fact_bytes = 24 + 2 * self.header.fences.low.len();

@@ -85,7 +85,8 @@ impl Giver {
     ) {
         let was_offered =
             self.offered.extract_if(.., |(offered, to, _)| *offered == run && *to == receiver).count() > 0;
-        if was_offered && run.fits(2 * env.limits.run_bytes, nodes) {
+        // If no replica can repair the page, the run would never arrive, and no group could even delete its keys.
+        if was_offered && run.fits(2 * env.limits.run_bytes, nodes) && !run.has_unreadable_leaf(nodes, env) {
             env.moments |= Moment::LetGoProposed;
             proposals.push(&Command::LetGo(run, receiver));
         }
