@@ -24,6 +24,8 @@ pub enum Broken {
     Progress,
     /// A range with a majority did not serve, or one without was not refused.
     Availability,
+    /// `rightlink status` hid a key that cannot be served, raised a false alarm, or gave no advice that helps.
+    Status,
 }
 
 impl Broken {

@@ -2,7 +2,9 @@
 
 mod ailment;
 pub(crate) mod flood;
+mod incident;
 mod nemesis;
+mod operator;
 mod outage;
 mod plan;
 mod plot;
@@ -20,6 +22,7 @@ use rightlink_protocol::admin::Chore;
 
 use self::flood::Loader;
 use self::nemesis::Nemesis;
+pub use self::operator::Operator;
 pub use self::plan::{Plan, Theme};
 use self::plot::Plot;
 use self::upkeep::Upkeep;
@@ -115,7 +118,12 @@ fn epilogue(plan: &Plan, world: &mut World, workload: &mut Workload, rng: &mut R
         2 => rarity::stage(world, workload, rng)?,
         _ => return turnover::stage(plan, world, workload, rng),
     }
-    demand_progress(world, workload, rng)
+    demand_progress(world, workload, rng)?;
+    if rng.bool() {
+        incident::stage(world, workload, rng)?;
+        demand_progress(world, workload, rng)?;
+    }
+    world.demand_all_is_well()
 }
 
 fn demand_progress(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {

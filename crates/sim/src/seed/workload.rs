@@ -264,7 +264,7 @@ fn scan_key(depot: usize, timestamp: u32) -> Bytes {
 }
 
 /// The operation that goes on from a cursor.
-fn sequel(ended: Ended) -> Option<Op> {
+pub fn sequel(ended: Ended) -> Option<Op> {
     match (ended.op, ended.result.ok()?) {
         (Op::Scan(mut scan), Outcome::Page(page)) => {
             scan.resume(page.cursor?);

@@ -6,7 +6,7 @@
 //! | let time pass | [`World::run_for`], [`World::run_until`] |
 //! | read and write | [`World::add_client`], [`World::submit`], [`World::call`] |
 //! | break and mend things | [`World::inject`], [`Fault`], [`World::heal`] |
-//! | act as an operator | [`World::tell`], [`World::ask`], [`World::hold`] |
+//! | act as an operator | [`World::status`], [`World::tell`], [`World::ask`], [`World::hold`] |
 //! | look inside | [`World::machine`], [`World::node_at`], [`World::leader_of`], [`World::coverage`] |
 //! | pass judgement | [`World::settle`], [`World::read_back`], [`World::check_history`] |
 
@@ -19,6 +19,7 @@ mod host;
 mod network;
 mod operator;
 mod settle;
+mod status;
 mod stop;
 mod trace;
 mod watch;

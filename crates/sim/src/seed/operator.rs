@@ -1,0 +1,183 @@
+//! An operator who knows only what `rightlink status` says, and who does not always follow it well.
+//!
+//! `status` makes two promises, and both are checked here. It never says that every key is served while one is not. And
+//! whoever keeps doing what it says, however clumsily, gets the cluster back.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rightlink_census::diagnosis::{self, Advice};
+use rightlink_census::{Census, Group};
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_tree::Fences;
+use rightlink_wire::{Op, Scan, Write};
+
+use super::probe::leaves;
+use super::{Workload, millis, pick};
+use crate::world::{ClientKind, Crash, Fault, World};
+use crate::{Broken, Violation};
+
+/// Time for dozens of commands, so that missing it means that none of them helps.
+const TIME_LIMIT: Duration = Duration::from_secs(60);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// After so many lapses the operator takes care, so that a failure is never the operator's fault.
+const MOST_LAPSES: u32 = 4;
+
+/// A way of following advice badly.
+#[derive(Clone, Copy, Debug)]
+enum Lapse {
+    /// The command is run when the cluster has moved on.
+    Late,
+    /// It is run again from the shell's history, after the next piece of advice or once all is over.
+    Twice,
+    /// It is run for only some of the machines that it names, or is interrupted.
+    InPart,
+    /// A machine loses power just after the command, before that has had its effect.
+    Undone,
+}
+
+pub struct Operator<'a> {
+    world: &'a mut World,
+    workload: &'a mut Workload,
+    rng: Rng,
+    /// The machines that cannot be started again, whatever `status` says.
+    pub beyond_repair: BTreeSet<MachineId>,
+    /// What would end the faults of disks and networks. The operator looks for those only once `status` has complained.
+    pub repairs: Vec<Fault>,
+    lapses: u32,
+    to_repeat: Vec<Advice>,
+}
+
+impl<'a> Operator<'a> {
+    pub fn new(world: &'a mut World, workload: &'a mut Workload, rng: Rng) -> Operator<'a> {
+        let (beyond_repair, repairs, lapses, to_repeat) = Default::default();
+        Operator { world, workload, rng, beyond_repair, repairs, lapses, to_repeat }
+    }
+
+    /// Reads `status` and does what it says, while the workload goes on, until every key is served.
+    pub fn restore_service(mut self) -> Result<(), Violation> {
+        let deadline = self.world.now() + TIME_LIMIT;
+        loop {
+            let census = self.status()?;
+            if census.is_serving() && !census.has_blocked_keys() && self.is_served_as_claimed()? {
+                return self.repeat_commands();
+            }
+            let advice = diagnosis::advice(&census);
+            if self.world.now() >= deadline {
+                let problems = diagnosis::problems(&census);
+                return Err(Broken::Status.by(format!("its advice, {advice:?}, does not mend {problems:?}")));
+            }
+            if !diagnosis::problems(&census).is_empty() && self.rng.bool() {
+                self.repairs.drain(..).try_for_each(|repair| self.world.inject(repair))?;
+            }
+            if let Some(advice) = self.rng.choice(advice) {
+                self.repeat_commands()?;
+                self.follow(advice)?;
+            }
+            self.pass(&[20, 200, 600])?;
+        }
+    }
+
+    fn status(&mut self) -> Result<Census, Violation> {
+        self.world.status(|world, span| self.workload.run_for(span, world))
+    }
+
+    fn pass(&mut self, milliseconds: &[u64]) -> Result<(), Violation> {
+        self.workload.run_for(millis(milliseconds, &mut self.rng), self.world)
+    }
+
+    /// Checks the claim that every key is served. It may have been true when it was made, or a hung disk may not have
+    /// been used yet. So it is a violation only if `status` makes it again after a request has failed.
+    fn is_served_as_claimed(&mut self) -> Result<bool, Violation> {
+        let Some(failure) = self.find_unserved_key()? else { return Ok(true) };
+        let census = self.status()?;
+        let admits_it = census.tree_groups().iter().any(Group::is_unavailable) || census.has_blocked_keys();
+        if admits_it {
+            return Ok(false);
+        }
+        Err(Broken::Status.by(format!("{failure}, and it lists only {:?}", diagnosis::problems(&census))))
+    }
+
+    /// A new client writes to every group that has a leaf, and reads every key. Returns the first failure.
+    fn find_unserved_key(&mut self) -> Result<Option<String>, Violation> {
+        let homes: BTreeMap<_, _> =
+            leaves(self.world)?.into_iter().map(|leaf| (leaf.group, leaf.fences.low)).collect();
+        let mut ops: Vec<_> =
+            homes.values().map(|key| self.workload.put(Bytes::copy_from_slice(key))).collect();
+        ops.push(Op::Scan(Scan::of(&Fences::all())));
+        self.call_all(ops)
+    }
+
+    /// Makes these requests and those that go on from their cursors, and describes the first that fails.
+    fn call_all(&mut self, mut ops: Vec<Op>) -> Result<Option<String>, Violation> {
+        let client = self.world.add_client(ClientKind::Smart(self.world.machines()));
+        while let Some(op) = ops.pop() {
+            let ended = self.world.call(client, op, REQUEST_TIMEOUT)?;
+            if let Err(error) = &ended.result {
+                return Ok(Some(format!("{:?} was {error}", ended.op)));
+            }
+            ops.extend(super::workload::sequel(ended));
+        }
+        Ok(None)
+    }
+
+    fn follow(&mut self, mut advice: Advice) -> Result<(), Violation> {
+        let lapses = [Lapse::Late, Lapse::Twice, Lapse::InPart, Lapse::InPart, Lapse::Undone];
+        let lapse =
+            Some(pick(&lapses, &mut self.rng)).filter(|_| self.lapses < MOST_LAPSES && self.rng.u8(..4) > 0);
+        self.lapses += u32::from(lapse.is_some());
+        self.world.remark(format_args!("the operator follows {advice:?}, with the lapse {lapse:?}"));
+        match lapse {
+            Some(Lapse::Late) => self.pass(&[300, 1500])?,
+            Some(Lapse::Twice) => self.to_repeat.push(advice.clone()),
+            Some(Lapse::InPart) => self.leave_out_some(&mut advice),
+            Some(Lapse::Undone) | None => {}
+        }
+        self.carry_out(advice)?;
+        if matches!(lapse, Some(Lapse::Undone)) {
+            self.pass(&[0, 10, 100])?;
+            let up = self.world.machines().into_iter().filter(|&id| self.world.machine(id).is_some());
+            let victim = pick(&up.collect::<Vec<_>>(), &mut self.rng);
+            self.world.inject(Fault::Crash(victim, Crash::PowerCut))?;
+            self.world.inject(Fault::Restart(victim))?;
+        }
+        Ok(())
+    }
+
+    fn leave_out_some(&mut self, advice: &mut Advice) {
+        if let Advice::Vouch { machines } | Advice::Restart { machines } = advice {
+            self.rng.shuffle(machines);
+            machines.truncate(self.rng.usize(1..machines.len().max(2)));
+        }
+    }
+
+    fn repeat_commands(&mut self) -> Result<(), Violation> {
+        std::mem::take(&mut self.to_repeat).into_iter().try_for_each(|advice| self.carry_out(advice))
+    }
+
+    fn carry_out(&mut self, advice: Advice) -> Result<(), Violation> {
+        match advice {
+            Advice::Vouch { machines } => {
+                for machine in machines {
+                    self.world.tell(machine, &AdminRequest::Vouch);
+                    self.pass(&[0, 0, 30])?;
+                }
+            }
+            Advice::Restart { machines } => {
+                let repairable = machines.into_iter().filter(|machine| !self.beyond_repair.contains(machine));
+                for machine in repairable {
+                    self.world.inject(Fault::Restart(machine))?;
+                }
+            }
+            Advice::Delete { keys } => {
+                let Scan { from, to, .. } = Scan::of(&keys);
+                self.call_all(vec![Op::Write { id: None, write: Write::Clear { from, to } }])?;
+            }
+            Advice::AcceptLoss { .. } => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! Faults that leave every group with a leader, and that `status` must report all the same.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rightlink_census::diagnosis::{Advice, advice, problems};
+use rightlink_protocol::admin::{AdminRequest, Chore, Move};
+use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::{MachineId, Moment};
+use rightlink_sim::Violation;
+use rightlink_sim::seed::{Mix, Operator, Workload};
+use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Injury, Party, Setup, World};
+use rightlink_tree::{GroupId, Key, Level};
+use rightlink_wire::{Op, Write};
+
+type Result<T = ()> = std::result::Result<T, Violation>;
+
+const SECOND: Duration = Duration::from_secs(1);
+/// The first group is on the first three machines, and this one is on the other three.
+const FAR_GROUP: GroupId = GroupId(7);
+const NEAR: [MachineId; 3] = [MachineId(1), MachineId(2), MachineId(3)];
+const FAR: [MachineId; 3] = [MachineId(4), MachineId(5), MachineId(6)];
+
+/// Six machines, with a few leaves in the first group.
+fn cluster() -> Result<World> {
+    let settings = Settings { leaf_records: 4, ..Settings::default() };
+    let mut world = World::new(Setup { machines: 6, settings, ..Setup::default() });
+    world.await_groups()?;
+    world.hold(Chore::Balance, 3600 * SECOND);
+    for number in 0..12 {
+        assert!(is_written(&mut world, NEAR[0], format!("key {number:02}"))?);
+    }
+    world.settle()?;
+    world.demand_all_is_well()?;
+    Ok(world)
+}
+
+fn is_written(world: &mut World, via: MachineId, key: impl Into<Bytes>) -> Result<bool> {
+    let (client, value) = (world.add_client(ClientKind::Simple(via)), format!("{:?}", world.now()).into());
+    let write = Write::Put { key: key.into(), value };
+    Ok(world.call(client, Op::Write { id: None, write }, 2 * SECOND)?.result.is_ok())
+}
+
+fn cut_near_from_far(world: &mut World) -> Result {
+    world.inject(Fault::Cut(NEAR.map(Party::Machine).into(), FAR.map(Party::Machine).into()))
+}
+
+/// Checks that `status` says this, though no group lacks a leader. Returns its advice.
+#[track_caller]
+fn assert_reported(world: &mut World, words: &str) -> Result<Vec<Advice>> {
+    let census = world.status(World::run_for)?;
+    let problems = problems(&census).join("\n");
+    assert!(census.is_serving() && census.has_blocked_keys() && problems.contains(words), "{problems}");
+    Ok(advice(&census))
+}
+
+fn assert_well_once_healed(world: &mut World) -> Result {
+    world.heal();
+    world.settle()?;
+    world.demand_all_is_well()?;
+    world.check_history()
+}
+
+#[test]
+fn a_handoff_that_is_stuck_is_reported_with_its_keys() -> Result {
+    let mut world = cluster()?;
+    let wish = Move { level: Level::LEAF, key: Key::first(), neighbours: 0, to: FAR_GROUP };
+    world.tell(NEAR[0], &AdminRequest::Move(wish));
+    assert!(world.run_until(SECOND, |world| world.coverage().reached.contains_key(&Moment::LetGoProposed))?);
+    cut_near_from_far(&mut world)?;
+    world.run_for(SECOND)?;
+    assert_reported(&mut world, "A handoff from group 1 to group 7 is not finishing, so requests for ..")?;
+    assert_well_once_healed(&mut world)
+}
+
+#[test]
+fn a_partition_that_divides_no_group_is_reported_once_it_has_cost_a_request() -> Result {
+    let mut world = cluster()?;
+    cut_near_from_far(&mut world)?;
+    assert!(!is_written(&mut world, FAR[0], "key 00")?);
+    assert_reported(&mut world, "Requests are refused by m4, which cannot reach groups that are serving")?;
+    assert_well_once_healed(&mut world)
+}
+
+#[test]
+fn a_leader_that_cannot_commit_is_reported() -> Result {
+    let mut world = cluster()?;
+    // A machine that leads a group would hand it over once its disk hung, and the election would never end.
+    NEAR[1..].iter().try_for_each(|&follower| world.inject(Fault::PrepareToStop(follower)))?;
+    world.run_for(SECOND)?;
+    NEAR[1..].iter().try_for_each(|&follower| world.inject(Fault::Disk(follower, DiskHealth::Hung)))?;
+    assert!(!is_written(&mut world, NEAR[0], "key 00")?);
+    assert_reported(&mut world, &format!("Group {FIRST_GROUP} has a leader but commits nothing"))?;
+    assert_well_once_healed(&mut world)
+}
+
+#[test]
+fn leaves_that_no_replica_can_read_are_reported_and_the_command_frees_their_keys() -> Result {
+    let mut world = cluster()?;
+    // The leaves must be on disk, and in no cache.
+    world.run_for(10 * SECOND)?;
+    for machine in NEAR {
+        world.inject(Fault::Crash(machine, Crash::Kill))?;
+        world.inject(Fault::Injure(machine, Injury::DamagePages(1.0)))?;
+    }
+    world.heal();
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    assert!(world.call(client, Op::Get { key: "key 00".into() }, 3 * SECOND)?.result.is_err());
+    let advice = assert_reported(&mut world, "Reads of all keys fail, since their pages are damaged")?;
+    assert!(matches!(advice[..], [Advice::Delete { .. }]), "{advice:?}");
+
+    let mut rng = Rng::with_seed(0);
+    let mut workload = Workload::new(Mix::draw(&mut rng), &mut world, rng.fork());
+    Operator::new(&mut world, &mut workload, rng).restore_service()?;
+    assert_well_once_healed(&mut world)
+}
