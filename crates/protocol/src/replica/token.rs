@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::rejoin::{RejoinMessage, Report};
 use super::{Ability, Core, ReplicaMessage};
+use crate::consensus::Membership;
 use crate::env::Env;
 use crate::persist::LogRecord;
 use crate::planted::planted;
@@ -43,11 +44,16 @@ impl Token {
     ///
     /// A change of membership that was committed without this replica is in the log of some other member of
     /// every majority, provided that those members have forgotten nothing themselves.
-    pub fn is_confirmed(&self, reports: &BTreeMap<MachineId, Report>, core: &Core, env: &Env) -> bool {
+    pub fn is_confirmed(
+        &self,
+        reports: &BTreeMap<MachineId, Report>,
+        membership: &Membership,
+        me: MachineId,
+    ) -> bool {
         let is_unchanged = |report: &Report| report.proven && report.newest_generation() <= self.generation;
-        let agrees = |voter| voter == env.me || reports.get(&voter).is_some_and(is_unchanged);
+        let agrees = |voter| voter == me || reports.get(&voter).is_some_and(is_unchanged);
         reports.get(&self.holder).is_some_and(|report| report.confirms == Some(*self))
-            && core.consensus.membership().has_majority(agrees)
+            && membership.has_majority(agrees)
     }
 
     /// Whether it is certain that no later incarnation can have this token confirmed.
@@ -137,5 +143,51 @@ impl Deposits {
     /// The last reports of the members that are still stopped.
     pub fn last_reports(&self) -> impl Iterator<Item = (MachineId, Box<Report>)> {
         self.0.iter().filter_map(|(&owner, deposit)| Some((owner, deposit.report.clone()?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OWNER: MachineId = MachineId(1);
+    const TOKEN: Token = Token { secret: 7, holder: MachineId(2), generation: 3 };
+
+    fn five_voters(generation: u64) -> Membership {
+        Membership { voters: (1..=5).map(MachineId).collect(), generation, ..Membership::default() }
+    }
+
+    fn report(generation: u64, proven: bool, confirms: Option<Token>) -> Report {
+        let mut report = Report::default();
+        (report.membership, report.proven, report.confirms) = (five_voters(generation), proven, confirms);
+        report
+    }
+
+    /// The three that are not heard may have removed the holder, and then let the owner return without it.
+    #[test]
+    fn a_token_is_confirmed_only_if_a_proven_majority_has_kept_its_membership() {
+        let is_confirmed_with = |third: Option<Report>| {
+            let mut reports = BTreeMap::from([(TOKEN.holder, report(3, true, Some(TOKEN)))]);
+            reports.extend(third.map(|report| (MachineId(3), report)));
+            TOKEN.is_confirmed(&reports, &five_voters(3), OWNER)
+        };
+        assert!(is_confirmed_with(Some(report(3, true, None))));
+        assert!(!is_confirmed_with(None));
+        assert!(!is_confirmed_with(Some(report(4, true, None))));
+        assert!(!is_confirmed_with(Some(report(3, false, None))));
+    }
+
+    #[test]
+    fn a_later_token_does_not_confirm_an_earlier_one() {
+        let confirms = Some(Token { secret: 8, ..TOKEN });
+        let reports = (2..=5).map(|voter| (MachineId(voter), report(3, true, confirms))).collect();
+        assert!(!TOKEN.is_confirmed(&reports, &five_voters(3), OWNER));
+    }
+
+    #[test]
+    fn nobody_waits_for_the_holder_of_a_void_token() {
+        let from_another = |generation| BTreeMap::from([(MachineId(3), report(generation, true, None))]);
+        assert!(!TOKEN.is_spent(&from_another(3)));
+        assert!(TOKEN.is_spent(&from_another(4)));
     }
 }

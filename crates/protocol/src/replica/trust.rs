@@ -56,7 +56,7 @@ impl Trust {
             self.majority_heard_at.get_or_insert(env.now);
         }
         let has_waited = self.majority_heard_at.is_some_and(|at| env.now - at >= TIMEOUT);
-        if self.token.is_some_and(|token| token.is_confirmed(reports, core, env)) {
+        if self.token.is_some_and(|token| token.is_confirmed(reports, core.consensus.membership(), env.me)) {
             self.is_provisional = true;
             self.granted.get_or_insert((Ground::Token, env.now));
         } else if self.is_provisional && has_waited && self.token.is_none_or(|token| token.is_spent(reports))

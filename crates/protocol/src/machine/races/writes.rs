@@ -34,6 +34,29 @@ fn a_leader_counts_its_own_disk_only_for_the_batches_that_were_synced() {
     assert_eq!(trio.wait(write), Outcome::Written);
 }
 
+/// Rule 9: if the mark did not cover the write, a copy of the disk that lacks it would pass for whole.
+#[test]
+fn what_a_crash_left_beyond_the_mark_is_not_acknowledged_until_the_mark_has_moved() {
+    let mut trio = Trio::new();
+    let [leader, follower, absent] = trio.roles();
+    trio.suspend(absent);
+    let before = trio.disk(follower).clone();
+    trio.hold(|packet| packet.is(Kind::AppendReply));
+    let write = trio.submit(leader, put("new"));
+    trio.run_until_sent(|packet| packet.is(Kind::AppendReply));
+
+    // The process died after its sync, and before it had saved the mark.
+    let after = std::mem::replace(trio.disk(follower), before);
+    trio.disk(follower).restore(after);
+    trio.disk(follower).is_stalled = true;
+    trio.restart(follower);
+    trio.hold(|_| false);
+    trio.run_ms(300);
+    assert!(!trio.is_answered(write));
+    trio.disk(follower).is_stalled = false;
+    assert_eq!(trio.wait(write), Outcome::Written);
+}
+
 #[test]
 fn a_deposed_leader_does_not_refuse_a_write_that_is_in_its_log() {
     let mut trio = Trio::new();
