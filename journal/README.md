@@ -26,6 +26,7 @@ that the work began from.
 | A cluster that looks after itself | |
 |---|---|
 | [repair](repair.md), [drain](drain.md) | Replacing, adding and removing machines |
+| [two-of-three](two-of-three.md) | Proving a disk after a reboot while a member is silent: tokens and watermarks |
 | [balance](balance.md), [moving-an-edge](moving-an-edge.md) | Spreading load and data with no master |
 | [bulk-load](bulk-load.md) | Giving a range away before it is filled, and hot edges to large machines |
 | [backup](backup.md), [versions](versions.md) | A backup made of scans, and two releases in one cluster |

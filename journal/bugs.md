@@ -579,3 +579,25 @@ An outside review found the first six at `77fe66f`, and reading every command fo
 | `cert reinstate`, `drain --cancel` | They reported undoing what had never been done |
 | `cert rotate`, `cert retire` | They passed over a holder's directory that could not be examined |
 | `hold` | When every machine denied it, it said "no answer" and that the others had been told |
+## Three sound disks never served again after a power cut
+
+- **Symptom.** The leader had a few megabytes that its followers lacked when the power failed. One append was lost after the restart, and the group stayed refused.
+- **Found by** an outside review.
+- **Cause.** An unproven follower acknowledges only what is committed, so a leader that was probing sent it the same 512 KiB for ever.
+- **Fix.** The follower also sends a receipt, which moves the leader on and counts toward nothing (`rule9-long-uncommitted-tail`).
+
+## `vouch` did nothing for a replica that was catching up
+
+Two intact replicas had heard the third's report, and then waited for ever for its uncommitted entries after it died. `status` did not ask for an operator, and `vouch` was
+consulted only before the reports were in. Found by an outside review. Such a replica now names the member that it waits for, and once it is vouched for it waits only for logs that a live member
+can supply (`rule9-vouch-while-catching-up`).
+
+## A clean reboot stopped a group that had one member down
+
+Found by an outside review. See [two-of-three](two-of-three.md).
+
+## A restarted replica could acknowledge what its mark did not cover
+
+If a process died between a sync and the mark's advance, the next one found the entries on its disk and acknowledged them before its own first sync. A copy of the disk from just before
+those entries would then have passed for whole. Found by reading, while arguing the same point for the watermark, and shown by a test in `machine/races/writes.rs`. A replica that is proven by
+its mark now sends nothing until its first batch is synced and marked.
