@@ -6,7 +6,8 @@ An outside review found several commands that exited with 0 after losing or skip
 **A partial backup has no format of its own.** Each part already says which keys it covers, so the gaps between a finished manifest's parts are exactly what was left
 out, and a release that knows no partial backups refuses them. A refusal does not say reliably how far a dead range reaches, so `backup --partial` asks the groups
 that serve for their extents. That list only says where to try next: a key is left out only after a refusal at the start of its gap. A partial backup cannot be
-resumed. After a loss is accepted, the gaps would fill with nothing, and the backup would then look whole.
+resumed. After a loss is accepted, the gaps would fill with nothing, and the backup would then look whole. `restore --merge` takes a range, so that filling
+a gap brings back nothing that was deleted elsewhere.
 
 **Text for keys is exact.** A fence that ends inside the time used to print padded with zeros, which divides parcel scans at the same place but not other keys. We could
 have made only `scan`'s cursor exact. But ranges are also printed by `status`, `check` and `backup`, and people type those back too. So there is one notation, with a
@@ -24,6 +25,5 @@ a revocation in an emergency must not wait for a file.
 
 ## Left as it is
 
-- `restore --merge` brings back every key that is lacking, also those that were deleted on purpose outside a gap. It cannot yet be limited to a range.
 - `bench` exits with 0 when requests fail but no answer is wrong. Its report counts them.
 - `check` ends by lifting its hold on moves, and so lifts an operator's too.

@@ -28,7 +28,12 @@ pub struct Packed {
 
 impl Part {
     pub fn records(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
-        self.pages.iter().flat_map(Rows::iter)
+        self.pages.iter().flat_map(Rows::iter).filter(|(key, _)| self.fences.contains(key))
+    }
+
+    /// Narrows the part to these keys, which must overlap it.
+    pub fn within(self, keys: &Fences) -> Part {
+        Part { fences: self.fences.intersect(keys).expect("the part overlaps the keys"), ..self }
     }
 
     pub fn entry(&self, checksum: u128) -> Entry {

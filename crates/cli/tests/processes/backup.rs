@@ -187,7 +187,13 @@ async fn a_partial_backup_leaves_out_exactly_the_range_that_is_down_and_is_never
     let mut saved = records.clone();
     saved.retain(|key, _| !down.contains(key));
     assert_holds_exactly(&target, &saved).await;
-    target.run(&format!("restore {whole} --merge")).succeeds();
+    // Filling the gap alone brings back nothing that was deleted beside it.
+    let deleted = saved.range(..Bytes::copy_from_slice(&down.low)).next_back().unwrap().0;
+    target.client().await.delete(deleted.clone()).await.unwrap();
+    let (from, to) = (ScanKey::show(&down.low), ScanKey::show(down.high.key().unwrap()));
+    let filled = target.run(&format!("restore {whole} --merge --from {from} --to {to}")).succeeds();
+    assert!(filled.starts_with(&format!("Restored {} record", records.len() - saved.len())), "{filled}");
+    assert!(target.run(&format!("restore {whole} --merge")).succeeds().starts_with("Restored 1 record "));
     assert_holds_exactly(&target, &records).await;
     target.run(&format!("restore {partial} --partial")).fails(2, "not empty");
 }
