@@ -104,7 +104,7 @@ async fn the_console_shows_heat_and_paths_and_outlasts_a_frozen_machine() {
 
     let path = eventually("a key is found", async || json(first, "/console/path?key=17")).await;
     assert_eq!(path["path"].as_array().unwrap().last().unwrap()["group"], path["group"]);
-    assert_eq!(status_of(first, "/console/path?key=belt"), Some(400));
+    assert_eq!(status_of(first, "/console/path?key=17/belt"), Some(400));
 
     cluster.local.signal(2, Signal::Pause);
     until("the frozen machine is shown", || {
