@@ -51,6 +51,10 @@ impl Error {
     /// `trouble` is why a connection last failed.
     pub(crate) fn from_routing(error: routing::Error, trouble: Option<&str>) -> Error {
         let explain = |cause: Cause| match (&cause, trouble) {
+            // "Busy" only says to try again. Why that did not help may be that the next connection was refused.
+            (Cause::Failed(failure), Some(trouble)) if failure.kind == FailureKind::Busy => {
+                (format!("{} (a connection also failed: {trouble})", describe(failure)), Some(failure.kind))
+            }
             (Cause::Failed(failure), _) => (describe(failure), Some(failure.kind)),
             (_, Some(trouble)) => (format!("{cause} ({trouble})"), None),
             (_, None) => (cause.to_string(), None),

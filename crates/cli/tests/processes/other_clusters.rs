@@ -90,7 +90,8 @@ async fn a_client_does_not_follow_a_waiting_machine_into_another_cluster() {
     // This leaves a connection open, which was greeted while the machine was in no cluster.
     assert!(client.get(key(1)).await.unwrap_err().reason().contains("waiting to join"));
     new.run("init --timeout 60s").succeeds();
-    assert!(matches!(client.get(key(1)).await, Err(Error::Refused { .. })));
+    let refusal = client.with_timeout(Duration::from_secs(3)).get(key(1)).await.unwrap_err();
+    assert!(refusal.reason().contains("this machine is in cluster"), "{refusal}");
     assert!(matches!(client.put(key(1), "astray").await, Err(Error::Refused { .. })));
     assert!(matches!(client.admin(&new.address, AdminRequest::Status).await, Err(Error::Refused { .. })));
 
