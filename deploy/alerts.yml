@@ -7,7 +7,7 @@ groups:
         expr: histogram_quantile(0.99, sum by (job, kind, le) (rate(rightlink_request_duration_seconds_bucket[2m])))
 
       - alert: RightlinkRangeRefused
-        expr: max by (job, group) (rightlink_replica_serving{group!="0"}) == 0
+        expr: max by (job, group) (rightlink_replica_serving{group!~"0|.+000000"}) == 0
         for: 15s
         labels: { severity: page }
         annotations: { summary: "Group {{ $labels.group }} is not serving, so its keys are refused" }
@@ -81,7 +81,7 @@ groups:
         annotations: { summary: "{{ $labels.instance }} is more than a minute behind in {{ $value }} of its groups" }
 
       - alert: RightlinkRosterStopped
-        expr: max by (job) (rightlink_replica_serving{group="0"}) == 0
+        expr: max by (job) (rightlink_replica_serving{group=~"0|.+000000"}) == 0
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "The roster's group is not serving, so no machine can be replaced" }

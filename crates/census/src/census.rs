@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rightlink_client::{Error, FailureKind};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Counters, MachineStatus, ReplicaStatus};
-use rightlink_protocol::roster::{ROSTER_GROUP, Roster};
+use rightlink_protocol::roster::{Roster, is_roster_group};
 use rightlink_protocol::{ClockReading, MachineId, TimeOfDay};
 use rightlink_wire::Address;
 
@@ -182,7 +182,7 @@ impl Census {
 
     /// The groups that are home to the tree.
     pub fn tree_groups(&self) -> Vec<Group<'_>> {
-        self.groups().into_iter().filter(|group| group.id != ROSTER_GROUP).collect()
+        self.groups().into_iter().filter(|group| !is_roster_group(group.id)).collect()
     }
 
     pub fn is_serving(&self) -> bool {
@@ -192,7 +192,7 @@ impl Census {
     pub fn roster_is_serving(&self) -> bool {
         self.up()
             .flat_map(|status| &status.replicas)
-            .any(|replica| replica.group == ROSTER_GROUP && replica.serving)
+            .any(|replica| is_roster_group(replica.group) && replica.serving)
     }
 
     /// Replicas that their groups have no more use for, and that their machines have yet to drop.
@@ -243,7 +243,7 @@ pub fn counters_by_name(counters: &Counters) -> impl Iterator<Item = (String, u6
 
 /// Sums over a machine's replicas of the tree.
 pub fn total(status: &MachineStatus, of: impl Fn(&ReplicaStatus) -> u64) -> u64 {
-    status.replicas.iter().filter(|replica| replica.group != ROSTER_GROUP).map(of).sum()
+    status.replicas.iter().filter(|replica| !is_roster_group(replica.group)).map(of).sum()
 }
 
 impl Presence {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use rightlink_client::{Error, FailureKind};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, ReplicaStatus};
-use rightlink_protocol::roster::{ROSTER_GROUP, Roster, Stage};
+use rightlink_protocol::roster::{Roster, Stage, is_roster_group};
 use tokio::sync::Mutex;
 
 use crate::gateway::Store;
@@ -60,7 +60,7 @@ impl Member {
 
     /// Whether it is the one machine that serves the roster's group.
     pub fn leads_roster(&self) -> bool {
-        self.replicas().any(|replica| replica.group == ROSTER_GROUP && replica.serving)
+        self.replicas().any(|replica| is_roster_group(replica.group) && replica.serving)
     }
 
     /// A seat that is changing hands does not count, or every repair would make healthy machines unready.

@@ -18,7 +18,7 @@ use crate::peers::Peers;
 use crate::persist::{Cache, Log, Pages};
 use crate::petitions::Petitions;
 use crate::query::{Answer, Ask, Asker, Errand, ErrandId, Query};
-use crate::roster::{Change, ROSTER_GROUP, Roster};
+use crate::roster::{Change, Roster};
 use crate::routing::{Target, Whereabouts};
 use crate::throttle::Throttle;
 use crate::{ClientId, Limits, MachineId, Moments, Start, Time};
@@ -118,7 +118,7 @@ impl Env {
 
     pub fn hand_in(&mut self, change: Change) {
         let id = ErrandId(self.rng.u64(..));
-        self.errands.push(Errand { group: ROSTER_GROUP, id, ask: Ask::Roster(change) });
+        self.errands.push(Errand { group: self.roster.home(), id, ask: Ask::Roster(change) });
     }
 
     #[inline]

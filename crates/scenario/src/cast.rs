@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use rightlink_protocol::MachineId;
-use rightlink_protocol::roster::ROSTER_GROUP;
 use rightlink_sim::world::{ClientKind, ClientNo, Party, World};
 use rightlink_tree::{GroupId, Level};
 
@@ -106,7 +105,7 @@ impl<'a> Who<'a> {
 pub fn group(word: &str, world: &mut World) -> Result<GroupId> {
     match word.strip_prefix('g') {
         Some(number) => parse(number).map(GroupId),
-        None if word == "roster" => Ok(ROSTER_GROUP),
+        None if word == "roster" => Ok(world.roster().home()),
         None => {
             let leaf = world.node_at(Level::LEAF, &ScriptKey::parse(word)?.bytes())?;
             leaf.map(|leaf| leaf.fact.group).ok_or_else(|| Flop::Unmet(format!("{word} is between homes")))

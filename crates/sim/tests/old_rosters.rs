@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminRequest, Setting};
-use rightlink_protocol::roster::{FIRST_GROUP, ROSTER_GROUP};
+use rightlink_protocol::roster::FIRST_GROUP;
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, Fault, Injury, Party, Setup, World};
 use rightlink_tree::GroupId;
@@ -19,7 +19,7 @@ fn cluster(seed: u64, machines: u32) -> Result<World, Violation> {
 }
 
 fn order(world: &mut World, request: AdminRequest) -> Result<(), Violation> {
-    let leader = world.leader_of(ROSTER_GROUP).expect("the roster has a leader");
+    let leader = world.leader_of(world.roster().home()).expect("the roster has a leader");
     world.ask(leader, &request)?.expect("the roster takes it");
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_protocol::roster::{FIRST_GROUP, ROSTER_GROUP, Settings};
+use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, World};
 use rightlink_wire::{Op, Outcome, Write};
@@ -54,7 +54,7 @@ impl Stage {
     }
 
     fn retain(&mut self, span: Duration) -> Result {
-        let leader = self.world.leader_of(ROSTER_GROUP).expect("the roster has a leader");
+        let leader = self.world.leader_of(self.world.roster().home()).expect("the roster has a leader");
         let request = self.world.retention(span, &DEPOT.to_string());
         self.world.ask(leader, &request)?.expect("the roster takes it");
         Ok(())
@@ -101,7 +101,7 @@ fn an_undated_key_that_overtakes_the_expiry_of_its_leaf_is_kept() -> Result {
         let old: Vec<_> = (0..20).map(|n| stage.key(2 * HOUR - n * SECOND, "p")).collect();
         old.iter().try_for_each(|key| stage.put(key))?;
         let undated = old[10].slice(..12);
-        let leader = stage.world.leader_of(ROSTER_GROUP).expect("the roster has a leader");
+        let leader = stage.world.leader_of(stage.world.roster().home()).expect("the roster has a leader");
         let request = stage.world.retention(HOUR, &DEPOT.to_string());
         stage.world.tell(leader, &request);
         stage.world.run_for(delay)?;

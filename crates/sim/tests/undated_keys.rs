@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rightlink_protocol::Moment;
 use rightlink_protocol::admin::{AdminRequest, Chore, Move};
-use rightlink_protocol::roster::{FIRST_GROUP, ROSTER_GROUP, Settings};
+use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Setup, World};
 use rightlink_tree::{GroupId, Key, Level};
@@ -39,7 +39,7 @@ fn a_key_without_a_date_outlives_its_neighbours_after_its_leaf_has_moved() -> Re
     assert_eq!(world.node_at(Level::LEAF, &undated)?.unwrap().fact.group, to);
 
     let retention = world.retention(60 * SECOND, "7");
-    world.ask(world.leader_of(ROSTER_GROUP).unwrap(), &retention)?.expect("the roster takes it");
+    world.ask(world.leader_of(world.roster().home()).unwrap(), &retention)?.expect("the roster takes it");
     world.run_for(30 * SECOND)?;
     assert!(world.coverage().reached.contains_key(&Moment::LeavesExpired));
     let mut get = |key| world.call(client, Op::Get { key }, SECOND).map(|ended| ended.result.unwrap());

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use rightlink_protocol::roster::{ROSTER_GROUP, Roster, Settings};
+use rightlink_protocol::roster::{Roster, Settings, is_roster_group};
 
 use crate::cluster::Cluster;
 use crate::stopwatch::Stopwatch;
@@ -25,7 +25,7 @@ pub fn have_replaced(node: usize, cluster: &Cluster, stopwatch: &Stopwatch) -> R
     let replaced = stopwatch.retry(RECOVERY_PATIENCE, || {
         for (group, entry) in witness(node, cluster)?.groups {
             ensure!(
-                group == ROSTER_GROUP || entry.holders().all(|holder| holder != machine),
+                is_roster_group(group) || entry.holders().all(|holder| holder != machine),
                 "{group:?} is {entry:?}"
             );
         }

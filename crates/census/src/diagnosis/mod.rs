@@ -14,7 +14,7 @@ use indicatif::HumanBytes;
 use rightlink_client::ScanKey;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::MachineStatus;
-use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
+use rightlink_protocol::roster::{Stage, is_roster_group};
 
 pub use self::advice::{Advice, advice};
 pub use self::notes::notes;
@@ -47,7 +47,7 @@ fn addresses(census: &Census, machines: impl IntoIterator<Item = MachineId>) -> 
 }
 
 fn outage(census: &Census, group: &Group) -> String {
-    let effect = if group.id == ROSTER_GROUP {
+    let effect = if is_roster_group(group.id) {
         "The roster's group is not serving, so machines cannot join or be replaced, and settings cannot change".into()
     } else {
         format!("Group {} is not serving, so requests for its keys are refused", group.id)
@@ -66,7 +66,7 @@ fn outage(census: &Census, group: &Group) -> String {
 
 fn stranded_keys(group: &Group) -> String {
     let Some(known) = group.freshest().map(|replica| &replica.repair) else {
-        return if group.id == ROSTER_GROUP { "" } else { " No replica is up to say which keys are its." }
+        return if is_roster_group(group.id) { "" } else { " No replica is up to say which keys are its." }
             .into();
     };
     let mut runs: Vec<_> = known.stranded.iter().take(RUNS_NAMED).map(ScanKey::show_range).collect();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use indicatif::HumanBytes;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::ProofStatus;
-use rightlink_protocol::roster::{Delay, ROSTER_GROUP, Stage};
+use rightlink_protocol::roster::{Delay, Stage, is_roster_group};
 
 use super::addresses;
 use crate::words::{count, list};
@@ -97,7 +97,7 @@ fn retiring(groups: &[Group]) -> Option<String> {
 /// Why a group's move or retirement is not getting on, if a reason can be seen.
 pub fn obstacle(census: &Census, group: &Group) -> Option<String> {
     let name =
-        if group.id == ROSTER_GROUP { "The roster's group".into() } else { format!("Group {}", group.id) };
+        if is_roster_group(group.id) { "The roster's group".into() } else { format!("Group {}", group.id) };
     if group.entry.stage == Stage::Unborn && !census.is_up(group.members[0]) {
         return Some(format!(
             "{name} lost its founder before it held any keys. It will be given up shortly."

@@ -12,7 +12,6 @@ use crate::env::Env;
 use crate::gossip::Gossiper;
 use crate::message::Message;
 use crate::query::Outlook;
-use crate::roster::ROSTER_GROUP;
 
 /// Most of these machines are gone for good, and none is in a hurry.
 const CALL_EVERY: Duration = Duration::from_secs(5);
@@ -24,7 +23,7 @@ pub struct Herald {
 
 impl Herald {
     pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
-        if env.now >= self.call_at && replicas.outlook(ROSTER_GROUP, env) == Outlook::Leading {
+        if env.now >= self.call_at && replicas.outlook(env.roster.home(), env) == Outlook::Leading {
             self.call_at = env.now + CALL_EVERY;
             for (machine, address) in env.roster.untold.clone() {
                 env.peers.keep_address(machine, address, env.now);

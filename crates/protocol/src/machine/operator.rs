@@ -6,7 +6,7 @@ use rightlink_wire::{FailureKind, MAX_PEER_FRAME, Outcome};
 use super::Machine;
 use crate::admin::{AdminReply, AdminRequest, MachineStatus, Move};
 use crate::query::Ask;
-use crate::roster::{Change, ROSTER_GROUP};
+use crate::roster::{Change, is_roster_group};
 use crate::routing::Owner;
 use crate::{ClientId, codec};
 
@@ -98,7 +98,7 @@ impl Machine {
     }
 
     fn check_move(&self, wish: Move) -> Result<Sequel, Outcome> {
-        if wish.to == ROSTER_GROUP || !self.env.roster.groups.contains_key(&wish.to) {
+        if is_roster_group(wish.to) || !self.env.roster.groups.contains_key(&wish.to) {
             return Err(invalid(format!("there is no group {} that could hold nodes", wish.to)));
         }
         if wish.level > self.copies.root_level() {

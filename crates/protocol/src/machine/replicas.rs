@@ -13,7 +13,7 @@ use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::RecoveredReplica;
 use crate::query::Outlook;
 use crate::replica::{Replica, Standing};
-use crate::roster::{FIRST_EDITION, ROSTER_GROUP, Roster};
+use crate::roster::{Roster, is_roster_group};
 use crate::state::GroupState;
 use crate::storage::DiskRequest;
 use crate::{MachineId, Moment, Time};
@@ -97,7 +97,7 @@ impl Replicas {
     }
 
     pub fn newer_roster(&self, env: &Env) -> Option<Roster> {
-        let roster = self.get(ROSTER_GROUP)?.core().state.ledger.roster.as_ref();
+        let roster = self.get(env.roster.home())?.core().state.ledger.roster.as_ref();
         roster.filter(|roster| roster.edition > env.roster.edition).cloned()
     }
 
@@ -121,14 +121,14 @@ impl Replicas {
         let founders = env.roster.groups.get(&group).map_or(&[][..], |entry| &entry.founders);
         let founded_as = founders.iter().find(|(founder, _)| *founder == env.me).map(|&(_, start)| start);
         // The roster group begins with the first roster, so only a machine that still has that can found it.
-        let has_first_state = group != ROSTER_GROUP || env.roster.edition == FIRST_EDITION;
+        let has_first_state = !is_roster_group(group) || env.roster.is_first_of_era();
         if founded_as.is_some_and(|start| self.checkpoints.has_run_as(start))
             && has_first_state
             && !self.dropped.contains(&group)
         {
             let voters = founders.iter().map(|&(founder, _)| founder).collect();
             let membership = Membership { voters, generation: 1, ..Membership::default() };
-            let roster = (group == ROSTER_GROUP).then(|| Box::new((*env.roster).clone()));
+            let roster = is_roster_group(group).then(|| Box::new((*env.roster).clone()));
             env.log.append(&LogRecord::Founded {
                 group,
                 membership: membership.clone(),

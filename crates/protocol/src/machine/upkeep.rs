@@ -12,7 +12,7 @@ use super::replicas::Replicas;
 use crate::env::Env;
 use crate::message::Message;
 use crate::query::Outlook;
-use crate::roster::{Amendment, Change, ROSTER_GROUP, Roster, Stage};
+use crate::roster::{Amendment, Change, Roster, Stage};
 use crate::{MachineId, Moment, Start, Time};
 
 const REPEAT: Duration = Duration::from_millis(250);
@@ -36,16 +36,16 @@ impl Upkeep {
             self.herald.tick(replicas, env);
             let is_wanted = self.wants_confirmation || env.roster.settings.retention.is_some();
             if env.confirmed_edition.is_none() && is_wanted {
-                env.doubt_if_silent(ROSTER_GROUP, 2 * REPEAT);
-                env.send_to_leader(ROSTER_GROUP, Message::WhichEdition(env.start));
+                env.doubt_if_silent(env.roster.home(), 2 * REPEAT);
+                env.send_to_leader(env.roster.home(), Message::WhichEdition(env.start));
             }
         }
     }
 
     pub fn name_edition(to: MachineId, start: Start, replicas: &Replicas, env: &mut Env) {
-        match replicas.current_state(ROSTER_GROUP, env) {
+        match replicas.current_state(env.roster.home(), env) {
             Ok(_) => env.send(to, Message::Edition(start, env.roster.edition)),
-            Err(outlook) => env.send(to, Message::Outlook(ROSTER_GROUP, outlook)),
+            Err(outlook) => env.send(to, Message::Outlook(env.roster.home(), outlook)),
         }
     }
 
@@ -69,7 +69,7 @@ impl Upkeep {
     }
 
     fn abandon_stillborn(&mut self, replicas: &Replicas, env: &mut Env) {
-        if replicas.outlook(ROSTER_GROUP, env) != Outlook::Leading {
+        if replicas.outlook(env.roster.home(), env) != Outlook::Leading {
             return self.unborn_since.clear();
         }
         let unborn = env.roster.groups.iter().filter(|(_, entry)| entry.stage == Stage::Unborn);

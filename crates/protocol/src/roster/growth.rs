@@ -8,8 +8,8 @@ use rightlink_tree::GroupId;
 
 use super::seating::Seating;
 use super::{
-    Applicant, GROUPS_LED_BY_EACH, GroupEntry, MachineEntry, REPLICAS, ROSTER_GROUP, Reseating, Roster,
-    Stage, placement,
+    Applicant, GROUPS_LED_BY_EACH, GroupEntry, MachineEntry, REPLICAS, Reseating, Roster, Stage,
+    is_roster_group, placement,
 };
 use crate::{MachineId, Start};
 
@@ -67,7 +67,7 @@ pub fn found_groups(roster: &mut Roster, machine: MachineId, start: Start) {
 /// Fills the groups that are short of members, and cuts the roster's own from five to three in a small cluster.
 pub fn resize_groups(roster: &mut Roster) {
     let roster_size = placement::roster_replicas(roster.staying());
-    let wanted = |group| if group == ROSTER_GROUP { roster_size } else { REPLICAS };
+    let wanted = |group| if is_roster_group(group) { roster_size } else { REPLICAS };
     let short = roster.groups.iter().filter(|(group, entry)| entry.members.len() < wanted(**group));
     for group in short.map(|(&group, _)| group).collect::<Vec<_>>() {
         while roster.members_of(group).len() < wanted(group)
@@ -76,10 +76,10 @@ pub fn resize_groups(roster: &mut Roster) {
             roster.reseat(group, None, Some(member));
         }
     }
-    while roster.members_of(ROSTER_GROUP).len() > roster_size {
-        let members = roster.members_of(ROSTER_GROUP).iter().copied();
+    while roster.members_of(roster.home()).len() > roster_size {
+        let members = roster.members_of(roster.home()).iter().copied();
         let spare = members.max_by_key(|&member| (roster.is_draining(member), roster.is_missing(member)));
-        roster.reseat(ROSTER_GROUP, spare, None);
+        roster.reseat(roster.home(), spare, None);
     }
 }
 
@@ -154,7 +154,7 @@ pub fn even_leads(roster: &mut Roster) {
         *leads.entry(entry.members[0]).or_default() += 1;
     }
     let settled = roster.groups.iter_mut().filter(|(group, entry)| {
-        **group != ROSTER_GROUP && entry.stage == Stage::Open && entry.reseating.is_none()
+        !is_roster_group(**group) && entry.stage == Stage::Open && entry.reseating.is_none()
     });
     for (_, GroupEntry { members, .. }) in settled {
         let usable = (1..members.len()).filter(|&seat| roster.machines[&members[seat]].is_usable());

@@ -17,6 +17,7 @@
 mod amendment;
 mod change;
 mod drain;
+mod era;
 mod growth;
 mod placement;
 mod repair;
@@ -34,11 +35,10 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
 pub(crate) use self::change::{Change, Draft};
+pub use self::era::is_roster_group;
 pub use self::repair::{Delay, Outage};
 use crate::{ClusterId, MachineId, Retention, Start};
 
-/// The group whose log holds the roster. It holds no part of the tree.
-pub const ROSTER_GROUP: GroupId = GroupId(0);
 /// The home of the tree's first leaf.
 pub const FIRST_GROUP: GroupId = GroupId(1);
 pub(crate) const FIRST_EDITION: u64 = 1;
@@ -220,7 +220,7 @@ impl Roster {
 
     /// Whether the group may be given nodes.
     pub fn is_open(&self, group: GroupId) -> bool {
-        group != ROSTER_GROUP && self.stage_of(group) == Some(Stage::Open)
+        !is_roster_group(group) && self.stage_of(group) == Some(Stage::Open)
     }
 
     /// False for a group that is only newer than this edition.
@@ -242,7 +242,7 @@ impl Roster {
 
     /// The groups that are home to the tree.
     fn tree_groups(&self) -> impl Iterator<Item = (GroupId, &GroupEntry)> {
-        self.groups.range(FIRST_GROUP..).map(|(&group, entry)| (group, entry))
+        self.groups.iter().map(|(&group, entry)| (group, entry)).filter(|&(group, _)| !is_roster_group(group))
     }
 
     /// The size of the cluster once every drain has finished.

@@ -168,7 +168,7 @@ fn one_machine_grows_to_thirty_and_shrinks_to_five() {
         assert!(settle(&mut roster) <= 16);
     }
     assert_eq!((roster.groups.len(), seats(&roster)), (61, [6].into()));
-    assert!(spans_three_zones(&roster) && roster.members_of(ROSTER_GROUP).len() == 5);
+    assert!(spans_three_zones(&roster) && roster.members_of(roster.home()).len() == 5);
 
     (1..=25).for_each(|machine| drop(roster.apply(Change::Drain(MachineId(machine)))));
     settle(&mut roster);

@@ -9,7 +9,6 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::Chore;
-use rightlink_protocol::roster::ROSTER_GROUP;
 use rightlink_tree::{GroupId, Level};
 
 use super::probe::{GRACE, Probe, leaves};
@@ -54,8 +53,9 @@ fn kill_a_majority(world: &mut World, rng: &mut Rng) -> Result<BTreeSet<MachineI
         4 | 5 => node.fact.level == Level::LEAF,
         _ => false,
     });
-    let group =
-        rng.choice(candidates.map(|node| node.fact.group).collect::<Vec<_>>()).unwrap_or(ROSTER_GROUP);
+    let group = rng
+        .choice(candidates.map(|node| node.fact.group).collect::<Vec<_>>())
+        .unwrap_or(world.roster().home());
     let mut members = world.roster().members_of(group).to_vec();
     rng.shuffle(&mut members);
     members.truncate(members.len() / 2 + rng.usize(1..=2));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::roster::{REPLICAS, ROSTER_GROUP};
+use rightlink_protocol::roster::{REPLICAS, is_roster_group};
 use rightlink_protocol::{MachineId, Time};
 
 use super::{Plan, Workload, millis, pick, roughly};
@@ -68,7 +68,7 @@ impl Upkeep {
 fn demand_replacement(dead: MachineId, world: &mut World, workload: &mut Workload) -> Result<(), Violation> {
     let deadline = world.now() + PATIENCE;
     loop {
-        let mut groups = world.roster().groups.iter().filter(|(group, _)| **group != ROSTER_GROUP);
+        let mut groups = world.roster().groups.iter().filter(|(group, _)| !is_roster_group(**group));
         let Some((group, entry)) = groups.find(|(_, entry)| entry.holders().any(|holder| holder == dead))
         else {
             return Ok(());

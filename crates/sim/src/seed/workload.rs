@@ -8,7 +8,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::{AdminRequest, Move};
-use rightlink_protocol::roster::ROSTER_GROUP;
+use rightlink_protocol::roster::is_roster_group;
 use rightlink_tree::{Fences, Level};
 use rightlink_wire::{Op, Outcome, Scan, Write};
 
@@ -243,7 +243,7 @@ impl Workload {
         let top = world.nodes().map(|node| node.fact.level.0).max().unwrap_or(0);
         let level = Level(if self.rng.bool() { 0 } else { self.rng.u8(..=top) });
         let groups: Vec<_> =
-            world.roster().groups.keys().copied().filter(|&group| group != ROSTER_GROUP).collect();
+            world.roster().groups.keys().copied().filter(|&group| !is_roster_group(group)).collect();
         // Going back and forth between two groups is the hardest case.
         let to = pick(
             &groups[..if self.rng.u8(..4) == 0 { groups.len().min(2) } else { groups.len() }],

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use rightlink_census::fleet::for_each;
 use rightlink_census::{Census, Fleet, Group};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Setting};
-use rightlink_protocol::roster::{ROSTER_GROUP, Settings};
+use rightlink_protocol::roster::{Settings, is_roster_group};
 use rightlink_wire::Address;
 
 use crate::failure::{Exit, Result};
@@ -52,7 +52,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
 pub async fn change(target: &Target, setting: Setting) -> Result<Census> {
     let fleet = target.fleet()?;
     let census = Census::take(&fleet).await?;
-    let leader = census.groups().iter().find(|group| group.id == ROSTER_GROUP).and_then(Group::leader);
+    let leader = census.groups().iter().find(|group| is_roster_group(group.id)).and_then(Group::leader);
     // During an election any machine will do, since it passes the request on.
     let machine = leader.or_else(|| census.up().next().map(|status| status.machine));
     let machine = machine.ok_or_else(|| Exit::Refused.because("no machine answers. Nothing was changed."))?;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rightlink_census::{Census, Group, Presence, diagnosis, total};
 use rightlink_client::ScanKey;
-use rightlink_protocol::roster::ROSTER_GROUP;
+use rightlink_protocol::roster::is_roster_group;
 use rightlink_protocol::traffic::{AGE_BOUNDS_SECONDS, Kind, Place};
 use rightlink_protocol::{MachineId, TimeOfDay};
 use rightlink_tree::{Fences, Point};
@@ -22,7 +22,7 @@ const REFUSED_RANGES: usize = 2048;
 pub fn of(census: &Census, rates: Option<&Rates>, period: Duration) -> Value {
     let (groups, now) = (census.groups(), census.time_of_day().unwrap_or_default());
     let stopped: Vec<_> =
-        groups.iter().filter(|group| group.id != ROSTER_GROUP && group.is_unavailable()).collect();
+        groups.iter().filter(|group| !is_roster_group(group.id) && group.is_unavailable()).collect();
     let stranded = stopped.iter().filter_map(|group| Some((group.id, &group.freshest()?.repair)));
     let refused = stranded.clone().flat_map(|(group, known)| {
         known.stranded.iter().map(move |range| json!({ "group": group, "keys": ScanKey::show_range(range), "ends": ends(range, now) }))

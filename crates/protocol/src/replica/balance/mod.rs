@@ -28,7 +28,7 @@ use crate::env::Env;
 use crate::load::{Bid, Load, Reason, Scale};
 use crate::ops::handoff::{Giver, Run};
 use crate::ops::{Command, Proposals};
-use crate::roster::ROSTER_GROUP;
+use crate::roster::is_roster_group;
 use crate::state::{GroupState, Nodes};
 
 /// How far one window moves the rate that is reported.
@@ -131,7 +131,7 @@ impl Balancer {
         env: &mut Env,
     ) -> Vec<Offer> {
         let (elapsed, window) = (env.now - self.window_began, env.limits.balance_window);
-        if elapsed >= window && core.state.group() != ROSTER_GROUP {
+        if elapsed >= window && !is_roster_group(core.state.group()) {
             (self.window_began, self.intake_bytes) = (env.now, 0.0);
             self.take_back_refused(&core.state.nodes, env);
             report(self.heat.end_window(elapsed), is_open, core, env);

@@ -14,7 +14,7 @@ use super::{Finding, SurveyMessage, Topic, Way, send};
 use crate::Time;
 use crate::env::Env;
 use crate::message::Message;
-use crate::roster::{ROSTER_GROUP, Roster};
+use crate::roster::{Roster, is_roster_group};
 use crate::routing::Target;
 use crate::state::{GroupState, HandoffNumber, Tally};
 
@@ -32,7 +32,7 @@ const FEW: usize = 32;
 const REMINDERS: usize = 4;
 const TIME_TO_ELECT: Duration = Duration::from_secs(2);
 /// Stands for nobody, since it holds no part of the tree.
-const NOBODY: GroupId = ROSTER_GROUP;
+const NOBODY: GroupId = GroupId(0);
 
 /// One group's report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -105,7 +105,7 @@ impl Surveyor {
         // Those that were silent through the last survey died before this one, and need none of their own.
         let silent: Vec<_> = self.silent().map(Some).collect();
         self.causes.extend(silent);
-        self.awaited = env.roster.groups.keys().copied().filter(|&group| group != ROSTER_GROUP).collect();
+        self.awaited = env.roster.groups.keys().copied().filter(|&group| !is_roster_group(group)).collect();
         (self.given, self.taken, self.has_new_cause) = Default::default();
         (self.began_at, self.stirred_at) = (env.now, env.now);
         send(env.me, SurveyMessage::Call(env.clock.read(env.now), Way::new()), env);

@@ -7,7 +7,8 @@ const MOST_ZONES = 12;
 /** In pixels: what the squares of one kind may cover, and the least side on which a number fits. */
 const AREA = 100_000;
 const NAMED_SIDE = 30;
-const ROSTER_GROUP = 0;
+/** The roster's group has the first number of each era. See `protocol/src/roster/era.rs`. */
+const holdsRoster = (id) => id % 1_000_000 === 0;
 const TROUBLES = {
   down: "down",
   empty: "lost its disk",
@@ -108,14 +109,14 @@ function drawGroups(groups, machines) {
     const shown = square(
       group,
       requests / most,
-      side === NAMED_SIDE && (id === ROSTER_GROUP ? "R" : `${id}`),
+      side === NAMED_SIDE && (holdsRoster(id) ? "R" : `${id}`),
     );
     const kin = () => machines.filter((machine) => members.includes(machine.id));
     const lines = () => [
-      [id === ROSTER_GROUP ? "The roster's group" : `Group ${id}`, TROUBLES[state]]
+      [holdsRoster(id) ? "The roster's group" : `Group ${id}`, TROUBLES[state]]
         .filter(Boolean)
         .join(" · "),
-      id !== ROSTER_GROUP &&
+      !holdsRoster(id) &&
         records !== null &&
         `${count(requests, "request")} a second, ${count(records, "record")}`,
       ...kin().map(
@@ -128,7 +129,7 @@ function drawGroups(groups, machines) {
   };
   byId("groups").replaceChildren(squares(groups.map(draw), side));
   // As `rightlink status` counts them.
-  const ofTree = groups.filter((group) => group.id !== ROSTER_GROUP);
+  const ofTree = groups.filter((group) => !holdsRoster(group.id));
   const weak = ofTree.filter((group) => group.state === "weak").length;
   const serving = `${number(ofTree.filter((group) => group.leader !== null).length)} of ${number(ofTree.length)} serving`;
   byId("groups-note").textContent = weak ? `${serving}, ${number(weak)} of them a replica short` : serving;
