@@ -1,4 +1,4 @@
-//! Small models of the three protocols that are hardest to argue about, checked in every state that they
+//! Small models of the protocols that are hardest to argue about, checked in every state that they
 //! can reach.
 //!
 //! | Model | Of | Shows that |
@@ -6,6 +6,7 @@
 //! | [`lazy`] | splits, moves, posts, relays and searches | stale facts cost hops, never a key |
 //! | [`handoff`] | moving nodes between groups | one group serves a key, and a write applies once |
 //! | [`rejoin`] | a replica that cannot trust its disk | nothing committed is lost |
+//! | [`recovery`] | giving up groups that have lost their majority | afterwards each key has exactly one owner |
 //!
 //! A check that cannot fail shows nothing. So each model has `Flaw`s, which take out one safeguard each and
 //! must be [`refute`]d, and `sometimes` properties, which name the dangerous moments and must be reached.
@@ -13,6 +14,7 @@
 
 pub mod handoff;
 pub mod lazy;
+pub mod recovery;
 pub mod rejoin;
 
 use std::fmt::Debug;

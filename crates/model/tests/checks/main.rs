@@ -2,4 +2,5 @@
 
 mod handoff;
 mod lazy;
+mod recovery;
 mod rejoin;
