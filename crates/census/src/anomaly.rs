@@ -5,7 +5,7 @@
 //! believed only if the very same one appears in each of a run of censuses. See [`Census::after`].
 
 use rightlink_protocol::admin::{Coverage, MachineStatus, OpenHandoff, ReplicaStatus};
-use rightlink_protocol::roster::{ROSTER_GROUP, Stage};
+use rightlink_protocol::roster::{Stage, is_roster_group};
 use rightlink_protocol::{Index, MachineId};
 use rightlink_tree::{Fences, GroupId};
 
@@ -63,7 +63,7 @@ fn of_machine(status: &MachineStatus, census: &Census) -> impl Iterator<Item = A
     let machine = status.machine;
     let has_keys = |group: &&GroupId| {
         census.roster.groups.get(group).is_some_and(|entry| entry.stage != Stage::Unborn)
-            && **group != ROSTER_GROUP
+            && !is_roster_group(**group)
     };
     let unreachable = status
         .unreachable_groups

@@ -14,6 +14,7 @@
 
 mod by_key;
 mod export;
+mod loss;
 mod page;
 mod record;
 mod register;
@@ -42,11 +43,13 @@ impl History {
         }
         let mut summary = Summary { operations: self.len(), ..Summary::default() };
         for (key, accesses) in ByKey::of(self).registers() {
-            if let Err(kind) = register::check(&accesses) {
-                return Err(Violation::of_key(self, key, kind, shrink::shrink(accesses, kind)));
-            }
             summary.keys += usize::from(!accesses.is_empty());
             summary.accesses += accesses.len();
+            for accesses in self.between_losses(key, accesses) {
+                if let Err(kind) = register::check(&accesses) {
+                    return Err(Violation::of_key(self, key, kind, shrink::shrink(accesses, kind)));
+                }
+            }
         }
         Ok(summary)
     }

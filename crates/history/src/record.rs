@@ -36,6 +36,7 @@ pub struct History {
     keys: IndexSet<Box<[u8]>, FixedState>,
     operations: Vec<Operation>,
     rows: Vec<Row>,
+    pub(crate) losses: Vec<crate::loss::Loss>,
 }
 
 /// A key or a bound.

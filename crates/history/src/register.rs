@@ -43,7 +43,7 @@ pub(crate) struct Interval {
     pub end: u64,
 }
 
-const FOREVER: u64 = u64::MAX;
+pub(crate) const FOREVER: u64 = u64::MAX;
 
 impl Access {
     pub fn new(id: OperationId, operation: &Operation, effect: Effect) -> Access {

@@ -9,12 +9,13 @@ use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Link};
 use rightlink_wire::{MAX_PEER_FRAME, Op, Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
+use crate::recovery::{RecoveryReply, RecoveryRequest};
 use crate::roster::{Applicant, Roster};
 pub use crate::state::Coverage;
 use crate::state::HandoffNumber;
 use crate::storage::WatermarkPlace;
 use crate::traffic::Traffic;
-use crate::{Index, MachineId, Retention, Term, TimeOfDay, codec};
+use crate::{Index, MachineId, Retention, Start, Term, TimeOfDay, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -43,8 +44,8 @@ pub enum AdminRequest {
     /// The operator's word that this machine's disk has forgotten nothing, for its unproven groups. It does not
     /// cover a replica that knows better.
     Vouch,
-    /// The operator's decision that this machine's replicas of these groups go on with whatever they still have.
-    AcceptLoss(Vec<GroupId>),
+    /// One step of a recovery from a lost majority.
+    Recover(RecoveryRequest),
     /// Begins to move everything off a machine. The roster removes it when that is done.
     Drain(MachineId),
     CancelDrain(MachineId),
@@ -114,6 +115,7 @@ pub enum AdminReply {
         extents: Vec<Fences>,
         next: Option<Key>,
     },
+    Recovery(RecoveryReply),
 }
 
 impl AdminRequest {
@@ -145,6 +147,7 @@ impl From<AdminReply> for Outcome {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MachineStatus {
     pub machine: MachineId,
+    pub start: Start,
     pub roster_edition: u64,
     pub replicas: Vec<ReplicaStatus>,
     /// The highest level of which this machine has heard.

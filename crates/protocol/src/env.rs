@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{Outcome, Response};
+use rightlink_wire::{FailureKind, Outcome, Response};
 
 use crate::admin::{Chore, Counters};
 use crate::clock::Clock;
@@ -139,7 +139,10 @@ impl Env {
     #[inline]
     pub fn response(&self, id: u64, outcome: Outcome) -> Response {
         // A machine that fails may be cut off, with a clock that has fallen behind what the groups remember.
-        let stamp = self.clock.issue(self.now).filter(|_| !matches!(outcome, Outcome::Failed(_)));
+        // A client whose stamp was too old needs a newer one, though, and a group has just judged it by this clock.
+        let withholds =
+            matches!(&outcome, Outcome::Failed(failure) if failure.kind != FailureKind::Forgotten);
+        let stamp = self.clock.issue(self.now).filter(|_| !withholds);
         Response { stamp, ..Response::plain(id, outcome) }
     }
 

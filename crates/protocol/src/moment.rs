@@ -118,4 +118,11 @@ pub enum Moment {
     /// A run had been let go of towards a group that was then removed.
     RunTakenBack,
     RemovedGroupPassed,
+
+    /// A group logs the fence of a recovery, and finds a handoff open towards a lost group.
+    Fenced,
+    HandoffStranded,
+    NodeRebuilt,
+    RootRebuilt,
+    StrandedDropped,
 }

@@ -56,6 +56,8 @@ mod switch {
         ServeDamagedPage,
         SickLeaderStays,
         RaftDuringInstall,
+        TakeBackFromLostGroup,
+        KeepWriteIdsAfterLoss,
     }
 
     thread_local! {

@@ -6,7 +6,8 @@ use rightlink_wire::{FailureKind, Op, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Move;
-use crate::roster::Change;
+use crate::recovery::{GroupRequest, Listing};
+use crate::roster::{Change, Roster};
 use crate::{ClientId, MachineId, Time};
 
 #[derive(Debug)]
@@ -48,6 +49,8 @@ pub enum Ask {
     Roster(Change),
     Move(Move),
     Scatter(Fences),
+    /// A request of a recovery, for this group whatever keys it has.
+    Recover(GroupId, Box<GroupRequest>),
 }
 
 /// A [`Point`] that owns its key.
@@ -115,8 +118,19 @@ impl Ask {
             Ask::Relink(fact) | Ask::Adopt(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
             Ask::Move(wish) => Some((wish.level, Point::At(&wish.key))),
             Ask::Scatter(keys) => Some((Level::LEAF, Point::At(&keys.low))),
-            Ask::Roster(_) => None,
+            Ask::Roster(_) | Ask::Recover(..) => None,
         }
+    }
+
+    /// The group that must answer a question which has no place in the tree.
+    pub fn addressee(&self, roster: &Roster) -> GroupId {
+        if let Ask::Recover(group, _) = self { *group } else { roster.home() }
+    }
+
+    /// What a recovery wants read, if this is such a request.
+    pub fn listing(&self) -> Option<&Listing> {
+        let Ask::Recover(_, request) = self else { return None };
+        if let GroupRequest::List(listing) = &**request { Some(listing) } else { None }
     }
 
     pub fn is_write(&self) -> bool {

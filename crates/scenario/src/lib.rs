@@ -11,6 +11,7 @@ mod keys;
 mod line;
 mod load;
 mod measure;
+mod recovery;
 mod requests;
 mod script;
 mod stage;

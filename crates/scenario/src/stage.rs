@@ -105,11 +105,10 @@ impl Stage {
                 let machines = self.cast.machines(&mut line, &mut self.world)?;
                 machines.into_iter().for_each(|id| self.world.tell(id, &AdminRequest::Vouch));
             }
-            "accept-loss" => {
-                let machines = self.cast.machines(&mut line, &mut self.world)?;
-                let word = AdminRequest::AcceptLoss(self.world.roster().groups.keys().copied().collect());
-                machines.into_iter().for_each(|id| self.world.tell(id, &word));
+            verb @ ("accept-loss" | "begin-accept-loss") => {
+                seen = self.accept_loss(&mut line, verb == "accept-loss")?
             }
+            "interrupt" => self.world.interrupt_recovery(),
             "settle" => self.settle()?,
             "check" => seen = Some(self.check()?),
             verb => {

@@ -63,6 +63,8 @@ mod hunt {
             Bug::FreePageEarly => "disk-crash-after-mending",
             Bug::ServeDamagedPage => "disk-flipped-bit-met-by-read",
             Bug::SickLeaderStays => "disk-hung-under-reads",
+            Bug::TakeBackFromLostGroup => "rule11-stranded-leaf-was-passed-on",
+            Bug::KeepWriteIdsAfterLoss => "rule11-retry-from-before-the-loss",
             Bug::RaftDuringInstall => "rule6-snapshot-only-in-memory",
         }
     }

@@ -42,6 +42,20 @@ impl Level {
 pub struct Version(pub u64);
 
 impl Version {
+    /// The bits above these count recoveries from a lost majority. Nobody knows which versions a lost group gave out,
+    /// so the nodes that take the place of its own begin above them all.
+    const CHANGE_BITS: u32 = 48;
+
+    /// The version of a node that the cluster's `recovery`th recovery has built.
+    pub fn first_after_recovery(recovery: u16) -> Version {
+        Version(u64::from(recovery) << Version::CHANGE_BITS | 1)
+    }
+
+    /// The version of a new root above a node of this version. A lost group may have had a root on that level too.
+    pub fn of_new_root(self) -> Version {
+        Version::first_after_recovery((self.0 >> Version::CHANGE_BITS) as u16)
+    }
+
     pub fn next(self) -> Version {
         Version(self.0 + 1)
     }

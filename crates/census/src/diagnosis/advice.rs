@@ -12,12 +12,16 @@ use rightlink_tree::{Fences, GroupId};
 use super::addresses;
 use crate::{Anomaly, Census, Group, Presence};
 
+/// How many machines a command names when any one would do.
+const MACHINES_NAMED: usize = 3;
+
 /// One thing for an operator to do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Advice {
     /// Attest that the disks of these machines were neither wiped nor restored. No data is given up.
     Vouch { machines: Vec<MachineId> },
-    /// Give up whatever these groups have lost, so that their keys are served again.
+    /// Retire these groups and give up whatever they have lost, so that their keys are served again. The machines are
+    /// only a way to reach the cluster. It is the last resort: a machine that can be restarted should be.
     AcceptLoss { groups: Vec<GroupId>, machines: Vec<MachineId> },
     /// Give up these keys, which no replica can read, so that the range can be written and scanned again.
     Delete { keys: Fences },
@@ -109,18 +113,23 @@ fn is_stuck(proof: &ProofStatus, census: &Census) -> Option<Disk> {
     }
 }
 
-/// The loss of a group can be accepted if a majority of its voters is up.
+/// The command that gives up the lost groups, or that finishes a recovery which was interrupted.
 fn accept_loss(lost: &[&Group], census: &Census) -> Option<Advice> {
-    let (mut groups, mut machines) = (Vec::new(), BTreeSet::new());
-    for group in lost {
-        let voters = group.replicas.iter().filter(|(machine, _)| group.voters().contains(machine));
-        if voters.clone().count() >= group.majority() {
-            groups.push(group.id);
-            let stuck = voters.filter(|(_, replica)| is_stuck(&replica.proof, census).is_some());
-            machines.extend(stuck.map(|&(machine, _)| machine));
-        }
+    let mut groups: BTreeSet<_> = lost.iter().map(|group| group.id).collect();
+    if let Some(recovery) = census.roster.recovery() {
+        groups.extend(&recovery.lost);
+        // If only the roster was lost, any group that is retired will do to name. Its first one is.
+        groups.extend(groups.is_empty().then_some(GroupId(0)));
     }
-    (!groups.is_empty()).then(|| Advice::AcceptLoss { groups, machines: machines.into_iter().collect() })
+    // The command finds every machine from any one. Those that wait for it are the natural ones to name.
+    let replicas = lost.iter().flat_map(|group| &group.replicas);
+    let stuck = replicas.filter(|(_, replica)| is_stuck(&replica.proof, census).is_some());
+    let mut machines: BTreeSet<_> = stuck.map(|&(machine, _)| machine).collect();
+    if machines.is_empty() {
+        machines.extend(census.up().map(|status| status.machine));
+    }
+    let machines = machines.into_iter().take(MACHINES_NAMED).collect();
+    (!groups.is_empty()).then(|| Advice::AcceptLoss { groups: groups.into_iter().collect(), machines })
 }
 
 impl Advice {
@@ -137,8 +146,14 @@ impl Advice {
                 census.roster.cluster
             ),
             Advice::AcceptLoss { groups, machines } => format!(
-                "Too many disks of one group have lost data, so acknowledged writes may be gone. If no better disk \
-                 can be brought back, accept the loss and serve what is left: `rightlink vouch --accept-loss {} {}`",
+                "{}: `rightlink vouch --accept-loss {} {}`",
+                if groups.iter().any(|group| census.roster.groups.contains_key(group)) {
+                    "Too few replicas of a group are up with their data, so acknowledged writes may be gone. Only if no \
+                     better disk can be brought back, make sure that the absent machines are stopped, and accept the loss"
+                } else {
+                    "A recovery from a lost majority has begun and not ended. Until it does, some keys may be refused, \
+                     and no data moves between groups. Unless it is still running, finish it"
+                },
                 groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
                 arguments(machines)
             ),

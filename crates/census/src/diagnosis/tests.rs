@@ -38,6 +38,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         busy: 0.0,
         handicap: 1.0,
         machine,
+        start: Start(0),
         roster_edition: 1,
         replicas: vec![replica],
         root_level: Level::LEAF,
@@ -103,7 +104,13 @@ fn a_healthy_cluster_has_no_problems() {
 #[test]
 fn a_lost_majority_names_the_machines_to_bring_back() {
     let text = diagnose([PROVEN, None, None], false);
-    assert!(text.contains("1 of 3 replicas. Bring back m2:1 and m3:1.") && !text.contains("vouch"), "{text}");
+    let (first, last_resort) = text.split_once("Only if no better disk can be brought back").expect(&text);
+    assert!(
+        first.contains("1 of 3 replicas. Bring back m2:1 and m3:1.") && !first.contains("vouch"),
+        "{text}"
+    );
+    assert!(last_resort.contains("`rightlink vouch --accept-loss 1 m1:1`"), "{text}");
+    assert_eq!(text.matches("vouch").count(), 1, "{text}");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! The commands. Their comments here are their help.
 
+mod accept_loss;
 mod backup;
 mod bench;
 mod cert;

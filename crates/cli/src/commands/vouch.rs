@@ -15,23 +15,23 @@ pub struct Args {
     /// The machines, as `rightlink status` names them
     #[arg(required = true, value_name = "ADDR", value_parser = target::address)]
     machines: Vec<Address>,
-    /// Let these groups serve what is left to them, although acknowledged writes may be gone
+    /// Retire these groups and serve what is left of their keys, although acknowledged writes may be gone. You attest
+    /// that every machine which does not answer is stopped. The addresses are then only a way to reach the cluster
     #[arg(long, value_name = "GROUP,...", value_delimiter = ',')]
     accept_loss: Vec<u32>,
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
     let fleet = target.fleet_of(args.machines)?;
+    if !args.accept_loss.is_empty() {
+        return super::accept_loss::run(&fleet, args.accept_loss.into_iter().map(GroupId).collect()).await;
+    }
     // A mistyped address should be found before any machine has been vouched for.
     for address in fleet.seeds() {
         fleet.ask(address, AdminRequest::Status).await?;
     }
-    let word = match &args.accept_loss[..] {
-        [] => AdminRequest::Vouch,
-        groups => AdminRequest::AcceptLoss(groups.iter().copied().map(GroupId).collect()),
-    };
     for (done, address) in fleet.seeds().iter().enumerate() {
-        fleet.ask(address, word.clone()).await.map_err(|error| partway(done, error))?;
+        fleet.ask(address, AdminRequest::Vouch).await.map_err(|error| partway(done, error))?;
         note(format!("Vouched for the disk of {address}."));
     }
     match tokio::time::timeout(target.timeout, until_all_groups_serve(&fleet)).await {

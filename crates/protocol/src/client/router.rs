@@ -221,6 +221,15 @@ impl<T> Router<T> {
             _ if self.session.has_stamp(now) => return self.advance(now, slot),
             _ => Failure::new(FailureKind::Busy, "the machine is starting"),
         };
+        let failure = match (failure.kind == FailureKind::Forgotten)
+            .then(|| operation.take_outdated_id(response.stamp))
+        {
+            Some(Some(outdated)) => {
+                self.session.settle(outdated);
+                Failure { kind: FailureKind::Busy, ..failure }
+            }
+            _ => failure,
+        };
         if failure.kind == FailureKind::Overloaded && self.overload.has_lasted(now) {
             operation.accept_overload();
         }

@@ -12,6 +12,7 @@ mod mail;
 mod operator;
 #[cfg(test)]
 mod races;
+mod recovery;
 mod replicas;
 #[cfg(test)]
 mod tests;
@@ -40,7 +41,7 @@ use crate::petitions::Petitions;
 use crate::query::Ask;
 use crate::roster::Roster;
 use crate::routing::{Copies, Guide, Owner, Relays, Searches, Survey};
-use crate::storage::{DiskEvent, DiskRequest, Recovered, WatermarkPlace};
+use crate::storage::{DiskEvent, DiskRequest, LogSeq, Recovered, WatermarkPlace};
 use crate::traffic::Traffic;
 use crate::transfer::envelopes::LargeEnvelopes;
 use crate::{ClientId, Index, Limits, MachineId, Moments, Start, Term, Time};
@@ -81,6 +82,8 @@ pub struct Machine {
     large_envelopes: LargeEnvelopes,
     traffic: Traffic,
     link_closed: bool,
+    /// The edition of the roster that a recovery last had written to the log, and the batch that holds it.
+    logged_roster: Option<(u64, LogSeq)>,
     beat: Beat,
 }
 
@@ -137,6 +140,7 @@ impl Machine {
             large_envelopes: LargeEnvelopes::default(),
             traffic: Traffic::default(),
             link_closed: false,
+            logged_roster: None,
             beat: Beat::new(now),
             env,
         }

@@ -18,8 +18,10 @@ const EXTENTS_PER_PAGE: usize = 32;
 const UNREACHABLE_GROUPS_SHOWN: usize = 8;
 
 /// What follows from a request that is in order.
-enum Sequel {
+pub(super) enum Sequel {
     Reply(AdminReply),
+    /// A reply that is encoded already.
+    Answer(Outcome),
     /// Some group's leader must answer it.
     Search(Ask),
     /// It is answered once its leaves have been read.
@@ -31,6 +33,7 @@ impl Machine {
         let request = codec::decode(request).map_err(|_| invalid("the operator's request is malformed"));
         match request.and_then(|request| self.obey(request, (client, id))) {
             Ok(Sequel::Reply(reply)) => self.env.reply(client, id, reply.into()),
+            Ok(Sequel::Answer(outcome)) => self.env.reply(client, id, outcome),
             Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id), ask),
             Ok(Sequel::Inspecting) => {}
             Err(failure) => self.env.reply(client, id, failure),
@@ -75,10 +78,7 @@ impl Machine {
                 self.replicas.vouch(self.env.now);
                 done
             }
-            AdminRequest::AcceptLoss(groups) => {
-                self.replicas.accept_loss(&groups, self.env.now);
-                done
-            }
+            AdminRequest::Recover(request) => self.recover(request)?,
         })
     }
 
@@ -112,6 +112,7 @@ impl Machine {
             self.env.whereabouts.down_groups().filter(|group| self.env.roster.groups.contains_key(group));
         MachineStatus {
             machine: self.env.me,
+            start: self.env.start,
             roster_edition: self.env.roster.edition,
             replicas: self.replicas.iter().map(|replica| replica.status(&self.env)).collect(),
             root_level: self.copies.root_level(),
@@ -167,6 +168,6 @@ fn no_replica(group: GroupId) -> Outcome {
     invalid(format!("this machine has no replica of group {group}"))
 }
 
-fn invalid(problem: impl Into<String>) -> Outcome {
+pub(super) fn invalid(problem: impl Into<String>) -> Outcome {
     Outcome::failed(FailureKind::Invalid, problem)
 }

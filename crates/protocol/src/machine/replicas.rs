@@ -46,6 +46,15 @@ impl Replicas {
         self.by_group.get_mut(&group)
     }
 
+    /// The replica of a group that still exists. One whose group was removed must hear nothing.
+    pub fn active_mut(&mut self, group: GroupId) -> Option<&mut Replica> {
+        self.get_mut(group).filter(|replica| !replica.is_halted())
+    }
+
+    fn active(&self) -> impl Iterator<Item = &Replica> {
+        self.iter().filter(|replica| !replica.is_halted())
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Replica> {
         self.by_group.values()
     }
@@ -68,8 +77,10 @@ impl Replicas {
 
     /// The newest that any replica here knows of the node at `point`.
     pub fn fact_about(&self, level: Level, point: Point<'_>) -> Option<Fact> {
-        let nodes =
-            self.iter().map(|replica| &replica.core().state.nodes).filter(|nodes| nodes.serves(level, point));
+        let nodes = self
+            .active()
+            .map(|replica| &replica.core().state.nodes)
+            .filter(|nodes| nodes.serves(level, point));
         nodes
             .filter_map(|nodes| Some(nodes.serving(level, point)?.header.fact(nodes.group())))
             .max_by_key(Fact::link)
@@ -81,7 +92,8 @@ impl Replicas {
 
     /// Whether this machine has replicas, and not one of them hears a majority.
     pub fn has_no_majority(&self, env: &Env) -> bool {
-        !self.by_group.is_empty() && self.iter().all(|replica| replica.outlook(env) == Outlook::NoMajority)
+        self.active().next().is_some()
+            && self.active().all(|replica| replica.outlook(env) == Outlook::NoMajority)
     }
 
     /// The group's state, if this machine leads it and has applied all that came before its term.
@@ -101,9 +113,12 @@ impl Replicas {
         roster.filter(|roster| roster.edition > env.roster.edition).cloned()
     }
 
-    /// Makes sure that there is a replica of each group in which the roster lists this machine.
+    /// Makes sure that there is a replica of each group in which the roster lists this machine, and halts
+    /// those of groups that it has removed.
     pub fn follow_roster(&mut self, env: &mut Env) {
         let roster = env.roster.clone();
+        let removed = self.by_group.iter_mut().filter(|(group, _)| roster.has_removed_group(**group));
+        removed.for_each(|(_, replica)| replica.halt(env));
         for (&group, entry) in &roster.groups {
             if entry.members.contains(&env.me) {
                 self.ensure(group, env);
@@ -148,17 +163,12 @@ impl Replicas {
         self.iter_mut().filter(|replica| !replica.is_forgetful()).for_each(|replica| replica.vouch(now));
     }
 
-    pub fn accept_loss(&mut self, groups: &[GroupId], now: Time) {
-        let named = self.by_group.iter_mut().filter(|(group, _)| groups.contains(group));
-        named.for_each(|(_, replica)| replica.vouch(now));
-    }
-
     pub fn handle_pulse(&mut self, from: MachineId, standings: Vec<Standing>, env: &mut Env) {
         for standing in standings {
             if standing.is_summons() && !env.roster.has_removed_group(standing.group) {
                 self.ensure(standing.group, env);
             }
-            if let Some(replica) = self.get_mut(standing.group) {
+            if let Some(replica) = self.active_mut(standing.group) {
                 replica.handle_standing(from, standing, env);
             }
         }
@@ -166,7 +176,7 @@ impl Replicas {
 
     pub fn pulse(&self, env: &mut Env) {
         let mut pulses: BTreeMap<MachineId, Vec<Standing>> = BTreeMap::new();
-        for replica in self.iter() {
+        for replica in self.active() {
             for mate in replica.mates(env) {
                 pulses.entry(mate).or_default().push(replica.standing_for(mate, env));
             }
@@ -207,7 +217,7 @@ impl Replicas {
         }
         env.gauge.weigh(env.now, self.iter().map(|replica| replica.core().state.nodes.total().bytes).sum());
         env.gauge.burden.rate = env.loads.rate_of(env.me);
-        self.iter_mut().for_each(|replica| replica.tick(env));
+        self.iter_mut().filter(|replica| !replica.is_halted()).for_each(|replica| replica.tick(env));
     }
 
     pub fn poll(&mut self, env: &mut Env, mut announce: impl FnMut(Fact)) {

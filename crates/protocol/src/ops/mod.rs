@@ -11,6 +11,7 @@ pub mod merge;
 pub mod post;
 mod proposals;
 pub mod read;
+pub mod recover;
 pub mod retire;
 pub mod split;
 pub mod write;
@@ -23,7 +24,8 @@ use serde::{Deserialize, Serialize};
 
 pub use self::proposals::Proposals;
 use crate::admin::Counters;
-use crate::roster::Change;
+use crate::recovery::{Adoption, Fence};
+use crate::roster::{Change, RecoveryNumber};
 use crate::state::{GroupState, HandoffNumber};
 use crate::transfer::Piece;
 use crate::{Index, Limits, Moment};
@@ -69,6 +71,9 @@ pub enum Command<'a> {
         gone: GroupId,
         edition: u64,
     },
+    Fence(Fence),
+    Adopt(Adoption),
+    Resume(RecoveryNumber),
 }
 
 /// Readies the processor's cache for a few dozen commands.
@@ -115,6 +120,9 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Arrived { at: receiver, number } => handoff::drop_arrived(receiver, number, state),
         Command::Seal(cleared) => retire::seal(&cleared, state),
         Command::ForgetGroup { gone, edition } => retire::forget(gone, edition, at, state),
+        Command::Fence(fence) => recover::fence(&fence, state),
+        Command::Adopt(adoption) => recover::adopt(adoption, at, state),
+        Command::Resume(recovery) => recover::resume(recovery, state),
         Command::Roster(change) => match &mut state.ledger.roster {
             Some(roster) => Applied::Done(state.draft.apply(change, roster)),
             None => Applied::Elsewhere,

@@ -20,9 +20,10 @@ use std::time::Duration;
 use rightlink_tree::{Fences, GroupId};
 
 use super::handoff::{self, Giver, HandoffMessage, Run};
-use super::{Applied, Command, Proposals};
+use super::{Applied, Command, Proposals, recover};
 use crate::admin::Chore;
 use crate::env::Env;
+use crate::planted::planted;
 use crate::roster::Stage;
 use crate::state::{GroupState, HandoffNumber, Nodes, Outgoing};
 use crate::{Index, Moment, Time};
@@ -53,6 +54,10 @@ pub fn seal(cleared: &BTreeMap<GroupId, HandoffNumber>, state: &mut GroupState) 
 pub fn forget(gone: GroupId, edition: u64, at: Index, state: &mut GroupState) -> Applied {
     state.nodes.note(Moment::GroupForgotten);
     state.ledger.incoming.forget(gone);
+    // Nothing is taken back from a group that was lost.
+    if state.ledger.handoffs.is_barred(gone) {
+        return Applied::Nothing;
+    }
     for Outgoing { forwarding, .. } in state.ledger.handoffs.forget(gone, edition) {
         state.nodes.note(Moment::RunTakenBack);
         let nodes = state.nodes.remove_overlapping(forwarding.level, &forwarding.fences);
@@ -83,7 +88,11 @@ impl Retirement {
         self.empty_since = self.empty_since.or(Some(env.now)).filter(|_| is_empty);
         if env.now >= self.repeat_at {
             self.repeat_at = env.now + REPEAT;
-            self.forget_removed(state, proposals, env);
+            recover::resume_if_over(state, proposals, env);
+            // A group that was lost may have taken a run and passed it on. The recovery's fence deals with those.
+            if env.roster.recovery().is_none() || planted!(TakeBackFromLostGroup) {
+                self.forget_removed(state, proposals, env);
+            }
             if let Some(since) = self.empty_since {
                 self.close(since, state, proposals, env);
             }

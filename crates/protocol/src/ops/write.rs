@@ -68,8 +68,6 @@ impl Sweeper {
     }
 
     pub fn tick(&mut self, sessions: &Sessions, proposals: &mut Proposals, env: &mut Env) {
-        // A power cut sets the clock back to its last checkpoint, and a stamp below the floor is of no use.
-        env.clock.hear(env.now, sessions.floor());
         if env.now >= self.sweep_at {
             *self = Sweeper::new(env);
             if let Some(command) = forget_sessions(sessions, env.clock.read(env.now), env.limits.session_life)

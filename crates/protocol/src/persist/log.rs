@@ -59,6 +59,8 @@ pub enum LogRecord<'a> {
         group: GroupId,
         index: Index,
     },
+    /// A roster that a restart must not go back behind.
+    Roster(Box<Roster>),
 }
 
 /// With syncs this slow, a handoff or a change of leader would stop its keys for half a second.

@@ -151,6 +151,8 @@ impl Recovery {
                     saved.committed = saved.committed.max(index);
                 }
                 LogRecord::Dropped { group } => self.replica(group).reset(),
+                LogRecord::Roster(roster) if roster.edition > self.roster.edition => self.roster = *roster,
+                LogRecord::Roster(_) => {}
             }
         }
     }

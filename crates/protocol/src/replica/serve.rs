@@ -5,9 +5,10 @@ use rightlink_wire::{Op, Outcome, Write};
 
 use super::Core;
 use crate::env::Env;
-use crate::ops::Command;
 use crate::ops::read::{Miss, Reader};
+use crate::ops::{Command, recover};
 use crate::query::{Answer, Ask, Asker, Found, Query};
+use crate::recovery::GroupRequest;
 use crate::state::GroupState;
 
 /// The log's form of a query that changes something.
@@ -24,6 +25,11 @@ pub fn command(query: &Query) -> Command<'_> {
         Ask::Post(facts) => Command::Post(facts.clone()),
         Ask::Relink(fact) => Command::Relink(fact.clone()),
         Ask::Roster(change) => Command::Roster(change.clone()),
+        Ask::Recover(_, request) => match &**request {
+            GroupRequest::Fence(fence) => Command::Fence(fence.clone()),
+            GroupRequest::Adopt(adoption) => Command::Adopt(adoption.clone()),
+            GroupRequest::List(_) => unreachable!("it needs no log entry"),
+        },
         Ask::Op(_) | Ask::Adopt(_) | Ask::Descend(..) | Ask::Move(_) | Ask::Scatter(_) => {
             unreachable!("it needs no log entry")
         }
@@ -50,6 +56,9 @@ fn visit(query: &Query) -> Option<(&[u8], Visit)> {
 
 /// Serves a read whose round has been confirmed.
 pub fn read(query: &Query, patient: bool, state: &mut GroupState, env: &mut Env) -> Result<Outcome, Miss> {
+    if let Some(listing) = query.ask.listing() {
+        return recover::list(listing, &mut state.nodes, env).map_err(Miss::Unread);
+    }
     let mut reader =
         Reader { nodes: &mut state.nodes, pages: &mut env.pages, cache: &mut env.cache, limits: &env.limits };
     match &query.ask {

@@ -6,6 +6,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 use serde::{Deserialize, Serialize};
 
+use super::loss::Recoveries;
 use super::{GroupEntry, MachineEntry, Roster, Settings};
 use crate::{MachineId, Start};
 
@@ -36,6 +37,7 @@ pub struct Amendment {
     settings: Settings,
     next: (MachineId, GroupId),
     departed: Vec<Start>,
+    recoveries: Recoveries,
     changes: Vec<(u64, Subject)>,
     machines: Vec<(MachineId, Option<MachineEntry>)>,
     groups: Vec<(GroupId, Option<GroupEntry>)>,
@@ -43,6 +45,11 @@ pub struct Amendment {
 }
 
 impl History {
+    /// A history from which no edition before this one can be brought up to date.
+    pub(super) fn beginning_at(edition: u64) -> History {
+        History { complete_after: edition, changes: VecDeque::new() }
+    }
+
     fn extend(&mut self, changes: impl IntoIterator<Item = (u64, Subject)>) {
         self.changes.extend(changes);
         let excess = self.changes.len().saturating_sub(CHANGES_KEPT);
@@ -84,6 +91,7 @@ impl Roster {
             settings,
             next,
             departed: self.departed.clone(),
+            recoveries: self.recoveries.clone(),
             changes,
             machines,
             groups,
@@ -93,13 +101,23 @@ impl Roster {
 
     /// Returns whether the amendment was news, and fitted this edition.
     pub(crate) fn amend(&mut self, amendment: Amendment) -> bool {
-        let Amendment { since, edition, settings, next, departed, changes, machines, groups, untold } =
-            amendment;
+        let Amendment {
+            since,
+            edition,
+            settings,
+            next,
+            departed,
+            recoveries,
+            changes,
+            machines,
+            groups,
+            untold,
+        } = amendment;
         if !(since..edition).contains(&self.edition) {
             return false;
         }
         self.history.extend(changes.into_iter().filter(|&(edition, _)| edition > self.edition));
-        self.departed = departed;
+        (self.departed, self.recoveries) = (departed, recoveries);
         overwrite(&mut self.machines, machines);
         overwrite(&mut self.groups, groups);
         overwrite(&mut self.untold, untold);

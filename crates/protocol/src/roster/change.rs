@@ -6,7 +6,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 
-use super::{Applicant, Roster, Stage, drain, growth, repair};
+use super::{Applicant, Loss, RecoveryNumber, Roster, Stage, drain, growth, loss, repair};
 use crate::admin::{AdminReply, Setting};
 use crate::{MachineId, Start};
 
@@ -43,6 +43,10 @@ pub enum Change {
     Retired(GroupId),
     /// From a neighbour of a removed machine, which has said farewell.
     Told(MachineId),
+    /// From an operator, who gives up groups that have lost their majority.
+    BeginRecovery(Loss),
+    /// From that operator: every key has an owner again.
+    ConcludeRecovery(RecoveryNumber),
 }
 
 /// Makes one edition of all the changes in a log entry. Planning looks at the whole roster, and when a zone is cut
@@ -95,8 +99,12 @@ impl Roster {
             Change::Replace { group, member, silent_for } => repair::replace(self, group, member, silent_for),
             Change::Settled { group, edition } => self.settle(group, edition),
             Change::Abandon(group) => self.remove_group(group, Stage::Unborn),
+            // The group says so again after the recovery, which has to hear from it first.
+            Change::Retired(_) if self.recovery().is_some() => {}
             Change::Retired(group) => self.remove_group(group, Stage::Retiring),
             Change::Told(machine) => drop(self.untold.remove(&machine)),
+            Change::BeginRecovery(loss) => loss::begin(self, loss)?,
+            Change::ConcludeRecovery(number) => loss::conclude(self, number),
         }
         Ok(())
     }
@@ -115,6 +123,9 @@ impl Roster {
     fn plan(&mut self) {
         repair::replace_missing_arrivals(self);
         growth::resize_groups(self);
+        if self.recovery().is_some() {
+            return;
+        }
         drain::retire_surplus(self);
         drain::vacate(self);
         drain::remove_vacant(self);

@@ -7,7 +7,9 @@
 
 use rightlink_tree::GroupId;
 
-use super::{FIRST_EDITION, Roster};
+use super::amendment::History;
+use super::{FIRST_EDITION, Roster, Stage, growth};
+use crate::{MachineId, Start};
 
 const EDITIONS_PER_ERA: u64 = 1 << 40;
 /// How many machines, and how many groups, one era can number.
@@ -31,5 +33,45 @@ impl Roster {
     /// Whether this is the edition with which the roster's group begins.
     pub(crate) fn is_first_of_era(&self) -> bool {
         self.edition % EDITIONS_PER_ERA == FIRST_EDITION
+    }
+
+    pub(super) fn has_group_numbers_left(&self) -> bool {
+        self.next_group.0 - self.home().0 < NUMBERS_PER_ERA
+    }
+
+    pub(super) fn has_machine_numbers_left(&self) -> bool {
+        self.next_machine.0 - self.home().0 < NUMBERS_PER_ERA
+    }
+
+    /// The roster that claims the next era. It has no group to hold it, so it cannot change, and any two such claims
+    /// of one era give way to the roster that is founded in it.
+    ///
+    /// Every group and machine that is not listed here counts as removed from now on. Such a group may own keys, so
+    /// the roster opens a recovery.
+    pub(crate) fn begin_era(&self) -> Result<Roster, String> {
+        let era = self.era() + 1;
+        if era >= u32::MAX / NUMBERS_PER_ERA {
+            return Err("the roster has used up its numbers".into());
+        }
+        let mut next = self.clone();
+        next.groups.remove(&self.home());
+        next.edition = u64::from(era) * EDITIONS_PER_ERA;
+        (next.next_group, next.next_machine) = (next.home(), MachineId(next.home().0 + 1));
+        next.history = History::beginning_at(next.edition);
+        // A lost edition may have lifted retention, and a record that has expired cannot be brought back.
+        next.settings.retention = None;
+        next.open_recovery();
+        Ok(next)
+    }
+
+    /// The first roster of the era that this one claims. Its group begins with one member, as any new group does.
+    pub(crate) fn found_home(&self, founder: (MachineId, Start)) -> Roster {
+        let mut next = self.clone();
+        let home = growth::found_group(&mut next, founder);
+        assert_eq!(home, self.home(), "only a claim of an era has no group");
+        next.groups.entry(home).and_modify(|entry| entry.stage = Stage::Open);
+        next.edition += FIRST_EDITION;
+        next.history = History::beginning_at(next.edition);
+        next
     }
 }

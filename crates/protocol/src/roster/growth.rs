@@ -22,7 +22,9 @@ const ZONES_TRIED: usize = 8;
 const MOST_SEATS: usize = GROUPS_LED_BY_EACH * REPLICAS * 3 / 2;
 
 pub fn admit(roster: &mut Roster, applicant: &Applicant) {
-    if roster.machine_at(&applicant.address).is_none() && !roster.departed.contains(&applicant.start) {
+    let is_new =
+        roster.machine_at(&applicant.address).is_none() && !roster.departed.contains(&applicant.start);
+    if is_new && roster.has_machine_numbers_left() {
         let machine = roster.next_machine;
         roster.next_machine.0 += 1;
         roster.machines.insert(machine, MachineEntry::of(applicant));
@@ -43,6 +45,8 @@ impl Roster {
             .filter(|(_, entry)| entry.stage != Stage::Retiring && entry.members[0] == machine);
         let usable = self.machines.values().filter(|entry| entry.is_usable());
         self.machines.get(&machine).is_some_and(MachineEntry::is_usable)
+            && self.recovery().is_none()
+            && self.has_group_numbers_left()
             && self.lasting_groups() < GROUPS_LED_BY_EACH * self.staying()
             && led.count() < GROUPS_LED_BY_EACH
             && usable.count() >= REPLICAS.min(self.staying())
@@ -52,16 +56,19 @@ impl Roster {
 /// Only the start that asked can know that it has never been in these groups, so it founds them alone.
 pub fn found_groups(roster: &mut Roster, machine: MachineId, start: Start) {
     while roster.owes_a_group(machine) {
-        let reseating = Some(Reseating { edition: roster.edition + 1, ..Reseating::default() });
-        let entry = GroupEntry {
-            members: vec![machine],
-            founders: vec![(machine, start)],
-            stage: Stage::Unborn,
-            reseating,
-        };
-        roster.groups.insert(roster.next_group, entry);
-        roster.next_group.0 += 1;
+        found_group(roster, (machine, start));
     }
+}
+
+/// Lists an unborn group that has only its founder. [`resize_groups`] gives it the rest of its members.
+pub fn found_group(roster: &mut Roster, founder: (MachineId, Start)) -> GroupId {
+    let reseating = Some(Reseating { edition: roster.edition + 1, ..Reseating::default() });
+    let entry =
+        GroupEntry { members: vec![founder.0], founders: vec![founder], stage: Stage::Unborn, reseating };
+    let group = roster.next_group;
+    roster.groups.insert(group, entry);
+    roster.next_group.0 += 1;
+    group
 }
 
 /// Fills the groups that are short of members, and cuts the roster's own from five to three in a small cluster.

@@ -13,12 +13,15 @@
 //! | `repair` | when a missing machine is replaced |
 //! | `growth` | the groups of a new machine, and the moves that even out the seats |
 //! | `drain` | how a machine leaves, and which groups retire with it |
+//! | `loss` | how groups that have lost their majority are given up |
+//! | `era` | how numbers stay unique when the roster's own group is one of them |
 
 mod amendment;
 mod change;
 mod drain;
 mod era;
 mod growth;
+mod loss;
 mod placement;
 mod repair;
 mod seating;
@@ -36,6 +39,8 @@ pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
 pub(crate) use self::change::{Change, Draft};
 pub use self::era::is_roster_group;
+use self::loss::Recoveries;
+pub use self::loss::{Loss, Recovery, RecoveryNumber};
 pub use self::repair::{Delay, Outage};
 use crate::{ClusterId, MachineId, Retention, Start};
 
@@ -62,6 +67,7 @@ pub struct Roster {
     departed: Vec<Start>,
     /// Removed machines that may not know it yet, and where to tell them.
     pub untold: BTreeMap<MachineId, Address>,
+    recoveries: Recoveries,
     history: History,
 }
 
@@ -198,6 +204,7 @@ impl Roster {
             groups,
             departed: Vec::new(),
             untold: BTreeMap::new(),
+            recoveries: Recoveries::default(),
             history: History::default(),
         }
     }

@@ -14,7 +14,7 @@ use rightlink_tree::{Fact, FactMap, Fences, Header, High, Key, Level, Point};
 
 use crate::Time;
 use crate::admin::CopyReport;
-use crate::roster::FIRST_GROUP;
+use crate::roster::{FIRST_GROUP, Roster};
 
 const PARENTS_OF_LEAVES: Level = Level(1);
 /// A level-1 node is copied once this many searches have gone through it, and kept until none has for a while.
@@ -127,6 +127,18 @@ impl Copies {
         lows.filter_map(|low| {
             self.covering(PARENTS_OF_LEAVES, Point::At(low)).filter(|fact| fact.fences.low == *low)
         })
+    }
+
+    /// Whether the fact would add a level that may exist no more. A member of a lost group may return with a root
+    /// that nobody else had heard of, above the one that the recovery built. No newer fact would ever replace it.
+    pub fn is_of_lost_level(&self, fact: &Fact, roster: &Roster) -> bool {
+        fact.level > self.root_level() && roster.has_removed_group(fact.group)
+    }
+
+    /// Drops such levels, on the machine that knew of them. Until a recovery is over they tell it how high to build.
+    pub fn drop_lost_levels(&mut self, roster: &Roster) {
+        let is_lost = |level: &mut FactMap| level.iter().all(|fact| roster.has_removed_group(fact.group));
+        while self.levels.len() > 1 && roster.recovery().is_none() && self.levels.pop_if(is_lost).is_some() {}
     }
 
     /// Keeps the copies within their bounds.

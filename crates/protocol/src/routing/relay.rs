@@ -169,6 +169,7 @@ impl Relays {
         if env.now >= self.renew_at {
             self.renew_at = env.now + RENEW_EVERY;
             copies.expire(env.now);
+            copies.drop_lost_levels(&env.roster);
             for parent in copies.held() {
                 // A renewal gets no answer if all is well, so only silence can show that the home is gone.
                 env.doubt_if_silent(parent.group, LEASE);

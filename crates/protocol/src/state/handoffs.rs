@@ -1,11 +1,11 @@
 //! What a group remembers of the nodes that it gave away and took over.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rightlink_tree::{Fact, GroupId, Level, Point};
 use serde::{Deserialize, Serialize};
 
-use crate::roster::Roster;
+use crate::roster::{RecoveryNumber, Roster};
 
 /// Counts the handoffs from one group to another, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,6 +35,11 @@ pub struct Handoffs {
     forgotten_in: u64,
     /// The group has retired, and takes nothing more.
     sealed: bool,
+    /// Groups that were lost. Nothing is taken from them or given to them, and nothing is taken back.
+    barred: BTreeSet<GroupId>,
+    /// The latest run of a recovery to have fenced this group, and whether it still keeps the group from giving.
+    fenced_by: RecoveryNumber,
+    is_paused: bool,
 }
 
 /// A run of nodes that the group has let go of, and that the receiver has not confirmed.
@@ -58,7 +63,7 @@ impl Handoffs {
 
     /// Records the handoff if it is the next from `giver`, and says whether it was.
     pub fn take(&mut self, giver: GroupId, number: HandoffNumber) -> bool {
-        let is_next = !self.sealed && number == self.taken_from(giver).next();
+        let is_next = !self.sealed && !self.is_barred(giver) && number == self.taken_from(giver).next();
         if is_next {
             self.tally.taken.insert(giver, number);
         }
@@ -127,7 +132,54 @@ impl Handoffs {
     /// group can tell it from one never heard from.
     pub fn can_judge(&self, other: GroupId, roster: &Roster) -> bool {
         let is_partner = self.tally.given.contains_key(&other) || self.tally.taken.contains_key(&other);
-        !roster.has_removed_group(other) && (roster.edition >= self.forgotten_in || is_partner)
+        !roster.has_removed_group(other)
+            && !self.is_barred(other)
+            && (roster.edition >= self.forgotten_in || is_partner)
+    }
+
+    /// Whether the group may let go of nodes towards `receiver`.
+    pub fn may_give(&self, receiver: GroupId) -> bool {
+        !self.is_paused && !self.is_barred(receiver)
+    }
+
+    /// Stops giving for this run of a recovery, which has the roster of `edition`. Returns false if that run is over
+    /// or has been superseded.
+    pub fn pause(&mut self, recovery: RecoveryNumber, edition: u64) -> bool {
+        if recovery > self.fenced_by {
+            (self.fenced_by, self.is_paused) = (recovery, true);
+            self.forgotten_in = self.forgotten_in.max(edition);
+        }
+        self.is_paused_by(recovery)
+    }
+
+    pub fn paused_by(&self) -> Option<RecoveryNumber> {
+        self.is_paused.then_some(self.fenced_by)
+    }
+
+    pub fn is_paused_by(&self, recovery: RecoveryNumber) -> bool {
+        self.paused_by() == Some(recovery)
+    }
+
+    /// Gives again, and drops the forwarding facts. A search may have heard from a lost group that a node came here.
+    /// An older fact about that node would have it wait for the arrival for ever.
+    pub fn resume(&mut self) {
+        self.is_paused = false;
+        self.forwarding.clear();
+    }
+
+    /// Ends all dealings with a lost group. Handoffs that are open towards it stay open.
+    pub fn bar(&mut self, lost: GroupId) {
+        self.tally.given.remove(&lost);
+        self.tally.taken.remove(&lost);
+        self.barred.insert(lost);
+    }
+
+    pub fn is_barred(&self, group: GroupId) -> bool {
+        self.barred.contains(&group)
+    }
+
+    pub fn barred(&self) -> &BTreeSet<GroupId> {
+        &self.barred
     }
 
     /// Where the node at `point` went when it last left this group.

@@ -157,6 +157,12 @@ impl Nodes {
         &self.coverage
     }
 
+    /// The extents of one level, clipped to `keys`.
+    pub fn extents_within<'a>(&'a self, level: Level, keys: &'a Fences) -> impl Iterator<Item = Fences> + 'a {
+        let extents = self.extents.get(level.index()).into_iter().flat_map(|set| set.overlapping(keys));
+        extents.filter_map(|extent| extent.intersect(keys))
+    }
+
     pub fn count_by_level(&self) -> Vec<u64> {
         self.levels.iter().map(|shelf| shelf.slots.len() as u64).collect()
     }

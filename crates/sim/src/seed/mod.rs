@@ -3,6 +3,7 @@
 mod ailment;
 pub(crate) mod flood;
 mod incident;
+mod loss;
 mod nemesis;
 mod operator;
 mod outage;
@@ -50,7 +51,7 @@ pub fn run(seed: u64, detail: Detail) -> Run {
     let mut run = run_cluster(Plan::draw(&mut rng), detail, &mut rng);
     let mut rng = Rng::with_seed(!seed);
     let flood = flood::draw(&mut rng).map(|plan| (plan, rng));
-    for (plan, mut rng) in flood.into_iter().chain(reboots::draw(seed)) {
+    for (plan, mut rng) in flood.into_iter().chain(reboots::draw(seed)).chain(loss::draw(seed)) {
         if run.verdict.is_err() {
             break;
         }
@@ -94,6 +95,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         }
         Theme::Reboots => reboots::stage(plan, world, &mut workload, rng)?,
         Theme::Outage => outage::stage(world, &mut workload, rng)?,
+        Theme::Loss => loss::stage(world, &mut workload, rng)?,
         Theme::BeyondPromise => {
             workload.run_for(AFTERMATH, world)?;
             return world.check_history();

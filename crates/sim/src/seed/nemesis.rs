@@ -192,8 +192,10 @@ impl Nemesis {
 
     fn ambush(&mut self, crash: Crash, world: &mut World) -> Result<(), Violation> {
         for _ in 0..2 {
-            let moment =
-                self.rng.choice(EnumSet::<Moment>::all() - flood::MOMENTS).expect("there are moments");
+            let moment = self
+                .rng
+                .choice(EnumSet::<Moment>::all() - flood::MOMENTS - super::loss::MOMENTS)
+                .expect("there are moments");
             let strikes = [Strike::Crash(crash), Strike::Crash(crash), Strike::Pause, Strike::Isolate];
             world.inject(Fault::Ambush {
                 moment,

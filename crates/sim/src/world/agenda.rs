@@ -22,6 +22,8 @@ pub enum Event {
     Wake(ClientNo),
     /// The machine that wants to join asks again.
     Apply,
+    /// The operator's recovery looks for its answers. It is void unless this run is still the current one.
+    Recover(u64),
     Check,
 }
 

@@ -128,6 +128,11 @@ impl World {
         Ok(())
     }
 
+    /// Cancels the ambushes that have not been sprung.
+    pub fn call_off_ambushes(&mut self) {
+        self.ambushes.clear();
+    }
+
     /// Ends every fault that can be ended. What disks have lost stays lost.
     pub fn heal(&mut self) {
         trace!(self, Story, "heal");

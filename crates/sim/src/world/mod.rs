@@ -6,7 +6,7 @@
 //! | let time pass | [`World::run_for`], [`World::run_until`] |
 //! | read and write | [`World::add_client`], [`World::submit`], [`World::call`] |
 //! | break and mend things | [`World::inject`], [`Fault`], [`World::heal`] |
-//! | act as an operator | [`World::status`], [`World::tell`], [`World::ask`], [`World::hold`] |
+//! | act as an operator | [`World::status`], [`World::tell`], [`World::ask`], [`World::hold`], [`World::accept_loss`] |
 //! | look inside | [`World::machine`], [`World::node_at`], [`World::leader_of`], [`World::coverage`] |
 //! | pass judgement | [`World::settle`], [`World::read_back`], [`World::check_history`] |
 
@@ -18,6 +18,7 @@ mod fault;
 mod host;
 mod network;
 mod operator;
+mod recovery;
 mod settle;
 mod status;
 mod stop;
@@ -98,6 +99,7 @@ pub struct World {
     hosts: BTreeMap<MachineId, Host>,
     clients: Clients,
     operator: Operator,
+    recovery: recovery::RecoveryRun,
     ambushes: Vec<Ambush>,
     watch: Watch,
     coverage: Coverage,
@@ -115,6 +117,7 @@ impl World {
             hosts: BTreeMap::new(),
             clients: Clients::default(),
             operator: Operator::default(),
+            recovery: Default::default(),
             ambushes: Vec::new(),
             watch: Watch::default(),
             coverage: Coverage::default(),
@@ -210,6 +213,7 @@ impl World {
             Event::Heard(connection, news) => self.hear(connection, news),
             Event::Wake(client) => self.wake_client(client),
             Event::Apply => self.apply_to_join(),
+            Event::Recover(run) => self.drive_recovery(run)?,
             Event::Check => {
                 self.agenda.add(self.now + CHECK_EVERY, Event::Check);
                 self.check_tree()?;

@@ -22,7 +22,7 @@ const APPLY_EVERY: Duration = Duration::from_millis(200);
 pub struct Operator {
     requests: u64,
     /// The requests whose answers are wanted, and those answers.
-    awaited: BTreeMap<u64, Option<Outcome>>,
+    pub(super) awaited: BTreeMap<u64, Option<Outcome>>,
     /// The machine that wants to join.
     applicant: Option<Applicant>,
     applications: Vec<u64>,
@@ -83,7 +83,7 @@ impl World {
         self.operator.applicant.is_some()
     }
 
-    fn send_as_operator(&mut self, machine: MachineId, request: &AdminRequest) -> u64 {
+    pub(super) fn send_as_operator(&mut self, machine: MachineId, request: &AdminRequest) -> u64 {
         self.operator.requests += 1;
         let (id, op) = (self.operator.requests, Op::from(request));
         self.deliver(machine, Input::FromOperator(Request { id, group: None, any_replica: false, op }));
@@ -119,7 +119,7 @@ impl World {
     }
 }
 
-fn decode(outcome: Outcome) -> Option<AdminReply> {
+pub(super) fn decode(outcome: Outcome) -> Option<AdminReply> {
     let Outcome::Admin(reply) = outcome else { return None };
     Some(codec::decode(&reply).expect("a machine encoded it"))
 }

@@ -22,6 +22,8 @@ pub struct Watch {
     others: Vec<Replica>,
     /// An old disk may bring one of these back, while no machine is up whose roster shows that it is gone.
     removed: BTreeSet<GroupId>,
+    /// The newest edition of the roster ever seen, and whether a recovery is open in it. Its holders may all be down.
+    newest_roster: (u64, bool),
 }
 
 impl Watch {
@@ -61,7 +63,12 @@ impl Watch {
         let mut evidence = Evidence { replicas, ..Evidence::default() };
         let report = verify(&evidence);
         self.furthest = evidence.replicas.drain(others..).map(|replica| (replica.group, replica)).collect();
-        let unexcused = report.unsettled.iter().filter(|finding| !self.is_in_transit(finding));
+        // Until a recovery is over the tree lacks the lost groups' nodes, but no key may have two owners.
+        let (_, is_recovering) = self.newest_roster;
+        let is_excused = |finding: &Finding| {
+            self.is_in_transit(finding) || (is_recovering && finding.flaw != Flaw::Overlap)
+        };
+        let unexcused = report.unsettled.iter().filter(|finding| !is_excused(finding));
         match report.violations.iter().chain(unexcused).next() {
             Some(finding) => Err(Broken::Tree.by(finding)),
             None => Ok(()),
@@ -92,6 +99,8 @@ impl World {
         }
         let (roster, seen) = (self.roster(), self.watch.furthest.keys().copied());
         let removed: Vec<_> = seen.filter(|&group| roster.has_removed_group(group)).collect();
+        self.watch.newest_roster =
+            self.watch.newest_roster.max((roster.edition, roster.recovery().is_some()));
         self.watch.removed.extend(removed);
         self.watch.check()
     }

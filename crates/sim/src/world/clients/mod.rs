@@ -51,7 +51,7 @@ pub struct Clients {
     pending: BTreeMap<Ticket, Pending>,
     ended: BTreeMap<Ticket, Ended>,
     tickets: u64,
-    history: History,
+    pub(super) history: History,
 }
 
 enum Client {

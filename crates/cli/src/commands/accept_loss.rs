@@ -1,0 +1,112 @@
+//! `rightlink vouch --accept-loss`: carries the requests of a recovery to the cluster, and reports its progress.
+//!
+//! Every decision is made by [`Procedure`], which the simulator runs too.
+
+use std::time::Instant;
+
+use rightlink_census::Fleet;
+use rightlink_census::fleet::for_each;
+use rightlink_client::ScanKey;
+use rightlink_protocol::recovery::{Action, Failure, LostGroup, Plan, Procedure, Progress};
+use rightlink_protocol::roster::is_roster_group;
+use rightlink_protocol::{Limits, Time};
+use rightlink_tree::GroupId;
+
+use crate::failure::{Exit, Result};
+use crate::output::{count, list, note};
+use crate::wait;
+
+/// Gives up the groups, and returns when every key is served again.
+pub async fn run(fleet: &Fleet, groups: Vec<GroupId>) -> Result {
+    let mut procedure = Procedure::new(groups, fleet.seeds().to_vec(), &Limits::default());
+    let (began, mut has_plan) = (Instant::now(), false);
+    loop {
+        match procedure.poll(Time::ZERO + began.elapsed()) {
+            Action::Ask(requests) => {
+                let ask = |(address, request): (rightlink_wire::Address, _)| async move {
+                    // Before the plan is made some machines are expected to be silent, so they get less time.
+                    let reply = if has_plan {
+                        fleet.ask(&address, request).await
+                    } else {
+                        fleet.probe(&address, request).await
+                    };
+                    reply.map_err(|error| error.reason().to_owned())
+                };
+                procedure.handle_replies(for_each(requests, ask).await);
+            }
+            Action::Wait(span) => tokio::time::sleep(span).await,
+            Action::Tell(progress) => {
+                has_plan = true;
+                tell(&progress);
+            }
+            Action::Finish(Ok(())) => break,
+            Action::Finish(Err(Failure::Refused(reason))) => {
+                return Err(
+                    Exit::Refused.because(format!("{reason}.\nNothing was changed. See `rightlink status`."))
+                );
+            }
+            Action::Finish(Err(Failure::Unfinished(reason))) => {
+                let advice =
+                    "The recovery is not finished. Run the command that `rightlink status` now gives.";
+                return Err(Exit::Unknown.because(format!("{reason}.\n{advice}")));
+            }
+        }
+    }
+    wait::let_good_news_spread().await;
+    note(if has_plan {
+        "The recovery is over, and every key is served."
+    } else {
+        "Those groups are retired already."
+    });
+    Ok(())
+}
+
+fn tell(progress: &Progress) {
+    match progress {
+        Progress::Planned(plan) => show_plan(plan),
+        Progress::Retired { successor } => {
+            note(format!("Retired for good. Group {successor} takes their keys."))
+        }
+        Progress::AtRisk(ranges) if ranges.is_empty() => note("They had no keys, so no write was lost."),
+        Progress::AtRisk(ranges) => {
+            note(format!("Writes may have been lost in {}, and nowhere else:", count(ranges.len(), "range")));
+            ranges.iter().for_each(|range| note(format!("  {}", ScanKey::show_range(range))));
+            note("Afterwards, `rightlink restore DIR --merge` adds what a backup has and these ranges lack.");
+        }
+        Progress::Salvaged { records } => note(format!("Salvaged {}.", count(*records, "record"))),
+    }
+}
+
+fn show_plan(plan: &Plan) {
+    note("Plan:");
+    if plan.refounds_roster {
+        note(
+            "  Found the roster's group again, from the newest copy of the roster. Its last changes may be lost, so \
+             retention is turned off. Set it again, and repeat any recent change of settings or revocation.",
+        );
+    }
+    for LostGroup { id, survivors, .. } in plan.lost.iter().filter(|group| !is_roster_group(group.id)) {
+        let survivors: Vec<_> = survivors
+            .iter()
+            .map(|(address, records)| format!("{address} ({})", count(*records, "record")))
+            .collect();
+        note(match survivors[..] {
+            [] => format!("  Retire group {id}. No replica of it survives."),
+            _ => format!("  Retire group {id}, and salvage from {}.", list(survivors)),
+        });
+    }
+    if plan.stops_expiry {
+        note("  Expiry stops. Run `rightlink set retention` again afterwards.");
+    }
+    if !plan.absent.is_empty() {
+        note(format!("  You attest that these machines are stopped: {}.", list(&plan.absent)));
+    }
+    if let Some(group) = plan.lost.iter().find(|group| !group.absent_majority.is_empty()) {
+        note(format!(
+            "  If they return with their disks, start them one at a time. Together, {} could serve group {} again \
+             until they hear of this recovery.",
+            list(&group.absent_majority),
+            group.id
+        ));
+    }
+}

@@ -1,0 +1,55 @@
+//! A machine's part in a [recovery](crate::recovery) from a lost majority.
+
+use rightlink_tree::{Fences, GroupId};
+use rightlink_wire::{FailureKind, Outcome};
+
+use super::Machine;
+use super::operator::{Sequel, invalid};
+use crate::admin::AdminReply;
+use crate::persist::LogRecord;
+use crate::query::Ask;
+use crate::recovery::RecoveryRequest;
+use crate::roster::{Change, Roster};
+
+impl Machine {
+    /// Answers a request of a recovery, or says which group must.
+    pub(super) fn recover(&mut self, request: RecoveryRequest) -> Result<Sequel, Outcome> {
+        Ok(match request {
+            RecoveryRequest::KeepRoster(roster) => self.keep_roster(*roster)?,
+            RecoveryRequest::Begin(loss) => Sequel::Search(Ask::Roster(Change::BeginRecovery(loss))),
+            RecoveryRequest::Conclude(number) => {
+                Sequel::Search(Ask::Roster(Change::ConcludeRecovery(number)))
+            }
+            RecoveryRequest::Live(group, request) => Sequel::Search(Ask::Recover(group, Box::new(request))),
+            RecoveryRequest::Remains(group, keys) => self.read_remains(group, keys)?,
+        })
+    }
+
+    /// A roster usually reaches the disk with some later checkpoint. This one goes through the log, so that the
+    /// machine can say when no restart will bring back the groups that it retires.
+    fn keep_roster(&mut self, roster: Roster) -> Result<Sequel, Outcome> {
+        if roster.cluster != self.env.roster.cluster {
+            return Err(invalid(format!("this machine belongs to cluster {}", self.env.roster.cluster)));
+        }
+        let wanted = roster.edition;
+        self.adopt_roster(roster);
+        let env = &mut self.env;
+        let logged = self.logged_roster.filter(|&(edition, _)| edition >= wanted).unwrap_or_else(|| {
+            (env.roster.edition, env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone()))))
+        });
+        self.logged_roster = Some(logged);
+        if logged.1 > env.log.synced() {
+            return Err(Outcome::failed(FailureKind::Busy, "the machine has not synced the roster yet"));
+        }
+        Ok(Sequel::Reply(AdminReply::Done))
+    }
+
+    fn read_remains(&mut self, group: GroupId, keys: Fences) -> Result<Sequel, Outcome> {
+        let replica = self.replicas.get_mut(group).filter(|_| self.env.roster.is_salvaging(group));
+        let replica =
+            replica.ok_or_else(|| invalid(format!("this machine has no remains of group {group}")))?;
+        let busy =
+            || Outcome::failed(FailureKind::Busy, "the machine is still reading what is left of the group");
+        replica.read_remains(keys, &mut self.env).map(Sequel::Answer).ok_or_else(busy)
+    }
+}

@@ -1,0 +1,212 @@
+//! A group's part in a [recovery](crate::recovery) from the loss of other groups (Rule 11).
+//!
+//! A live group logs a fence, lists what it serves, and resumes its handoffs when the roster shows that the recovery
+//! is over. The successor is a live group too, and also adopts the nodes that the recovery builds. A replica of a
+//! lost group only lists its leaves.
+
+use std::sync::Arc;
+
+use rightlink_tree::{Fact, Fences, High, Key, Level, Point, Records};
+use rightlink_wire::{FailureKind, Outcome};
+
+use super::{Applied, Command, Proposals, handoff};
+use crate::admin::AdminReply;
+use crate::dated::TimeOfDay;
+use crate::env::Env;
+use crate::persist::Unread;
+use crate::planted::planted;
+use crate::recovery::{
+    Adoption, Contents, Fence, Fenced, Listing, NewNode, RecoveryReply, Remnant, overhead,
+};
+use crate::roster::RecoveryNumber;
+use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes};
+use crate::{Index, Moment};
+
+/// How many leaves one page may ask the disk for.
+const LEAVES_PER_PAGE: usize = 64;
+
+/// Stops the group's dealings with the lost groups for good, and its own handoffs until the recovery is over.
+///
+/// A handoff that is open towards a lost group is *stranded*. It is not taken back, because the lost group may have
+/// taken it and passed it on. Its nodes stay, out of service, only so that their records can be salvaged.
+pub fn fence(fence: &Fence, state: &mut GroupState) -> Applied {
+    let handoffs = &mut state.ledger.handoffs;
+    if !handoffs.pause(fence.recovery, fence.edition) {
+        return superseded();
+    }
+    // A group that is newer than every listed one is the successor of a later run.
+    let is_unlisted = |group: &_| Some(group) < fence.live.last() && fence.live.binary_search(group).is_err();
+    for lost in handoffs.partners().filter(is_unlisted).chain(fence.lost.clone()).collect::<Vec<_>>() {
+        handoffs.bar(lost);
+    }
+    let stranded =
+        handoffs.outgoing().iter().filter(|open| handoffs.is_barred(open.forwarding.group)).count();
+    let moving = handoffs.outgoing().len() - stranded;
+    if stranded > 0 {
+        state.nodes.note(Moment::HandoffStranded);
+    }
+    state.nodes.note(Moment::Fenced);
+    reply(RecoveryReply::Fenced(Fenced { moving, stranded, top: top(&state.nodes) }))
+}
+
+/// The highest level on which the group serves a node, and whether that node is the root.
+fn top(nodes: &Nodes) -> Option<(Level, bool)> {
+    let level = (0..nodes.count_by_level().len() as u8)
+        .map(Level)
+        .rfind(|&level| nodes.extents_within(level, &Fences::all()).next().is_some())?;
+    Some((level, nodes.serving(level, Point::At(&[])).is_some_and(|node| node.header.is_root)))
+}
+
+/// Makes the successor the home of nodes that the recovery has built.
+pub fn adopt(adoption: Adoption, at: Index, state: &mut GroupState) -> Applied {
+    let Adoption { recovery, nodes } = adoption;
+    if !state.ledger.handoffs.is_paused_by(recovery) {
+        return superseded();
+    }
+    // The lost groups' memory of write ids is gone with them, so no retry from before may be applied.
+    if !planted!(KeepWriteIdsAfterLoss) {
+        state.ledger.sessions.raise_floor(recovery.first_stamp());
+    }
+    for (position, NewNode { header, contents }) in nodes.into_iter().enumerate() {
+        let is_above_root = top(&state.nodes).is_some_and(|(top, is_root)| is_root && top < header.level);
+        if is_above_root || state.nodes.overlapping(header.level, &header.fences).next().is_some() {
+            if state
+                .nodes
+                .extent(header.level, header.fences.top())
+                .is_some_and(|own| own.encloses(&header.fences))
+            {
+                // This request was sent twice, and the node may have been written to since.
+                continue;
+            }
+            return superseded();
+        }
+        state.nodes.note(if header.is_root { Moment::RootRebuilt } else { Moment::NodeRebuilt });
+        let duties =
+            Duties { unposted: !header.is_root, unlinked: position == 0 && !header.fences.low.is_empty() };
+        state.nodes.insert(Node { duties, ..build(header, contents, at) });
+    }
+    Applied::Done(AdminReply::Done.into())
+}
+
+fn build(header: rightlink_tree::Header, contents: Contents, at: Index) -> Node {
+    match contents {
+        Contents::Children(children) => Node::new(header, Body::Interior(children.into()), at),
+        Contents::Records(records) => {
+            let mut leaf = Node::new(header, Body::Leaf(Leaf::new(records.clone())), at);
+            let undated = records.iter().filter(|record| TimeOfDay::of_key(record.key).is_none());
+            undated.for_each(|record| leaf.note_undated(record.key));
+            leaf
+        }
+    }
+}
+
+/// The leader's half of resuming. A roster that has not heard of the recovery cannot say that it is over.
+pub fn resume_if_over(state: &GroupState, proposals: &mut Proposals, env: &Env) {
+    if let Some(recovery) = state.ledger.handoffs.paused_by()
+        && env.roster.recoveries() >= recovery
+        && env.roster.recovery().is_none()
+    {
+        proposals.push(&Command::Resume(recovery));
+    }
+}
+
+/// Lets the group give nodes away again, and drops the stranded ones, whose keys all have an owner by now.
+pub fn resume(recovery: RecoveryNumber, state: &mut GroupState) -> Applied {
+    if state.ledger.handoffs.is_paused_by(recovery) {
+        state.ledger.handoffs.resume();
+        let barred = state.ledger.handoffs.barred().clone();
+        handoff::drop_nodes(state, Moment::StrandedDropped, |open| barred.contains(&open.forwarding.group));
+    }
+    Applied::Nothing
+}
+
+/// Reads one page of a listing.
+pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outcome, Unread> {
+    let (group, page_bytes) = (nodes.group(), env.limits.piece_bytes);
+    let reply = match listing {
+        Listing::Extents(level, keys) => {
+            let first_node = |extent: &Fences| nodes.serving(*level, Point::At(&extent.low));
+            let fact = |extent| first_node(&extent).expect("it is served").header.fact(group).about(extent);
+            page_of_facts(nodes.extents_within(*level, keys).map(fact), page_bytes)
+        }
+        Listing::Nodes(level, keys) => {
+            let served = nodes.overlapping(*level, keys).filter(|node| !node.leaving);
+            page_of_facts(served.filter_map(|node| node.header.fact(group).clip(keys)), page_bytes)
+        }
+        Listing::Leaves(keys) => page_of_leaves(keys, page_bytes, nodes, env)?,
+    };
+    Ok(AdminReply::Recovery(reply).into())
+}
+
+fn page_of_facts(all: impl Iterator<Item = Fact>, page_bytes: usize) -> RecoveryReply {
+    let (mut facts, mut bytes) = (Vec::new(), 0);
+    for fact in all {
+        if bytes >= page_bytes {
+            return RecoveryReply::Facts { facts, next: Some(fact.fences.low) };
+        }
+        bytes += overhead(&fact.fences);
+        facts.push(fact);
+    }
+    RecoveryReply::Facts { facts, next: None }
+}
+
+/// A leaf that is damaged is left out, so that another replica's is used. The page ends early at one that is still
+/// being read, and within one that is too large for it.
+fn page_of_leaves(
+    keys: &Fences,
+    page_bytes: usize,
+    nodes: &mut Nodes,
+    env: &mut Env,
+) -> Result<RecoveryReply, Unread> {
+    let leaves = nodes.overlapping(Level::LEAF, keys).take(LEAVES_PER_PAGE);
+    leaves.filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(&mut env.pages));
+    let (mut remnants, mut room, mut rest) = (Vec::new(), page_bytes, Some(keys.clone()));
+    for passed in 0..LEAVES_PER_PAGE {
+        let Some(open) = rest.as_ref().filter(|_| room > 0) else { break };
+        let Some(mut fences) =
+            nodes.overlapping(Level::LEAF, open).find_map(|leaf| leaf.fences().intersect(open))
+        else {
+            rest = None;
+            break;
+        };
+        match nodes.fetch(Point::At(&fences.low), &mut env.pages, &mut env.cache).expect("the leaf is here") {
+            (leaf, Ok(records)) => {
+                fences.high = end_of_part(records, &fences, room);
+                let records = Arc::new(records.clip(&fences));
+                room = room.saturating_sub(overhead(&fences) + records.bytes());
+                remnants.push(Remnant {
+                    fences: fences.clone(),
+                    recency: (leaf.header.version, leaf.changed_at),
+                    records,
+                });
+            }
+            (_, Err(Unread::Damaged(_))) => {}
+            (_, Err(unread)) if passed == 0 => return Err(unread),
+            (_, Err(_)) => break,
+        }
+        rest = fences.high.key().and_then(|low| keys.intersect(&Fences::new(low, None)));
+    }
+    Ok(RecoveryReply::Remnants { remnants, next: rest.map(|rest| rest.low) })
+}
+
+/// The high key up to which the records inside `fences` fill `room`, which must be above zero.
+fn end_of_part(records: &Records, fences: &Fences, room: usize) -> High {
+    let mut bytes = 0;
+    let beyond = records.within(fences).find(|record| {
+        let is_full = bytes >= room;
+        bytes += record.packed_len();
+        is_full
+    });
+    beyond.map_or(fences.high.clone(), |record| High::Key(Key::from(record.key)))
+}
+
+fn reply(reply: RecoveryReply) -> Applied {
+    Applied::Done(AdminReply::Recovery(reply).into())
+}
+
+fn superseded() -> Applied {
+    Applied::Done(Outcome::failed(
+        FailureKind::Invalid,
+        "another run of the recovery has taken over from this one",
+    ))
+}

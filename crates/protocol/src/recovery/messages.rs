@@ -1,0 +1,111 @@
+//! What a recovery asks of machines and groups, and what they answer. Every request may be sent twice.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level, Records, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::Index;
+use crate::roster::{Loss, RecoveryNumber, Roster};
+
+/// A request of a recovery to one machine.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryRequest {
+    /// Makes the machine hold this roster, or a newer one, on its disk. It answers `Busy` until that is synced.
+    KeepRoster(Box<Roster>),
+    /// Asks the roster to retire some groups and found their successor.
+    Begin(Loss),
+    /// Asks the roster to close this recovery.
+    Conclude(RecoveryNumber),
+    /// Asks the leader of a live group. Any machine passes the request on.
+    Live(GroupId, GroupRequest),
+    /// Reads a page of the leaves in this machine's own replica of a lost group.
+    Remains(GroupId, Fences),
+}
+
+/// A request of a recovery to a live group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GroupRequest {
+    Fence(Fence),
+    Adopt(Adoption),
+    /// This is a linearizable read, since a deposed leader might leave out keys that its group has since taken.
+    List(Listing),
+}
+
+/// A log entry after which a group takes nothing from a lost group, and gives nothing to any group.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    pub recovery: RecoveryNumber,
+    /// The edition of the roster from which the other fields come.
+    pub edition: u64,
+    pub lost: BTreeSet<GroupId>,
+    /// Every group that is still listed, in ascending order. A roster that was itself lost cannot name all the others.
+    pub live: Vec<GroupId>,
+}
+
+/// A group's answer to a [`Fence`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fenced {
+    /// How many of its handoffs to live groups are still open. Their keys are in no group's extents yet.
+    pub moving: usize,
+    /// How many of its handoffs are open towards lost groups. It still has the records of those.
+    pub stranded: usize,
+    /// The highest level on which it serves a node, and whether that node is the root.
+    pub top: Option<(Level, bool)>,
+}
+
+/// A log entry that makes the successor the home of new nodes, which are neighbours on one level.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Adoption {
+    pub recovery: RecoveryNumber,
+    pub nodes: Vec<NewNode>,
+}
+
+/// A node that a recovery has built.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewNode {
+    pub header: Header,
+    pub contents: Contents,
+}
+
+/// What a new leaf or a new interior node holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Contents {
+    Records(Arc<Records>),
+    Children(Vec<Fact>),
+}
+
+/// A read of one page of what a group holds among some keys.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Listing {
+    /// One fact for each extent that it serves on this level, with the version of the extent's first node.
+    Extents(Level, Fences),
+    /// One fact for each node that it serves on this level.
+    Nodes(Level, Fences),
+    /// Its leaves with their records, including those that it has let go of.
+    Leaves(Fences),
+}
+
+/// A leaf, or a part of one, as some replica last had it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remnant {
+    pub fences: Fences,
+    /// Of two remnants with a key in common, the one for which this is greater is the later. A key's version rises
+    /// whenever it changes group, and within one group the index of the leaf's last change decides.
+    pub recency: (Version, Index),
+    pub records: Arc<Records>,
+}
+
+/// The answers that say more than "done". `next` is where the keys of the next page begin.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryReply {
+    Fenced(Fenced),
+    Facts { facts: Vec<Fact>, next: Option<Key> },
+    Remnants { remnants: Vec<Remnant>, next: Option<Key> },
+}
+
+/// Roughly how many bytes it takes to encode something that has these fences, apart from its records.
+pub(crate) fn overhead(fences: &Fences) -> usize {
+    48 + fences.bounds().map(|bound| bound.len()).sum::<usize>()
+}

@@ -1,0 +1,37 @@
+//! Recovery from a lost majority (Rule 11): what `rightlink vouch --accept-loss` does.
+//!
+//! A group that has lost a majority of its disks has lost the end of its log, and other groups may have acted on
+//! that end: they took nodes that it gave, or dropped nodes that it took. So its history is never continued. The
+//! group is removed from the roster for good, and a new group, its *successor*, takes the keys that are left with
+//! no owner.
+//!
+//! | Step | What happens | Why |
+//! |---|---|---|
+//! | Plan | Every machine is asked what it holds | A group that a sound majority still holds must not be given up |
+//! | Retire | The roster removes the lost groups and founds the successor. Every machine that answers syncs that roster | No survivor can then help a returning member to serve again |
+//! | Fence | Every other group logs that it refuses the lost groups' handoffs, and pauses its own | From here on no key changes its owner |
+//! | Rebuild | The successor adopts a node for every range that no group serves, level by level from the leaves up | Ownership comes from the live groups alone. Survivors only supply records |
+//! | Conclude | The roster closes the recovery | Handoffs resume, and the survivors drop their replicas |
+//!
+//! [`Procedure`] drives these steps from outside the cluster, and keeps no state that matters. Each run has a new
+//! [`RecoveryNumber`] and a successor of its own, and groups refuse the requests of older runs. So a run may be
+//! interrupted at any point: the next one finds fewer keys without an owner.
+//!
+//! The machines' side is in `roster::loss`, `roster::era` and `ops::recover`.
+
+mod link;
+mod messages;
+mod plan;
+mod procedure;
+mod rebuild;
+mod salvage;
+mod steps;
+
+pub(crate) use self::messages::overhead;
+pub use self::messages::{
+    Adoption, Contents, Fence, Fenced, GroupRequest, Listing, NewNode, RecoveryReply, RecoveryRequest,
+    Remnant,
+};
+pub use self::plan::{LostGroup, Plan};
+pub use self::procedure::{Action, Failure, Procedure, Progress};
+pub use crate::roster::RecoveryNumber;

@@ -1,0 +1,203 @@
+//! Looking at a cluster, and deciding whether the groups that an operator names may be given up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use rightlink_tree::{GroupId, Level};
+use rightlink_wire::Address;
+
+use super::link::{Attempt, Link};
+use crate::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, ReplicaStatus};
+use crate::roster::{Roster, Stage};
+use crate::{MachineId, Start};
+
+/// How long a group that was not named is given to elect a leader.
+const TIME_TO_ELECT: Duration = Duration::from_secs(3);
+
+/// What a run is about to do.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The groups that are given up, with those that an unfinished run has retired already.
+    pub lost: Vec<LostGroup>,
+    /// The roster's own group is lost, so the roster goes on from the newest copy that was found.
+    pub refounds_roster: bool,
+    /// A retention is set. It stops with the recovery, and has to be set again.
+    pub stops_expiry: bool,
+    /// The machines that did not answer. The operator attests that they are stopped.
+    pub absent: Vec<Address>,
+}
+
+/// What is left of one lost group.
+#[derive(Clone, Debug)]
+pub struct LostGroup {
+    pub id: GroupId,
+    /// The machines that answered and hold something of it, each with its number of records.
+    pub survivors: Vec<(Address, u64)>,
+    /// Its voters that did not answer, if they are a majority. Started together, they could serve its old records
+    /// until they hear of the recovery.
+    pub absent_majority: Vec<Address>,
+}
+
+/// What the machines say of themselves, and the newest roster that any of them has.
+pub struct View {
+    pub roster: Roster,
+    pub answering: BTreeMap<MachineId, MachineStatus>,
+}
+
+/// Returns the view and the plan, or nothing if the named groups have been recovered already.
+pub async fn make(
+    link: &Link,
+    named: &BTreeSet<GroupId>,
+    seeds: &[Address],
+) -> Attempt<Option<(View, Plan)>> {
+    let mut view = View::take(link, seeds).await?;
+    let deadline = link.now() + TIME_TO_ELECT;
+    loop {
+        let roster = &view.roster;
+        if roster.recovery().is_none() && named.iter().all(|&group| roster.has_removed_group(group)) {
+            return Ok(None);
+        }
+        named.iter().try_for_each(|&group| view.check_lost(group))?;
+        match view.check_others_serve(named) {
+            Ok(()) => return Ok(Some(view.into_plan(named))),
+            Err(obstacle) => link.pause(deadline, obstacle).await?,
+        }
+        view = View::take(link, seeds).await?;
+    }
+}
+
+impl View {
+    /// Follows ever newer rosters, since each may list machines that the last did not.
+    async fn take(link: &Link, seeds: &[Address]) -> Attempt<View> {
+        let mut roster = newest_roster(link, seeds).await?;
+        loop {
+            let asked = roster.machines.values().map(|entry| (entry.address.clone(), AdminRequest::Status));
+            let replies = link.ask(asked.collect()).await;
+            let answering = roster.machines.keys().zip(replies).filter_map(|(&id, reply)| match reply {
+                Ok(AdminReply::Status(status)) if status.machine == id => Some((id, *status)),
+                _ => None,
+            });
+            let view = View { answering: answering.collect(), roster };
+            let newest = view.answering.values().max_by_key(|status| status.roster_edition);
+            let newest = newest.ok_or("no machine of the cluster answers")?;
+            if newest.roster_edition <= view.roster.edition {
+                return Ok(view);
+            }
+            roster = newest_roster(link, &[view.address(newest.machine)]).await?;
+        }
+    }
+
+    /// A machine that the roster no longer lists goes by its number.
+    pub fn address(&self, machine: MachineId) -> Address {
+        self.roster.address_of(machine).cloned().unwrap_or_else(|| machine.to_string().into())
+    }
+
+    pub fn addresses(&self) -> Vec<Address> {
+        self.answering.keys().map(|&machine| self.address(machine)).collect()
+    }
+
+    pub fn absent(&self) -> impl Iterator<Item = MachineId> {
+        self.roster.machines.keys().copied().filter(|machine| !self.answering.contains_key(machine))
+    }
+
+    /// The machine that is to found new groups: one that stays, with as much free space as any.
+    pub fn founder(&self) -> (MachineId, Start) {
+        let fitness = |status: &&MachineStatus| {
+            (!self.roster.is_draining(status.machine), !status.disk_full, status.free_bytes)
+        };
+        let founder = self.answering.values().max_by_key(fitness).expect("some machine answered");
+        (founder.machine, founder.start)
+    }
+
+    /// The highest level of the tree of which any machine has heard.
+    pub fn root_level(&self) -> Level {
+        self.answering.values().map(|status| status.root_level).max().unwrap_or(Level::LEAF)
+    }
+
+    /// The replicas of a group on the machines that answered.
+    pub fn replicas(&self, group: GroupId) -> impl Iterator<Item = (MachineId, &ReplicaStatus)> {
+        self.answering.iter().filter_map(move |(&machine, status)| {
+            Some((machine, status.replicas.iter().find(|replica| replica.group == group)?))
+        })
+    }
+
+    /// The voters according to the replica that has come furthest, or else according to the roster.
+    fn voters(&self, group: GroupId) -> &[MachineId] {
+        let furthest = self.replicas(group).map(|(_, replica)| replica).max_by_key(|replica| replica.applied);
+        let logged = furthest.map(|replica| &replica.voters[..]).filter(|voters| !voters.is_empty());
+        logged.unwrap_or(self.roster.members_of(group))
+    }
+
+    /// Fails unless the group is without a sound majority, or is retired already.
+    fn check_lost(&self, group: GroupId) -> Attempt<()> {
+        if !self.roster.groups.contains_key(&group) {
+            let is_known = self.roster.has_removed_group(group) || group == self.roster.home();
+            return if is_known { Ok(()) } else { Err(format!("there is no group {group}")) };
+        }
+        let voters = self.voters(group);
+        let is_sound = |(machine, replica): &(MachineId, &ReplicaStatus)| {
+            voters.contains(machine)
+                && replica.voters.contains(machine)
+                && replica.proof == ProofStatus::Proven
+        };
+        let sound = self.replicas(group).filter(is_sound).count();
+        if 2 * sound > voters.len() {
+            return Err(format!(
+                "group {group} has lost nothing: {sound} of its {} replicas answer, and have sound disks",
+                voters.len()
+            ));
+        }
+        Ok(())
+    }
+
+    /// Only a group itself can say which keys are its own, so each must either serve or be given up.
+    fn check_others_serve(&self, named: &BTreeSet<GroupId>) -> Attempt<()> {
+        let others = self.roster.groups.iter().filter(|(group, _)| !named.contains(group));
+        let mut born = others.filter(|(_, entry)| entry.stage != Stage::Unborn).map(|(&group, _)| group);
+        match born.find(|&group| !self.replicas(group).any(|(_, replica)| replica.serving)) {
+            None => Ok(()),
+            Some(group) => Err(format!(
+                "group {group} is not serving, so it cannot say which keys are its own. Bring it back, or name it too"
+            )),
+        }
+    }
+
+    fn into_plan(self, named: &BTreeSet<GroupId>) -> (View, Plan) {
+        let roster = &self.roster;
+        let mut lost: BTreeSet<_> =
+            named.iter().copied().filter(|group| roster.groups.contains_key(group)).collect();
+        lost.extend(roster.recovery().into_iter().flat_map(|recovery| &recovery.lost));
+        let plan = Plan {
+            refounds_roster: lost.contains(&roster.home()) || !roster.groups.contains_key(&roster.home()),
+            stops_expiry: roster.settings.retention.is_some(),
+            lost: lost.into_iter().map(|group| self.describe(group)).collect(),
+            absent: self.absent().map(|machine| self.address(machine)).collect(),
+        };
+        (self, plan)
+    }
+
+    fn describe(&self, id: GroupId) -> LostGroup {
+        let holders = self.replicas(id).filter(|(_, replica)| !replica.voters.is_empty());
+        let survivors = holders.map(|(machine, replica)| (self.address(machine), replica.records)).collect();
+        let voters = self.voters(id);
+        let absent = voters.iter().filter(|voter| !self.answering.contains_key(voter));
+        let absent: Vec<_> = absent.map(|&voter| self.address(voter)).collect();
+        let absent_majority = if 2 * absent.len() > voters.len() { absent } else { Vec::new() };
+        LostGroup { id, survivors, absent_majority }
+    }
+}
+
+/// The newest roster that any of these machines has.
+pub async fn newest_roster(link: &Link, machines: &[Address]) -> Attempt<Roster> {
+    let replies =
+        link.ask(machines.iter().map(|machine| (machine.clone(), AdminRequest::Roster)).collect()).await;
+    let (mut rosters, mut obstacle) = (Vec::new(), "no machine that was named is in a cluster".to_owned());
+    for reply in replies {
+        match reply {
+            Ok(AdminReply::Roster(roster)) => rosters.push(*roster),
+            Ok(_) => {}
+            Err(reason) => obstacle = reason,
+        }
+    }
+    rosters.into_iter().max_by_key(|roster| roster.edition).ok_or(obstacle)
+}

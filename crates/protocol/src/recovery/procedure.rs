@@ -1,0 +1,79 @@
+//! The recovery as a state machine with no I/O, which the command line and the simulator both drive.
+//!
+//! The steps are written as ordinary `async` functions, so that they read from top to bottom. They await nothing but
+//! a [`Link`], which hands each [`Action`] to whoever polls the [`Procedure`]. No runtime is involved.
+
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use rightlink_tree::{Fences, GroupId};
+use rightlink_wire::Address;
+
+use super::link::Link;
+use super::{Plan, steps};
+use crate::admin::{AdminReply, AdminRequest};
+use crate::{Limits, Time};
+
+/// One run of a recovery. To interrupt it, drop it.
+pub struct Procedure {
+    link: Link,
+    steps: Pin<Box<dyn Future<Output = Result<(), Failure>>>>,
+}
+
+/// What the caller must do before it polls again.
+#[derive(Debug)]
+pub enum Action {
+    /// Send each request once, and pass the results to [`Procedure::handle_replies`] in the same order.
+    Ask(Vec<(Address, AdminRequest)>),
+    Wait(Duration),
+    /// Show this to the operator.
+    Tell(Progress),
+    /// The run is over, and must not be polled again.
+    Finish(Result<(), Failure>),
+}
+
+/// What an operator is told as a run goes on.
+#[derive(Clone, Debug)]
+pub enum Progress {
+    /// The run is about to carry this out. Nothing has been changed yet.
+    Planned(Plan),
+    /// The lost groups are retired for good, and this group is to take their keys.
+    Retired { successor: GroupId },
+    /// These keys were the lost groups'. Writes to them may have been lost, and writes to no others.
+    AtRisk(Vec<Fences>),
+    /// This run has taken so many records from the survivors.
+    Salvaged { records: u64 },
+}
+
+/// Why a run ended early.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Failure {
+    /// It changed nothing.
+    Refused(String),
+    /// It may have done a part of its work. Another run goes on from there.
+    Unfinished(String),
+}
+
+impl Procedure {
+    /// Prepares to give up the `lost` groups of the cluster to which the `seeds` belong.
+    pub fn new(lost: Vec<GroupId>, seeds: Vec<Address>, limits: &Limits) -> Procedure {
+        let link = Link::default();
+        let steps = steps::run(link.clone(), lost.into_iter().collect(), seeds, limits.piece_bytes);
+        Procedure { link, steps: Box::pin(steps) }
+    }
+
+    /// Takes the results of the last [`Action::Ask`]. An error says why a request failed, for the operator.
+    pub fn handle_replies(&mut self, replies: Vec<Result<AdminReply, String>>) {
+        self.link.handle_replies(replies);
+    }
+
+    /// Runs until the next action. The time only decides when to give up waiting.
+    pub fn poll(&mut self, now: Time) -> Action {
+        self.link.set_time(now);
+        match self.steps.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(result) => Action::Finish(result),
+            Poll::Pending => self.link.take_action(),
+        }
+    }
+}

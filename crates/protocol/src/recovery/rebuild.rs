@@ -1,0 +1,198 @@
+//! Closing the gaps that the lost groups left in the tree, from the leaves up.
+//!
+//! A *gap* is a range of one level that no live group serves. A gap among the leaves is filled with what can be
+//! [salvaged](super::salvage). A gap on a higher level is filled from the level below, which by then is whole, so no
+//! interior node needs to have survived. Each new node is complete when the successor adopts it, and serves at once.
+
+use std::collections::BTreeMap;
+
+use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, RangeSet};
+use rightlink_wire::Address;
+
+use super::link::{Attempt, Call, Link, unexpected};
+use super::messages::overhead;
+use super::salvage::{Salvage, Source};
+use super::{Adoption, Contents, Fenced, GroupRequest, Listing, NewNode, Progress, RecoveryReply};
+use crate::admin::AdminReply;
+use crate::roster::Recovery;
+
+/// What the rebuilding works with. Every group in it is fenced, and no handoff among them is open.
+pub struct Rebuild<'a> {
+    pub link: &'a Link,
+    pub machines: &'a [Address],
+    pub recovery: &'a Recovery,
+    pub successor: GroupId,
+    pub groups: &'a BTreeMap<GroupId, Fenced>,
+    pub fanout: usize,
+    pub piece_bytes: usize,
+}
+
+/// The extents that the live groups serve on one level, by their low keys.
+type Extents = BTreeMap<Key, Fact>;
+
+/// Where the tree ends.
+#[derive(Clone, Copy)]
+enum Root {
+    /// A live group has the root, on this level.
+    Live(Level),
+    /// The root was lost, and the new one must be on this level or above.
+    Lost(Level),
+}
+
+impl Rebuild<'_> {
+    /// Makes the tree whole. `heard_of` is the highest level of which any machine knows.
+    pub async fn fill_every_level(&self, sources: &[Source], heard_of: Level) -> Attempt<()> {
+        let mut below = self.extents(Level::LEAF).await?;
+        // What earlier runs have rebuilt is no longer a gap, but has lost just as much.
+        let untouched = below.values().filter(|extent| !self.recovery.successors.contains(&extent.group));
+        self.link.tell(Progress::AtRisk(gaps(untouched))).await;
+        let mut records = 0;
+        for gap in gaps(below.values()) {
+            records += self.fill_with_leaves(&gap, &below, sources).await?;
+        }
+        self.link.tell(Progress::Salvaged { records }).await;
+
+        let (mut root, mut level) = (self.root(heard_of), Level::LEAF);
+        while !matches!(root, Root::Live(top) if top <= level) {
+            below = self.extents(level).await?;
+            level = level.above();
+            let extents = self.extents(level).await?;
+            let may_be_root = matches!(root, Root::Lost(lowest) if lowest <= level);
+            for gap in gaps(extents.values()) {
+                if self.fill_with_parents(level, &gap, &extents, &below, may_be_root).await? {
+                    root = Root::Live(level);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A new root goes above every live node. It is never a leaf, since only interior nodes announce themselves, and
+    /// never below a level that some machine's copies speak of.
+    fn root(&self, heard_of: Level) -> Root {
+        match self.groups.values().filter_map(|group| group.top).max() {
+            Some((level, true)) => Root::Live(level),
+            top => Root::Lost(top.map_or(Level::LEAF, |(level, _)| level).above().max(heard_of)),
+        }
+    }
+
+    /// Asks every live group what it serves on one level.
+    async fn extents(&self, level: Level) -> Attempt<Extents> {
+        let mut unread: Vec<_> = self.groups.keys().map(|&group| (group, Key::first())).collect();
+        let mut extents = Extents::new();
+        while !unread.is_empty() {
+            let call = |(group, low): &(GroupId, Key)| {
+                self.list(*group, Listing::Extents(level, Fences::new(low, None)))
+            };
+            let replies = self.link.insist(&unread.iter().map(call).collect::<Vec<_>>()).await?;
+            for ((group, _), reply) in std::mem::take(&mut unread).into_iter().zip(replies) {
+                let (facts, next) = page_of_facts(reply)?;
+                extents.extend(facts.into_iter().map(|fact| (fact.fences.low.clone(), fact)));
+                unread.extend(next.map(|next| (group, next)));
+            }
+        }
+        Ok(extents)
+    }
+
+    /// Fills a gap among the leaves, and returns how many records were salvaged.
+    async fn fill_with_leaves(&self, gap: &Fences, extents: &Extents, sources: &[Source]) -> Attempt<u64> {
+        let mut salvage = Salvage::new(self.link, self.machines, sources, gap);
+        let (mut nodes, mut bytes, mut count) = (Vec::new(), 0, 0);
+        while let Some((fences, records)) = salvage.next_leaf().await? {
+            let size = overhead(&fences) + records.bytes();
+            if bytes > 0 && bytes + size > self.piece_bytes {
+                self.adopt(std::mem::take(&mut nodes)).await?;
+                bytes = 0;
+            }
+            (bytes, count) = (bytes + size, count + records.len() as u64);
+            let header = self.header(Level::LEAF, fences, extents);
+            nodes.push(NewNode { header, contents: Contents::Records(records) });
+        }
+        self.adopt(nodes).await?;
+        Ok(count)
+    }
+
+    /// Fills a gap on an interior level with parents for the nodes below it. Returns whether that made the root.
+    ///
+    /// A child may split or merge after it has been listed. It then posts its new facts, as it would to any parent.
+    async fn fill_with_parents(
+        &self,
+        level: Level,
+        gap: &Fences,
+        extents: &Extents,
+        below: &Extents,
+        may_be_root: bool,
+    ) -> Attempt<bool> {
+        let parent = |children: Vec<Fact>| {
+            let (low, high) =
+                (children[0].fences.low.clone(), children[children.len() - 1].fences.high.clone());
+            let mut header = self.header(level, Fences { low, high }, extents);
+            header.is_root = may_be_root && header.fences == Fences::all();
+            NewNode { header, contents: Contents::Children(children) }
+        };
+        let (mut children, mut bytes, mut cursor) = (Vec::new(), 0, Some(gap.low.clone()));
+        while let Some(low) = cursor.take() {
+            let page = self.children_from(Fences { low, high: gap.high.clone() }, below).await?;
+            let reached = page.last().and_then(|child| child.fences.high.key());
+            cursor = reached.filter(|key| gap.contains(key)).cloned();
+            for child in page {
+                // With two children at least, each level is narrower than the last, and the tree comes to a root.
+                if children.len() >= 2 && (children.len() >= self.fanout || bytes >= self.piece_bytes) {
+                    self.adopt(vec![parent(std::mem::take(&mut children))]).await?;
+                    bytes = 0;
+                }
+                bytes += overhead(&child.fences);
+                children.push(child);
+            }
+        }
+        let last = parent(children);
+        let is_root = last.header.is_root;
+        self.adopt(vec![last]).await.map(|()| is_root)
+    }
+
+    /// The facts of some neighbouring nodes at the beginning of `keys`, on the level of the `extents`.
+    async fn children_from(&self, keys: Fences, extents: &Extents) -> Attempt<Vec<Fact>> {
+        let extent =
+            extents.range(..=keys.low.clone()).next_back().and_then(|(_, extent)| extent.clip(&keys));
+        let extent = extent.ok_or("a range that was rebuilt has no owner")?;
+        let listing = Listing::Nodes(extent.level, extent.fences);
+        let (facts, _) = page_of_facts(self.link.call(self.list(extent.group, listing)).await?)?;
+        if facts.first().is_none_or(|first| first.fences.low != keys.low) {
+            return Err(format!("group {} no longer serves keys that it reported", extent.group));
+        }
+        Ok(facts)
+    }
+
+    /// The header of a new node. Its right neighbour is either the first node of a live extent, or new as well.
+    fn header(&self, level: Level, fences: Fences, extents: &Extents) -> Header {
+        let version = self.recovery.number.first_version();
+        let own = rightlink_tree::Link { version, group: self.successor };
+        let right = match &fences.high {
+            High::Key(high) => Some(extents.get(high).map_or(own, Fact::link)),
+            High::End => None,
+        };
+        Header { level, fences, version, right, is_root: false }
+    }
+
+    async fn adopt(&self, nodes: Vec<NewNode>) -> Attempt<()> {
+        let adopt = GroupRequest::Adopt(Adoption { recovery: self.recovery.number, nodes });
+        self.link.call(Call::to_group(self.machines, self.successor, adopt)).await.map(drop)
+    }
+
+    fn list(&self, group: GroupId, listing: Listing) -> Call<'_> {
+        Call::to_group(self.machines, group, GroupRequest::List(listing))
+    }
+}
+
+/// The ranges that none of the extents covers.
+fn gaps<'a>(extents: impl Iterator<Item = &'a Fact>) -> Vec<Fences> {
+    let mut uncovered = RangeSet::default();
+    uncovered.insert(&Fences::all());
+    extents.for_each(|extent| uncovered.remove(&extent.fences));
+    uncovered.iter().collect()
+}
+
+fn page_of_facts(reply: AdminReply) -> Attempt<(Vec<Fact>, Option<Key>)> {
+    let AdminReply::Recovery(RecoveryReply::Facts { facts, next }) = reply else { return unexpected() };
+    Ok((facts, next))
+}

@@ -1,0 +1,108 @@
+//! Finding the latest records that survive in a range which no group owns.
+//!
+//! Several replicas may hold leaves of the range, each from another moment and cut at other keys. They are read side by
+//! side, a page at a time, as in a merge join. For each key the latest leaf wins, even if it lacks the key, so that a
+//! record which is known to have been deleted stays deleted.
+
+use std::collections::VecDeque;
+use std::slice;
+use std::sync::Arc;
+
+use rightlink_tree::{Fences, GroupId, High, Key, Records};
+use rightlink_wire::Address;
+
+use super::link::{Attempt, Call, Link, unexpected};
+use super::{GroupRequest, Listing, RecoveryReply, RecoveryRequest, Remnant};
+use crate::admin::AdminReply;
+
+/// A place where leaves without an owner may be found.
+pub enum Source {
+    /// This machine's replica of a lost group.
+    Survivor(Address, GroupId),
+    /// A live group that let go of leaves, and never heard that the lost group had taken them.
+    Giver(GroupId),
+}
+
+/// Reads one range from left to right.
+pub struct Salvage<'a> {
+    link: &'a Link,
+    machines: &'a [Address],
+    /// The keys that have not been returned yet.
+    rest: Option<Fences>,
+    readers: Vec<Reader<'a>>,
+}
+
+/// How far one source has been read.
+struct Reader<'a> {
+    source: &'a Source,
+    remnants: VecDeque<Remnant>,
+    /// Where its next page begins.
+    next: Option<Key>,
+}
+
+impl<'a> Salvage<'a> {
+    pub fn new(link: &'a Link, machines: &'a [Address], sources: &'a [Source], keys: &Fences) -> Salvage<'a> {
+        let reader = |source| Reader { source, remnants: VecDeque::new(), next: Some(keys.low.clone()) };
+        Salvage { link, machines, rest: Some(keys.clone()), readers: sources.iter().map(reader).collect() }
+    }
+
+    /// The fences and records of the next leaf. The leaves tile the range, and are empty where nothing survives.
+    pub async fn next_leaf(&mut self) -> Attempt<Option<(Fences, Arc<Records>)>> {
+        let Some(rest) = self.rest.take() else { return Ok(None) };
+        self.read_on(&rest).await?;
+        let fronts = || self.readers.iter().filter_map(|reader| reader.remnants.front());
+        // Which remnant is the latest can change only where one of them begins or ends.
+        let next_change = |remnant: &Remnant| match &remnant.fences {
+            Fences { low, .. } if *low > rest.low => High::Key(low.clone()),
+            Fences { high, .. } => high.clone(),
+        };
+        let high = fronts().map(next_change).fold(rest.high.clone(), High::min);
+        let fences = Fences { low: rest.low.clone(), high };
+        let latest = fronts().filter(|remnant| remnant.fences.encloses(&fences)).max_by_key(|r| r.recency);
+        let records = latest.map_or_else(Arc::default, |remnant| Arc::new(remnant.records.clip(&fences)));
+
+        self.rest = rest.without(&fences).next();
+        for reader in &mut self.readers {
+            if reader.remnants.front().is_some_and(|remnant| remnant.fences.high <= fences.high) {
+                reader.remnants.pop_front();
+            }
+        }
+        Ok(Some((fences, records)))
+    }
+
+    /// Reads until every source has a remnant at hand, or has no more.
+    async fn read_on(&mut self, rest: &Fences) -> Attempt<()> {
+        loop {
+            let (mut readers, mut calls) = (Vec::new(), Vec::new());
+            for reader in self.readers.iter_mut().filter(|reader| reader.remnants.is_empty()) {
+                if let Some(low) = reader.next.take() {
+                    calls.push(reader.source.call(self.machines, Fences { low, high: rest.high.clone() }));
+                    readers.push(reader);
+                }
+            }
+            if calls.is_empty() {
+                return Ok(());
+            }
+            for (reader, reply) in readers.into_iter().zip(self.link.insist(&calls).await?) {
+                let AdminReply::Recovery(RecoveryReply::Remnants { remnants, next }) = reply else {
+                    return unexpected();
+                };
+                (reader.remnants, reader.next) = (remnants.into(), next);
+            }
+        }
+    }
+}
+
+impl Source {
+    /// The call that reads a page of this source's leaves.
+    fn call<'a>(&'a self, machines: &'a [Address], keys: Fences) -> Call<'a> {
+        match *self {
+            Source::Survivor(ref machine, group) => {
+                Call::new(slice::from_ref(machine), RecoveryRequest::Remains(group, keys))
+            }
+            Source::Giver(group) => {
+                Call::to_group(machines, group, GroupRequest::List(Listing::Leaves(keys)))
+            }
+        }
+    }
+}

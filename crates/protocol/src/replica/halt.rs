@@ -1,0 +1,48 @@
+//! A replica whose group the roster has removed. It takes no part in anything again (Rule 11).
+//!
+//! Usually it is dropped a moment later. If the group was lost, it is kept until the [recovery](crate::recovery) has
+//! read its leaves.
+
+use rightlink_tree::Fences;
+use rightlink_wire::Outcome;
+
+use super::{Replica, apply};
+use crate::env::Env;
+use crate::ops::recover;
+use crate::recovery::Listing;
+
+impl Replica {
+    /// Makes the replica step down, and from now on neither send nor hear anything.
+    pub fn halt(&mut self, env: &mut Env) {
+        self.is_halted = true;
+        self.core.consensus.follow(self.core.consensus.term(), None);
+        self.change_role(env);
+    }
+
+    pub fn is_halted(&self) -> bool {
+        self.is_halted
+    }
+
+    /// Passes on the reads that were waiting, and lets what is in the log reach the disk.
+    pub(super) fn poll_halted(&mut self, env: &mut Env) {
+        self.proxy.poll(None, &mut self.core, env);
+        self.core.consensus.flush(&mut env.log, |_, _| {});
+        // What it applies from here on may never have been committed, so no copy must learn of it.
+        self.core.state.nodes.take_news();
+    }
+
+    /// Reads a page of the leaves, or returns `None` if the disk has yet to deliver them.
+    ///
+    /// The whole log is applied first. A follower hears late of what is committed, so the last writes that were
+    /// acknowledged may be in no other place. The clients of the rest were told that their outcome is unknown.
+    pub fn read_remains(&mut self, keys: Fences, env: &mut Env) -> Option<Outcome> {
+        assert!(self.is_halted, "only a history that has ended may take its whole log for committed");
+        let last = self.core.consensus.last();
+        self.core.consensus.learn_committed(last);
+        apply::all_committed(&mut self.core, None, env);
+        if self.core.consensus.applied().index < last.index {
+            return None;
+        }
+        recover::list(&Listing::Leaves(keys), &mut self.core.state.nodes, env).ok()
+    }
+}

@@ -1,0 +1,119 @@
+//! The roster's part in a [recovery](crate::recovery) from a lost majority: it retires the lost groups, founds their
+//! successor, and records that a recovery is open.
+//!
+//! While one is open, no other group is founded or removed, so that the recovery can be sure to have asked them all.
+//! Nor is any machine removed, since it would erase the records that it may still have of a lost group.
+
+use std::collections::BTreeSet;
+
+use rightlink_tree::{GroupId, Version};
+use rightlink_wire::Stamp;
+use serde::{Deserialize, Serialize};
+
+use super::{Roster, Stage, growth, is_roster_group, repair};
+use crate::{MachineId, Start};
+
+/// The cluster's clock leaps to a multiple of this many milliseconds, some 35 years, with each recovery.
+const STAMPS_PER_RECOVERY: u64 = 1 << 40;
+
+/// Counts the runs of a recovery that a cluster has begun, from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RecoveryNumber(u16);
+
+impl RecoveryNumber {
+    pub fn next(self) -> RecoveryNumber {
+        RecoveryNumber(self.0.checked_add(1).expect("a cluster has fewer than 65,536 recoveries"))
+    }
+
+    /// The version of the nodes that this run builds. It is above any that a lost group can have given out.
+    pub fn first_version(self) -> Version {
+        Version::first_after_recovery(self.0)
+    }
+
+    /// A stamp above that of any write which a lost group can have applied.
+    pub fn first_stamp(self) -> Stamp {
+        Stamp(u64::from(self.0) * STAMPS_PER_RECOVERY)
+    }
+}
+
+/// What the roster remembers of recoveries.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Recoveries {
+    latest: RecoveryNumber,
+    open: Option<Recovery>,
+}
+
+/// A recovery that has begun and not ended. It may have been run several times.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    /// The latest run.
+    pub number: RecoveryNumber,
+    /// The groups that were retired. Their replicas are halted, and kept until the recovery ends.
+    pub lost: BTreeSet<GroupId>,
+    /// The successor of each run, the latest last.
+    pub successors: Vec<GroupId>,
+}
+
+/// The change with which a run begins.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Loss {
+    /// The change does nothing unless this is the next number, so a late copy of it is harmless.
+    pub number: RecoveryNumber,
+    pub groups: Vec<GroupId>,
+    /// The machines that do not answer. No group may be left that would report them missing.
+    pub absent: Vec<MachineId>,
+    /// The first member of the successor.
+    pub founder: (MachineId, Start),
+}
+
+impl Roster {
+    /// The recovery that is under way, or that was interrupted.
+    pub fn recovery(&self) -> Option<&Recovery> {
+        self.recoveries.open.as_ref()
+    }
+
+    /// The latest run of a recovery, whether or not it has ended.
+    pub fn recoveries(&self) -> RecoveryNumber {
+        self.recoveries.latest
+    }
+
+    /// Whether the group was lost, and what is left of it may still be needed.
+    pub fn is_salvaging(&self, group: GroupId) -> bool {
+        self.recovery().is_some_and(|recovery| recovery.lost.contains(&group))
+    }
+
+    /// Opens a recovery, unless one is open.
+    pub(super) fn open_recovery(&mut self) -> &mut Recovery {
+        self.recoveries.open.get_or_insert_default()
+    }
+}
+
+/// Retires the lost groups, and founds their successor.
+pub fn begin(roster: &mut Roster, loss: Loss) -> Result<(), String> {
+    let Loss { number, groups, absent, founder } = loss;
+    if number != roster.recoveries.latest.next() {
+        return Ok(());
+    }
+    if !roster.machines.contains_key(&founder.0) || !roster.has_group_numbers_left() {
+        return Err("no group can be founded to take the place of the lost ones".into());
+    }
+    // An unborn group may have no leader to ask, and can be given up without loss.
+    let unborn =
+        roster.groups.iter().filter(|(_, entry)| entry.stage == Stage::Unborn).map(|(&group, _)| group);
+    let lost: Vec<_> = groups.into_iter().chain(unborn).filter(|&group| !is_roster_group(group)).collect();
+    roster.groups.retain(|group, _| !lost.contains(group));
+    absent.into_iter().for_each(|machine| repair::note_missing(roster, machine));
+    let successor = growth::found_group(roster, founder);
+
+    roster.recoveries.latest = number;
+    let recovery = roster.open_recovery();
+    recovery.number = number;
+    recovery.lost.extend(lost);
+    recovery.successors.push(successor);
+    Ok(())
+}
+
+/// Closes the recovery, unless a later run has taken over.
+pub fn conclude(roster: &mut Roster, number: RecoveryNumber) {
+    roster.recoveries.open.take_if(|recovery| recovery.number == number);
+}

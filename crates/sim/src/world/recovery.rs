@@ -1,0 +1,148 @@
+//! The operator's recovery from a lost majority: the very [`Procedure`] that the command line runs, while the world goes on.
+//!
+//! The world judges it by its own knowledge of the true tree. The keys that no live group serves once all are fenced
+//! are the only ones that may lose writes, and the procedure must have reported each of them.
+
+use std::time::Duration;
+
+use rightlink_protocol::admin::AdminReply;
+use rightlink_protocol::recovery::{Action, Failure, Procedure, Progress};
+use rightlink_protocol::{MachineId, Time};
+use rightlink_tree::{Fences, GroupId, Level, RangeSet};
+use rightlink_wire::Outcome;
+
+use super::agenda::Event;
+use super::operator::decode;
+use super::{World, trace};
+use crate::{Broken, Violation};
+
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Far longer than a run takes to succeed or to give up.
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// The latest run.
+#[derive(Default)]
+pub struct RecoveryRun {
+    number: u64,
+    procedure: Option<Procedure>,
+    /// The requests that are out, with `None` for a machine that is down, and until when their answers are awaited.
+    asked: Option<(Vec<Option<u64>>, Time)>,
+    result: Option<Result<(), Failure>>,
+}
+
+impl World {
+    /// Gives up the groups, reaching the cluster through these machines, and runs until that has ended.
+    pub fn accept_loss(
+        &mut self,
+        groups: &[GroupId],
+        through: &[MachineId],
+    ) -> Result<Result<(), Failure>, Violation> {
+        self.begin_recovery(groups, through);
+        self.run_until(PATIENCE, |world| world.recovery_result().is_some())?;
+        self.recovery_result()
+            .cloned()
+            .ok_or_else(|| Broken::Progress.by("a recovery neither ends nor gives up"))
+    }
+
+    /// Begins a run, which goes on as the world does. Any earlier one is interrupted.
+    pub fn begin_recovery(&mut self, groups: &[GroupId], through: &[MachineId]) {
+        self.interrupt_recovery();
+        trace!(self, Story, "operator: accept the loss of {groups:?}");
+        let seeds = through.iter().map(|machine| self.hosts[machine].address.clone()).collect();
+        self.recovery.procedure = Some(Procedure::new(groups.to_vec(), seeds, &self.setup.limits));
+        self.agenda.add(self.now, Event::Recover(self.recovery.number));
+    }
+
+    /// Ends the current run where it is, as Ctrl-C would. The requests that it has sent still arrive.
+    pub fn interrupt_recovery(&mut self) {
+        self.take_replies();
+        self.recovery = RecoveryRun { number: self.recovery.number + 1, ..RecoveryRun::default() };
+    }
+
+    pub fn is_recovering(&self) -> bool {
+        self.recovery.procedure.is_some()
+    }
+
+    /// How the latest run ended, if it has.
+    pub fn recovery_result(&self) -> Option<&Result<(), Failure>> {
+        self.recovery.result.as_ref()
+    }
+
+    /// Polls the procedure if its answers are in, and carries out the next action.
+    pub(super) fn drive_recovery(&mut self, run: u64) -> Result<(), Violation> {
+        if run != self.recovery.number {
+            return Ok(());
+        }
+        let is_open = |id: &u64| self.operator.awaited[id].is_none();
+        if self
+            .recovery
+            .asked
+            .as_ref()
+            .is_some_and(|(ids, until)| self.now < *until && ids.iter().flatten().any(is_open))
+        {
+            self.agenda.add(self.now + LOOK_EVERY, Event::Recover(run));
+            return Ok(());
+        }
+        let replies = self.take_replies();
+        let procedure = self.recovery.procedure.as_mut().expect("a run is under way");
+        replies.into_iter().for_each(|replies| procedure.handle_replies(replies));
+        let mut pause = LOOK_EVERY;
+        match procedure.poll(self.now) {
+            Action::Ask(requests) => {
+                let ids = requests.into_iter().map(|(address, request)| {
+                    let machine =
+                        self.host_at(&address).filter(|&machine| self.machine(machine).is_some())?;
+                    let id = self.send_as_operator(machine, &request);
+                    self.operator.awaited.insert(id, None);
+                    Some(id)
+                });
+                let ids = ids.collect();
+                self.recovery.asked = Some((ids, self.now + REQUEST_TIMEOUT));
+            }
+            Action::Wait(span) => pause = span,
+            Action::Tell(progress) => {
+                trace!(self, Story, "recovery: {progress:?}");
+                if let Progress::AtRisk(reported) = progress {
+                    self.concede_loss(&reported)?;
+                }
+            }
+            Action::Finish(result) => {
+                trace!(self, Story, "recovery: {result:?}");
+                (self.recovery.procedure, self.recovery.result) = (None, Some(result));
+                return Ok(());
+            }
+        }
+        self.agenda.add(self.now + pause, Event::Recover(run));
+        Ok(())
+    }
+
+    fn take_replies(&mut self) -> Option<Vec<Result<AdminReply, String>>> {
+        let (ids, _) = self.recovery.asked.take()?;
+        let reply = |id: Option<u64>| match id.and_then(|id| self.operator.awaited.remove(&id).flatten()) {
+            Some(Outcome::Failed(failure)) => Err(failure.message),
+            outcome => outcome.and_then(decode).ok_or_else(|| "no answer".to_owned()),
+        };
+        Some(ids.into_iter().map(reply).collect())
+    }
+
+    /// Lets the keys that no group serves go back, and fails unless the operator was told of all of them.
+    fn concede_loss(&mut self, reported: &[Fences]) -> Result<(), Violation> {
+        self.check_tree()?;
+        let mut unowned = RangeSet::default();
+        unowned.insert(&Fences::all());
+        self.nodes()
+            .filter(|node| node.fact.level == Level::LEAF)
+            .for_each(|leaf| unowned.remove(&leaf.fact.fences));
+        for keys in unowned.iter() {
+            if !reported.iter().any(|range| range.encloses(&keys)) {
+                return Err(
+                    Broken::Tree.by(format!("{keys:?} has no owner, and the recovery does not say so"))
+                );
+            }
+            let to = keys.high.key().map(|high| &high[..]);
+            self.clients.history.allow_loss(&keys.low, to, self.now.as_micros());
+        }
+        Ok(())
+    }
+}
