@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// A sector, a run, the first batch's number, and how many batches.
 type Frame = (u8, bool, u8, u8);
 
-libfuzzer_sys::fuzz_target!(|input: (u8, u8, Vec<Frame>, Vec<(u16, u8)>, u64, u64, &[u8])| {
+libfuzzer_sys::fuzz_target!(|input: (u8, u8, Vec<Frame>, Vec<(u32, u8)>, u64, u64, &[u8])| {
     let (covered, cut, frames, damage, first, len, body) = input;
     let runs = [Run { id: RunId(0), cut: Some(LogSeq(cut.into())) }, Run { id: RunId(1), cut: None }];
     let prefix = scan(&damaged_file(&frames, &damage), &runs, LogSeq(covered.into()));
@@ -27,7 +27,7 @@ fn batch(seq: u64) -> Vec<u8> {
     seq.to_le_bytes().repeat(seq as usize % 50)
 }
 
-fn damaged_file(frames: &[Frame], damage: &[(u16, u8)]) -> Vec<u8> {
+fn damaged_file(frames: &[Frame], damage: &[(u32, u8)]) -> Vec<u8> {
     let mut file = vec![0; 40 * SECTOR_BYTES];
     for &(sector, run, first, count) in frames {
         let batches: Vec<_> = (u64::from(first)..).take(usize::from(count % 8)).map(batch).collect();
@@ -36,7 +36,7 @@ fn damaged_file(frames: &[Frame], damage: &[(u16, u8)]) -> Vec<u8> {
         frame::encode(RunId(run.into()), LogSeq(first.into()), batches, out);
     }
     for &(offset, bits) in damage {
-        match file.get_mut(usize::from(offset)) {
+        match file.get_mut(offset as usize % (48 * SECTOR_BYTES)) {
             Some(byte) => *byte ^= bits,
             None => file.truncate(file.len().saturating_sub(bits.into())),
         }
@@ -47,5 +47,6 @@ fn damaged_file(frames: &[Frame], damage: &[(u16, u8)]) -> Vec<u8> {
 /// Nonsense under good checksums.
 fn forged_frame(first: u64, len: u64, body: &[u8]) -> Vec<u8> {
     let header = [1, first, len, xxh3_64_with_seed(body, first)].map(u64::to_le_bytes).concat();
-    [&header[..], &xxh3_64_with_seed(&header, 0).to_le_bytes(), body].concat()
+    // The error-correcting codes are not looked at while the checksums hold.
+    [&header[..], &xxh3_64_with_seed(&header, 0).to_le_bytes(), &[0; 16], body].concat()
 }

@@ -24,15 +24,28 @@ pub enum DiskError {
         path.display()
     )]
     Io { action: &'static str, path: PathBuf, source: io::Error },
+    #[error(
+        "{} is damaged, and so is its mirror. Start the node again, and it will copy its data from the other replicas",
+        path.display()
+    )]
+    Corrupt { path: PathBuf },
     #[error("the disk's {part} failed: {why}. Nothing unsaved was confirmed. Start the node again")]
     Broken { part: &'static str, why: String },
 }
 
 impl DiskError {
+    /// Says whether a read failed. That changes nothing on the disk, so the work can be tried again later.
+    pub(crate) fn is_failed_read(&self) -> bool {
+        matches!(self, DiskError::Io { action: READ, .. })
+    }
+
     pub(crate) fn is_out_of_room(&self) -> bool {
         matches!(self, DiskError::Io { source, .. } if is_out_of_room(source))
     }
 }
+
+/// The action in the error of a read.
+pub(crate) const READ: &str = "read";
 
 pub(crate) type Result<T, E = DiskError> = std::result::Result<T, E>;
 

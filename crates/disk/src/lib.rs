@@ -6,15 +6,17 @@
 //! | `log.head` | The log's length, and which of its frames count |
 //! | `pages` | Pages of records, wherever there was room |
 //! | `index` | The rows, and the place and checksum of each page, in sorted runs |
+//! | `index.mirror` | A second copy of the index |
 //! | `stamp` | Which commit of the index counts, and its checksum |
 //! | `watermark.link` | Which watermark belongs to this disk, if it has ever had one |
 //! | `ballast` | Nothing. It is given up when the disk is full |
-//! | `damaged/` | The files that were last found to be unusable |
+//! | `damaged/` | The files that were last found to be unusable. They are given up when the disk is full |
 //!
 //! One thread writes the log, one writes the store, one the watermark if there is one, and a few read pages. None wakes without work to do.
 //! There is no clean shutdown: every start recovers as if from a crash.
 
 mod context;
+mod ecc;
 mod error;
 mod file;
 pub mod fs;
@@ -41,7 +43,7 @@ use crate::context::Context;
 pub use crate::error::DiskError;
 use crate::fs::{FileSystem, OsFs};
 pub use crate::mark::mark_path;
-use crate::store::{Job, Readers};
+use crate::store::{Job, Readers, Source};
 use crate::watermark::Watermark;
 pub use crate::watermark::watermark_path;
 
@@ -102,6 +104,7 @@ impl Disk {
         let mut watermark = Watermark::open(&context, options.watermark_path.as_deref())?;
         let (log, store, recovered) = recovery::recover(&context, options.mark_path, watermark.as_mut())?;
         context.set_running(true);
+        let log_head = log.head_note();
         let mut disk = Disk {
             readers: store.readers(),
             context: context.clone(),
@@ -117,7 +120,7 @@ impl Disk {
             disk.writers.push(context.spawn("watermark", move || watermark.run(&marks))?);
         }
         disk.writers.push(context.spawn("log", move || log.run(&batches, to_watermark))?);
-        disk.writers.push(context.spawn("store", move || store.run(&jobs))?);
+        disk.writers.push(context.spawn("store", move || store.run(&jobs, &log_head))?);
         Ok((disk, recovered))
     }
 
@@ -132,7 +135,8 @@ impl Disk {
         match request {
             DiskRequest::Append(batch) => drop(self.log.send(Some(batch))),
             DiskRequest::Store(write) => drop(self.store.send(Job::Write(write))),
-            DiskRequest::Read(page) => self.readers.submit(page),
+            DiskRequest::Read(page) => self.readers.submit(page, Source::Cache),
+            DiskRequest::Verify(page) => self.readers.submit(page, Source::Device),
         }
     }
 }

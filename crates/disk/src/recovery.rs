@@ -1,7 +1,8 @@
 //! From whatever is in the directory to a log and a store that can be trusted.
 //!
 //! The process may die at any step of this too. So damage is written in the stamp before any repair
-//! destroys the evidence of it.
+//! destroys the evidence of it. And only bytes that were read and are wrong count as damage: a call that fails
+//! ends the start with an error, and the next start finds the same data.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -15,12 +16,13 @@ use crate::fs::{FileSystem, Lock, create_dir_durably};
 use crate::log::{self, FoundLog, Log};
 use crate::mark::MarkFile;
 use crate::note::Note;
+use crate::room::SET_ASIDE;
 use crate::stamp::{self, DiskId, Stamp};
 use crate::store::{self, FoundStore, Store};
 use crate::watermark::Watermark;
 
-const SET_ASIDE: &str = "damaged";
-const DATA_FILES: [&str; 4] = [store::INDEX_FILE, store::PAGE_FILE, log::FILE, log::HEAD_FILE];
+const DATA_FILES: [&str; 5] =
+    [store::INDEX_FILES[0], store::INDEX_FILES[1], store::PAGE_FILE, log::FILE, log::HEAD_FILE];
 
 /// Creates the directory if need be, and keeps other processes out of it.
 pub(crate) fn lock(fs: &dyn FileSystem, dir: &Path) -> Result<Lock> {
@@ -40,10 +42,11 @@ pub(crate) fn recover(
     let (note, stamp) = Note::open::<Stamp>(context, stamp::FILE)?;
     // The stamp is the first file to be written, so if there are others it has been lost.
     let has_data = !data_files(context)?.is_empty();
+    let had_store = stamp.map_or(has_data, |stamp| stamp.disk.is_some());
     let mut stamp = stamp.unwrap_or(Stamp { disk: None, manifest: None, damaged: has_data });
     let (mut found_store, found_log) = match find(context, stamp)? {
         Some(found) => found,
-        None => start_empty(context, &note, &mut stamp)?,
+        None => start_empty(context, &note, &mut stamp, had_store)?,
     };
     stamp.damaged |= found_store.is_cut_short || found_log.is_damaged();
     note.write(&stamp)?;
@@ -87,11 +90,22 @@ fn find(context: &Arc<Context>, stamp: Stamp) -> Result<Option<(FoundStore, Foun
     Ok(Some((store, log)))
 }
 
-fn start_empty(context: &Arc<Context>, note: &Note, stamp: &mut Stamp) -> Result<(FoundStore, FoundLog)> {
-    *stamp = Stamp { disk: None, manifest: None, damaged: stamp.damaged || stamp.disk.is_some() };
+/// Creates an empty store and log. Unless it `had_store`, the directory is new, or an earlier start died in here.
+fn start_empty(
+    context: &Arc<Context>,
+    note: &Note,
+    stamp: &mut Stamp,
+    had_store: bool,
+) -> Result<(FoundStore, FoundLog)> {
+    if had_store {
+        let aside = context.dir.join(SET_ASIDE);
+        context.fs.remove(&aside).doing("remove", &aside)?;
+        context.sync_dir()?;
+    }
+    *stamp = Stamp { disk: None, manifest: None, damaged: stamp.damaged || had_store };
     note.write(stamp)?;
     context.sync_dir()?;
-    set_aside(context)?;
+    clear_data_files(context, stamp.damaged)?;
     let disk = DiskId(fastrand::u64(..));
     let found = (FoundStore::create(context, disk)?, FoundLog::create(context, disk)?);
     context.sync_dir()?;
@@ -99,24 +113,27 @@ fn start_empty(context: &Arc<Context>, note: &Note, stamp: &mut Stamp) -> Result
     Ok(found)
 }
 
-/// Keeps the files for a person to look at, in place of any that were kept before. A full disk needs their
-/// room more.
-fn set_aside(context: &Context) -> Result<()> {
-    let names = data_files(context)?;
-    if names.is_empty() {
-        return Ok(());
-    }
-    let aside = context.dir.join(SET_ASIDE);
-    let _ = context.fs.remove(&aside);
+/// Removes the data files. If they are `damaged` it keeps them for a person to look at, unless the disk is full.
+fn clear_data_files(context: &Context, damaged: bool) -> Result<()> {
+    let (fs, aside) = (&*context.fs, context.dir.join(SET_ASIDE));
     context.check_room();
-    let keep = !context.room.is_full() && context.fs.create_dir(&aside).is_ok();
-    for name in names {
-        let path = context.dir.join(name);
-        if !keep || context.fs.rename(&path, &aside.join(name)).is_err() {
-            context.fs.remove(&path).doing("remove", &path)?;
+    let keep = damaged && !context.room.is_full();
+    if keep {
+        create_dir_durably(fs, &aside).doing("create the directory", &aside)?;
+    }
+    for name in data_files(context)? {
+        let (path, kept) = (context.dir.join(name), aside.join(name));
+        // If one of this name is kept already, this is a new and empty file of a start that did not finish.
+        if keep && !fs.exists(&kept).doing("look for", &kept)? {
+            fs.rename(&path, &kept).doing("set aside", &path)?;
+        } else {
+            fs.remove(&path).doing("remove", &path)?;
         }
     }
-    Ok(())
+    if keep {
+        fs.sync_dir(&aside).doing("sync", &aside)?;
+    }
+    context.sync_dir()
 }
 
 /// Returns the names of the data files that exist.

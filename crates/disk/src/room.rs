@@ -14,12 +14,15 @@ use crate::fs::{Capacity, FileSystem};
 /// How often a full disk is looked at again.
 pub(crate) const POLL: Duration = Duration::from_millis(100);
 
+/// The folder in which a start keeps the files that it could not use.
+pub(crate) const SET_ASIDE: &str = "damaged";
+const BALLAST: &str = "ballast";
+
 const MIB: u64 = 1 << 20;
 
 pub(crate) struct Room {
     fs: Arc<dyn FileSystem>,
     dir: PathBuf,
-    ballast: PathBuf,
     /// Changes are announced under this lock, so that they arrive in order.
     full: Mutex<bool>,
     waiting_writes: AtomicUsize,
@@ -36,7 +39,6 @@ impl Room {
         Room {
             fs,
             dir: dir.to_owned(),
-            ballast: dir.join("ballast"),
             full: Mutex::new(false),
             waiting_writes: AtomicUsize::new(0),
             free_bytes: AtomicU64::new(u64::MAX),
@@ -70,15 +72,22 @@ impl Room {
         Waiting(self)
     }
 
-    pub fn drop_ballast(&self) {
-        let _ = self.fs.remove(&self.ballast);
+    /// Removes the files that were set aside. The copy that replaces them needs their room more than a person
+    /// needs to look at them.
+    pub fn drop_set_aside(&self) {
+        let _ = self.fs.remove(&self.dir.join(SET_ASIDE));
     }
 
-    /// Keeps the ballast in proportion to the data, if there is room for it.
+    /// Gives up the ballast, and anything that was set aside.
+    pub fn drop_ballast(&self) {
+        self.drop_set_aside();
+        let _ = self.fs.remove(&self.dir.join(BALLAST));
+    }
+
+    /// Keeps the ballast in proportion to the data.
     pub fn take_ballast(&self, data_bytes: u64) {
         let wanted = (1 + data_bytes / (64 * MIB)).min(64) * MIB;
-        if !self.is_full()
-            && let Ok(file) = self.fs.open(&self.ballast)
+        if let Ok(file) = self.fs.open(&self.dir.join(BALLAST))
             && file.size().is_ok_and(|held| held < wanted)
         {
             let _ = file.reserve(0, wanted).and_then(|()| file.set_size(wanted));

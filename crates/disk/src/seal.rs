@@ -43,6 +43,12 @@ pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable>
     }
 }
 
+/// Returns the envelope at the front of `bytes`, which must be intact, without what follows it.
+pub(crate) fn envelope(bytes: &[u8]) -> &[u8] {
+    let (_, value) = open_envelope(bytes).expect("the envelope is intact");
+    &bytes[..HEADER_BYTES + value.len()]
+}
+
 fn open_envelope(bytes: &[u8]) -> Option<(u32, &[u8])> {
     let (sum, summed) = bytes.split_first_chunk()?;
     let (format, rest) = summed.split_first_chunk()?;

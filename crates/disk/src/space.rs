@@ -4,6 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::fs::SECTOR_BYTES;
+
+const SECTOR: u64 = SECTOR_BYTES as u64;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Extent {
     pub offset: u64,
@@ -13,6 +17,12 @@ pub struct Extent {
 impl Extent {
     pub fn end(self) -> u64 {
         self.offset + self.len
+    }
+
+    /// Returns the sectors that lie wholly within the extent. There may be none.
+    pub fn whole_sectors(self) -> Extent {
+        let offset = self.offset.next_multiple_of(SECTOR);
+        Extent { offset, len: (self.end() / SECTOR * SECTOR).saturating_sub(offset) }
     }
 }
 
@@ -27,7 +37,7 @@ pub struct Place {
 pub(crate) struct Space {
     /// Lengths by offset. No hole touches another, or the end.
     holes: BTreeMap<u64, u64>,
-    /// The same holes, as length and offset.
+    /// The same holes, as the length of their whole sectors and their offset.
     by_len: BTreeSet<(u64, u64)>,
     hole_bytes: u64,
     /// Everything from here on is free.
@@ -63,16 +73,42 @@ impl Space {
         self.holes.iter().map(|(&offset, &len)| Extent { offset, len })
     }
 
+    /// Takes `len` bytes in sectors that hold nothing else, so that a torn write of them can damage nothing else.
+    ///
     /// Goes on in the current hole if it can, which keeps writes sequential. Otherwise it moves to the
-    /// smallest hole that fits and has at least `min_hole` bytes, and only failing that to the end.
-    pub fn allocate(&mut self, len: u64, min_hole: u64) -> Extent {
-        let current = self.holes.get(&self.cursor).filter(|&&room| room >= len).map(|_| self.cursor);
-        let best = || self.by_len.range((len.max(min_hole), 0)..).next().map(|&(_, offset)| offset);
-        let extent = Extent { offset: current.or_else(best).unwrap_or(self.end), len };
-        match self.take_hole(extent.offset) {
-            Some(room) if room > len => self.add_hole(extent.end(), room - len),
+    /// smallest hole that fits, and only failing that to the end.
+    pub fn allocate(&mut self, len: u64) -> Extent {
+        let fits = |hole: &Extent| hole.whole_sectors().len >= len;
+        let current = self.hole_at_cursor().filter(fits).map(|hole| hole.offset);
+        let best = || self.by_len.range((len, 0)..).next().map(|&(_, offset)| offset);
+        let from = current.or_else(best).unwrap_or(self.end);
+        self.take(from, Extent { offset: from.next_multiple_of(SECTOR), len })
+    }
+
+    /// Does as [`Space::allocate`], but may share a sector with the last allocation. That must belong to the same
+    /// write, so that nothing depends on it yet.
+    pub fn allocate_next(&mut self, len: u64) -> Extent {
+        let extent = Extent { offset: self.cursor, len };
+        let fits = match self.hole_at_cursor() {
+            Some(hole) => extent.end().next_multiple_of(SECTOR) <= hole.end(),
+            None => self.cursor == self.end,
+        };
+        if fits { self.take(self.cursor, extent) } else { self.allocate(len) }
+    }
+
+    fn hole_at_cursor(&self) -> Option<Extent> {
+        self.holes.get(&self.cursor).map(|&len| Extent { offset: self.cursor, len })
+    }
+
+    /// Takes `extent` out of the free space that begins at `from`, which is a hole or the end.
+    fn take(&mut self, from: u64, extent: Extent) -> Extent {
+        match self.take_hole(from).map(|len| from + len) {
+            Some(end) if end > extent.end() => self.add_hole(extent.end(), end - extent.end()),
             Some(_) => {}
             None => self.end = extent.end(),
+        }
+        if from < extent.offset {
+            self.add_hole(from, extent.offset - from);
         }
         self.cursor = extent.end();
         extent
@@ -95,13 +131,13 @@ impl Space {
 
     fn add_hole(&mut self, offset: u64, len: u64) {
         self.holes.insert(offset, len);
-        self.by_len.insert((len, offset));
+        self.by_len.insert((Extent { offset, len }.whole_sectors().len, offset));
         self.hole_bytes += len;
     }
 
     fn take_hole(&mut self, offset: u64) -> Option<u64> {
         let len = self.holes.remove(&offset)?;
-        self.by_len.remove(&(len, offset));
+        self.by_len.remove(&(Extent { offset, len }.whole_sectors().len, offset));
         self.hole_bytes -= len;
         Some(len)
     }
@@ -115,15 +151,22 @@ mod tests {
 
     proptest! {
         #[test]
-        fn no_byte_is_lost_or_given_out_twice(steps in prop::collection::vec((1..50u64, any::<Option<usize>>()), 1..300)) {
+        fn no_byte_is_lost_or_given_out_twice(steps in prop::collection::vec((1..20_000u64, any::<Option<usize>>(), 0..3u64), 1..300)) {
             let (mut space, mut used) = (Space::default(), Vec::<Extent>::new());
-            for (len, victim) in steps {
+            for (len, victim, more) in steps {
                 if let Some(victim) = victim.filter(|_| !used.is_empty()) {
                     space.free(used.swap_remove(victim % used.len()));
                 } else {
-                    let new = space.allocate(len, 10);
-                    prop_assert!(used.iter().all(|old| old.end() <= new.offset || new.end() <= old.offset));
-                    used.push(new);
+                    let mut write = vec![space.allocate(len)];
+                    write.extend((1..=more).map(|nth| space.allocate_next(1 + len / (3 * nth))));
+                    let sectors = |extent: &Extent| extent.offset / SECTOR..extent.end().div_ceil(SECTOR);
+                    for new in write.iter().map(sectors) {
+                        prop_assert!(used.iter().map(sectors).all(|old| old.end <= new.start || new.end <= old.start));
+                    }
+                    for new in write {
+                        prop_assert!(used.iter().all(|old| old.end() <= new.offset || new.end() <= old.offset));
+                        used.push(new);
+                    }
                 }
                 let rebuilt = Space::around(0, used.iter().copied());
                 prop_assert_eq!((&space.holes, &space.by_len), (&rebuilt.holes, &rebuilt.by_len));

@@ -5,7 +5,8 @@
 //! changed by atomic writes. The *mark* is a note kept away from both, which shows whether they have gone
 //! back in time. A reboot clears it, so a machine may keep a copy of it, the *watermark*, on another disk.
 //!
-//! A sync that fails is never reported here: the driver stops the machine.
+//! A sync that fails is never reported here: the driver stops the machine. Nor is a read that fails during a
+//! start: the start fails, and the next one finds the same data.
 
 use std::sync::Arc;
 
@@ -57,6 +58,8 @@ pub enum DiskRequest {
     Store(StoreWrite),
     /// Reads may finish in any order, and must not wait behind writes. Only stored pages are asked for.
     Read(PageId),
+    /// A read that the system's cache may not serve, so that it shows what a reboot would find.
+    Verify(PageId),
 }
 
 /// Append the batch, sync it, save the mark, sync the watermark, and only then report [`DiskEvent::Logged`]. Batches that are
@@ -96,7 +99,8 @@ pub enum DiskEvent {
     Logged(LogSeq),
     /// The oldest unreported [`StoreWrite`] is durable.
     Stored,
-    /// `None` if the page is missing or fails its checksum.
+    /// Answers a [`DiskRequest::Read`] or [`DiskRequest::Verify`]. `None` if the page is missing, fails its checksum
+    /// or cannot be read. That may pass, so it is no reason to discard anything.
     Read(PageId, Option<Records>),
     /// The disk is nearly full, or has room again. While it is full, writes may wait, but they do not fail.
     Full(bool),

@@ -26,4 +26,5 @@ mod settings;
 mod split_storm;
 mod support;
 mod surprises;
+mod system_calls;
 mod versions;

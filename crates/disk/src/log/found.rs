@@ -14,12 +14,14 @@ use crate::error::Result;
 use crate::file::DataFile;
 use crate::mark::MarkFile;
 use crate::note::Note;
-use crate::space::{Extent, Space};
+use crate::space::Space;
 use crate::stamp::DiskId;
 
-/// As many as fit in the head. It takes this many starts, each of which logs something and none of which
-/// reaches a checkpoint, to push out a run that is needed. That loss is then found as damage.
-const MAX_RUNS: usize = 190;
+/// Each start that logs something adds a run to the head, which has room for about 190, and only a checkpoint
+/// removes any. So a start that finds more than this many merges two of them.
+const MAX_RUNS: usize = 32;
+/// The file is read in pieces of this size.
+const READ_BYTES: usize = 4 << 20;
 
 pub(crate) struct FoundLog {
     context: Arc<Context>,
@@ -46,7 +48,9 @@ impl FoundLog {
 
         let mut bytes = vec![0; file.len()?.min(head.len) as usize];
         lost |= (bytes.len() as u64) < head.len;
-        lost |= !file.read_device(0, &mut bytes)?;
+        for (offset, piece) in (0..).step_by(READ_BYTES).zip(bytes.chunks_mut(READ_BYTES)) {
+            lost |= !file.read_device(offset, piece)?;
+        }
         head.len = bytes.len() as u64;
 
         let mut prefix = scan(&bytes, &head.runs, covered);
@@ -70,28 +74,35 @@ impl FoundLog {
             Some(Run { id: run.id, cut: Some(frame.last) })
         };
         head.runs = head.runs.iter().filter_map(cut_after_last_live_frame).collect();
-        head.runs.drain(..head.runs.len().saturating_sub(MAX_RUNS));
         let run = RunId(fastrand::u64(..));
         head.runs.push(Run { id: run, cut: None });
 
+        let runs = head.runs.clone();
         let file = LogFile::resume(file, note, head)?;
-        let used = merge(prefix.frames.iter().map(|frame| file.padded(frame.extent)).collect());
-        let space = Space::around(0, used.iter().copied());
-        let live = used.into_iter().map(|extent| (prefix.last, extent)).collect();
-        let log = Log { context, file, mark, run, last: prefix.last, live, space, is_full: false };
+        let space = Space::around(0, prefix.frames.iter().map(|frame| frame.extent));
+        let live = prefix.frames.iter().map(|frame| (prefix.last, frame.extent)).collect();
+        let mut log = Log { context, file, mark, run, last: prefix.last, live, space, is_full: false };
+        if runs.len() > MAX_RUNS {
+            merge_two_runs(&mut log, runs, &prefix.batches)?;
+        }
         Ok((log, prefix.batches))
     }
 }
 
-/// Frames share sectors if the file has been copied from a disk with smaller ones.
-fn merge(mut extents: Vec<Extent>) -> Vec<Extent> {
-    extents.sort_unstable();
-    extents.dedup_by(|next, merged| {
-        let touches = next.offset <= merged.end();
-        if touches {
-            merged.len = next.end().max(merged.end()) - merged.offset;
-        }
-        touches
-    });
-    extents
+/// Copies the batches of the two neighbouring runs that hold the fewest bytes into one frame of a new run. That
+/// frame counts, and the old ones cease to, only when the head says so. `batches` are all that the log holds.
+fn merge_two_runs(log: &mut Log, mut runs: Vec<Run>, batches: &[Bytes]) -> Result<()> {
+    let covered = log.last.0 - batches.len() as u64;
+    // Run `n` holds `batches[bounds[n]..bounds[n + 1]]`.
+    let cuts = runs.iter().filter_map(|run| Some((run.cut?.0 - covered) as usize));
+    let bounds: Vec<usize> = std::iter::once(0).chain(cuts).collect();
+    let pair = |first: usize| &batches[bounds[first]..bounds[first + 2]];
+    let bytes = |&first: &usize| pair(first).iter().map(Bytes::len).sum::<usize>();
+    let first = (0..bounds.len() - 2).min_by_key(bytes).expect("there are many runs");
+
+    let merged = Run { id: RunId(fastrand::u64(..)), cut: runs[first + 1].cut };
+    let first_batch = LogSeq(covered + bounds[first] as u64).next();
+    log.write_frame(merged.id, first_batch, pair(first).iter().map(|batch| &batch[..]))?;
+    runs.splice(first..first + 2, [merged]);
+    log.file.set_runs(runs)
 }

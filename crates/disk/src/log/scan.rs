@@ -1,13 +1,15 @@
 //! Finding the valid prefix of the log among the frames of the file, which may lie in any order.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use rightlink_protocol::storage::LogSeq;
 use serde::{Deserialize, Serialize};
 
-use super::frame::{Header, RunId, SECTOR_BYTES};
+use super::frame::{self, Header, RunId, SECTOR_BYTES};
 use crate::space::Extent;
 
-/// The frames that one opening of the log wrote.
+/// The frames that one opening of the log wrote, or the one frame into which two such runs were merged.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Run {
     pub id: RunId,
@@ -37,19 +39,20 @@ struct Found<'a> {
     header: Header,
     offset: usize,
     /// `None` if the body is damaged, torn or partly written over.
-    batches: Option<Vec<&'a [u8]>>,
+    body: Option<Cow<'a, [u8]>>,
 }
 
 pub fn scan(file: &[u8], runs: &[Run], covered: LogSeq) -> Prefix {
     let mut found = find_frames(file, runs);
     found.sort_by_key(|frame| frame.header.first);
     let mut prefix = Prefix { last: covered, ..Prefix::default() };
-    for Found { header, offset, batches } in found {
+    for Found { header, offset, body } in found {
         let Some(known) = prefix.last.0.checked_sub(header.first.0 - 1) else {
             // A frame is written only after the one before it is synced. So this gap is no torn write.
             prefix.damaged = true;
             break;
         };
+        let batches = body.as_deref().and_then(frame::batches);
         let new = batches.as_deref().and_then(|batches| batches.get(known as usize..)).unwrap_or_default();
         if !new.is_empty() {
             prefix.batches.extend(new.iter().map(|batch| Bytes::copy_from_slice(batch)));
@@ -73,12 +76,12 @@ fn find_frames<'a>(file: &'a [u8], runs: &[Run]) -> Vec<Found<'a>> {
     while offset < file.len() {
         let mut step = SECTOR_BYTES;
         if let Some(header) = Header::decode(&file[offset..]).filter(counts) {
-            let batches = header.batches(&file[offset..]);
+            let body = header.body(&file[offset..]);
             // A broken frame may have newer ones inside it.
-            if batches.is_some() {
+            if body.is_some() {
                 step = header.frame_len().next_multiple_of(SECTOR_BYTES);
             }
-            found.push(Found { header, offset, batches });
+            found.push(Found { header, offset, body });
         }
         offset += step;
     }

@@ -8,9 +8,9 @@ use super::directory::Directory;
 use super::index::Index;
 use super::index::entry::Contents;
 use super::page_file::PageFile;
-use super::{INDEX_FILE, PAGE_FILE, Store};
+use super::{PAGE_FILE, Store};
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{DiskError, Result};
 use crate::file::DataFile;
 use crate::note::Note;
 use crate::space::Place;
@@ -28,14 +28,17 @@ pub(crate) struct FoundStore {
 impl FoundStore {
     pub fn create(context: &Arc<Context>, disk: DiskId) -> Result<FoundStore> {
         PageFile::write_header(&DataFile::open(context, PAGE_FILE)?)?;
-        let index = Index::create(DataFile::open(context, INDEX_FILE)?, disk)?;
+        let index = Index::create(context, disk)?;
         FoundStore::with_index(context, index, Contents::default())
     }
 
-    /// `None` unless the index is whole.
+    /// Returns `None` if some part of the index is wrong in both copies. A read that fails is an error instead.
     pub fn read(context: &Arc<Context>, disk: DiskId, manifest: Option<Place>) -> Result<Option<FoundStore>> {
-        let opened = Index::open(DataFile::open(context, INDEX_FILE)?, disk, manifest);
-        opened.map(|(index, contents)| FoundStore::with_index(context, index, contents)).transpose()
+        match Index::open(context, disk, manifest) {
+            Ok((index, contents)) => FoundStore::with_index(context, index, contents).map(Some),
+            Err(DiskError::Corrupt { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     pub fn covered(&self) -> LogSeq {

@@ -34,7 +34,7 @@ fn assert_all_or_nothing(rig: &Rig, what: &str) -> bool {
 }
 
 #[test]
-fn a_flipped_bit_in_the_index_loses_all_of_it_or_nothing() {
+fn a_flipped_bit_in_both_copies_of_the_index_loses_all_of_it_or_nothing() {
     let rig = Rig::in_memory();
     let backup = three_checkpoints(&rig);
     let index = &backup.0["index"];
@@ -44,7 +44,7 @@ fn a_flipped_bit_in_the_index_loses_all_of_it_or_nothing() {
     let (mut lost, mut kept) = (0, 0);
     for (offset, bit) in header.chain(flags).chain(body) {
         rig.restore(&backup);
-        rig.flip("index", offset, bit);
+        INDEX.iter().for_each(|name| rig.flip(name, offset, bit));
         *if assert_all_or_nothing(&rig, &format!("offset {offset}")) { &mut lost } else { &mut kept } += 1;
     }
     assert!(lost > 0 && kept > 0);
@@ -59,7 +59,7 @@ fn a_truncated_index_loses_all_of_it_or_nothing() {
         [0, 1, 9, 319, 4096, 4097, full - 4096, full - 1].into_iter().chain((0..full).step_by(full / 23))
     {
         rig.restore(&backup);
-        rig.truncate("index", len);
+        INDEX.iter().for_each(|name| rig.truncate(name, len));
         assert_all_or_nothing(&rig, &format!("length {len}"));
     }
 }
@@ -69,11 +69,12 @@ fn an_index_that_has_gone_back_or_is_another_disks_is_noticed() {
     let (rig, other) = (Rig::new(), Rig::new());
     let old = three_checkpoints(&rig);
     rig.open().0.store(adding(60..61));
-    fs::write(rig.path("index"), &old.0["index"]).unwrap();
+    INDEX.iter().for_each(|name| fs::write(rig.path(name), &old.0[*name]).unwrap());
     assert!(assert_all_or_nothing(&rig, "old"));
 
     rig.restore(&old);
-    fs::write(rig.path("index"), &three_checkpoints(&other).0["index"]).unwrap();
+    let foreign = three_checkpoints(&other);
+    INDEX.iter().for_each(|name| fs::write(rig.path(name), &foreign.0[*name]).unwrap());
     assert!(assert_all_or_nothing(&rig, "another's"));
 }
 
@@ -91,7 +92,7 @@ fn rows_that_go_bad_under_a_running_disk_are_not_laundered_by_later_commits() {
     open.store(rows(0, &value));
     let index = fs::read(rig.path("index")).unwrap();
     let copies = index.windows(16).enumerate().filter(|(_, window)| *window == &value[..16]);
-    copies.for_each(|(offset, _)| rig.flip("index", offset, 0));
+    copies.for_each(|(offset, _)| INDEX.iter().for_each(|name| rig.flip(name, offset, 0)));
     // A new neighbour for every row must not have the bad ones copied under a fresh checksum.
     open.store(rows(1, b""));
     drop(open);
@@ -103,10 +104,31 @@ fn rows_that_go_bad_under_a_running_disk_are_not_laundered_by_later_commits() {
 fn a_missing_index_or_stamp_is_damage() {
     let rig = Rig::new();
     let backup = three_checkpoints(&rig);
-    for name in ["index", "stamp"] {
+    for names in [&INDEX[..], &["stamp"]] {
         rig.restore(&backup);
-        fs::remove_file(rig.path(name)).unwrap();
-        assert!(assert_all_or_nothing(&rig, name));
+        names.iter().for_each(|name| fs::remove_file(rig.path(name)).unwrap());
+        assert!(assert_all_or_nothing(&rig, names[0]));
+    }
+}
+
+#[test]
+fn either_copy_of_the_index_is_enough_and_restores_the_other() {
+    let rig = Rig::in_memory();
+    let backup = three_checkpoints(&rig);
+    let flips = (0..backup.0["index"].len()).step_by(1021).map(Some);
+    for (flip, [first, second]) in
+        flips.chain([None]).flat_map(|flip| [(flip, INDEX), (flip, [INDEX[1], INDEX[0]])])
+    {
+        rig.restore(&backup);
+        for name in [first, second] {
+            match flip {
+                Some(offset) => rig.flip(name, offset, offset),
+                None => fs::remove_file(rig.path(name)).unwrap(),
+            }
+            let (open, recovered) = rig.open();
+            assert!(!recovered.damaged && recovered.log == batches(4..=5), "{name} at {flip:?}");
+            assert_holds(&open, &recovered, 0..60);
+        }
     }
 }
 
@@ -154,9 +176,11 @@ fn either_copy_of_a_note_is_enough() {
     let backup = three_checkpoints(&rig);
     for name in ["stamp", "log.head"] {
         for offset in (0..48).chain(4096..4096 + 48) {
-            rig.restore(&backup);
-            rig.flip(name, offset, offset);
-            assert!(!assert_all_or_nothing(&rig, name));
+            for damage in [Rig::flip, Rig::garble] {
+                rig.restore(&backup);
+                damage(&rig, name, offset, offset);
+                assert!(!assert_all_or_nothing(&rig, name));
+            }
         }
     }
 }
@@ -164,9 +188,17 @@ fn either_copy_of_a_note_is_enough() {
 #[test]
 fn a_flipped_bit_costs_one_page() {
     let rig = Rig::in_memory();
-    let len = three_checkpoints(&rig).0["pages"].len();
+    let pages = &three_checkpoints(&rig).0["pages"];
+    let len = pages.len();
+    // Each write begins in a new sector, so zeros that run to the end of one belong to no page.
+    let is_padding = |offset: usize| {
+        offset < len - 4096
+            && pages[offset..(offset + 1).next_multiple_of(4096)].iter().all(|&byte| byte == 0)
+    };
     let (open, _) = rig.open();
-    for offset in (4096..4160).chain((4096..len).step_by(1999)).chain([len - 1]) {
+    for offset in
+        (4096..4160).chain((4096..len).step_by(1999).filter(|&offset| !is_padding(offset))).chain([len - 1])
+    {
         rig.flip("pages", offset, offset);
         let read: Vec<_> = (0..60).filter_map(|id| Some((id, open.read(id)?))).collect();
         assert!(

@@ -173,7 +173,7 @@ fn a_damaged_store_on_a_full_disk_is_replaced() {
     let rig = Rig::new();
     let small = SmallDisk::under(&rig);
     rig.open().0.store(adding(0..1000));
-    rig.flip("index", 0, 0);
+    INDEX.iter().for_each(|name| rig.flip(name, 0, 0));
     small.fill();
     let (open, recovered) = rig.open();
     assert!(recovered.damaged);

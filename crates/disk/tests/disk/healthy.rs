@@ -93,6 +93,26 @@ fn space_is_used_again_and_given_back() {
     assert_holds(&open, &recovered, (6000..6100).chain(19_990..20_000));
 }
 
+/// The kernel counts the bytes that each thread has had fetched from a device.
+#[test]
+#[cfg(target_os = "linux")]
+fn reading_the_device_bypasses_the_systems_cache() {
+    use rightlink_disk::fs::{FileSystem, OsFs};
+
+    let fetched = || -> u64 {
+        let counters = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")?.parse().ok()).unwrap()
+    };
+    // The usual temporary directory may have no device beneath it.
+    let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let (file, bytes) = (OsFs.open(&dir.path().join("file")).unwrap(), noise(1, 100_000));
+    file.write(0, &bytes).and_then(|()| file.sync()).unwrap();
+    let (mut found, before) = (vec![0; 99_000], fetched());
+    file.read_device(1000, &mut found).unwrap();
+    assert!(found == bytes[1000..] && fetched() - before >= 99_000);
+    assert_eq!(file.read_device(1001, &mut found).unwrap_err().kind(), std::io::ErrorKind::UnexpectedEof);
+}
+
 #[test]
 fn a_directory_in_use_is_refused() {
     let rig = Rig::new();

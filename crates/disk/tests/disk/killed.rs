@@ -75,7 +75,9 @@ fn a_killed_process_loses_nothing_that_it_confirmed() {
         let last = recovered.covered.0 + recovered.log.len() as u64;
         assert!(!recovered.damaged && recovered.covered.0 >= covered && last >= logged);
         assert!(recovered.log == batches(recovered.covered.0 + 1..=last));
-        assert!(recovered.mark.as_ref().is_some_and(|mark| mark.synced.0 <= last));
+        // The first checkpoint may be confirmed before any batch, and then there is no mark yet.
+        let marked = recovered.mark.as_ref().map_or(0, |mark| mark.synced.0);
+        assert!((logged..=last).contains(&marked), "the mark is at {marked}, outside {logged}..={last}");
         assert_holds(&open, &recovered, held(recovered.covered.0));
     }
 }

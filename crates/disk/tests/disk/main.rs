@@ -1,4 +1,4 @@
-//! The disk, on real files.
+//! The disk, on real files and on a file system in memory.
 
 mod crashes;
 mod damaged_log;
@@ -10,5 +10,7 @@ mod healthy;
 mod killed;
 mod marks;
 mod merges;
+mod recovery;
 mod rig;
+mod seeded;
 mod watermarks;

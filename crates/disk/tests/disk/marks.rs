@@ -1,7 +1,10 @@
 //! The mark shows when the disk has gone back in time.
 
 use std::fs;
+use std::sync::mpsc;
 
+use rightlink_disk::{Disk, Options};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq};
 use rightlink_protocol::{ClusterId, MachineId};
 
 use crate::rig::*;
@@ -16,6 +19,25 @@ fn a_mark_that_is_ahead_of_the_disk_is_shown_once_and_cannot_fit_later() {
     let (_, recovered) = rig.open();
     assert_eq!((recovered.log.len(), recovered.mark), (3, Some(mark(4))));
     assert_eq!(rig.open().1.mark, None);
+}
+
+#[test]
+fn a_batch_is_marked_by_the_time_that_it_is_reported() {
+    let (rig, (sender, copies)) = (Rig::new(), mpsc::channel());
+    let (options, path) =
+        (Options { mark_path: Some(rig.mark.clone()), ..Options::default() }, rig.mark.clone());
+    // The log's thread waits for this, so it sees the mark as a crash at the moment of the report would leave it.
+    let copy_mark = move |event| {
+        if matches!(event, Ok(DiskEvent::Logged(_))) {
+            sender.send(fs::read(&path).unwrap()).unwrap();
+        }
+    };
+    let (disk, _) = Disk::open(&rig.dir, options, copy_mark).unwrap();
+    disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(1), bytes: batch(1), mark: mark(1) }));
+    let copy = copies.recv().unwrap();
+    drop(disk);
+    fs::write(&rig.mark, copy).unwrap();
+    assert_eq!(rig.open().1.mark, Some(mark(1)));
 }
 
 #[test]

@@ -86,14 +86,14 @@ fn a_power_cut_at_any_moment_of_a_merge_loses_nothing_that_was_confirmed() {
 }
 
 #[test]
-fn a_flipped_bit_in_a_merged_index_loses_all_of_it_or_nothing() {
+fn a_flipped_bit_in_both_copies_of_a_merged_index_loses_all_of_it_or_nothing() {
     let rig = Rig::in_memory();
     run(&rig, 1..=30);
     let (backup, rows) = (rig.backup(), rows_after(30));
     let (mut lost, mut kept) = (0, 0);
     for block in (0..backup.0["index"].len()).step_by(4096) {
         rig.restore(&backup);
-        rig.flip("index", block + block % 37, block / 4096);
+        INDEX.iter().for_each(|name| rig.flip(name, block + block % 37, block / 4096));
         let (_, recovered) = rig.open();
         assert!(
             if recovered.damaged { recovered.rows.is_empty() } else { recovered.rows == rows },
@@ -109,7 +109,8 @@ fn a_merge_that_meets_damage_stops_the_disk_and_does_not_launder_it() {
     let rig = Rig::in_memory();
     let (open, _) = rig.open();
     open.store(round(1));
-    rig.flip("index", rig.find("index", &noise(LARGE_ROWS - 1, LARGE_ROW_BYTES)[..16]), 0);
+    let offset = rig.find("index", &noise(LARGE_ROWS - 1, LARGE_ROW_BYTES)[..16]);
+    INDEX.iter().for_each(|name| rig.flip(name, offset, 0));
     let failure = (2..100).find_map(|nth| {
         open.disk.submit(DiskRequest::Store(round(nth)));
         open.any_event().err()

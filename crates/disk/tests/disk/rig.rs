@@ -9,17 +9,22 @@ use std::sync::mpsc::{self, Receiver};
 use std::time::Duration;
 
 use bytes::Bytes;
+use rightlink_disk::fs::MemoryFs;
 use rightlink_disk::{Disk, DiskError, Options, SyncHook};
 use rightlink_protocol::Start;
 use rightlink_protocol::storage::*;
 use rightlink_tree::{Record, Records};
 use tempfile::TempDir;
 
+/// The two copies of the index. It is lost only if both are damaged in the same block.
+pub const INDEX: [&str; 2] = ["index", "index.mirror"];
+
 pub struct Rig {
     _root: Option<TempDir>,
     pub dir: PathBuf,
     pub mark: PathBuf,
     pub before_sync: Option<SyncHook>,
+    memory: Option<MemoryFs>,
 }
 
 impl Rig {
@@ -34,7 +39,12 @@ impl Rig {
 
     /// Another process's directory.
     pub fn borrowed(dir: PathBuf) -> Rig {
-        Rig { _root: None, mark: dir.with_file_name("mark"), dir, before_sync: None }
+        Rig { _root: None, mark: dir.with_file_name("mark"), dir, before_sync: None, memory: None }
+    }
+
+    /// A directory in `fs`, with no mark. The methods that change its files directly do not work on it.
+    pub fn on(fs: &MemoryFs) -> Rig {
+        Rig { memory: Some(fs.clone()), ..Rig::borrowed("/node/data".into()) }
     }
 
     fn within(root: TempDir) -> Rig {
@@ -44,11 +54,11 @@ impl Rig {
 
     pub fn try_open(&self) -> Result<(Open, Recovered), DiskError> {
         let (sender, events) = mpsc::channel();
-        let options = Options {
-            mark_path: Some(self.mark.clone()),
-            before_sync: self.before_sync.clone(),
-            ..Options::default()
-        };
+        let mut options = Options { before_sync: self.before_sync.clone(), ..Options::default() };
+        match &self.memory {
+            Some(fs) => options.fs = Arc::new(fs.clone()),
+            None => options.mark_path = Some(self.mark.clone()),
+        }
         let (disk, recovered) = Disk::open(&self.dir, options, move |event| drop(sender.send(event)))?;
         Ok((Open { disk, events, full: Cell::new(false), log_full: Cell::new(false) }, recovered))
     }
@@ -66,6 +76,12 @@ impl Rig {
         let mut byte = [0];
         file.read_exact_at(&mut byte, offset as u64).unwrap();
         file.write_all_at(&[byte[0] ^ (1 << (bit % 8))], offset as u64).unwrap();
+    }
+
+    /// Flips two bits in different words, which is more than an error-correcting code can undo. Doing it again does.
+    pub fn garble(&self, name: &str, offset: usize, bit: usize) {
+        self.flip(name, offset, bit);
+        self.flip(name, offset ^ 4, bit + 1);
     }
 
     pub fn truncate(&self, name: &str, len: usize) {
@@ -149,6 +165,16 @@ impl Open {
 
     pub fn read(&self, id: u64) -> Option<Records> {
         self.disk.submit(DiskRequest::Read(PageId(id)));
+        self.await_page(id)
+    }
+
+    /// Reads a page from the device.
+    pub fn verify(&self, id: u64) -> Option<Records> {
+        self.disk.submit(DiskRequest::Verify(PageId(id)));
+        self.await_page(id)
+    }
+
+    fn await_page(&self, id: u64) -> Option<Records> {
         match self.event() {
             DiskEvent::Read(read, records) if read.0 == id => records,
             other => panic!("expected page {id}, got {other:?}"),

@@ -161,8 +161,7 @@ impl Machine {
             }
             DiskEvent::Read(page, records) => {
                 env.counters.pages_read += 1;
-                env.counters.pages_damaged += u64::from(records.is_none());
-                env.pages.handle_read(now, page, records);
+                env.counters.pages_damaged += u64::from(env.pages.handle_read(now, page, records));
             }
             DiskEvent::Full(full) => env.health.disk_full = full,
             DiskEvent::LogFull(full) => env.health.log_full = full,

@@ -100,3 +100,31 @@ fn the_late_messages_of_a_removed_group_do_not_make_a_giver_drop_its_nodes() {
     alone.run_ms(500);
     assert_eq!(alone.homes(), [FIRST_GROUP]);
 }
+
+/// Each start reaches a checkpoint, but its log never syncs, so the mark goes on naming the first start.
+#[test]
+fn the_mark_still_fits_after_any_number_of_starts_that_never_moved_it() {
+    let roster = Alone::new().0.roster().clone();
+    let (mut disk, mut rows) = (Recovered::default(), std::collections::BTreeMap::new());
+    for start in (1..=100).map(Start) {
+        let config =
+            Config { me: ME, start, roster: roster.clone(), cache_bytes: 1 << 20, limits: Limits::default() };
+        let (mut machine, mut effects) = (Machine::new(Time::ZERO, config, disk.clone()), Vec::new());
+        machine.poll(Time::ZERO + Duration::from_secs(1), &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Disk(DiskRequest::Append(batch)) => {
+                    let first = disk.mark.get_or_insert(batch.mark.clone());
+                    assert!(!first.proven.is_empty() && batch.mark.proven == first.proven, "{start:?}");
+                }
+                Effect::Disk(DiskRequest::Store(write)) => {
+                    rows.extend(write.rows);
+                    disk.covered = write.covers.expect("a checkpoint");
+                }
+                _ => {}
+            }
+        }
+        disk.rows = rows.iter().filter_map(|(name, row)| Some((name.clone(), row.clone()?))).collect();
+    }
+    assert!(disk.covered.0 >= 100, "not every start reached a checkpoint");
+}

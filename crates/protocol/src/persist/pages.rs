@@ -13,6 +13,9 @@ use crate::storage::{DiskRequest, PageId, StoreWrite};
 /// A page that was read for somebody who has not come back for it is dropped after this long.
 const UNCLAIMED: Duration = Duration::from_secs(1);
 const STUCK: Duration = Duration::from_millis(250);
+/// A failed read may have had a passing cause. So some of the damaged pages are read again at this interval.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const RETRIES_PER_INTERVAL: usize = 1024;
 
 /// A claim on a page. When the last one is dropped, the next checkpoint frees the page.
 #[derive(Clone, Debug)]
@@ -42,6 +45,7 @@ impl Drop for Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unread {
     Reading(PageId),
+    /// The last read of it failed. It is read again from time to time, until that works or no leaf needs it.
     Damaged(PageId),
 }
 
@@ -60,9 +64,12 @@ pub struct Pages {
     /// When a read last finished, or none was outstanding.
     progress_at: Time,
     ticked_at: Time,
-    to_read: Vec<PageId>,
+    to_read: Vec<DiskRequest>,
     arrived: BTreeMap<PageId, (Arc<Records>, Time)>,
     damaged: BTreeSet<PageId>,
+    /// When the next of the damaged pages are read again, and the id from which they are taken.
+    retry_at: Time,
+    retry_from: u64,
 }
 
 impl Pages {
@@ -89,7 +96,7 @@ impl Pages {
                 return Err(Unread::Damaged(id));
             }
             if self.reading.insert(id) {
-                self.to_read.push(id);
+                self.to_read.push(DiskRequest::Read(id));
             }
             result = Err(Unread::Reading(id));
         }
@@ -100,10 +107,10 @@ impl Pages {
         result
     }
 
-    /// Has the page read, only to see whether it is damaged. That it was sound a moment ago says nothing.
+    /// Has the page read from the device, only to see whether it is damaged. That it was sound a moment ago says nothing.
     pub fn verify(&mut self, id: PageId) {
         if !self.unstored.contains_key(&id) && !self.damaged.contains(&id) && self.reading.insert(id) {
-            self.to_read.push(id);
+            self.to_read.push(DiskRequest::Verify(id));
         }
     }
 
@@ -150,14 +157,16 @@ impl Pages {
         self.released.lock().is_ok_and(|released| !released.is_empty())
     }
 
-    pub fn handle_read(&mut self, now: Time, id: PageId, records: Option<Records>) {
+    /// Takes in the outcome of a read. Returns whether it has found damage that was not yet known.
+    pub fn handle_read(&mut self, now: Time, id: PageId, records: Option<Records>) -> bool {
         self.reading.remove(&id);
         self.progress_at = now;
-        match records {
-            Some(records) => drop(self.arrived.insert(id, (Arc::new(records), now))),
-            None if planted!(ServeDamagedPage) => drop(self.arrived.insert(id, (Arc::default(), now))),
-            None => self.damaged.extend([id]),
-        }
+        let Some(records) = records.or_else(|| planted!(ServeDamagedPage).then(Records::default)) else {
+            return self.damaged.insert(id);
+        };
+        self.damaged.remove(&id);
+        self.arrived.insert(id, (Arc::new(records), now));
+        false
     }
 
     /// Returns whether the write that is now durable was a checkpoint.
@@ -175,6 +184,21 @@ impl Pages {
             self.progress_at = now;
         }
         self.arrived.retain(|_, (_, at)| now - *at < UNCLAIMED);
+        if now >= self.retry_at {
+            self.retry_at = now + RETRY_INTERVAL;
+            self.retry_damaged();
+        }
+    }
+
+    /// Reads the next of the damaged pages again. A sound copy in the system's cache must not pass for a cure.
+    fn retry_damaged(&mut self) {
+        let from = PageId(self.retry_from);
+        for &id in self.damaged.range(from..).chain(self.damaged.range(..from)).take(RETRIES_PER_INTERVAL) {
+            self.retry_from = id.0 + 1;
+            if self.reading.insert(id) {
+                self.to_read.push(DiskRequest::Verify(id));
+            }
+        }
     }
 
     /// Adds to `write` the pages that were saved since the last one.
@@ -197,7 +221,7 @@ impl Pages {
     }
 
     pub fn poll(&mut self, stage_bytes: usize, mut request: impl FnMut(DiskRequest)) {
-        self.to_read.drain(..).map(DiskRequest::Read).for_each(&mut request);
+        self.to_read.drain(..).for_each(&mut request);
         // Each write costs several syncs, so behind a slow one they gather. A checkpoint would wait for them all.
         if self.unsubmitted_bytes >= stage_bytes && self.submitted.is_empty() {
             request(self.submit(StoreWrite::default()));
@@ -215,9 +239,31 @@ mod tests {
         let page = pages.adopt(PageId(1));
         for _ in 0..2 {
             pages.verify(page.id());
-            pages.poll(usize::MAX, |request| reads += usize::from(matches!(request, DiskRequest::Read(_))));
+            pages.poll(usize::MAX, |request| reads += usize::from(matches!(request, DiskRequest::Verify(_))));
             pages.handle_read(Time::ZERO, page.id(), Some(Records::default()));
         }
         assert_eq!(reads, 2);
+    }
+
+    #[test]
+    fn every_damaged_page_is_read_again_though_many_before_it_stay_damaged() {
+        let (mut pages, mut now) = (Pages::default(), Time::ZERO);
+        let last = PageId(3 * RETRIES_PER_INTERVAL as u64);
+        (1..=last.0).for_each(|id| assert!(pages.handle_read(now, PageId(id), None)));
+        for _ in 0..3 {
+            now = now + RETRY_INTERVAL;
+            pages.tick(now);
+            let mut requests = Vec::new();
+            pages.poll(usize::MAX, |request| requests.push(request));
+            assert_eq!(requests.len(), RETRIES_PER_INTERVAL);
+            for request in requests {
+                let DiskRequest::Verify(id) = request else {
+                    panic!("{request:?} may be served from the cache")
+                };
+                assert!(!pages.handle_read(now, id, (id == last).then(Records::default)));
+            }
+        }
+        assert_eq!(pages.request([last].into_iter()), Ok(()));
+        assert_eq!(pages.request([PageId(1)].into_iter()), Err(Unread::Damaged(PageId(1))));
     }
 }

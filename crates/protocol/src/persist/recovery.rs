@@ -14,7 +14,7 @@ use crate::state::{GroupState, Leaf};
 use crate::storage::{LogSeq, Mark, PageId, Recovered};
 use crate::{Start, codec};
 
-/// Enough starts to recognise the mark after a run of crashes that each came before the first sync.
+/// How many of the latest starts are remembered, besides those that the mark and the watermark name.
 const LINEAGE_KEPT: usize = 64;
 
 pub struct Recovery {
@@ -83,9 +83,12 @@ impl Recovery {
         for batch in &disk.log {
             recovery.replay(batch, &mut misfits);
         }
+        let marked: Vec<Start> = disk.mark.iter().chain(&disk.watermark).map(|mark| mark.start).collect();
         recovery.judge(disk.mark, disk.watermark, last, !disk.damaged && misfits.is_empty());
         recovery.lineage.push(start);
-        recovery.lineage.drain(..recovery.lineage.len().saturating_sub(LINEAGE_KEPT));
+        // Any number of starts may reach a checkpoint and die before their first sync moves the mark.
+        let old = recovery.lineage.len().saturating_sub(LINEAGE_KEPT);
+        recovery.lineage.extract_if(..old, |start| !marked.contains(start)).for_each(drop);
         recovery.log.append(&LogRecord::Started(start));
         recovery
     }

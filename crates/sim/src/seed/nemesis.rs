@@ -132,7 +132,10 @@ impl Nemesis {
             }
             Mischief::AilingDisk => {
                 use DiskHealth::*;
-                let health = pick(&[Slow(10), Slow(100), Hung, StoreHung, NearlyFull, Full], &mut self.rng);
+                let health = pick(
+                    &[Slow(10), Slow(100), Hung, StoreHung, FailingReads, NearlyFull, Full],
+                    &mut self.rng,
+                );
                 self.later(Fault::Disk(victim, Sound), world);
                 world.inject(Fault::Disk(victim, health))?;
             }

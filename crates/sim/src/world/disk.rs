@@ -23,6 +23,8 @@ pub enum DiskHealth {
     Hung,
     /// The log and reads go on, but the store does not.
     StoreHung,
+    /// Every read of a page fails, though nothing is damaged.
+    FailingReads,
     /// It says so, and still has room for what it is given.
     NearlyFull,
     /// It says so, the store waits, and the log is down to the room that it keeps for elections.
@@ -187,7 +189,7 @@ impl Disk {
         match request {
             DiskRequest::Append(batch) => self.appends.push_back(batch),
             DiskRequest::Store(write) => self.stores.push_back(write),
-            DiskRequest::Read(page) => self.reads.push(page),
+            DiskRequest::Read(page) | DiskRequest::Verify(page) => self.reads.push(page),
         }
     }
 
@@ -195,7 +197,7 @@ impl Disk {
     pub fn begin(&mut self, rng: &mut Rng) -> Option<(Duration, Job)> {
         let (factor, logs, stores) = match self.health {
             DiskHealth::Hung => return None,
-            DiskHealth::Sound | DiskHealth::NearlyFull => (1, true, true),
+            DiskHealth::Sound | DiskHealth::FailingReads | DiskHealth::NearlyFull => (1, true, true),
             DiskHealth::Slow(factor) => (factor, true, true),
             DiskHealth::StoreHung | DiskHealth::LogFull => (1, true, false),
             DiskHealth::Full => (1, false, false),
@@ -234,6 +236,7 @@ impl Disk {
             Job::Read(id) => {
                 let missing = || Broken::Storage.by(format!("{id:?} was read, and is not in the store"));
                 let page = self.image.pages.get(&id).ok_or_else(missing)?.clone();
+                let page = page.filter(|_| self.health != DiskHealth::FailingReads);
                 Ok(DiskEvent::Read(id, page.map(|bytes| bytes.try_into().expect("it was written whole"))))
             }
         }

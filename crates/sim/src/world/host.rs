@@ -338,6 +338,7 @@ fn summarise(request: &DiskRequest) -> String {
     match request {
         DiskRequest::Append(batch) => format!("append {} bytes, {:?}", batch.bytes.len(), batch.mark),
         DiskRequest::Read(page) => format!("read {page:?}"),
+        DiskRequest::Verify(page) => format!("verify {page:?}"),
         DiskRequest::Store(write) => {
             let pages: Vec<_> = write.pages.iter().map(|(page, _)| page).collect();
             format!(

@@ -1,35 +1,60 @@
 //! The index's file: a header that names the disk, and then blocks and manifests wherever there was room.
+//!
+//! No other machine can repair the index, and without it no page can be found. So it is mirrored: two files get the
+//! same writes. Every read checks both on the device, and repairs either from the other.
 
+use std::sync::Arc;
+
+use crate::context::Context;
 use crate::error::{DiskError, Result};
 use crate::file::{DataFile, SYNC_BYTES};
-use crate::seal::{checksum, seal, unseal};
+use crate::fs::SECTOR_BYTES;
+use crate::seal::{checksum, seal};
 use crate::space::{Extent, Place, Space};
 use crate::stamp::DiskId;
+use crate::store::INDEX_FILES;
 
 /// Everything is padded to this, so that no write touches a sector that a commit needs.
-const ALIGNMENT: u64 = 4096;
+const ALIGNMENT: u64 = SECTOR_BYTES as u64;
 /// The file is cut only when it is this much more than twice as long as it need be.
 const SPARE_BYTES: u64 = 1 << 20;
 
 pub struct IndexFile {
-    file: DataFile,
+    copies: [DataFile; 2],
+    /// Where the header is, and the checksum that it has if it is this disk's.
+    header: Place,
     space: Space,
     unsynced_bytes: u64,
 }
 
 impl IndexFile {
-    pub fn create(file: DataFile, disk: DiskId) -> Result<IndexFile> {
-        let mut file = IndexFile { file, space: Space::default(), unsynced_bytes: 0 };
-        file.write(seal(&disk))?;
+    pub fn create(context: &Arc<Context>, disk: DiskId) -> Result<IndexFile> {
+        let mut file = IndexFile::new(context, disk)?;
+        assert_eq!(file.write(seal(&disk))?, file.header);
         file.sync()?;
         Ok(file)
     }
 
-    /// `None` unless it is this disk's. [`IndexFile::keep_only`] must come before any write.
-    pub fn open(file: DataFile, disk: DiskId) -> Option<IndexFile> {
-        let mut header = [0; ALIGNMENT as usize];
-        file.read_device(0, &mut header).ok()?;
-        (unseal(&header) == Ok(disk)).then(|| IndexFile { file, space: Space::default(), unsynced_bytes: 0 })
+    /// Fails with [`DiskError::Corrupt`] unless it is this disk's. [`IndexFile::keep_only`] must come before any write.
+    pub fn open(context: &Arc<Context>, disk: DiskId) -> Result<IndexFile> {
+        let file = IndexFile::new(context, disk)?;
+        file.read(file.header)?;
+        Ok(file)
+    }
+
+    fn new(context: &Arc<Context>, disk: DiskId) -> Result<IndexFile> {
+        let [first, second] = INDEX_FILES;
+        let copies = [DataFile::open(context, first)?, DataFile::open(context, second)?];
+        Ok(IndexFile {
+            copies,
+            header: place_at(0, &seal(&disk)),
+            space: Space::default(),
+            unsynced_bytes: 0,
+        })
+    }
+
+    pub fn header(&self) -> Place {
+        self.header
     }
 
     /// Takes all the rest of the file for free.
@@ -41,23 +66,41 @@ impl IndexFile {
         self.space.hole_bytes()
     }
 
-    /// `None` if the bytes are not those that were written.
-    pub fn read(&self, place: Place) -> Option<Vec<u8>> {
-        let mut bytes = vec![0; place.extent.len as usize];
-        self.file.read_device(place.extent.offset, &mut bytes).ok()?;
-        (checksum(place.extent.offset, &bytes) == place.sum).then_some(bytes)
+    /// Returns the bytes that were written to `place`, and restores them in a copy that has lost them. Fails with
+    /// [`DiskError::Corrupt`] only if both copies could be read and both are wrong.
+    pub fn read(&self, place: Place) -> Result<Vec<u8>> {
+        let (mut sound, mut unsound, mut error) = (None, Vec::new(), self.corruption());
+        for copy in &self.copies {
+            let mut bytes = vec![0; place.extent.len as usize];
+            match copy.read_device(place.extent.offset, &mut bytes) {
+                Ok(true) if place_at(place.extent.offset, &bytes) == place => sound = Some(bytes),
+                Ok(_) => unsound.push(copy),
+                Err(failed_read) => {
+                    unsound.push(copy);
+                    error = failed_read;
+                }
+            }
+        }
+        let bytes = sound.ok_or(error)?;
+        for copy in unsound {
+            // A repair must not wait for room, since the commit that would make room comes after it. If it cannot
+            // be written now, the scrub comes back to it.
+            if copy.file.write(place.extent.offset, &pad(bytes.clone())).is_ok() {
+                copy.sync()?;
+            }
+        }
+        Ok(bytes)
     }
 
-    pub fn damage(&self) -> DiskError {
-        DiskError::Broken { part: "index", why: format!("{} is damaged", self.file.path.display()) }
+    /// Returns the error which says that the index is lost.
+    pub fn corruption(&self) -> DiskError {
+        DiskError::Corrupt { path: self.copies[0].path.clone() }
     }
 
-    pub fn write(&mut self, mut bytes: Vec<u8>) -> Result<Place> {
-        let len = bytes.len() as u64;
-        let room = self.space.allocate(len.next_multiple_of(ALIGNMENT), 0);
-        let place = Place { extent: Extent { len, ..room }, sum: checksum(room.offset, &bytes) };
-        bytes.resize(room.len as usize, 0);
-        self.file.write(room.offset, &bytes)?;
+    pub fn write(&mut self, bytes: Vec<u8>) -> Result<Place> {
+        let room = self.space.allocate((bytes.len() as u64).next_multiple_of(ALIGNMENT));
+        let (place, bytes) = (place_at(room.offset, &bytes), pad(bytes));
+        self.copies.iter().try_for_each(|copy| copy.write(room.offset, &bytes))?;
         self.unsynced_bytes += room.len;
         if self.unsynced_bytes >= SYNC_BYTES {
             self.sync()?;
@@ -66,16 +109,34 @@ impl IndexFile {
     }
 
     pub fn sync(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.unsynced_bytes) > 0 { self.file.sync() } else { Ok(()) }
+        if std::mem::take(&mut self.unsynced_bytes) > 0 {
+            self.copies.iter().try_for_each(DataFile::sync)?;
+        }
+        Ok(())
     }
 
     pub fn free(&mut self, places: Vec<Place>) -> Result<()> {
         places.into_iter().for_each(|place| _ = self.space.free(padded(place)));
         let end = self.space.end();
-        if self.file.len()? > 2 * end + SPARE_BYTES { self.file.set_len(end) } else { Ok(()) }
+        for copy in &self.copies {
+            if copy.len()? > 2 * end + SPARE_BYTES {
+                copy.set_len(end)?;
+            }
+        }
+        Ok(())
     }
 }
 
+/// Returns the whole sectors that a place takes.
 pub fn padded(place: Place) -> Extent {
     Extent { len: place.extent.len.next_multiple_of(ALIGNMENT), ..place.extent }
+}
+
+fn pad(mut bytes: Vec<u8>) -> Vec<u8> {
+    bytes.resize(bytes.len().next_multiple_of(SECTOR_BYTES), 0);
+    bytes
+}
+
+fn place_at(offset: u64, bytes: &[u8]) -> Place {
+    Place { extent: Extent { offset, len: bytes.len() as u64 }, sum: checksum(offset, bytes) }
 }

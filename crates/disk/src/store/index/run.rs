@@ -126,8 +126,8 @@ impl Cursor {
         if self.position == self.block.len()
             && let Some(place) = self.unread.next()
         {
-            let block = file.read(place).and_then(|bytes| page::decode(&bytes));
-            (self.block, self.position) = (block.ok_or_else(|| file.damage())?, 0);
+            let block = page::decode(&file.read(place)?);
+            (self.block, self.position) = (block.ok_or_else(|| file.corruption())?, 0);
         }
         Ok(())
     }

@@ -26,7 +26,9 @@ impl Disk {
                 self.unsynced.push_back(batch);
                 None
             }
-            DiskRequest::Read(page) => Some(DiskEvent::Read(page, self.pages.get(&page).cloned())),
+            DiskRequest::Read(page) | DiskRequest::Verify(page) => {
+                Some(DiskEvent::Read(page, self.pages.get(&page).cloned()))
+            }
             DiskRequest::Store(write) => {
                 self.pages.extend(write.pages.iter().map(|(id, records)| (*id, Records::clone(records))));
                 self.pages.retain(|id, _| !write.free.contains(id));

@@ -1,0 +1,114 @@
+//! What a node really asks of the operating system, as `strace` shows it.
+//!
+//! Tests on a file system in memory prove that the right syncs are requested in the right order. Only this shows
+//! that each request becomes a system call.
+
+use std::fs;
+use std::net::TcpStream;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use rightlink_local::lease_ports;
+
+use crate::support::{BINARY, eventually, rightlink};
+
+const PUTS: usize = 20;
+const TRACED: &str =
+    "trace=/^(mkdir|mkdirat|openat|rename|renameat|renameat2|pwrite64|write|fsync|fdatasync)$";
+
+struct KilledOnDrop(Child);
+
+impl Drop for KilledOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// The lines of a trace, in which each file descriptor is followed by its path in angle brackets.
+struct Trace(Vec<String>);
+
+impl Trace {
+    fn read(path: &Path) -> Trace {
+        Trace(fs::read_to_string(path).unwrap().lines().map(str::to_owned).collect())
+    }
+
+    /// Returns the positions of the calls whose name contains `call` and that mention `path`.
+    fn find(&self, call: &str, path: &Path) -> Vec<usize> {
+        let mentions = [format!("<{}>", path.display()), format!("\"{}\"", path.display())];
+        let matches = |line: &str| {
+            let (name, arguments) = line.split_once('(').unwrap_or_default();
+            name.contains(call) && mentions.iter().any(|mention| arguments.contains(mention))
+        };
+        (0..self.0.len()).filter(|&at| matches(&self.0[at])).collect()
+    }
+
+    /// Says whether `path` was synced somewhere between these two positions.
+    fn syncs_between(&self, path: &Path, after: usize, before: usize) -> bool {
+        self.find("sync", path).iter().any(|at| (after..before).contains(at))
+    }
+}
+
+/// Returns `dir` and everything beneath it.
+fn tree(dir: &Path) -> Vec<PathBuf> {
+    let inside = fs::read_dir(dir).into_iter().flatten().flat_map(|entry| tree(&entry.unwrap().path()));
+    inside.chain([dir.to_owned()]).collect()
+}
+
+#[tokio::test]
+async fn a_node_syncs_its_files_and_their_names_and_keeps_them_private() {
+    // `.ci/run` installs it. A developer's machine may lack it.
+    if Command::new("strace").arg("-V").output().is_err() {
+        return eprintln!("skipped: strace is not installed");
+    }
+    let (root, ports) = (tempfile::tempdir().unwrap(), lease_ports(1).unwrap());
+    let root = root.path().canonicalize().unwrap();
+    let (parent, trace_path) = (root.join("parent"), root.join("trace"));
+    let (dir, address) = (parent.join("node"), format!("127.0.0.1:{}", ports.base()));
+    // With -D the node itself is the child, and the tracer ends when it does.
+    let mut strace = Command::new("strace");
+    strace.args(["-D", "-f", "-y", "-s", "0", "-e", TRACED, "-o"]).arg(&trace_path);
+    strace
+        .args([BINARY, "node", "--listen", &address, "--dir"])
+        .arg(&dir)
+        .stdout(Stdio::null())
+        .stderr(Stdio::null());
+    let _node = KilledOnDrop(strace.spawn().unwrap());
+    eventually("the node listens", async || TcpStream::connect(&address).ok()).await;
+
+    let command = |words: &str| rightlink(&format!("{words} --cluster {address} --timeout 60s"));
+    command("init").succeeds();
+    let log = tree(&dir).into_iter().find(|path| path.ends_with("log")).unwrap();
+    for nth in 0..PUTS {
+        let before = Trace::read(&trace_path).0.len();
+        command(&format!("put 1/{nth}/parcel scanned")).succeeds();
+        let trace = Trace::read(&trace_path);
+        let written =
+            trace.find("write", &log).into_iter().find(|&at| at >= before).expect("the put was logged");
+        assert!(trace.syncs_between(&log, written, usize::MAX), "a put was acknowledged without a sync");
+    }
+
+    let (trace, draft) = (Trace::read(&trace_path), dir.join("identity.new"));
+    let (written, renamed) = (trace.find("write", &draft)[0], trace.find("rename", &draft)[0]);
+    assert!(trace.syncs_between(&draft, written, renamed), "the identity was not synced");
+    let data_created = trace.find("mkdir", log.parent().unwrap())[0];
+    assert!(trace.syncs_between(&dir, renamed, data_created), "the identity's name was not synced");
+
+    let first_batch = trace.find("write", &log)[0];
+    for path in tree(&parent) {
+        let mode = fs::metadata(&path).unwrap().permissions().mode() & 0o777;
+        assert_eq!(mode, if path.is_dir() { 0o700 } else { 0o600 }, "the mode of {}", path.display());
+        if path.ends_with("ballast") {
+            continue;
+        }
+        let named =
+            ["mkdir", "rename", "open"].iter().find_map(|call| trace.find(call, &path).first().copied());
+        let is_durable = trace.syncs_between(path.parent().unwrap(), named.unwrap(), first_batch);
+        assert!(is_durable, "the name of {} was not synced before the log was used", path.display());
+        if let Some(&written) = trace.find("write", &path).last() {
+            let is_synced =
+                async || Trace::read(&trace_path).syncs_between(&path, written, usize::MAX).then_some(());
+            eventually(&format!("{} was synced", path.display()), is_synced).await;
+        }
+    }
+}

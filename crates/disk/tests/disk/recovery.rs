@@ -1,0 +1,236 @@
+//! Faults that come and go, and damage that can be repaired, on a [`MemoryFs`]. None may cost any data.
+
+use std::io;
+use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+
+use rightlink_disk::fs::{Call, FileSystem, MemoryFs, create_dir_durably, read_whole, replace_durably};
+use rightlink_protocol::storage::*;
+
+use crate::rig::*;
+
+const MIB: u64 = 1 << 20;
+
+/// Returns a disk that holds pages 0 to 19 and batches 3 to 5.
+fn filled(seed: u64) -> (Rig, MemoryFs) {
+    let fs = MemoryFs::new(64 * MIB, seed);
+    let rig = Rig::on(&fs);
+    let (open, _) = rig.open();
+    open.append_all(1..=5);
+    open.store(covering(2, adding(0..20)));
+    (rig, fs)
+}
+
+#[track_caller]
+fn assert_intact(rig: &Rig) {
+    let (open, recovered) = rig.open();
+    assert!(!recovered.damaged && recovered.log == batches(3..=5));
+    assert_holds(&open, &recovered, 0..20);
+}
+
+/// Lets `skip` of the calls that `matches` pass, and fails the next `times`.
+fn fail(fs: &MemoryFs, skip: usize, times: usize, matches: impl Fn(Call) -> bool + Send + Sync + 'static) {
+    let seen = AtomicUsize::new(0);
+    fs.set_hook(move |call, _| {
+        let is_struck =
+            matches(call) && (skip..skip.saturating_add(times)).contains(&seen.fetch_add(1, SeqCst));
+        if is_struck { Err(io::Error::other("injected")) } else { Ok(()) }
+    });
+}
+
+/// Fails every call from the first on, then from the second on, and so on, until `attempt` succeeds. Each failure is
+/// followed by `after_failure`. Returns how many there were.
+fn fail_at_each_call(fs: &MemoryFs, attempt: impl Fn() -> bool, after_failure: impl Fn()) -> usize {
+    let succeeds = |&skip: &usize| {
+        fail(fs, skip, usize::MAX, |_| true);
+        let succeeded = attempt();
+        fs.restart();
+        if !succeeded {
+            after_failure();
+        }
+        succeeded
+    };
+    (0..).find(succeeds).unwrap()
+}
+
+#[test]
+fn one_failed_read_does_not_stop_a_start() {
+    let (rig, fs) = filled(0);
+    for skip in 0..40 {
+        fail(&fs, skip, 1, |call| call == Call::Read);
+        assert_intact(&rig);
+    }
+}
+
+#[test]
+fn a_start_that_cannot_read_fails_and_discards_nothing() {
+    let (rig, fs) = filled(0);
+    let mut failures = 0;
+    for skip in 0..20 {
+        fail(&fs, skip, usize::MAX, |call| call == Call::Read);
+        failures += usize::from(rig.try_open().is_err());
+        fs.restart();
+        assert_intact(&rig);
+    }
+    assert!(failures >= 8, "only {failures} starts failed");
+}
+
+#[test]
+fn a_start_may_fail_at_any_call_and_then_lose_power() {
+    for seed in 0..20 {
+        let (rig, fs) = filled(seed);
+        assert!(fail_at_each_call(&fs, || rig.try_open().is_ok(), || _ = fs.power_cut()) > 30);
+        assert_intact(&rig);
+    }
+}
+
+#[test]
+fn any_number_of_starts_may_log_without_reaching_a_checkpoint() {
+    let (rig, _) = filled(0);
+    for seq in 6..=500 {
+        let (open, recovered) = rig.open();
+        assert!(!recovered.damaged && recovered.log == batches(3..seq), "before batch {seq}");
+        open.append(seq, batch(seq));
+    }
+}
+
+#[test]
+fn a_page_that_could_not_be_read_can_be_read_later() {
+    let (rig, fs) = filled(0);
+    let (open, _) = rig.open();
+    fail(&fs, 0, usize::MAX, |call| call == Call::Read);
+    assert_eq!(open.verify(7), None);
+    // Enough commits for several merges, none of which can read.
+    (20..60).for_each(|id| open.store(adding(id..=id)));
+    fs.restart();
+    assert_eq!(open.verify(7), Some(page(7)));
+    open.store(adding(60..=60));
+    drop(open);
+    let (open, recovered) = rig.open();
+    assert_holds(&open, &recovered, 0..=60);
+}
+
+#[test]
+fn verifying_a_page_finds_damage_that_the_cache_hides() {
+    let (rig, fs) = filled(0);
+    let (open, _) = rig.open();
+    fs.flip_bit(&rig.path("pages"), 4096, 0);
+    assert_eq!((open.read(0), open.verify(0)), (Some(page(0)), None));
+}
+
+#[test]
+fn the_scrub_repairs_one_copy_before_the_other_is_damaged() {
+    let spoilers: [fn(&MemoryFs, &Path, u64); 2] = [MemoryFs::make_unreadable, |fs, path, sector| {
+        (0..9).for_each(|byte| fs.flip_bit(path, sector + byte, 0))
+    }];
+    for spoil in spoilers {
+        let (rig, fs) = filled(0);
+        let (open, _) = rig.open();
+        // Far more than one step of the scrub reads.
+        let rows: Vec<_> = (0..30).map(|nth| (vec![255, nth], noise(nth.into(), 40_000).to_vec())).collect();
+        open.store(StoreWrite {
+            rows: rows.iter().map(|(name, row)| (name.clone(), Some(row.clone()))).collect(),
+            ..StoreWrite::default()
+        });
+        drop(open);
+        let spoil_copy = |nth: usize| {
+            let index = rig.path(INDEX[nth]);
+            fs.written_sectors(&index).into_iter().for_each(|sector| spoil(&fs, &index, sector));
+            spoil(&fs, &rig.path("log.head"), 4096 * nth as u64);
+        };
+
+        let (open, _) = rig.open();
+        spoil_copy(0);
+        // Too few commits for a merge, which would rewrite everything anyway.
+        (0..5).for_each(|_| open.store(covering(2, StoreWrite::default())));
+        drop(open);
+        spoil_copy(1);
+        fs.power_cut();
+        let (_, recovered) = rig.open();
+        assert!(!recovered.damaged && recovered.log == batches(3..=5) && recovered.rows[20..] == rows);
+    }
+}
+
+#[test]
+fn a_torn_write_damages_nothing_that_was_confirmed() {
+    let mut torn = 0;
+    for seed in 0..400 {
+        let (rig, fs) = filled(seed);
+        let (open, _) = rig.open();
+        let halting = fs.clone();
+        fs.set_hook(move |call, _| {
+            if call == Call::Sync {
+                halting.halt();
+            }
+            Ok(())
+        });
+        match seed % 2 {
+            0 => open.submit_batch(6, batch(6)),
+            _ => open.disk.submit(DiskRequest::Store(adding(150..=150))),
+        }
+        open.any_event().unwrap_err();
+        drop(open);
+        torn += fs.power_cut();
+        let (open, recovered) = rig.open();
+        assert!(!recovered.damaged && recovered.log.starts_with(&batches(3..=5)));
+        assert_holds(&open, &recovered, 0..20);
+    }
+    assert!(torn > 10, "only {torn} sectors were torn");
+}
+
+/// Damages the header of both copies of the index, so that the next start sets the store aside.
+fn ruin_index(rig: &Rig, fs: &MemoryFs) {
+    INDEX.iter().for_each(|name| fs.flip_bit(&rig.path(name), 0, 0));
+}
+
+#[test]
+fn starts_that_fail_keep_what_is_being_set_aside() {
+    for seed in 0..20 {
+        let (rig, fs) = filled(seed);
+        let pages = read_whole(&fs, &rig.path("pages")).unwrap();
+        ruin_index(&rig, &fs);
+        fail_at_each_call(&fs, || rig.try_open().is_ok(), || _ = fs.power_cut());
+        fs.power_cut();
+        assert!(rig.open().1.damaged && read_whole(&fs, &rig.path("damaged/pages")).unwrap() == pages);
+    }
+}
+
+#[test]
+fn what_was_set_aside_gives_way_to_the_copy_that_replaces_it() {
+    let fs = MemoryFs::new(16 * MIB, 0);
+    let rig = Rig::on(&fs);
+    let fill = |open: &Open| (0..20).for_each(|nth| open.store(adding(nth * 60..nth * 60 + 60)));
+    fill(&rig.open().0);
+    ruin_index(&rig, &fs);
+    let (open, _) = rig.open();
+    assert!(fs.exists(&rig.path("damaged/pages")).unwrap());
+    fill(&open);
+    assert!(!open.full.get() && !fs.exists(&rig.path("damaged")).unwrap());
+}
+
+#[test]
+fn a_replaced_file_is_whole_after_any_power_cut_and_new_once_that_is_confirmed() {
+    let path = Path::new("/srv/node/identity");
+    for seed in 0..100 {
+        let fs = MemoryFs::new(MIB, seed);
+        let mut old = None;
+        for new in [vec![1; 5000], vec![2; 100]] {
+            let save = || {
+                create_dir_durably(&fs, path.parent().unwrap())
+                    .and_then(|()| replace_durably(&fs, path, &new))
+                    .is_ok()
+            };
+            let check = || {
+                if seed % 2 == 0 {
+                    fs.power_cut();
+                }
+                let found = read_whole(&fs, path).unwrap();
+                assert!(found == old || found.as_ref() == Some(&new));
+            };
+            fail_at_each_call(&fs, save, check);
+            fs.power_cut();
+            old = read_whole(&fs, path).unwrap();
+            assert_eq!(old, Some(new));
+        }
+    }
+}

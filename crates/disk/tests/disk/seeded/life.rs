@@ -1,0 +1,216 @@
+//! One life of the disk: a start, a workload, and a crash.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::time::Duration;
+
+use rightlink_disk::fs::Call;
+use rightlink_disk::{Disk, DiskError, Options};
+use rightlink_protocol::storage::*;
+
+use super::faults::{Caller, Faults, Rule};
+use super::{DIR, World};
+use crate::rig::{mark, noise, page};
+
+/// A disk that has room and is silent for this long is stuck.
+const STUCK: Duration = Duration::from_secs(120);
+/// A full disk may wait for ever. After this much silence it is given room, or it crashes.
+const FULL_WAIT: Duration = Duration::from_millis(20);
+
+/// What the disk's threads tell the workload.
+pub enum Notice {
+    Disk(Result<DiskEvent, DiskError>),
+    Stalled,
+    Died,
+}
+
+/// The process has died, or must stop.
+struct Ended;
+
+type Step<T = ()> = Result<T, Ended>;
+
+pub struct Life<'a> {
+    world: &'a mut World,
+    disk: Disk,
+    notices: Receiver<Notice>,
+    faults: Arc<Faults>,
+    unanswered_reads: usize,
+    is_stalled: bool,
+}
+
+impl Life<'_> {
+    /// Starts the disk under these rules, checks what it finds, takes at most so many steps, and kills it.
+    pub fn run(world: &mut World, rules: Vec<Rule>, steps: usize) {
+        let (sender, notices) = mpsc::channel();
+        let faults = Faults::install(&world.fs, rules, sender.clone());
+        let options = Options { fs: Arc::new(world.fs.clone()), ..Options::default() };
+        match Disk::open(DIR, options, move |event| drop(sender.send(Notice::Disk(event)))) {
+            Ok((disk, found)) => {
+                world.oracle.check_start(found);
+                world.has_unrepaired_copy &=
+                    !faults.failed().is_empty() || world.is_full || faults.has_died();
+                let mut life = Life { world, disk, notices, faults, unanswered_reads: 0, is_stalled: false };
+                let _ = life.work(steps);
+                life.kill();
+            }
+            Err(error) => {
+                let has_cause = faults.has_died() || !faults.failed().is_empty() || world.is_full;
+                assert!(has_cause, "a start failed for no reason: {error}");
+                world.count("failed starts", 1);
+            }
+        }
+    }
+
+    fn work(&mut self, steps: usize) -> Step {
+        // As a machine does, it logs something at every start.
+        self.append(1)?;
+        self.read(usize::MAX)?;
+        for _ in 0..steps {
+            match self.world.rng.u8(..100) {
+                0..35 => self.append(1)?,
+                35..42 => self.append(5)?,
+                42..70 => self.store()?,
+                70..82 => self.store_slowly()?,
+                82..96 => self.read(4)?,
+                96..99 => self.world.damage_device(),
+                _ => self.world.fill(),
+            }
+        }
+        Ok(())
+    }
+
+    fn kill(self) {
+        let Life { world, disk, notices, faults, .. } = self;
+        world.fs.halt();
+        faults.release();
+        drop(disk);
+        // Whatever was confirmed counts, even if the machine never heard of it.
+        for notice in notices.try_iter() {
+            match notice {
+                Notice::Disk(Ok(DiskEvent::Logged(seq))) => world.oracle.logged = seq.0,
+                Notice::Disk(Ok(DiskEvent::Stored)) => world.oracle.confirm_write(),
+                _ => {}
+            }
+        }
+        world.count("failed calls", faults.failed().len());
+    }
+
+    fn append(&mut self, batches: usize) -> Step {
+        self.submit_batches(batches);
+        self.wait_until(|life| life.world.oracle.logged == life.world.oracle.submitted)
+    }
+
+    fn submit_batches(&mut self, batches: usize) {
+        let World { rng, oracle, .. } = self.world;
+        for _ in 0..batches {
+            let most = [300, 300, 5000, 5000, 20_000, 150_000][rng.usize(..6)];
+            let bytes = noise(rng.u64(..), rng.usize(1..most));
+            let seq = oracle.submit_batch(bytes.clone());
+            self.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(seq), bytes, mark: mark(seq) }));
+        }
+    }
+
+    fn store(&mut self) -> Step {
+        // A checkpoint may cover a batch that the log is still writing.
+        let racing = usize::from(self.world.rng.u8(..6) == 0);
+        self.submit_batches(racing);
+        self.submit_write();
+        self.wait_until(|life| !life.world.oracle.is_storing())?;
+        self.append(0)
+    }
+
+    /// Holds the store somewhere in the middle of a write, while the log and reads go on.
+    fn store_slowly(&mut self) -> Step {
+        self.faults.stall_store(self.world.rng.u32(..25));
+        self.submit_write();
+        self.wait_until(|life| life.is_stalled || !life.world.oracle.is_storing())?;
+        (0..self.world.rng.u8(1..6)).try_for_each(|_| self.append(1))?;
+        self.read(3)?;
+        if self.world.rng.u8(..4) == 0 {
+            return Err(Ended);
+        }
+        self.faults.release();
+        self.wait_until(|life| !life.world.oracle.is_storing())?;
+        self.is_stalled = false;
+        Ok(())
+    }
+
+    fn submit_write(&mut self) {
+        let World { rng, oracle, last_page, largest_row, .. } = self.world;
+        let mut write = StoreWrite::default();
+        for _ in 0..rng.u8(..6) {
+            *last_page += 1;
+            write.pages.push((PageId(*last_page), Arc::new(page(*last_page))));
+        }
+        if rng.u8(..4) > 0 {
+            write.free = oracle.readable_pages().into_iter().filter(|_| rng.u8(..4) == 0).collect();
+            for _ in 0..rng.u8(..8) {
+                let row = (rng.u8(..4) > 0).then(|| noise(rng.u64(..), rng.usize(..*largest_row)).to_vec());
+                write.rows.push((vec![rng.u8(..40)], row));
+            }
+            write.covers = (rng.u8(..4) > 0).then_some(LogSeq(oracle.submitted));
+        }
+        oracle.submit_write(&write);
+        self.disk.submit(DiskRequest::Store(write));
+    }
+
+    fn read(&mut self, most: usize) -> Step {
+        let mut pages = self.world.oracle.readable_pages();
+        self.world.rng.shuffle(&mut pages);
+        for id in pages.into_iter().take(most) {
+            self.disk.submit(if self.world.rng.bool() {
+                DiskRequest::Read(id)
+            } else {
+                DiskRequest::Verify(id)
+            });
+            self.unanswered_reads += 1;
+        }
+        self.wait_until(|life| life.unanswered_reads == 0)
+    }
+
+    fn wait_until(&mut self, is_done: impl Fn(&Self) -> bool) -> Step {
+        while !is_done(self) {
+            match self.notices.recv_timeout(if self.world.is_full { FULL_WAIT } else { STUCK }) {
+                Ok(notice) => self.handle(notice)?,
+                Err(_) => {
+                    assert!(self.world.is_full, "the disk is stuck");
+                    self.world.count("waits for room", 1);
+                    if self.world.crashes_when_full {
+                        return Err(Ended);
+                    }
+                    self.world.make_room();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle(&mut self, notice: Notice) -> Step {
+        match notice {
+            Notice::Died => return Err(Ended),
+            Notice::Stalled => self.is_stalled = true,
+            Notice::Disk(Err(error)) => {
+                let has_cause = self.faults.failed().iter().any(|&(_, call)| call != Call::Read);
+                assert!(
+                    has_cause || self.faults.has_died(),
+                    "the disk stopped, though it could write: {error}"
+                );
+                self.world.count("stops after an error", 1);
+                return Err(Ended);
+            }
+            Notice::Disk(Ok(DiskEvent::Logged(seq))) => self.world.oracle.logged = seq.0,
+            Notice::Disk(Ok(DiskEvent::Stored)) => self.world.oracle.confirm_write(),
+            Notice::Disk(Ok(DiskEvent::Read(id, records))) => {
+                self.unanswered_reads -= 1;
+                match records {
+                    Some(records) => assert!(records == page(id.0), "a page was read wrongly: {id:?}"),
+                    None if self.faults.has_died()
+                        || self.faults.failed().contains(&(Caller::Reader, Call::Read)) => {}
+                    None => self.world.note_lost_page(id),
+                }
+            }
+            Notice::Disk(Ok(DiskEvent::Full(_) | DiskEvent::LogFull(_))) => {}
+        }
+        Ok(())
+    }
+}
