@@ -12,8 +12,8 @@
 //! | `ballast` | Nothing. It is given up when the disk is full |
 //! | `damaged/` | The files that were last found to be unusable. They are given up when the disk is full |
 //!
-//! One thread writes the log, one writes the store, one the watermark if there is one, and a few read pages. None wakes without work to do.
-//! There is no clean shutdown: every start recovers as if from a crash.
+//! One thread writes the log, one writes the store, one the watermark if there is one, and a few read pages.
+//! None wakes without work to do. There is no clean shutdown: every start recovers as if from a crash.
 
 mod context;
 mod ecc;
@@ -25,6 +25,7 @@ mod mark;
 mod note;
 mod recovery;
 mod room;
+mod scrub;
 mod seal;
 mod space;
 mod stamp;
@@ -43,6 +44,7 @@ use crate::context::Context;
 pub use crate::error::DiskError;
 use crate::fs::{FileSystem, OsFs};
 pub use crate::mark::mark_path;
+use crate::scrub::SmallFiles;
 use crate::store::{Job, Readers, Source};
 use crate::watermark::Watermark;
 pub use crate::watermark::watermark_path;
@@ -58,13 +60,22 @@ pub struct Options {
     pub mark_path: Option<PathBuf>,
     /// Where the watermark is kept, as an absolute path: see [`watermark_path`]. With `None` there is none.
     pub watermark_path: Option<PathBuf>,
+    /// Small files outside the directory that a restart depends on, and that do not change while the disk is open.
+    /// The scrub restores them if they are damaged.
+    pub constant_files: Vec<PathBuf>,
     /// Lets a test make the disk fail or hang.
     pub before_sync: Option<SyncHook>,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { fs: Arc::new(OsFs), mark_path: None, watermark_path: None, before_sync: None }
+        Options {
+            fs: Arc::new(OsFs),
+            mark_path: None,
+            watermark_path: None,
+            constant_files: Vec::new(),
+            before_sync: None,
+        }
     }
 }
 
@@ -103,8 +114,9 @@ impl Disk {
         ));
         let mut watermark = Watermark::open(&context, options.watermark_path.as_deref())?;
         let (log, store, recovered) = recovery::recover(&context, options.mark_path, watermark.as_mut())?;
+        let notes = watermark.iter().map(Watermark::link_note).chain([log.head_note()]).collect();
+        let small_files = SmallFiles::new(&context, notes, options.constant_files)?;
         context.set_running(true);
-        let log_head = log.head_note();
         let mut disk = Disk {
             readers: store.readers(),
             context: context.clone(),
@@ -120,7 +132,7 @@ impl Disk {
             disk.writers.push(context.spawn("watermark", move || watermark.run(&marks))?);
         }
         disk.writers.push(context.spawn("log", move || log.run(&batches, to_watermark))?);
-        disk.writers.push(context.spawn("store", move || store.run(&jobs, &log_head))?);
+        disk.writers.push(context.spawn("store", move || store.run(&jobs, &small_files))?);
         Ok((disk, recovered))
     }
 

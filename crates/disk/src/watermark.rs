@@ -60,6 +60,7 @@ pub(crate) struct Watermark {
     file: Box<dyn File>,
     slot: Slot,
     buffer: Vec<u8>,
+    link: Arc<Note>,
     _lock: Lock,
 }
 
@@ -72,6 +73,7 @@ impl Watermark {
             return Ok(None);
         }
         let (note, link) = Note::open::<Link>(context, LINK_FILE)?;
+        let note = Arc::new(note);
         // A damaged link may have said that the watermark is stale.
         let link = link.unwrap_or(Link { path: None, epoch: 0 });
         let linked_path = link.path.as_deref().map(|bytes| Path::new(OsStr::from_bytes(bytes)));
@@ -80,7 +82,7 @@ impl Watermark {
             let _ = context.fs.remove(old).and_then(|()| context.fs.sync_dir(parent(old)));
         }
 
-        let mut watermark = path.map(|path| Watermark::read(context, path)).transpose()?;
+        let mut watermark = path.map(|path| Watermark::read(context, path, note.clone())).transpose()?;
         let mut epoch = link.epoch;
         if let Some(watermark) = &mut watermark {
             let is_stale = has_link && (linked_path != path || watermark.slot.epoch < link.epoch);
@@ -93,7 +95,7 @@ impl Watermark {
         Ok(watermark)
     }
 
-    fn read(context: &Arc<Context>, path: &Path) -> Result<Watermark> {
+    fn read(context: &Arc<Context>, path: &Path, link: Arc<Note>) -> Result<Watermark> {
         let (fs, dir) = (&*context.fs, parent(path));
         create_dir_durably(fs, dir).doing("create the watermark's directory", dir)?;
         let _lock = match fs.lock(path) {
@@ -115,6 +117,7 @@ impl Watermark {
             file,
             slot,
             buffer: Vec::new(),
+            link,
             _lock,
         })
     }
@@ -122,6 +125,11 @@ impl Watermark {
     /// The mark that the watermark holds, unless it was missing, damaged or stale.
     pub fn mark(&self) -> Option<&Mark> {
         self.slot.mark.as_ref()
+    }
+
+    /// Returns the note that holds the link, for the scrub.
+    pub fn link_note(&self) -> Arc<Note> {
+        self.link.clone()
     }
 
     /// Says whether a snapshot of the data's file system would include the watermark.

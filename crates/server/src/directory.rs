@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use rightlink_disk::fs::{OsFs, create_dir_durably, replace_durably};
+use rightlink_disk::fs::{OsFs, create_dir_durably, read_whole, replace_durably};
 use rightlink_wire::Address;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -12,7 +12,8 @@ use rustix::io::Errno;
 use crate::ServerError;
 use crate::identity::{Identity, Owner, Unreadable};
 
-const IDENTITY: &str = "identity";
+/// The name of the file that says which machine of which cluster this is.
+pub const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.new";
 /// The last is there if the directory is the root of a file system.
 const EXPECTED_ENTRIES: [&str; 3] = [IDENTITY, IDENTITY_DRAFT, "lost+found"];
@@ -45,13 +46,16 @@ impl Directory {
     /// Says what the directory holds, if a machine at this address may use it.
     pub fn inspect(&self, address: &Address) -> Result<Contents, ServerError> {
         let path = self.path.join(IDENTITY);
-        match fs::read(&path).as_deref().map(Identity::decode) {
-            Ok(Ok(identity)) if identity.address == *address => Ok(Contents::Member(Box::new(identity))),
-            Ok(Ok(other)) => {
+        // A read that fails says nothing about the file, so it ends this start and the next one tries again.
+        let file =
+            read_whole(&OsFs, &path).map_err(ServerError::while_trying_to("read the identity file"))?;
+        match file.as_deref().map(Identity::decode) {
+            Some(Ok(identity)) if identity.address == *address => Ok(Contents::Member(Box::new(identity))),
+            Some(Ok(other)) => {
                 Err(ServerError::OtherAddress { owner: other.address, address: address.clone() })
             }
-            Ok(Err(Unreadable::Format(version))) => Err(ServerError::UnknownFormat { path, version }),
-            Ok(Err(Unreadable::Damaged)) | Err(_) => self.inspect_without_identity(),
+            Some(Err(Unreadable::Format(version))) => Err(ServerError::UnknownFormat { path, version }),
+            Some(Err(Unreadable::Damaged)) | None => self.inspect_without_identity(),
         }
     }
 

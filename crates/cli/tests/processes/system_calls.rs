@@ -111,4 +111,10 @@ async fn a_node_syncs_its_files_and_their_names_and_keeps_them_private() {
             eventually(&format!("{} was synced", path.display()), is_synced).await;
         }
     }
+
+    // The scrub follows each checkpoint, and restores the identity from memory.
+    let identity = dir.join("identity");
+    let sound = fs::read(&identity).unwrap();
+    fs::write(&identity, "damaged").unwrap();
+    eventually("the identity is restored", async || (fs::read(&identity).ok()? == sound).then_some(())).await;
 }

@@ -22,7 +22,10 @@ impl FileSystem for OsFs {
     }
 
     fn exists(&self, path: &Path) -> io::Result<bool> {
-        fs::exists(path)
+        match fs::exists(path) {
+            Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(false),
+            result => result,
+        }
     }
 
     fn create_dir(&self, path: &Path) -> io::Result<()> {

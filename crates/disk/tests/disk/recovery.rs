@@ -2,9 +2,11 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use rightlink_disk::fs::{Call, FileSystem, MemoryFs, create_dir_durably, read_whole, replace_durably};
+use rightlink_disk::{Disk, Options};
 use rightlink_protocol::storage::*;
 
 use crate::rig::*;
@@ -148,6 +150,40 @@ fn the_scrub_repairs_one_copy_before_the_other_is_damaged() {
         fs.power_cut();
         let (_, recovered) = rig.open();
         assert!(!recovered.damaged && recovered.log == batches(3..=5) && recovered.rows[20..] == rows);
+    }
+}
+
+#[test]
+fn the_scrub_restores_a_constant_file() {
+    let (fs, path) = (MemoryFs::new(64 * MIB, 0), Path::new("/identity"));
+    replace_durably(&fs, path, b"machine 7").unwrap();
+    let options =
+        Options { fs: Arc::new(fs.clone()), constant_files: vec![path.into()], ..Options::default() };
+    let (disk, _) = Disk::open("/data", options, drop).unwrap();
+    fs.flip_bit(path, 8, 0);
+    disk.submit(DiskRequest::Store(covering(0, StoreWrite::default())));
+    drop(disk);
+    fs.power_cut();
+    assert_eq!(read_whole(&fs, path).unwrap().unwrap(), b"machine 7");
+}
+
+#[test]
+fn a_torn_copy_of_a_note_is_repaired_before_the_other_is_written_over() {
+    for name in ["stamp", "log.head"] {
+        for seed in 0..100 {
+            let (rig, fs) = filled(seed);
+            (0..9).for_each(|byte| fs.flip_bit(&rig.path(name), 4096 + byte, 0));
+            let (halting, has_written) = (fs.clone(), AtomicBool::new(false));
+            fs.set_hook(move |call, path| {
+                if path.ends_with(name) && has_written.fetch_or(call == Call::Write, SeqCst) {
+                    halting.halt();
+                }
+                Ok(())
+            });
+            assert!(rig.try_open().is_err());
+            fs.power_cut();
+            assert_intact(&rig);
+        }
     }
 }
 

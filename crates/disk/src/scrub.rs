@@ -1,0 +1,49 @@
+//! Scrubbing the small files that a restart depends on.
+//!
+//! They are written seldom and read only at a start, so damage to them would lie unseen until it mattered. While
+//! the process runs it knows what they should hold, so it can repair them by itself.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use crate::context::Context;
+use crate::error::{Doing, READ, Result};
+use crate::fs::{read_whole, replace_durably};
+use crate::note::Note;
+
+/// The files that the store's thread checks after each commit.
+pub(crate) struct SmallFiles {
+    context: Arc<Context>,
+    notes: Vec<Arc<Note>>,
+    /// The files that never change, each with what it held at the start.
+    constants: Vec<(PathBuf, Vec<u8>)>,
+}
+
+impl SmallFiles {
+    /// Reads those of the `constant_files` that exist.
+    pub fn new(
+        context: &Arc<Context>,
+        notes: Vec<Arc<Note>>,
+        constant_files: Vec<PathBuf>,
+    ) -> Result<SmallFiles> {
+        let mut constants = Vec::new();
+        for path in constant_files {
+            let contents = read_whole(&*context.fs, &path).doing(READ, &path)?;
+            constants.extend(contents.map(|contents| (path, contents)));
+        }
+        Ok(SmallFiles { context: context.clone(), notes, constants })
+    }
+
+    /// Reads each file from the device, and repairs it if it is wrong or unreadable.
+    pub fn scrub(&self) -> Result<()> {
+        let fs = &*self.context.fs;
+        for (path, contents) in &self.constants {
+            // One that is gone was removed on purpose.
+            if !read_whole(fs, path).is_ok_and(|found| found.is_none_or(|found| found == *contents)) {
+                // A failure leaves the file as it was, and the next scrub begins with a new draft.
+                let _ = replace_durably(fs, path, contents);
+            }
+        }
+        self.notes.iter().try_for_each(|note| note.scrub())
+    }
+}
