@@ -87,9 +87,10 @@ fn rows_that_go_bad_under_a_running_disk_are_not_laundered_by_later_commits() {
         ..StoreWrite::default()
     };
     let (rig, value) = (Rig::in_memory(), noise(1, 1000));
-    let (open, _) = rig.open();
     // Far more than an index could keep in memory.
-    open.store(rows(0, &value));
+    rig.open().0.store(rows(0, &value));
+    // The scrub that follows that commit is over now. It would otherwise race with the damage, and stop the disk.
+    let (open, _) = rig.open();
     let index = fs::read(rig.path("index")).unwrap();
     let copies = index.windows(16).enumerate().filter(|(_, window)| *window == &value[..16]);
     copies.for_each(|(offset, _)| INDEX.iter().for_each(|name| rig.flip(name, offset, 0)));
