@@ -63,9 +63,13 @@ Not measured yet.
 | A token and a crash, reboot or power cut, 1 term | 2,273,777 |
 | Watermarks, 2 terms | 603,928 |
 | Watermarks and a crash, reboot or power cut, 1 term | 117,378 |
+| A token and a crash, reboot or power cut, 2 terms (run once; too slow for CI) | 54,308,152 |
+| Watermarks and a crash, reboot or power cut, 2 terms (likewise) | 6,280,837 |
 
 The model refutes eight flawed variants. One of them, `WatermarkGoesBack`, is the documented limit of the real watermark. The model has a fixed membership and one clean
 stop, so the rule that a change of membership voids a token rests on argument, unit tests and seeds. Our first model allowed any holder and several stops, and
 had not finished after 200 s.
 
 One seed in four now has a further cluster whose machines are stopped, copied, rebooted and restored at random (`sim/src/seed/reboots.rs`).
+Seeds 0 to 2,999 found nothing. In them, machines relied on a token 1,325 times and on a watermark 913 times. A minute of torture with
+`--watermarks` and 21 faults kept every promise.
