@@ -38,6 +38,9 @@ The first version checked only the earliest wall clock of the group against the 
 The guard also blunted an older test, which checks that a saved retention is not obeyed after a restart. Its key grew old during an outage, which no longer counts.
 The test now lets 45 s pass after the restart, where it had 10.
 
+Our first test of an undated key that overtakes an expiry tried twenty delays. It caught its planted bug, and after these changes no longer did. It now
+holds expiry back until the put is in the log, and asserts that it reached the race.
+
 ## Which keys have a date
 
 Any key of 13 bytes or more used to have one. Now the depot must be named, and the time must be from 1990 on. Counts of seconds or milliseconds, and numbers of up to

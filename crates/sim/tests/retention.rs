@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use rightlink_protocol::admin::Chore;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, World};
@@ -96,19 +97,24 @@ fn the_leaders_clock_alone_expires_nothing() -> Result {
 /// With slow disks, the put is in the log and not yet applied when the leader finds that its leaf can go unread.
 #[test]
 fn an_undated_key_that_overtakes_the_expiry_of_its_leaf_is_kept() -> Result {
-    for delay in (0..200).step_by(10).map(Duration::from_millis) {
-        let mut stage = Stage::new(Setup { sync_time: Duration::from_millis(40), ..Setup::default() })?;
-        let old: Vec<_> = (0..20).map(|n| stage.key(2 * HOUR - n * SECOND, "p")).collect();
-        old.iter().try_for_each(|key| stage.put(key))?;
-        let undated = old[10].slice(..12);
-        let leader = stage.world.leader_of(stage.world.roster().home()).expect("the roster has a leader");
-        let request = stage.world.retention(HOUR, &DEPOT.to_string());
-        stage.world.tell(leader, &request);
-        stage.world.run_for(delay)?;
-        stage.put(&undated)?;
-        stage.world.run_for(PASSES)?;
-        assert!(stage.holds(&undated)? && !stage.holds(&old[10])?, "put after {delay:?}");
-    }
+    let mut stage = Stage::new(Setup { sync_time: Duration::from_millis(100), ..Setup::default() })?;
+    stage.world.hold(Chore::Moves, HOUR);
+    let old: Vec<_> = (0..20).map(|n| stage.key(2 * HOUR - n * SECOND, "p")).collect();
+    old.iter().try_for_each(|key| stage.put(key))?;
+    stage.retain(HOUR)?;
+    stage.world.run_for(2 * SECOND)?;
+
+    let undated = old[10].slice(..12);
+    let write = Write::Put { key: undated.clone(), value: "scanned".into() };
+    stage.world.submit(stage.client, Op::Write { id: None, write }, 5 * SECOND);
+    stage.world.run_for(Duration::from_millis(10))?;
+    stage.world.hold(Chore::Moves, Duration::ZERO);
+    stage.world.run_for(2 * SECOND)?;
+    assert!(stage.holds(&undated)?);
+    // Had the leader seen the put, it would have trimmed the leaf by now. Its dated keys wait for the next pass.
+    assert!(stage.holds(&old[10])? && !stage.holds(&old[0])?, "the race was not reached");
+    stage.world.run_for(PASSES)?;
+    assert!(stage.holds(&undated)? && !stage.holds(&old[10])?);
     Ok(())
 }
 
