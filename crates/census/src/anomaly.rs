@@ -11,6 +11,11 @@ use rightlink_tree::{Fences, GroupId};
 
 use crate::{Census, Group};
 
+/// An anomaly is believed once so many censuses in a row have shown it, which takes about two seconds.
+const LOOKS: u32 = 10;
+/// A bucket whose imbalance changes may hold a gap and some moves besides, or only one leaf that moves all the time.
+const LOOKS_IF_UNSTEADY: u32 = 30;
+
 /// Something that is wrong if it lasts.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Anomaly {
@@ -35,20 +40,52 @@ impl Anomaly {
     }
 }
 
-/// The anomalies that this census alone shows. There is no telling while a group of the tree has no leader.
-pub(crate) fn apparent(census: &Census) -> Option<Vec<Anomaly>> {
-    if census.tree_groups().iter().any(Group::is_unavailable) {
-        return None;
+/// The anomalies that every census of a run has shown so far.
+pub(crate) struct Suspicion {
+    anomalies: Vec<Anomaly>,
+    /// How far each bucket of the coverage was from balance, in the latest census.
+    imbalance: Vec<u32>,
+    /// Whether each bucket under suspicion has been off by the same amount all along.
+    is_steady: bool,
+    looks: u32,
+}
+
+impl Suspicion {
+    /// What this census alone shows. There is no telling while a group of the tree has no leader.
+    pub fn of(census: &Census) -> Option<Suspicion> {
+        if census.tree_groups().iter().any(Group::is_unavailable) {
+            return None;
+        }
+        let (mut anomalies, mut served) = (Vec::new(), Coverage::default());
+        for group in census.groups() {
+            let Some(leader) = group.leading_replica() else { continue };
+            served.merge(&leader.served);
+            anomalies.extend(of_group(&group, leader));
+        }
+        let imbalance = served.imbalance();
+        let unbalanced = (0..imbalance.len()).filter(|&bucket| imbalance[bucket] != 0);
+        anomalies.extend(unbalanced.map(|bucket| Anomaly::Coverage { bucket }));
+        anomalies.extend(census.up().flat_map(|status| of_machine(status, census)));
+        Some(Suspicion { anomalies, imbalance, is_steady: true, looks: 1 })
     }
-    let (mut anomalies, mut served) = (Vec::new(), Coverage::default());
-    for group in census.groups() {
-        let Some(leader) = group.leading_replica() else { continue };
-        served.merge(&leader.served);
-        anomalies.extend(of_group(&group, leader));
+
+    /// Keeps only the anomalies that the earlier censuses showed too.
+    pub fn narrow(&mut self, earlier: &Suspicion) {
+        self.anomalies.retain(|anomaly| earlier.anomalies.contains(anomaly));
+        let has_changed = |anomaly: &Anomaly| matches!(*anomaly, Anomaly::Coverage { bucket } if self.imbalance[bucket] != earlier.imbalance[bucket]);
+        self.is_steady = earlier.is_steady && !self.anomalies.iter().any(has_changed);
+        self.looks = earlier.looks + 1;
     }
-    anomalies.extend(served.unbalanced_buckets().map(|bucket| Anomaly::Coverage { bucket }));
-    anomalies.extend(census.up().flat_map(|status| of_machine(status, census)));
-    Some(anomalies)
+
+    /// Whether it takes another census to tell whether the anomalies last.
+    pub fn is_undecided(&self) -> bool {
+        !self.anomalies.is_empty() && self.looks < if self.is_steady { LOOKS } else { LOOKS_IF_UNSTEADY }
+    }
+
+    /// The anomalies, once they are believed.
+    pub fn confirmed(&self) -> &[Anomaly] {
+        if self.is_undecided() { &[] } else { &self.anomalies }
+    }
 }
 
 fn of_group(group: &Group, leader: &ReplicaStatus) -> impl Iterator<Item = Anomaly> {

@@ -7,15 +7,16 @@ use rightlink_client::{Error, FailureKind};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Counters, MachineStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Roster, is_roster_group};
 use rightlink_protocol::{ClockReading, MachineId, TimeOfDay};
+use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
-use crate::anomaly::{self, Anomaly};
+use crate::anomaly::{Anomaly, Suspicion};
 use crate::fleet::{Fleet, NoRoster};
 use crate::group::Group;
 use crate::lag::{self, Lag};
 
-/// An anomaly is believed once so many censuses in a row have shown it, which takes about two seconds.
-const LOOKS_TO_CONFIRM: u32 = 10;
+/// In a cluster that holds elections all the time, some census must be the last.
+const MOST_LOOKS_FOR_ELECTIONS: u32 = 5;
 
 pub struct Census {
     pub roster: Roster,
@@ -23,13 +24,9 @@ pub struct Census {
     /// Empty unless this census has been [compared](Census::after) with an earlier one.
     pub lags: Vec<Lag>,
     /// `None` while a group of the tree has no leader, which is a problem already.
-    suspected: Option<Suspected>,
-    looks: u32,
-}
-
-/// The anomalies that each of the last `looks` censuses showed.
-struct Suspected {
-    anomalies: Vec<Anomaly>,
+    suspicion: Option<Suspicion>,
+    /// The groups that were electing a leader in the census before this one.
+    were_electing: Vec<GroupId>,
     looks: u32,
 }
 
@@ -46,8 +43,15 @@ impl Census {
 
     /// A census of what these machines said, each asked once.
     pub fn new(roster: Roster, machines: BTreeMap<MachineId, Presence>) -> Census {
-        let mut census = Census { roster, machines, lags: Vec::new(), suspected: None, looks: 1 };
-        census.suspected = anomaly::apparent(&census).map(|anomalies| Suspected { anomalies, looks: 1 });
+        let mut census = Census {
+            roster,
+            machines,
+            lags: Vec::new(),
+            suspicion: None,
+            were_electing: Vec::new(),
+            looks: 1,
+        };
+        census.suspicion = Suspicion::of(&census);
         census
     }
 
@@ -70,25 +74,28 @@ impl Census {
 
     /// Whether it shows trouble that may be only a moment's: an election, a replica that seems behind, or an anomaly.
     pub fn needs_another_look(&self) -> bool {
-        let is_unsettled = || self.groups().iter().any(Group::is_electing) || !lag::apparent(self).is_empty();
-        let is_in_doubt =
-            |suspected: &Suspected| !suspected.anomalies.is_empty() && suspected.looks < LOOKS_TO_CONFIRM;
-        (self.looks == 1 && is_unsettled()) || self.suspected.as_ref().is_some_and(is_in_doubt)
+        let has_new_election = self.electing().any(|group| !self.were_electing.contains(&group));
+        (has_new_election && self.looks < MOST_LOOKS_FOR_ELECTIONS)
+            || (self.looks == 1 && !lag::apparent(self).is_empty())
+            || self.suspicion.as_ref().is_some_and(Suspicion::is_undecided)
+    }
+
+    fn electing(&self) -> impl Iterator<Item = GroupId> {
+        self.groups().into_iter().filter(Group::is_electing).map(|group| group.id)
     }
 
     /// Makes this census the next of a run. It keeps only the anomalies that the earlier ones had too.
     pub fn after(mut self, earlier: &Census) -> Census {
-        if let (Some(now), Some(before)) = (&mut self.suspected, &earlier.suspected) {
-            now.anomalies.retain(|anomaly| before.anomalies.contains(anomaly));
-            now.looks = before.looks + 1;
+        if let (Some(now), Some(before)) = (&mut self.suspicion, &earlier.suspicion) {
+            now.narrow(before);
         }
-        Census { lags: lag::confirmed(earlier, &self), looks: earlier.looks + 1, ..self }
+        let (lags, were_electing) = (lag::confirmed(earlier, &self), earlier.electing().collect());
+        Census { lags, were_electing, looks: earlier.looks + 1, ..self }
     }
 
     /// The anomalies that have lasted through a whole run of censuses.
     pub fn anomalies(&self) -> &[Anomaly] {
-        let confirmed = self.suspected.as_ref().filter(|suspected| suspected.looks >= LOOKS_TO_CONFIRM);
-        confirmed.map_or(&[], |suspected| &suspected.anomalies)
+        self.suspicion.as_ref().map_or(&[], Suspicion::confirmed)
     }
 
     /// Whether some keys cannot be served although their groups have leaders.

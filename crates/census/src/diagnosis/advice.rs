@@ -23,6 +23,8 @@ pub enum Advice {
     /// Retire these groups and give up whatever they have lost, so that their keys are served again. The machines are
     /// only a way to reach the cluster. It is the last resort: a machine that can be restarted should be.
     AcceptLoss { groups: Vec<GroupId>, machines: Vec<MachineId> },
+    /// Start a spare machine. The group that takes over from a lost one needs two.
+    AddMachine,
     /// Give up these keys, which no replica can read, so that the range can be written and scanned again.
     Delete { keys: Fences },
     /// Start these machines again. If that can be done, it makes the other advice needless.
@@ -47,7 +49,10 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     let down: Vec<_> = down.map(|(&machine, _)| machine).collect();
     let vouch = (!vouchable.is_empty()).then(|| Advice::Vouch { machines: vouchable.into_iter().collect() });
     let restart = (!down.is_empty()).then_some(Advice::Restart { machines: down });
-    [vouch, accept_loss(&lost, census), delete(&groups, census), restart].into_iter().flatten().collect()
+    let loss = accept_loss(&lost, census);
+    let is_alone = census.up().count() == 1 && census.machines.len() > 1;
+    let spare = (loss.is_some() && is_alone).then_some(Advice::AddMachine);
+    [vouch, loss, spare, delete(&groups, census), restart].into_iter().flatten().collect()
 }
 
 /// A leaf is given up only when every voter has answered, since one that is away may have a sound copy.
@@ -157,6 +162,11 @@ impl Advice {
                 groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
                 arguments(machines)
             ),
+            Advice::AddMachine => {
+                "A loss cannot be accepted with only one machine up. If no other will return, first \
+                 start `rightlink node` on a spare, with --join. It is admitted during the recovery."
+                    .into()
+            }
             Advice::Delete { keys } => format!(
                 "If none of those disks can be made to read again, give up these records, and then bring back what a \
                  backup has of them with restore --merge: `rightlink delete --hex {} --yes --cluster {} --cluster-id {}`",

@@ -12,10 +12,11 @@ use crate::{Anomaly, Census};
 /// One line for each anomaly, but only one for all the buckets of the coverage, and one for a whole partition.
 pub fn describe(census: &Census) -> Vec<String> {
     let anomalies = census.anomalies();
-    // The keys of a stuck handoff are served by nobody, and its own line says which they are.
-    let is_explained = anomalies.iter().any(
-        |anomaly| matches!(anomaly, Anomaly::Handoff { handoff, .. } if handoff.to.level == Level::LEAF),
-    );
+    // The keys of a stuck handoff or of an unfinished recovery are served by nobody, and each has a line of its own.
+    let is_explained = census.roster.recovery().is_some()
+        || anomalies.iter().any(
+            |anomaly| matches!(anomaly, Anomaly::Handoff { handoff, .. } if handoff.to.level == Level::LEAF),
+        );
     let mut lines: Vec<_> =
         anomalies.iter().filter_map(|anomaly| line(anomaly, is_explained, census)).collect();
     lines.dedup();

@@ -200,7 +200,7 @@ fn all_but(gaps: impl IntoIterator<Item = u8>) -> Vec<Fences> {
 
 /// Ten ranges that are between two groups at one look, and have arrived by the next.
 fn moving_at(look: u8) -> impl Iterator<Item = u8> {
-    (0..10).map(move |number| 10 + 20 * look + 2 * number)
+    (0..10).map(move |number| 10 + 20 * (look % 12) + 2 * number)
 }
 
 #[test]
@@ -217,4 +217,28 @@ fn a_lasting_gap_or_overlap_is_found_among_ranges_that_are_moving() {
         "{gap}"
     );
     assert_eq!(overlap, gap);
+}
+
+#[test]
+fn a_leaf_that_is_caught_moving_at_a_dozen_looks_in_a_row_is_no_problem() {
+    let counted_twice = || vec![Fences::all(), Fences::new(&[3], Some(&[4]))];
+    let served_at = |look| match look {
+        12.. => vec![Fences::all()],
+        _ if look % 2 == 0 => counted_twice(),
+        _ => all_but([3]),
+    };
+    assert_eq!(confirm(served_at), "");
+}
+
+#[test]
+fn an_election_is_reported_only_if_the_look_before_saw_it_too() {
+    let look = |serving| census([PROVEN, PROVEN, PROVEN], serving);
+    assert!(look(false).after(&look(true)).needs_another_look());
+    assert!(!look(false).after(&look(false)).needs_another_look());
+}
+
+#[test]
+fn a_lone_survivor_is_told_that_accepting_the_loss_takes_a_second_machine() {
+    assert!(advice(&census([PROVEN, None, None], false)).contains(&Advice::AddMachine));
+    assert!(!advice(&census([PROVEN, awaiting_third(true), None], false)).contains(&Advice::AddMachine));
 }

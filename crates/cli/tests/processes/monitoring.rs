@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 
@@ -112,6 +113,41 @@ async fn the_console_shows_heat_and_paths_and_outlasts_a_frozen_machine() {
         picture["machines"][2]["state"] == "down" && picture["groups"][1]["state"] == "weak"
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_that_no_replica_can_read_are_reported_everywhere_with_a_command_that_frees_them() {
+    let cluster = Cluster::up(1, "");
+    let address = &cluster.local.address(0);
+    let folders = fs::read_dir(cluster.local.data_dir(0)).unwrap();
+    let pages =
+        folders.map(|folder| folder.unwrap().path().join("pages")).find(|path| path.exists()).unwrap();
+    let marker = b"a value to be damaged";
+    let find_marker = || fs::read(&pages).unwrap().windows(marker.len()).position(|bytes| bytes == marker);
+    cluster.client().await.put(key(17), &marker[..]).await.unwrap();
+    until("the leaf is on disk", || find_marker().is_some()).await;
+    let checkpoints = cluster.counter("checkpoints");
+    cluster.run("set repair-after 1h").succeeds();
+    until("the log no longer holds the put", || cluster.counter("checkpoints") > checkpoints).await;
+    cluster.local_command("down").succeeds();
+    let file = File::options().write(true).open(&pages).unwrap();
+    file.write_all_at(b"x", find_marker().unwrap() as u64).unwrap();
+    cluster.local_command("up").succeeds();
+
+    let is_blocked = || metric(&cluster, "rightlink_cluster_keys_blocked") == 1.0;
+    assert_ne!(cluster.run("scan --timeout 2s").code, Some(0));
+    until("the metrics say so", is_blocked).await;
+    assert_eq!(json(address, "/console/picture").unwrap()["keys_blocked"], true);
+    until("status has no more commands to give", || {
+        let status = cluster.run("status").stdout;
+        let command = status.split('`').find_map(|words| words.strip_prefix("rightlink delete"));
+        // It counts the records first, for as long as its timeout allows.
+        command.inspect(|flags| _ = rightlink(&format!("delete {flags} --timeout 2s")));
+        status.contains("All is well.")
+    })
+    .await;
+    assert_eq!(cluster.run("scan").succeeds(), "");
+    until("the metrics say so too", || !is_blocked()).await;
 }
 
 /// Returns when it serves.

@@ -41,10 +41,10 @@ impl Coverage {
         self.sums.iter_mut().zip(&other.sums).for_each(|(sum, other)| *sum = sum.wrapping_add(*other));
     }
 
-    /// The buckets which show that some key is covered twice or not at all. A tiling has none.
-    pub fn unbalanced_buckets(mut self) -> impl Iterator<Item = usize> {
+    /// How far each bucket is from that of a tiling. Anything but zero shows a key that is covered twice, or not at all.
+    pub fn imbalance(mut self) -> Vec<u32> {
         self.remove(&Fences::all());
-        self.sums.into_iter().enumerate().filter(|&(_, sum)| sum != 0).map(|(bucket, _)| bucket)
+        self.sums
     }
 
     /// The low half of a hash chooses the bucket, and the high half is what is summed there.
@@ -72,7 +72,7 @@ mod tests {
             let [low, high] = [&range[..1], &range[1..]].map(|end| (end != b".").then_some(end));
             coverage.insert(&Fences::new(low.unwrap_or_default(), high));
         }
-        coverage.unbalanced_buckets().next().is_none()
+        coverage.imbalance().iter().all(|&sum| sum == 0)
     }
 
     #[test]
