@@ -31,6 +31,7 @@ that the work began from.
 | [bulk-load](bulk-load.md) | Giving a range away before it is filled, and hot edges to large machines |
 | [backup](backup.md), [versions](versions.md) | A backup made of scans, and two releases in one cluster |
 | [watching](watching.md) | Metrics and a console that cost next to nothing |
+| [status](status.md) | When `status` may say that all is well, and advice that a simulator can follow |
 | [clock-jumps](clock-jumps.md), [no-false-success](no-false-success.md) | Expiry when every clock is wrong, and commands that claim only what they did |
 | [expiry](expiry.md), [soak](soak.md) | Dropping old records, and an hour in which nothing may grow |
 

@@ -601,3 +601,36 @@ Found by an outside review. See [two-of-three](two-of-three.md).
 If a process died between a sync and the mark's advance, the next one found the entries on its disk and acknowledged them before its own first sync. A copy of the disk from just before
 those entries would then have passed for whole. Found by reading, while arguing the same point for the watermark, and shown by a test in `machine/races/writes.rs`. A replica that is proven by
 its mark now sends nothing until its first batch is synced and marked.
+
+## `status` offered nothing after `vouch` had been run for one machine of two
+
+- **Symptom.** After a power cut with one machine gone, the operator vouched for the survivor with the older log. The group stayed down, and `status` printed no command any more.
+- **Found by** reading, after an outside review had seen the same with `--accept-loss`.
+- **Cause.** A replica that was catching up counted neither as sound nor as waiting for an operator, so a majority seemed out of reach.
+- **Fix.** Every voter that needs no help counts ([status](status.md)).
+
+## `status` said that all was well while a partition refused requests
+
+- **Symptom.** A scan was refused because a group was unreachable, and `status` listed no problem.
+- **Found by** the simulator's operator, before it was committed: seeds 460, 605, 694, 1078, 1159 and 1313 of the first 1,500.
+- **Cause.** The partition divided no group, so each had a leader, and `status` reaches every machine itself.
+- **Fix.** A machine reports the groups for which it has had to refuse requests. `sim/tests/status.rs` stages it.
+
+## A leaf that no replica could read was let go of, and then nobody could even delete it
+
+- **Symptom.** The handoff never finished, and the `delete` that `status` advised was refused, since no group served the keys.
+- **Found by** the first run of the operator against pages that were damaged on all three replicas, under a workload that asks for moves.
+- **Fix.** A leader does not let go of a run with a leaf that it knows it cannot read.
+- **Not fixed:** if the damage is on every replica and comes to light only after the let-go, `status` reports the stuck handoff but has no command for it.
+
+## `status` gave a lone survivor a command that could not finish
+
+- **Symptom.** With one machine of three left, `vouch --accept-loss` gave up after 20 s for want of a second machine, and `status` went on printing the same command. Beside it stood the advice to change nothing.
+- **Found by** the simulator's operator, in seeds 2023 and 2463.
+- **Fix.** `status` says to start a spare first. It no longer calls the keys of an unfinished recovery an unexplained gap.
+
+## Two false alarms of `status`
+
+- **Symptom.** In seed 1302 it reported a gap in a healthy cluster whose few leaves were moving all the time. In seed 2384 it reported a stopped group, whose leader was only handing over.
+- **Cause.** Ten looks were too few for a bucket that different moves kept disturbing. And an election got a second look only if it appeared in the first.
+- **Fix.** A bucket whose imbalance changes needs 30 looks, and an election that the look before did not see gets another, up to five in all ([status](status.md)).

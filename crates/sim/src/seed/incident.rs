@@ -10,7 +10,7 @@ use rightlink_protocol::{MachineId, Moment};
 use super::operator::Operator;
 use super::probe::leaves;
 use super::{CRASHES, Workload, millis, pick};
-use crate::world::{Crash, DiskHealth, Fault, Party, World};
+use crate::world::{Crash, DiskHealth, Fault, Injury, Party, World};
 use crate::{Broken, Violation};
 
 #[derive(Clone, Copy, Debug)]
@@ -25,9 +25,11 @@ enum Incident {
     TwoDisksHang,
     /// In the middle of a handoff, one group's machines lose touch with all the others.
     Partition,
+    /// Two disks of a group are lost. Each machine either comes back empty or stays away.
+    TwoDisksLost,
 }
 
-const INCIDENTS: [Incident; 7] = [
+const INCIDENTS: [Incident; 9] = [
     Incident::PowerCut,
     Incident::PowerCut,
     Incident::DeathAndReboot,
@@ -35,6 +37,8 @@ const INCIDENTS: [Incident; 7] = [
     Incident::TwoCrash,
     Incident::TwoDisksHang,
     Incident::Partition,
+    Incident::TwoDisksLost,
+    Incident::TwoDisksLost,
 ];
 
 /// The cluster must be settled, with three machines or more. It is left healed.
@@ -54,6 +58,7 @@ pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Resul
     workload.run_for(millis(&[0, 100, 600], rng), world)?;
     let mut operator = Operator::new(world, workload, rng.fork());
     (operator.beyond_repair, operator.repairs) = (beyond_repair, repairs);
+    operator.may_accept_loss = matches!(incident, Incident::TwoDisksLost);
     operator.restore_service()?;
     // Even a machine that was given up may come back after all.
     world.heal();
@@ -103,6 +108,13 @@ fn strike(
                 BTreeSet::new(),
                 [first, second].map(|machine| Fault::Disk(machine, DiskHealth::Sound)).into(),
             ))
+        }
+        Incident::TwoDisksLost => {
+            for machine in [first, second] {
+                world.inject(Fault::Crash(machine, pick(&CRASHES, rng)))?;
+                world.inject(Fault::Injure(machine, Injury::Wipe))?;
+            }
+            Ok(([first, second].into_iter().filter(|_| rng.bool()).collect(), Vec::new()))
         }
         Incident::Partition => {
             let handoffs = |world: &World| world.coverage().reached.get(&Moment::LetGo).copied();

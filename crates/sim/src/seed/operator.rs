@@ -47,14 +47,28 @@ pub struct Operator<'a> {
     pub beyond_repair: BTreeSet<MachineId>,
     /// What would end the faults of disks and networks. The operator looks for those only once `status` has complained.
     pub repairs: Vec<Fault>,
+    /// Whether data was really lost. If not, a cluster that comes back only by accepting a loss has failed.
+    pub may_accept_loss: bool,
     lapses: u32,
     to_repeat: Vec<Advice>,
+    is_to_be_interrupted: bool,
 }
 
 impl<'a> Operator<'a> {
     pub fn new(world: &'a mut World, workload: &'a mut Workload, rng: Rng) -> Operator<'a> {
-        let (beyond_repair, repairs, lapses, to_repeat) = Default::default();
-        Operator { world, workload, rng, beyond_repair, repairs, lapses, to_repeat }
+        let (beyond_repair, repairs, may_accept_loss, lapses, to_repeat, is_to_be_interrupted) =
+            Default::default();
+        Operator {
+            world,
+            workload,
+            rng,
+            beyond_repair,
+            repairs,
+            may_accept_loss,
+            lapses,
+            to_repeat,
+            is_to_be_interrupted,
+        }
     }
 
     /// Reads `status` and does what it says, while the workload goes on, until every key is served.
@@ -62,10 +76,15 @@ impl<'a> Operator<'a> {
         let deadline = self.world.now() + TIME_LIMIT;
         loop {
             let census = self.status()?;
-            if census.is_serving() && !census.has_blocked_keys() && self.is_served_as_claimed()? {
+            let advice = diagnosis::advice(&census);
+            let has_command = advice.iter().any(|advice| !matches!(advice, Advice::Restart { .. }));
+            if census.is_serving()
+                && !census.has_blocked_keys()
+                && !has_command
+                && self.is_served_as_claimed()?
+            {
                 return self.repeat_commands();
             }
-            let advice = diagnosis::advice(&census);
             if self.world.now() >= deadline {
                 let problems = diagnosis::problems(&census);
                 return Err(Broken::Status.by(format!("its advice, {advice:?}, does not mend {problems:?}")));
@@ -73,7 +92,7 @@ impl<'a> Operator<'a> {
             if !diagnosis::problems(&census).is_empty() && self.rng.bool() {
                 self.repairs.drain(..).try_for_each(|repair| self.world.inject(repair))?;
             }
-            if let Some(advice) = self.rng.choice(advice) {
+            if let Some(advice) = self.choose(advice) {
                 self.repeat_commands()?;
                 self.follow(advice)?;
             }
@@ -124,6 +143,21 @@ impl<'a> Operator<'a> {
         Ok(None)
     }
 
+    /// Takes any of the advice, but accepts a loss only when nothing else can be done, as the advice says.
+    fn choose(&mut self, mut advice: Vec<Advice>) -> Option<Advice> {
+        let is_in_vain = |advice: &Advice| match advice {
+            Advice::Restart { machines } => {
+                machines.iter().all(|machine| self.beyond_repair.contains(machine))
+            }
+            Advice::AddMachine => self.world.is_joining() || !self.may_accept_loss,
+            _ => false,
+        };
+        advice.retain(|advice| !is_in_vain(advice));
+        let (last_resort, others): (Vec<_>, Vec<_>) =
+            advice.into_iter().partition(|advice| matches!(advice, Advice::AcceptLoss { .. }));
+        self.rng.choice(if others.is_empty() && self.may_accept_loss { last_resort } else { others })
+    }
+
     fn follow(&mut self, mut advice: Advice) -> Result<(), Violation> {
         let lapses = [Lapse::Late, Lapse::Twice, Lapse::InPart, Lapse::InPart, Lapse::Undone];
         let lapse =
@@ -148,9 +182,15 @@ impl<'a> Operator<'a> {
     }
 
     fn leave_out_some(&mut self, advice: &mut Advice) {
+        self.is_to_be_interrupted = matches!(advice, Advice::AcceptLoss { .. });
         if let Advice::Vouch { machines } | Advice::Restart { machines } = advice {
-            self.rng.shuffle(machines);
-            machines.truncate(self.rng.usize(1..machines.len().max(2)));
+            keep_some(machines, &mut self.rng);
+        } else if let Advice::AcceptLoss { groups, machines } = advice {
+            keep_some(machines, &mut self.rng);
+            if self.rng.bool() {
+                keep_some(groups, &mut self.rng);
+                self.is_to_be_interrupted = false;
+            }
         }
     }
 
@@ -172,12 +212,28 @@ impl<'a> Operator<'a> {
                     self.world.inject(Fault::Restart(machine))?;
                 }
             }
+            Advice::AddMachine => self.world.inject(Fault::Join)?,
             Advice::Delete { keys } => {
                 let Scan { from, to, .. } = Scan::of(&keys);
                 self.call_all(vec![Op::Write { id: None, write: Write::Clear { from, to } }])?;
             }
-            Advice::AcceptLoss { .. } => {}
+            Advice::AcceptLoss { groups, machines } => {
+                self.world.begin_recovery(&groups, &machines);
+                if std::mem::take(&mut self.is_to_be_interrupted) {
+                    self.pass(&[5, 20, 100, 400, 1000])?;
+                    self.world.interrupt_recovery();
+                }
+                while self.world.is_recovering() {
+                    self.workload.step(self.world)?;
+                }
+            }
         }
         Ok(())
     }
+}
+
+/// Leaves out one item at least, unless there is only one.
+fn keep_some<T>(items: &mut Vec<T>, rng: &mut Rng) {
+    rng.shuffle(items);
+    items.truncate(rng.usize(1..items.len().max(2)));
 }
