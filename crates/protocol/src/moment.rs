@@ -74,6 +74,10 @@ pub enum Moment {
     /// The leaf left while the read waited for its round.
     ReadMissedLeaf,
     ReadByFollower,
+    /// A leader refused a query while it had too much proposed and not yet applied.
+    QueueFull,
+    /// The machine's disk has said that it has no room for more log.
+    LogFull,
 
     RightLinkFollowed,
     ForwardingFollowed,

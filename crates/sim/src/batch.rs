@@ -26,9 +26,11 @@ pub(crate) const CRASH_POINTS: EnumSet<Moment> = enum_set!(
         | Moment::LetGoProposed
         | Moment::LetGo
         | Moment::ParcelSent
+        | Moment::HandoffPieceApplied
         | Moment::TakeOverProposed
         | Moment::TakenOver
         | Moment::HandoffConfirmed
+        | Moment::ChunkReceived
         | Moment::SnapshotInMemory
         | Moment::CheckpointTaken
 );

@@ -44,7 +44,7 @@ use crate::routing::{Copies, Guide, Owner, Relays, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, LogSeq, Recovered, WatermarkPlace};
 use crate::traffic::Traffic;
 use crate::transfer::envelopes::LargeEnvelopes;
-use crate::{ClientId, Index, Limits, MachineId, Moments, Start, Term, Time};
+use crate::{ClientId, Index, Limits, MachineId, Moment, Moments, Start, Term, Time};
 
 /// A search that stays on this machine takes a few rounds for each level. A crash is better than a hang.
 const MAX_ROUNDS: u32 = 10_000;
@@ -164,7 +164,12 @@ impl Machine {
                 env.counters.pages_damaged += u64::from(env.pages.handle_read(now, page, records));
             }
             DiskEvent::Full(full) => env.health.disk_full = full,
-            DiskEvent::LogFull(full) => env.health.log_full = full,
+            DiskEvent::LogFull(full) => {
+                env.health.log_full = full;
+                if full {
+                    env.moments |= Moment::LogFull;
+                }
+            }
         }
     }
 

@@ -5,16 +5,16 @@ use std::collections::VecDeque;
 use super::Command;
 use crate::consensus::{Consensus, Payload};
 use crate::query::Query;
-use crate::{Index, codec};
+use crate::{Index, Limits, codec};
 
 /// Commands gather while this many entries are in flight, so the busier a group, the larger its batches.
 const ENTRIES_IN_FLIGHT: usize = 4;
-const BACKLOG_BYTES: usize = 8 << 20;
 /// No command is larger than an operator's largest request, so an entry is at most this much over `entry_bytes`.
 const MAX_COMMAND_BYTES: usize = rightlink_wire::MAX_CLIENT_FRAME;
 
 pub struct Proposals {
     entry_bytes: usize,
+    queue_bytes: usize,
     unsent: VecDeque<Batch>,
     sent: VecDeque<(Index, usize, Waiters)>,
     bytes: usize,
@@ -30,8 +30,9 @@ struct Batch {
 }
 
 impl Proposals {
-    pub fn new(entry_bytes: usize) -> Proposals {
-        Proposals { entry_bytes, unsent: VecDeque::new(), sent: VecDeque::new(), bytes: 0 }
+    pub fn new(limits: &Limits) -> Proposals {
+        let Limits { entry_bytes, queue_bytes, .. } = *limits;
+        Proposals { entry_bytes, queue_bytes, unsent: VecDeque::new(), sent: VecDeque::new(), bytes: 0 }
     }
 
     /// Proposes a command that nobody waits for.
@@ -60,7 +61,7 @@ impl Proposals {
     }
 
     pub fn is_backlog(&self) -> bool {
-        self.bytes > BACKLOG_BYTES
+        self.bytes > self.queue_bytes
     }
 
     pub fn flush(&mut self, consensus: &mut Consensus) {

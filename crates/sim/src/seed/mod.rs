@@ -12,6 +12,7 @@ mod plot;
 mod probe;
 mod rarity;
 mod reboots;
+mod sizes;
 mod turnover;
 mod upkeep;
 mod workload;

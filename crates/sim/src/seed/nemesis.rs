@@ -133,7 +133,7 @@ impl Nemesis {
             Mischief::AilingDisk => {
                 use DiskHealth::*;
                 let health = pick(
-                    &[Slow(10), Slow(100), Hung, StoreHung, FailingReads, NearlyFull, Full],
+                    &[Slow(10), Slow(100), Hung, StoreHung, FailingReads, NearlyFull, LogFull, Full],
                     &mut self.rng,
                 );
                 self.later(Fault::Disk(victim, Sound), world);

@@ -11,6 +11,7 @@ use rightlink_protocol::Limits;
 use rightlink_protocol::roster::Settings;
 
 use super::nemesis::Mischief;
+use super::sizes::Sizes;
 use super::{Mix, millis, pick, upkeep};
 use crate::world::{Detail, Setup};
 
@@ -62,6 +63,8 @@ impl Plan {
         }
         let length = if rng.u8(..50) == 0 { 20_000 } else { pick(&[1500, 2500, 4000], rng) };
         let mut setup = draw_setup(machines, rng);
+        let sizes = Sizes::draw(rng);
+        sizes.fit(&mut setup.limits, rng);
         // An outage is staged against groups that keep their members.
         let upkeep = theme != Outage && setup.seed.is_multiple_of(3);
         if upkeep {
@@ -72,7 +75,7 @@ impl Plan {
             theme,
             setup,
             upkeep,
-            mix: Mix::draw(rng),
+            mix: Mix::draw(sizes, rng),
             mischief,
             fault_gap: millis(&[60, 150, 300, 600], rng),
             fault_span: millis(&[20, 100, 300, 700], rng),

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::client::{Cause, Error};
-use rightlink_tree::{Fact, Level};
+use rightlink_tree::{Fact, Level, MAX_KEY_BYTES};
 use rightlink_wire::{FailureKind, Op};
 
 use super::Workload;
@@ -89,7 +89,9 @@ impl Probe<'_> {
     /// Overfills one leaf. All of it must still serve, and its version must rise.
     pub fn demand_split(&mut self, healthy: &[Fact]) -> Result<(), Violation> {
         let key = |leaf: &Fact, n: u32| [&leaf.fences.low[..], &[0, n as u8]].concat();
-        let roomy: Vec<_> = healthy.iter().filter(|leaf| leaf.fences.contains(&key(leaf, 255))).collect();
+        let is_roomy =
+            |leaf: &&Fact| key(leaf, 255).len() <= MAX_KEY_BYTES && leaf.fences.contains(&key(leaf, 255));
+        let roomy: Vec<_> = healthy.iter().filter(is_roomy).collect();
         let Some(leaf) = self.rng.choice(roomy) else { return Ok(()) };
         let puts: Vec<Op> = (0..=self.world.setup().settings.leaf_records)
             .map(|n| self.workload.put(key(leaf, n).into()))

@@ -12,6 +12,7 @@ use rightlink_protocol::roster::is_roster_group;
 use rightlink_tree::{Fences, Level};
 use rightlink_wire::{Op, Outcome, Scan, Write};
 
+use super::sizes::Sizes;
 use super::{millis, pick, roughly};
 use crate::world::{ClientKind, ClientNo, Ended, Ticket, World};
 use crate::{Broken, Violation};
@@ -19,6 +20,8 @@ use crate::{Broken, Violation};
 const HOT_KEYS: u32 = 3;
 const MAX_IN_FLIGHT: usize = 48;
 const FLOOD_BURST: usize = 8;
+/// If a seed has large values, one put in this many carries one.
+const LARGE_VALUE_ONE_IN: u8 = 16;
 const GENEROUS: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug)]
@@ -47,10 +50,11 @@ pub struct Mix {
     timeout: Duration,
     /// The mean time between moves, if there are any but the balancer's.
     move_gap: Option<Duration>,
+    sizes: Sizes,
 }
 
 impl Mix {
-    pub fn draw(rng: &mut Rng) -> Mix {
+    pub(super) fn draw(sizes: Sizes, rng: &mut Rng) -> Mix {
         let weights: [(Kind, &[usize]); 6] = [
             (Kind::Insert, &[4, 8, 16]),
             (Kind::Overwrite, &[0, 4, 12]),
@@ -69,6 +73,7 @@ impl Mix {
             contention: pick(&[0.1, 0.5, 0.9], rng),
             gap: millis(&[4, 8, 16], rng) * (burst + 1) / 2,
             burst,
+            sizes,
             timeout: millis(&[300, 1500, 4000], rng),
             move_gap: (rng.u8(..8) > 0).then(|| millis(&[10, 30, 100], rng)),
         }
@@ -112,7 +117,7 @@ impl Workload {
     pub fn step(&mut self, world: &mut World) -> Result<(), Violation> {
         self.follow_up(world);
         for _ in 0..self.rng.u32(1..=self.mix.burst) {
-            let (client, op) = (pick(&self.clients, &mut self.rng), self.next_op());
+            let (client, op) = (self.next_client(world), self.next_op());
             self.submit(client, op, world);
         }
         if let Some(gap) = self.mix.move_gap.filter(|_| world.now() >= self.move_at) {
@@ -138,8 +143,9 @@ impl Workload {
         let depot = self.rng.usize(..self.edges.len());
         let edge = self.edges[depot];
         let from = if self.rng.u8(..4) == 0 { self.rng.u32(..=edge) } else { edge + self.rng.u32(..8) };
-        let to = scan_key(depot, from + pick(&[1, 4, 40], &mut self.rng));
-        Fences::new(&scan_key(depot, from), (self.rng.u8(..10) > 0).then_some(&to[..]))
+        let span = pick(&[1, 4, 40], &mut self.rng);
+        let to = self.scan_key(depot, from + span);
+        Fences::new(&self.scan_key(depot, from), (self.rng.u8(..10) > 0).then_some(&to[..]))
     }
 
     fn follow_up(&mut self, world: &mut World) {
@@ -178,13 +184,24 @@ impl Workload {
     /// With a value that no other put has.
     pub fn put(&mut self, key: Bytes) -> Op {
         self.puts += 1;
-        let padding = ".".repeat(pick(&[0, 0, 0, 10, 10, 120], &mut self.rng));
-        Op::Write { id: None, write: Write::Put { key, value: format!("v{}{padding}", self.puts).into() } }
+        let mut value = format!("v{}", self.puts).into_bytes();
+        let usual = value.len() + pick(&[0, 0, 0, 10, 10, 120], &mut self.rng);
+        let large = if self.rng.u8(..LARGE_VALUE_ONE_IN) == 0 { self.mix.sizes.value_bytes } else { 0 };
+        value.resize(usual.max(large), b'.');
+        Op::Write { id: None, write: Write::Put { key, value: value.into() } }
     }
 
     fn submit(&mut self, client: ClientNo, op: Op, world: &mut World) {
         if self.in_flight.len() < MAX_IN_FLIGHT {
             self.in_flight.push((client, world.submit(client, op, self.mix.timeout)));
+        }
+    }
+
+    fn next_client(&mut self, world: &mut World) -> ClientNo {
+        if self.rng.f64() < self.mix.sizes.new_clients {
+            world.add_client(ClientKind::Smart(world.machines()))
+        } else {
+            pick(&self.clients, &mut self.rng)
         }
     }
 
@@ -204,8 +221,9 @@ impl Workload {
             Kind::Clear => {
                 let (depot, span) = (self.rng.usize(..self.edges.len()), pick(&[3, 10, 60], &mut self.rng));
                 let from = self.rng.u32(..=self.edges[depot]);
-                let to = Some(scan_key(depot, from + self.rng.u32(..span))).filter(|_| self.rng.u8(..30) > 0);
-                Op::Write { id: None, write: Write::Clear { from: scan_key(depot, from), to } }
+                let until = from + self.rng.u32(..span);
+                let to = Some(self.scan_key(depot, until)).filter(|_| self.rng.u8(..30) > 0);
+                Op::Write { id: None, write: Write::Clear { from: self.scan_key(depot, from), to } }
             }
         }
     }
@@ -215,18 +233,30 @@ impl Workload {
         self.edges[depot] += 2;
         // The odd timestamps are left for late uploads.
         let late = if self.rng.u8(..10) == 0 { self.rng.u32(..self.edges[depot]) } else { 0 };
-        scan_key(depot, self.edges[depot] - late)
+        self.scan_key(depot, self.edges[depot] - late)
     }
 
     fn any_key(&mut self) -> Bytes {
         let depot = self.rng.usize(..self.edges.len());
         if self.rng.f64() < self.mix.contention {
-            return format!("{depot}/hot{}", self.rng.u32(..HOT_KEYS)).into();
+            let hot = self.rng.u32(..HOT_KEYS);
+            return self.key(depot, &format!("hot{hot}"));
         }
         let edge = self.edges[depot];
         let oldest = if self.rng.bool() { edge } else { edge.min(10) };
         let age = self.rng.u32(..=oldest);
-        scan_key(depot, edge - age)
+        self.scan_key(depot, edge - age)
+    }
+
+    fn scan_key(&self, depot: usize, timestamp: u32) -> Bytes {
+        self.key(depot, &format!("{timestamp:05}"))
+    }
+
+    /// Returns `depot/name`, with padding between the two if the seed has long keys.
+    fn key(&self, depot: usize, name: &str) -> Bytes {
+        const UNPADDED_BYTES: usize = "0/00000".len();
+        let padding = "-".repeat(self.mix.sizes.key_bytes.saturating_sub(UNPADDED_BYTES));
+        format!("{depot}/{padding}{name}").into()
     }
 
     fn range_to(&mut self, key: Bytes) -> (Bytes, Option<Bytes>) {
@@ -257,10 +287,6 @@ impl Workload {
         };
         world.tell(machine, &AdminRequest::Move(wish));
     }
-}
-
-fn scan_key(depot: usize, timestamp: u32) -> Bytes {
-    format!("{depot}/{timestamp:05}").into()
 }
 
 /// The operation that goes on from a cursor.
