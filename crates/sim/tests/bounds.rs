@@ -121,6 +121,7 @@ fn a_snapshot_names_more_unchanged_runs_than_fit_in_a_frame() -> Result<(), Viol
     world.heal();
     world.settle()?;
     assert!(count(&world, Moment::SnapshotInstalled) > 0);
+    assert_eq!(count(&world, Moment::EnvelopeReassembled), 0, "the runs were sent as one message");
     Ok(())
 }
 
