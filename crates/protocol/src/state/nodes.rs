@@ -86,6 +86,11 @@ impl Nodes {
         self.group
     }
 
+    /// The most children that an interior node may have before it splits.
+    pub fn fanout(&self) -> usize {
+        self.index.fanout
+    }
+
     /// The node whose fences cover `point`, even if it is leaving.
     pub fn covering(&self, level: Level, point: Point<'_>) -> Option<&Node> {
         self.nearest_left(level, point).filter(|node| node.fences().covers(point))
