@@ -8,6 +8,7 @@ that the work began from.
 | [tree-and-copies](tree-and-copies.md) | Copies as maps of facts, and searches that ask each group in turn |
 | [leaves-without-reads](leaves-without-reads.md) | Applying the log without reading the disk |
 | [write-ids](write-ids.md) | Remembering clients, not writes |
+| [streams](streams.md) | One way to send snapshots, handoffs and repairs in pieces |
 | [consensus](consensus.md) | The `raft` crate, with our own timers, reads and snapshots |
 
 | A machine | |

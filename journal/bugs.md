@@ -518,7 +518,7 @@ once, so that outlasted the sessions, and ended only when the giver had a new le
 Found by reading. The simulator had no limit on an envelope, and now has the server's. With it, `sim/tests/many_sessions.rs` failed with 520,000 sessions. A run whose sessions might take 10 MiB, which is about 140,000 of them,
 now stays where it is until some are forgotten.
 
-**Not fixed:** the last chunk of a snapshot carries all of a group's sessions. With the same 520,000, a replica that had been down got no snapshot for as long as they were kept, and had one 3 s after they were forgotten.
+**Not fixed until [streams](streams.md), which also removed that threshold:** the last chunk of a snapshot carries all of a group's sessions. With the same 520,000, a replica that had been down got no snapshot for as long as they were kept, and had one 3 s after they were forgotten.
 The group serves meanwhile, with a replica short. And by reading, a new leader packs an open handoff afresh, so sessions that have come to span the run since it was let go could still overfill its parcel.
 
 ## Full disks stopped deletes, and after a restart reads
@@ -634,3 +634,25 @@ its mark now sends nothing until its first batch is synced and marked.
 - **Symptom.** In seed 1302 it reported a gap in a healthy cluster whose few leaves were moving all the time. In seed 2384 it reported a stopped group, whose leader was only handing over.
 - **Cause.** Ten looks were too few for a bucket that different moves kept disturbing. And an election got a second look only if it appeared in the first.
 - **Fix.** A bucket whose imbalance changes needs 30 looks, and an election that the look before did not see gets another, up to five in all ([status](status.md)).
+
+
+## A handoff, a snapshot or a page repair that outgrew a frame was dropped for ever
+
+- **Symptom.** A drain under large writes stranded a range. With long keys or many sessions, a follower never caught up. One damaged byte on a follower that was behind made
+  both its peers gather everything that had been written to that range since.
+- **Found by** an outside review. No seed had a key of more than a few bytes, or a frame of less than 16 MiB, and the simulator only remarked on an envelope that it dropped.
+- **Fix.** All three are [streams](streams.md) of pieces, and an oversized envelope is an assertion. Each case is in `sim/tests/bounds.rs`, and was seen to fail on the code before.
+  For the list of unchanged runs that was with the old frame cut to today's 1 MiB, because the full size makes a test of a minute.
+
+## A page of `check` could outgrow a frame
+
+- **Found by** reading, while listing every reply. A page of copies was bounded only by their number, and 32 copies with fences of a kilobyte take 32 MiB.
+- **Fix.** Pages of nodes and of copies end by their encoded size.
+
+## Interior nodes merged and split for ever
+
+- **Symptom.** In a cluster with no load, interior nodes merged and split again twice a second, and copies never became fresh.
+- **Found by** simulator seeds 684 and 1792, when seeds began to draw sizes. It has nothing to do with them.
+- **Cause.** The leader checked the left neighbour's room when it proposed a merge. Two merges in one tick each found room, and together overfilled it. With a fan-out of 3
+  the split that followed can leave two sparse nodes again.
+- **Fix.** The room is checked again when the merge is applied.

@@ -51,7 +51,7 @@ pub enum Moment {
     HandoffConfirmed,
     InteriorMoved,
     RootMoved,
-    /// A parcel came again after it had been taken.
+    /// A piece of a payload came again after it had been taken.
     ParcelRepeated,
     /// Nodes came back before the receipt for their leaving did.
     NodesReturned,
@@ -83,6 +83,8 @@ pub enum Moment {
     ForwardingFollowed,
     SearchWentUp,
     SurveyFollowed,
+    /// A group's report to a survey did not fit in one page.
+    ReportInPages,
 
     Elected,
     HandingOver,

@@ -7,7 +7,7 @@ use crate::WireError;
 /// The longest frame that a machine takes from a client. Pages of rows stay below it too, but operators'
 /// reports may not, so a client takes frames of up to [`MAX_PEER_FRAME`].
 pub const MAX_CLIENT_FRAME: usize = 1024 * 1024;
-/// The longest frame that a machine sends.
+/// The longest frame that a machine sends. Envelopes between machines stay far below it.
 pub const MAX_PEER_FRAME: usize = 16 * 1024 * 1024;
 
 const HEADER_BYTES: usize = 4;

@@ -168,6 +168,14 @@ impl Nodes {
         extents.filter_map(|extent| extent.intersect(keys))
     }
 
+    /// The same as [`Nodes::extents`], from the extent that covers or follows `low` on `level`.
+    pub fn extents_from(&self, (level, low): NodeKey) -> impl Iterator<Item = (Level, Fences)> {
+        (0..).map(Level).zip(&self.extents).skip(level.index()).flat_map(move |(of, set)| {
+            let onward = if of == level { Fences::new(&low, None) } else { Fences::all() };
+            set.overlapping(&onward).map(move |run| (of, run))
+        })
+    }
+
     pub fn count_by_level(&self) -> Vec<u64> {
         self.levels.iter().map(|shelf| shelf.slots.len() as u64).collect()
     }

@@ -33,7 +33,7 @@ fn lose_a_founder(world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
     await_moment(Moment::GroupAbandoned, 2 * world.setup().limits.stillborn_after, world)
 }
 
-/// A run is let go of towards a newcomer's group, which retires before the parcel can reach it.
+/// A run is let go of towards a newcomer's group, which retires before the payload can reach it.
 fn strand_a_run(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {
     let Some(newcomer) = admit(world)? else { return Ok(()) };
     world.await_groups()?;

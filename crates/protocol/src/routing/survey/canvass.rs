@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rightlink_tree::GroupId;
 use rightlink_wire::Stamp;
 
-use super::surveyor::{Holdings, LONGEST_LIFE};
+use super::report::Holdings;
+use super::surveyor::LONGEST_LIFE;
 use super::{SurveyMessage, Way, send};
 use crate::env::Env;
 use crate::message::Message;
@@ -47,7 +48,7 @@ impl Canvass {
             for state in led.iter().filter(|state| call.reported.insert(state.group())) {
                 send(
                     env.me,
-                    SurveyMessage::Report(state.group(), Holdings::of(state), call.way.clone()),
+                    SurveyMessage::Report(state.group(), Holdings::of(state, None, env), call.way.clone()),
                     env,
                 );
             }

@@ -14,6 +14,7 @@
 //! range are refused from memory, and cannot starve a healthy one.
 
 mod canvass;
+mod report;
 mod surveyor;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -24,11 +25,12 @@ use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use self::canvass::Canvass;
-use self::surveyor::{Holdings, Surveyor};
+use self::report::Holdings;
+use self::surveyor::Surveyor;
 use crate::env::Env;
 use crate::message::Message;
 use crate::query::Aim;
-use crate::state::GroupState;
+use crate::state::{GroupState, NodeKey};
 use crate::{MachineId, Time};
 
 const INQUIRE_AGAIN: Duration = Duration::from_millis(100);
@@ -48,8 +50,9 @@ pub enum SurveyMessage {
     Finding(Box<Finding>, Duration, Way),
     /// For the survey that the first machine of the way began at this time.
     Call(Stamp, Way),
-    /// Straight from the surveyor, to a member of a group that its call has brought no report from.
-    Reminder(GroupId),
+    /// Straight from the surveyor, to a member of a group that its call has brought no report from, or no whole one.
+    /// It says where the next page begins, unless that is the first.
+    Reminder(GroupId, Option<NodeKey>),
     Report(GroupId, Holdings, Way),
 }
 
@@ -130,9 +133,9 @@ impl Survey {
                 self.canvass.handle_call(began, way, env);
                 self.canvass.report(led, env);
             }
-            SurveyMessage::Reminder(group) => {
+            SurveyMessage::Reminder(group, page) => {
                 if let Some(state) = led.iter().find(|state| state.group() == group) {
-                    send(from, SurveyMessage::Report(group, Holdings::of(state), Way::new()), env);
+                    send(from, SurveyMessage::Report(group, Holdings::of(state, page, env), Way::new()), env);
                 }
             }
             SurveyMessage::Report(group, holdings, mut way) => match way.pop() {

@@ -8,15 +8,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::{Fact, FactMap, Fences, GroupId, Level, Point, Version};
-use serde::{Deserialize, Serialize};
 
+use super::report::{Holdings, combine_tallies};
 use super::{Finding, SurveyMessage, Topic, Way, send};
-use crate::Time;
 use crate::env::Env;
 use crate::message::Message;
 use crate::roster::{Roster, is_roster_group};
 use crate::routing::Target;
-use crate::state::{GroupState, HandoffNumber, Tally};
+use crate::state::{HandoffNumber, NodeKey, Tally};
+use crate::{Moment, Time};
 
 /// A handoff from the dead group may have been in its receiver's log when the survey came, so the survey is
 /// repeated while it is in use, at ever longer intervals.
@@ -34,19 +34,6 @@ const TIME_TO_ELECT: Duration = Duration::from_secs(2);
 /// Stands for nobody, since it holds no part of the tree.
 const NOBODY: GroupId = GroupId(0);
 
-/// One group's report.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Holdings {
-    extents: Vec<(Level, Fences)>,
-    tally: Tally,
-}
-
-impl Holdings {
-    pub fn of(state: &GroupState) -> Holdings {
-        Holdings { extents: state.nodes.extents().collect(), tally: state.ledger.handoffs.tally().clone() }
-    }
-}
-
 #[derive(Default)]
 pub struct Surveyor {
     /// The dead groups that the survey takes into account, or that the next one will.
@@ -60,6 +47,8 @@ pub struct Surveyor {
     taken: BTreeMap<GroupId, BTreeMap<GroupId, HandoffNumber>>,
     /// With those whose report is known to be out of date.
     awaited: BTreeSet<GroupId>,
+    /// For each awaited group whose report has come in part: where its next page begins, and its counts so far.
+    partial: BTreeMap<GroupId, (NodeKey, Tally)>,
     last_reminded: Option<GroupId>,
     /// When a reminder last went out, or a report came in while many were awaited.
     stirred_at: Time,
@@ -106,7 +95,7 @@ impl Surveyor {
         let silent: Vec<_> = self.silent().map(Some).collect();
         self.causes.extend(silent);
         self.awaited = env.roster.groups.keys().copied().filter(|&group| !is_roster_group(group)).collect();
-        (self.given, self.taken, self.has_new_cause) = Default::default();
+        (self.given, self.taken, self.partial, self.has_new_cause) = Default::default();
         (self.began_at, self.stirred_at) = (env.now, env.now);
         send(env.me, SurveyMessage::Call(env.clock.read(env.now), Way::new()), env);
     }
@@ -143,8 +132,9 @@ impl Surveyor {
         }
     }
 
-    pub fn handle_report(&mut self, group: GroupId, holdings: Holdings, env: &Env) {
-        if !self.awaited.remove(&group) {
+    /// Takes in a page of a report if it is the one that is awaited, and asks for the next.
+    pub fn handle_report(&mut self, group: GroupId, holdings: Holdings, env: &mut Env) {
+        if !self.awaited.contains(&group) || holdings.from != self.next_page(group) {
             return;
         }
         if !self.awaits_few() && !self.taken.contains_key(&group) {
@@ -157,7 +147,26 @@ impl Surveyor {
         for (level, fences) in holdings.extents {
             self.holders_on(level).merge(&Fact { level, fences, version, group });
         }
-        self.reconcile(group, holdings.tally, &env.roster);
+        let tally = match self.partial.remove(&group) {
+            Some((_, earlier)) => combine_tallies(earlier, holdings.tally),
+            None => holdings.tally,
+        };
+        if let Some(next) = holdings.next {
+            env.moments |= Moment::ReportInPages;
+            self.partial.insert(group, (next, tally));
+            send(holdings.leader, self.reminder(group), env);
+        } else {
+            self.awaited.remove(&group);
+            self.reconcile(group, tally, &env.roster);
+        }
+    }
+
+    fn next_page(&self, group: GroupId) -> Option<NodeKey> {
+        self.partial.get(&group).map(|(next, _)| next.clone())
+    }
+
+    fn reminder(&self, group: GroupId) -> SurveyMessage {
+        SurveyMessage::Reminder(group, self.next_page(group))
     }
 
     /// Asks again whoever may since have got a run that no report shows.
@@ -208,7 +217,7 @@ impl Surveyor {
         for &group in &self.awaited {
             env.doubt_if_silent(group, REMIND_EVERY);
             env.send_to_leader(group, Message::WhoLeads(group));
-            env.send_to_leader(group, Message::Survey(SurveyMessage::Reminder(group)));
+            env.send_to_leader(group, Message::Survey(self.reminder(group)));
         }
     }
 
@@ -221,7 +230,7 @@ impl Surveyor {
         let roster = env.roster.clone();
         for group in self.outdated().take(FEW).chain(next) {
             for &member in roster.members_of(group).iter().filter(|&&member| !roster.is_missing(member)) {
-                send(member, SurveyMessage::Reminder(group), env);
+                send(member, self.reminder(group), env);
             }
         }
     }
