@@ -24,14 +24,19 @@ pub fn encoded_len<T: Serialize + ?Sized>(value: &T) -> usize {
         .expect("every type here can be encoded")
 }
 
-/// Keeps the first of `items`, up to and including the one with which their encoded size reaches `bytes`.
-pub fn truncate_to<T: Serialize>(items: &mut Vec<T>, bytes: usize) {
+/// Returns how many of the first `items` it takes for their encoded size to reach `bytes`, or else how many there are.
+pub fn count_to_fill<T: Serialize>(items: &[T], bytes: usize) -> usize {
     let mut total = 0;
     let last = items.iter().position(|item| {
         total += encoded_len(item);
         total >= bytes
     });
-    items.truncate(last.map_or(usize::MAX, |last| last + 1));
+    last.map_or(items.len(), |last| last + 1)
+}
+
+/// Keeps the first of `items`, up to and including the one with which their encoded size reaches `bytes`.
+pub fn truncate_to<T: Serialize>(items: &mut Vec<T>, bytes: usize) {
+    items.truncate(count_to_fill(items, bytes));
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {

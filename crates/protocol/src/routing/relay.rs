@@ -18,7 +18,7 @@ use crate::admin::Chore;
 use crate::env::Env;
 use crate::message::Message;
 use crate::state::{Node, Nodes};
-use crate::{MachineId, Time};
+use crate::{MachineId, Time, codec};
 
 const RELAY_EVERY: Duration = Duration::from_millis(100);
 const RENEW_EVERY: Duration = Duration::from_secs(1);
@@ -28,7 +28,6 @@ const LULL: Duration = Duration::from_secs(1);
 /// How often a copy is repaired if there is never a lull.
 const REPAIR_EVERY: Duration = Duration::from_secs(10);
 const FAN_OUT: usize = 8;
-const FACTS_A_MESSAGE: usize = 2048;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RelayMessage {
@@ -217,16 +216,18 @@ fn is_repair_due(differs: bool, lull_at: Time, repair_at: &mut Time, env: &mut E
 }
 
 /// Sends to a few of the machines, and leaves each of those a share of the rest.
-fn spread(facts: &[Fact], machines: &[MachineId], env: &mut Env) {
+fn spread(mut facts: &[Fact], machines: &[MachineId], env: &mut Env) {
     if env.is_held(Chore::Relays) {
         return;
     }
-    for share in machines.chunks(machines.len().div_ceil(FAN_OUT).max(1)) {
-        for facts in facts.chunks(FACTS_A_MESSAGE) {
+    while !facts.is_empty() {
+        let (batch, rest) = facts.split_at(codec::count_to_fill(facts, env.limits.frame_bytes / 2));
+        facts = rest;
+        for share in machines.chunks(machines.len().div_ceil(FAN_OUT).max(1)) {
             env.counters.relays_sent += 1;
             env.send(
                 share[0],
-                Message::Relay(RelayMessage::Facts { facts: facts.to_vec(), onward: share[1..].to_vec() }),
+                Message::Relay(RelayMessage::Facts { facts: batch.to_vec(), onward: share[1..].to_vec() }),
             );
         }
     }
