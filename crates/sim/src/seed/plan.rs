@@ -75,7 +75,7 @@ impl Plan {
             theme,
             setup,
             upkeep,
-            mix: Mix::draw(sizes, rng),
+            mix: Mix::draw(rng).with_sizes(sizes),
             mischief,
             fault_gap: millis(&[60, 150, 300, 600], rng),
             fault_span: millis(&[20, 100, 300, 700], rng),

@@ -54,7 +54,12 @@ pub struct Mix {
 }
 
 impl Mix {
-    pub(super) fn draw(sizes: Sizes, rng: &mut Rng) -> Mix {
+    /// Gives the clients these sizes instead of the tiny records that they draw by default.
+    pub(super) fn with_sizes(self, sizes: Sizes) -> Mix {
+        Mix { sizes, ..self }
+    }
+
+    pub fn draw(rng: &mut Rng) -> Mix {
         let weights: [(Kind, &[usize]); 6] = [
             (Kind::Insert, &[4, 8, 16]),
             (Kind::Overwrite, &[0, 4, 12]),
@@ -73,7 +78,7 @@ impl Mix {
             contention: pick(&[0.1, 0.5, 0.9], rng),
             gap: millis(&[4, 8, 16], rng) * (burst + 1) / 2,
             burst,
-            sizes,
+            sizes: Sizes::default(),
             timeout: millis(&[300, 1500, 4000], rng),
             move_gap: (rng.u8(..8) > 0).then(|| millis(&[10, 30, 100], rng)),
         }
