@@ -15,7 +15,7 @@ These were weighed on paper. Only the last was built.
 | Cut every large envelope into fragments, and change nothing else | Everything would arrive. But a repair would still gather gigabytes, and a handoff would be one log entry of any size |
 | Hand a run over in several steps, each with some of its keys | A run would be partly owned, which retiring a group and recovering from a lost one would both have to understand |
 | Give snapshots, handoffs and repairs each a chunked message | Three retry protocols, and a chunk could never be smaller than a leaf |
-| **One byte stream of items, pulled by the receiver** | A piece can have any size whatever the items are. So it can shrink for a slow link, and to 100 bytes in the simulator |
+| **One byte stream of items, pulled by the receiver** | A piece can have any size whatever the items are. So a transfer can slow down for a slow link, and the simulator can use pieces of 100 bytes |
 
 Fragments were kept as the fourth user of the stream, for any envelope that is too large. That replaced four functions that estimated the sizes of messages.
 
@@ -30,7 +30,9 @@ Fragments were kept as the fourth user of the stream, for any envelope that is t
 - **A repair follows the peer's leaves to the end of the wanted fences.** We first meant to answer with one leaf and let the replica ask again. At a busy right edge the damaged
   page would then be inherited by each new leaf faster than it was replaced.
 - **The sender names the stream**, not the receiver. A late copy of a request opens a second stream, and the receiver must not join its bytes to the first's.
-- **Pieces are sized by queueing delay**, as in LEDBAT, and not by round trip. Otherwise a distant region would get the smallest pieces.
+- **A pull brings up to eight pieces.** Our first version had one in flight, as the old snapshots did. But those counted only records towards a chunk, and a stream counts every byte.
+  With pieces of 100 bytes and a latency of 4 ms, one snapshot then took 6 to 10 s, and simulator seed 244574 missed its deadline with four drains waiting in turn.
+- **Windows are sized by queueing delay**, as in LEDBAT, and not by round trip. Otherwise a distant region would get the smallest windows.
 
 ## Results
 

@@ -61,7 +61,7 @@ impl Default for Limits {
             stage_bytes: 1 << 20,
             quiet_entries: 16,
             frame_bytes: 1 << 20,
-            piece_bytes: 512 << 10,
+            piece_bytes: 128 << 10,
             run_bytes: 2 << 20,
             forwarding_facts_kept: 512,
             facts_a_post: 256,

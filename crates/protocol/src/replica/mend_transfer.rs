@@ -68,18 +68,21 @@ impl Fetch {
 
     /// Returns the leaves that `piece` completes.
     pub fn handle_piece(&mut self, request: RequestId, piece: Piece, env: &mut Env) -> Vec<Replacement> {
-        let is_wanted = request == self.request && !self.is_over;
-        let Some(piece) = is_wanted.then(|| self.receiver.accept(piece, env.now)).flatten() else {
+        if request != self.request || self.is_over {
             return Vec::new();
-        };
-        self.is_over = piece.is_last;
-        if !piece.is_last {
-            env.moments |= Moment::RepairInPieces;
         }
-        self.decoder.decode(&piece)
+        let mut leaves = Vec::new();
+        for piece in self.receiver.accept(piece, env.now) {
+            self.is_over = piece.is_last;
+            if !piece.is_last {
+                env.moments |= Moment::RepairInPieces;
+            }
+            leaves.extend(self.decoder.decode::<Replacement>(&piece));
+        }
+        leaves
     }
 
-    /// Pulls the next piece. A request that gets no answer at all is not repeated, so that the next may go to another peer.
+    /// Pulls the next window. A request that gets no answer at all is not repeated, so that the next may go to another peer.
     pub fn poll(&mut self, core: &Core, env: &mut Env) {
         match (!self.is_over).then(|| self.receiver.poll_pull(env.now, &mut env.wake)).flatten() {
             Some(pull) if pull.stream.is_none() => self.is_over = true,
@@ -115,7 +118,7 @@ impl Supplies {
         env: &mut Env,
     ) {
         if self.0.get(&from).is_none_or(|supply| supply.request != request) {
-            let sender = Sender::answering(pull, env.now, &mut env.rng);
+            let sender = Sender::answering(pull, env.limits.piece_bytes, env.now, &mut env.rng);
             self.0.insert(from, Supply { request, wants: wants.into(), sender });
         }
     }
@@ -130,7 +133,7 @@ impl Supplies {
     pub fn poll(&mut self, core: &Core, env: &mut Env) {
         self.0.retain(|&peer, supply| {
             supply.fill(core, env);
-            if let Some(piece) = supply.sender.poll_piece(env.now) {
+            for piece in supply.sender.poll_pieces(env.now) {
                 core.send(peer, ReplicaMessage::Mend(MendMessage::Piece(supply.request, piece)), env);
             }
             supply.sender.idle_for(env.now) < transfer::TIMEOUT

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Decoder, Piece, Pull, Receiver, Sender, StreamId};
+use super::{Decoder, PIECES_PER_WINDOW, Piece, Pull, Receiver, Sender, StreamId};
 use crate::env::Env;
 use crate::message::{Envelope, Message};
 use crate::{MachineId, Moment};
@@ -28,10 +28,10 @@ impl LargeEnvelopes {
     /// Begins to send `envelope`, and queues its first piece.
     pub fn send(&mut self, to: MachineId, envelope: &Envelope, env: &mut Env) {
         if self.outgoing.keys().filter(|(peer, _)| *peer == to).count() < STREAMS_PER_PEER {
-            let mut sender = Sender::new(env.limits.frame_bytes / 2, env.now, &mut env.rng);
+            let mut sender = Sender::new(env.limits.frame_bytes / PIECES_PER_WINDOW, env.now, &mut env.rng);
             sender.push(envelope);
             sender.close();
-            env.send(to, Message::Piece(sender.poll_piece(env.now).expect("the stream is whole")));
+            sender.poll_pieces(env.now).into_iter().for_each(|piece| env.send(to, Message::Piece(piece)));
             self.outgoing.insert((to, sender.stream()), sender);
         }
     }
@@ -42,8 +42,8 @@ impl LargeEnvelopes {
         sender.handle_pull(pull, env.now);
         if sender.is_finished() {
             self.outgoing.remove(&key);
-        } else if let Some(piece) = sender.poll_piece(env.now) {
-            env.send(from, Message::Piece(piece));
+        } else {
+            sender.poll_pieces(env.now).into_iter().for_each(|piece| env.send(from, Message::Piece(piece)));
         }
     }
 
@@ -52,11 +52,14 @@ impl LargeEnvelopes {
     pub fn handle_piece(&mut self, from: MachineId, piece: Piece, env: &mut Env) -> Option<Envelope> {
         let key = (from, piece.stream);
         if piece.is_first() {
-            self.incoming
-                .insert(key, (Receiver::new(env.limits.frame_bytes / 2, env.now), Decoder::default()));
+            self.incoming.insert(
+                key,
+                (Receiver::new(env.limits.frame_bytes / PIECES_PER_WINDOW, env.now), Decoder::default()),
+            );
         }
         let (receiver, decoder) = self.incoming.get_mut(&key)?;
-        let envelope = decoder.decode(&receiver.accept(piece, env.now)?).pop()?;
+        let envelope =
+            receiver.accept(piece, env.now).iter().find_map(|piece| decoder.decode(piece).pop())?;
         env.send(from, Message::Pull(receiver.next_pull()));
         env.moments |= Moment::EnvelopeReassembled;
         self.incoming.remove(&key);

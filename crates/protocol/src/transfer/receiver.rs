@@ -2,29 +2,31 @@
 //!
 //! The two are separate because a handoff's pieces pass through the receiving group's log on the way.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{LENGTH_BYTES, Piece, Pull, SMALLEST_PIECE_BYTES, StreamId, TIMEOUT};
+use super::{LENGTH_BYTES, PIECES_PER_WINDOW, Piece, Pull, SMALLEST_WINDOW_BYTES, StreamId, TIMEOUT};
 use crate::{Time, codec};
 
 /// A pull is repeated when its answer is this much later than the fastest one so far.
 const RETRANSMIT_AFTER: Duration = Duration::from_millis(200);
-/// Pieces halve when one is this much later than the fastest, and double while they are less than half as late. The
-/// heartbeats that share the link wait behind a piece, so this is well below an election timeout.
+/// Windows halve when one is this much later than the fastest, and double while they are less than half as late. The
+/// heartbeats that share the link wait behind a window, so this is well below an election timeout.
 const TARGET_DELAY: Duration = Duration::from_millis(50);
 
 /// Pulls the pieces of one stream in order, with delay-based congestion control.
 pub struct Receiver {
     stream: Option<StreamId>,
-    /// How many bytes have arrived.
+    /// How many bytes have arrived in order, and by their offsets the pieces that have overtaken the next.
     offset: u64,
-    /// The size of the next piece, and the most that it may grow to.
-    piece_bytes: usize,
-    largest_piece_bytes: usize,
-    /// When the piece at `offset` was first pulled, if it has been.
+    early: BTreeMap<u64, Piece>,
+    /// The size of the next window, and the most that it may grow to.
+    window_bytes: usize,
+    largest_window_bytes: usize,
+    /// When the present window was first pulled, if it has been.
     pulled_at: Option<Time>,
     next_pull_at: Time,
     fastest_round_trip: Option<Duration>,
@@ -33,12 +35,14 @@ pub struct Receiver {
 
 impl Receiver {
     /// Makes a receiver that adopts the stream of the first opening piece that it is given.
-    pub fn new(largest_piece_bytes: usize, now: Time) -> Receiver {
+    pub fn new(piece_bytes: usize, now: Time) -> Receiver {
+        let largest_window_bytes = PIECES_PER_WINDOW * piece_bytes;
         Receiver {
             stream: None,
             offset: 0,
-            piece_bytes: largest_piece_bytes.min(SMALLEST_PIECE_BYTES),
-            largest_piece_bytes,
+            early: BTreeMap::new(),
+            window_bytes: largest_window_bytes.min(SMALLEST_WINDOW_BYTES),
+            largest_window_bytes,
             pulled_at: None,
             next_pull_at: now,
             fastest_round_trip: None,
@@ -54,38 +58,51 @@ impl Receiver {
         self.offset
     }
 
-    /// Returns the part of `piece` that is new, if that continues the stream.
-    pub fn accept(&mut self, mut piece: Piece, now: Time) -> Option<Piece> {
-        let is_ours = self.stream.is_none_or(|stream| stream == piece.stream);
-        let is_news = piece.end() > self.offset || (piece.is_last && piece.end() == self.offset);
-        if !is_ours || piece.offset > self.offset || !is_news {
-            return None;
+    /// Takes a piece, and returns those that now continue the stream, in order and without any byte that came before.
+    pub fn accept(&mut self, piece: Piece, now: Time) -> Vec<Piece> {
+        let is_ours = self.stream.map_or(piece.is_first(), |stream| stream == piece.stream);
+        if !is_ours || (piece.offset > self.offset && self.early.len() >= PIECES_PER_WINDOW) {
+            return Vec::new();
         }
-        match self.pulled_at.take() {
-            Some(pulled_at) => self.adapt(now - pulled_at),
-            // The sender chose this size, and the link has carried it.
-            None => self.resize(self.piece_bytes.max(piece.len())),
+        self.stream = Some(piece.stream);
+        self.early.insert(piece.offset, piece);
+        let mut ready = Vec::new();
+        while let Some(next) = self.early.first_entry().filter(|next| *next.key() <= self.offset) {
+            let mut piece = next.remove();
+            if piece.end() > self.offset || (piece.is_last && piece.end() == self.offset) {
+                piece.bytes = piece.bytes.slice((self.offset - piece.offset) as usize..);
+                (piece.offset, self.offset, self.advanced_at) =
+                    (self.offset, self.offset + piece.len() as u64, now);
+                if piece.is_last {
+                    self.early.clear();
+                }
+                ready.push(piece);
+            }
         }
-        piece.bytes = piece.bytes.slice((self.offset - piece.offset) as usize..);
-        piece.offset = self.offset;
-        (self.stream, self.offset) = (Some(piece.stream), piece.end());
-        (self.next_pull_at, self.advanced_at) = (now, now);
-        Some(piece)
+        if let Some(last) = ready.iter().rfind(|piece| piece.ends_window) {
+            match self.pulled_at.take() {
+                Some(pulled_at) => self.adapt(now - pulled_at),
+                // The sender chose this size, and the link has carried it.
+                None => self.resize(self.window_bytes.max(2 * last.len())),
+            }
+            self.next_pull_at = now;
+        }
+        ready
     }
 
-    /// Sizes the next piece by the queueing delay of the last, so that distance is not mistaken for congestion.
+    /// Sizes the next window by the queueing delay of the last, so that distance is not mistaken for congestion.
     fn adapt(&mut self, round_trip: Duration) {
         let fastest = self.fastest_round_trip.map_or(round_trip, |fastest| fastest.min(round_trip));
         self.fastest_round_trip = Some(fastest);
         if round_trip - fastest >= TARGET_DELAY {
-            self.resize(self.piece_bytes / 2);
+            self.resize(self.window_bytes / 2);
         } else if round_trip - fastest < TARGET_DELAY / 2 {
-            self.resize(self.piece_bytes * 2);
+            self.resize(self.window_bytes * 2);
         }
     }
 
-    fn resize(&mut self, piece_bytes: usize) {
-        self.piece_bytes = piece_bytes.max(SMALLEST_PIECE_BYTES).min(self.largest_piece_bytes);
+    fn resize(&mut self, window_bytes: usize) {
+        self.window_bytes = window_bytes.max(SMALLEST_WINDOW_BYTES).min(self.largest_window_bytes);
     }
 
     /// Holds the next pull back until `time`.
@@ -99,8 +116,8 @@ impl Receiver {
         let is_due = now >= self.next_pull_at;
         if is_due {
             if self.pulled_at.is_some() {
-                // The piece may be late rather than lost, and a large copy would only make the link slower.
-                self.resize(SMALLEST_PIECE_BYTES);
+                // The window may be late rather than lost, and a large copy would only make the link slower.
+                self.resize(SMALLEST_WINDOW_BYTES);
             }
             self.pulled_at.get_or_insert(now);
             self.next_pull_at = now + RETRANSMIT_AFTER + self.fastest_round_trip.unwrap_or_default();
@@ -111,7 +128,7 @@ impl Receiver {
 
     /// Returns the pull that acknowledges all that has arrived.
     pub fn next_pull(&self) -> Pull {
-        Pull { stream: self.stream, offset: self.offset, most_bytes: self.piece_bytes }
+        Pull { stream: self.stream, offset: self.offset, window_bytes: self.window_bytes }
     }
 
     /// Says whether the stream has stood still for so long that it should be given up.

@@ -6,10 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::Serialize;
 
-use super::{LENGTH_BYTES, Piece, Pull, SMALLEST_PIECE_BYTES, StreamId};
+use super::{LENGTH_BYTES, Piece, Pull, SMALLEST_WINDOW_BYTES, StreamId};
 use crate::{Time, codec};
 
-/// Items that come from disk may fill a piece slowly. After this long the piece goes as it is, before the receiver
+/// Items that come from disk may fill a window slowly. After this long the window goes as it is, before the receiver
 /// takes its pull for lost.
 const LONGEST_FILLING: Duration = Duration::from_millis(100);
 
@@ -19,9 +19,10 @@ pub struct Sender<T> {
     /// The bytes that have not been acknowledged. The first of them is at `offset` in the stream.
     unacknowledged: Vec<u8>,
     offset: u64,
-    /// The size that the next piece should have.
+    /// The most bytes in one piece, and in the next window.
     piece_bytes: usize,
-    /// Since when the receiver has been waiting for that piece, if it is.
+    window_bytes: usize,
+    /// Since when the receiver has been waiting for that window, if it is.
     wanted_since: Option<Time>,
     pulled_at: Time,
     is_closed: bool,
@@ -30,13 +31,14 @@ pub struct Sender<T> {
 }
 
 impl<T: Serialize> Sender<T> {
-    /// Opens a stream. Its first piece goes without a pull, and has at most `first_piece_bytes`.
-    pub fn new(first_piece_bytes: usize, now: Time, rng: &mut fastrand::Rng) -> Sender<T> {
+    /// Opens a stream. Its first piece goes without a pull.
+    pub fn new(piece_bytes: usize, now: Time, rng: &mut fastrand::Rng) -> Sender<T> {
         Sender {
             stream: StreamId(rng.u64(..)),
             unacknowledged: Vec::new(),
             offset: 0,
-            piece_bytes: first_piece_bytes,
+            piece_bytes,
+            window_bytes: piece_bytes,
             wanted_since: Some(now),
             pulled_at: now,
             is_closed: false,
@@ -46,18 +48,18 @@ impl<T: Serialize> Sender<T> {
     }
 
     /// Opens a stream in answer to a receiver's first pull.
-    pub fn answering(pull: Pull, now: Time, rng: &mut fastrand::Rng) -> Sender<T> {
-        Sender::new(pull.most_bytes, now, rng)
+    pub fn answering(pull: Pull, piece_bytes: usize, now: Time, rng: &mut fastrand::Rng) -> Sender<T> {
+        Sender { window_bytes: pull.window_bytes, ..Sender::new(piece_bytes, now, rng) }
     }
 
     pub fn stream(&self) -> StreamId {
         self.stream
     }
 
-    /// Says whether the stream wants another item. It keeps one piece ready behind the one in flight, so that reading
+    /// Says whether the stream wants another item. It keeps one window ready behind the one in flight, so that reading
     /// the disk overlaps with the network.
     pub fn has_room(&self) -> bool {
-        !self.is_closed && self.unacknowledged.len() < 2 * self.piece_bytes
+        !self.is_closed && self.unacknowledged.len() < 2 * self.window_bytes
     }
 
     /// Appends an item to the stream.
@@ -75,33 +77,44 @@ impl<T: Serialize> Sender<T> {
         self.is_closed = true;
     }
 
-    /// Drops the bytes that `pull` acknowledges, and makes the next piece due. A stale pull does nothing.
+    /// Drops the bytes that `pull` acknowledges, and makes the next window due. A stale pull does nothing.
     pub fn handle_pull(&mut self, pull: Pull, now: Time) {
         let is_ours = pull.stream.is_none_or(|stream| stream == self.stream);
         let acknowledged = pull.offset.checked_sub(self.offset).filter(|_| is_ours);
         if let Some(acknowledged) = acknowledged.filter(|&bytes| bytes <= self.unacknowledged.len() as u64) {
             self.unacknowledged.drain(..acknowledged as usize);
-            (self.offset, self.piece_bytes, self.pulled_at) = (pull.offset, pull.most_bytes, now);
+            (self.offset, self.window_bytes, self.pulled_at) = (pull.offset, pull.window_bytes, now);
             self.wanted_since.get_or_insert(now);
         }
     }
 
-    /// Makes a small piece due without a pull, to find out whether anybody still receives the stream.
+    /// Makes a small window due without a pull, to find out whether anybody still receives the stream.
     pub fn probe(&mut self, now: Time) {
-        self.piece_bytes = self.piece_bytes.min(SMALLEST_PIECE_BYTES);
+        self.window_bytes = self.window_bytes.min(SMALLEST_WINDOW_BYTES);
         self.wanted_since.get_or_insert(now);
     }
 
-    /// Returns the piece to send now, if one is due and ready.
-    pub fn poll_piece(&mut self, now: Time) -> Option<Piece> {
-        let (waited, at_hand) = (now - self.wanted_since?, self.unacknowledged.len());
-        if !(at_hand >= self.piece_bytes || self.is_closed || (at_hand > 0 && waited >= LONGEST_FILLING)) {
-            return None;
+    /// Returns the pieces of the next window, if that is due and ready.
+    pub fn poll_pieces(&mut self, now: Time) -> Vec<Piece> {
+        let Some(wanted_since) = self.wanted_since else { return Vec::new() };
+        // The first piece goes alone, because a receiver cannot place the others before it has that one.
+        let wanted =
+            if self.offset == 0 { self.window_bytes.min(self.piece_bytes) } else { self.window_bytes };
+        let at_hand = self.unacknowledged.len();
+        if !(at_hand >= wanted || self.is_closed || (at_hand > 0 && now - wanted_since >= LONGEST_FILLING)) {
+            return Vec::new();
         }
-        let bytes = Bytes::copy_from_slice(&self.unacknowledged[..at_hand.min(self.piece_bytes)]);
-        let is_last = self.is_closed && bytes.len() == at_hand;
-        (self.wanted_since, self.has_sent_last) = (None, self.has_sent_last || is_last);
-        Some(Piece { stream: self.stream, offset: self.offset, bytes, is_last })
+        let window = Bytes::copy_from_slice(&self.unacknowledged[..at_hand.min(wanted)]);
+        let ends_stream = self.is_closed && window.len() == at_hand;
+        (self.wanted_since, self.has_sent_last) = (None, self.has_sent_last || ends_stream);
+        let piece_from = |start: usize| {
+            let end = window.len().min(start + self.piece_bytes);
+            let (offset, ends_window) = (self.offset + start as u64, end == window.len());
+            let is_last = ends_window && ends_stream;
+            Piece { stream: self.stream, offset, bytes: window.slice(start..end), ends_window, is_last }
+        };
+        // A stream may end with an empty piece.
+        (0..window.len().max(1)).step_by(self.piece_bytes).map(piece_from).collect()
     }
 
     pub fn has_sent_last(&self) -> bool {

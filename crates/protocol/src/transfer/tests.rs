@@ -6,11 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use fastrand::Rng;
 
-use super::{Decoder, Piece, Pull, Receiver, Sender};
+use super::{Decoder, PIECES_PER_WINDOW, Piece, Pull, Receiver, Sender};
 use crate::Time;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
-const PIECE_BYTES: usize = 512 << 10;
+const PIECE_BYTES: usize = 128 << 10;
 
 /// Pieces queue for the link's bandwidth. Pulls are too small to.
 #[derive(Clone, Copy)]
@@ -31,6 +31,7 @@ struct Outcome {
     items: Vec<Bytes>,
     bytes_sent: usize,
     largest_piece: usize,
+    largest_window: usize,
     longest_queue: Duration,
     /// The most by which the sender's reading of items ran ahead of the receiver.
     most_bytes_ahead: usize,
@@ -56,13 +57,14 @@ fn transfer(items: &[Bytes], piece_bytes: usize, link: Link, rng: &mut Rng) -> O
         while let Some(arrival) = in_flight.first_entry().filter(|arrival| arrival.key().0 <= now) {
             match arrival.remove() {
                 Packet::Pull(pull) => sender
-                    .get_or_insert_with(|| Sender::answering(pull, now, &mut sender_rng))
+                    .get_or_insert_with(|| Sender::answering(pull, piece_bytes, now, &mut sender_rng))
                     .handle_pull(pull, now),
                 Packet::Piece(piece) => {
-                    let Some(piece) = receiver.accept(piece, now) else { continue };
-                    outcome.items.extend(decoder.decode::<Bytes>(&piece));
-                    if piece.is_last {
-                        return outcome;
+                    for piece in receiver.accept(piece, now) {
+                        outcome.items.extend(decoder.decode::<Bytes>(&piece));
+                        if piece.is_last {
+                            return outcome;
+                        }
                     }
                 }
             }
@@ -82,7 +84,9 @@ fn transfer(items: &[Bytes], piece_bytes: usize, link: Link, rng: &mut Rng) -> O
         }
         let ahead = read_bytes.saturating_sub(receiver.received_bytes() as usize);
         outcome.most_bytes_ahead = outcome.most_bytes_ahead.max(ahead);
-        if let Some(piece) = sender.poll_piece(now) {
+        let window = sender.poll_pieces(now);
+        outcome.largest_window = outcome.largest_window.max(window.iter().map(Piece::len).sum());
+        for piece in window {
             free_at = free_at.max(now) + MILLISECOND * (piece.len() / link.bytes_per_millisecond) as u32;
             outcome.bytes_sent += piece.len();
             outcome.largest_piece = outcome.largest_piece.max(piece.len());
@@ -101,12 +105,15 @@ fn items_arrive_once_and_in_order_although_messages_are_lost_repeated_and_late()
     for seed in 0..100 {
         let mut rng = Rng::with_seed(seed);
         let piece_bytes = [50, 3000, 100_000][seed as usize % 3];
-        let items = draw_items(rng.usize(..20), 3 * piece_bytes, &mut rng);
+        let items = draw_items(rng.usize(..60), 3 * piece_bytes, &mut rng);
         let link = Link { bytes_per_millisecond: 1 << 20, one_way: MILLISECOND, mishaps: 0.1 };
         let outcome = transfer(&items, piece_bytes, link, &mut rng);
         assert!(outcome.items == items, "seed {seed}");
         assert!(outcome.largest_piece <= piece_bytes);
-        assert!(outcome.most_bytes_ahead <= 2 * piece_bytes + 3 * piece_bytes, "two pieces and an item");
+        assert!(
+            outcome.most_bytes_ahead <= (2 * PIECES_PER_WINDOW + 3) * piece_bytes,
+            "two windows and an item"
+        );
     }
 }
 
@@ -114,7 +121,7 @@ fn items_arrive_once_and_in_order_although_messages_are_lost_repeated_and_late()
 fn a_slow_link_carries_each_byte_once_and_keeps_a_short_queue() {
     let mut rng = Rng::with_seed(1);
     let items = draw_items(500, 32 << 10, &mut rng);
-    // At 8 Mbit/s, a piece of the full size would take half a second.
+    // At 8 Mbit/s, a window of the full size would take a second.
     let link = Link { bytes_per_millisecond: 1000, one_way: MILLISECOND, mishaps: 0.0 };
     let outcome = transfer(&items, PIECE_BYTES, link, &mut rng);
     let stream_bytes: usize = items.iter().map(Bytes::len).sum();
@@ -127,5 +134,5 @@ fn a_distant_sender_is_not_mistaken_for_a_slow_link() {
     let mut rng = Rng::with_seed(1);
     let items = draw_items(500, 32 << 10, &mut rng);
     let link = Link { bytes_per_millisecond: 100_000, one_way: 150 * MILLISECOND, mishaps: 0.0 };
-    assert_eq!(transfer(&items, PIECE_BYTES, link, &mut rng).largest_piece, PIECE_BYTES);
+    assert_eq!(transfer(&items, PIECE_BYTES, link, &mut rng).largest_window, PIECES_PER_WINDOW * PIECE_BYTES);
 }

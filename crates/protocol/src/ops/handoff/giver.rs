@@ -145,9 +145,10 @@ impl PayloadStream {
             env.doubt(receiver);
             self.sender.probe(env.now);
         }
-        if env.leader_of(receiver).is_known()
-            && let Some(piece) = self.sender.poll_piece(env.now)
-        {
+        if !env.leader_of(receiver).is_known() {
+            return;
+        }
+        for piece in self.sender.poll_pieces(env.now) {
             send(state.group(), receiver, HandoffMessage::Piece(*number, piece), env);
             env.moments |= Moment::ParcelSent;
             self.sent_at = Some(env.now);

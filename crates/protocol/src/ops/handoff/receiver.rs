@@ -20,7 +20,7 @@ const EXPECTATION: Duration = Duration::from_millis(250);
 const MAX_EARLY: usize = 32;
 const EARLY_LIFE: Duration = Duration::from_secs(2);
 /// No more is pulled while this many full pieces of a payload are proposed and not yet applied.
-const PIECES_IN_LOG: usize = 4;
+const PIECES_IN_LOG: usize = 2 * transfer::PIECES_PER_WINDOW;
 
 #[derive(Default)]
 pub struct Receiver {
@@ -116,14 +116,13 @@ impl Arrivals {
         if !self.is_receiving(&piece) {
             self.stream = Some(transfer::Receiver::new(env.limits.piece_bytes, env.now));
         }
-        let Some(piece) = self.stream.as_mut().and_then(|stream| stream.accept(piece, env.now)) else {
-            return;
-        };
-        if piece.is_last {
-            env.moments |= Moment::TakeOverProposed;
-            (self.proposed, self.stream, self.owes_receipt) = (number, None, true);
+        for piece in self.stream.as_mut().expect("just ensured").accept(piece, env.now) {
+            if piece.is_last {
+                env.moments |= Moment::TakeOverProposed;
+                (self.proposed, self.stream, self.owes_receipt) = (number, None, true);
+            }
+            proposals.push(&Command::TakeOver { giver, number, piece });
         }
-        proposals.push(&Command::TakeOver { giver, number, piece });
     }
 
     /// Sends the receipt once all that was proposed has been taken, and pulls the next piece if the log keeps up.

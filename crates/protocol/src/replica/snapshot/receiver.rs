@@ -68,8 +68,9 @@ impl Intake {
             (SnapshotMessage::Piece(request, piece), Intake::Fetching(snapshot))
                 if request == snapshot.request =>
             {
-                let Some(piece) = snapshot.receiver.accept(piece, env.now) else { return };
-                snapshot.take(&piece, env);
+                let pieces = snapshot.receiver.accept(piece, env.now);
+                pieces.iter().for_each(|piece| snapshot.take(piece, env));
+                let Some(piece) = pieces.last() else { return };
                 let committed = core.consensus.committed();
                 if snapshot.header.as_ref().is_some_and(|header| header.as_of.index <= committed) {
                     // The log has brought the replica this far after all.
@@ -94,7 +95,7 @@ impl Intake {
         }
     }
 
-    /// Pulls the next piece, if the disk keeps up.
+    /// Pulls the next window, if the disk keeps up.
     pub fn poll(&mut self, core: &Core, env: &mut Env) {
         if let Intake::Fetching(snapshot) = self
             && env.pages.unstored_bytes() <= UNSTORED_BYTES

@@ -34,7 +34,7 @@ struct OutgoingSnapshot {
     nodes: Option<View>,
     /// A copy of the sessions as of `as_of`. Those before this position are still to be written.
     sessions: (Sessions, usize),
-    /// The machine's throttle allows the next piece at this time.
+    /// The machine's throttle allows the next window at this time.
     send_at: Time,
 }
 
@@ -99,7 +99,9 @@ impl Snapshots {
             snapshot.write_sessions(env);
             if env.now < snapshot.send_at {
                 env.wake_at(snapshot.send_at);
-            } else if let Some(piece) = snapshot.sender.poll_piece(env.now) {
+                return true;
+            }
+            for piece in snapshot.sender.poll_pieces(env.now) {
                 snapshot.send_at = env.throttle.spend(env.now, piece.len());
                 core.send(
                     member,
@@ -117,7 +119,7 @@ impl OutgoingSnapshot {
         let (as_of, membership) = (core.consensus.applied(), core.consensus.membership().clone());
         let mut ledger = core.state.ledger.clone();
         let sessions = (std::mem::take(&mut ledger.sessions), usize::MAX);
-        let mut sender = Sender::answering(pull, env.now, &mut env.rng);
+        let mut sender = Sender::answering(pull, env.limits.piece_bytes, env.now, &mut env.rng);
         sender.push(&SnapshotItem::Header(Box::new(SnapshotHeader { as_of, membership, ledger })));
         let nodes = Some(core.state.nodes.view(as_of.index));
         OutgoingSnapshot { request, as_of: as_of.index, sender, nodes, sessions, send_at: env.now }
