@@ -193,6 +193,9 @@ fn a_torn_write_damages_nothing_that_was_confirmed() {
     for seed in 0..400 {
         let (rig, fs) = filled(seed);
         let (open, _) = rig.open();
+        // The write before the torn one may have been made by this start, or by an earlier one.
+        let pages = if seed % 4 < 2 { 20 } else { 21 };
+        (20..pages).for_each(|id| open.store(adding(id..=id)));
         let halting = fs.clone();
         fs.set_hook(move |call, _| {
             if call == Call::Sync {
@@ -209,7 +212,7 @@ fn a_torn_write_damages_nothing_that_was_confirmed() {
         torn += fs.power_cut();
         let (open, recovered) = rig.open();
         assert!(!recovered.damaged && recovered.log.starts_with(&batches(3..=5)));
-        assert_holds(&open, &recovered, 0..20);
+        assert_holds(&open, &recovered, 0..pages);
     }
     assert!(torn > 10, "only {torn} sectors were torn");
 }
