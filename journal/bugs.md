@@ -635,7 +635,6 @@ its mark now sends nothing until its first batch is synced and marked.
 - **Cause.** Ten looks were too few for a bucket that different moves kept disturbing. And an election got a second look only if it appeared in the first.
 - **Fix.** A bucket whose imbalance changes needs 30 looks, and an election that the look before did not see gets another, up to five in all ([status](status.md)).
 
-
 ## A handoff, a snapshot or a page repair that outgrew a frame was dropped for ever
 
 - **Symptom.** A drain under large writes stranded a range. With long keys or many sessions, a follower never caught up. One damaged byte on a follower that was behind made
@@ -656,3 +655,21 @@ its mark now sends nothing until its first batch is synced and marked.
 - **Cause.** The leader checked the left neighbour's room when it proposed a merge. Two merges in one tick each found room, and together overfilled it. With a fan-out of 3
   the split that followed can leave two sparse nodes again.
 - **Fix.** The room is checked again when the merge is applied.
+
+## Storage gave up sound data
+
+- **Symptom.** One failed read of the index discarded the store, and a few seconds of failed reads refused keys until a restart. 190 failed starts dropped acknowledged batches, and 64 made the mark
+  look foreign. The scrub read the system's cache, and never the index, where one bit cost a machine all its groups. What was set aside could fill the disk for good.
+- **Found by** an outside review. 242 of 400 seeds of the real disk on a faulty file system then failed, and none of 7,000 after the fixes.
+- **Fix.** [disk-faults](disk-faults.md).
+
+We found these by reading, while deciding what that file system should be allowed to do:
+
+- A write of pages shared a sector with older pages, and so did a cut of their file. A torn sector could damage pages that were confirmed.
+- A start wrote the first copy of the stamp or the log's head while the second was still torn from the last crash. A second tear lost both, and with the stamp the whole store.
+- A start that failed while it was setting files aside removed them at the next attempt. A rename that failed deleted the file.
+- An error in looking for a data file counted as its absence, and an error in reading the identity as damage.
+- A directory that a killed process had just created was never synced by the next.
+
+The test of a killed process also failed in 4 of 150 runs on a loaded box. It demanded a mark when only a checkpoint had been confirmed, and no batch. It now demands
+that the mark lie between the last confirmed batch and the end of the log, which it had not checked before.

@@ -40,6 +40,7 @@ stalls of 100 ms and more hit every variant, all in the first two rounds. We bla
 
 The price is about 500 lines, and one assumption: that a power cut while a 512-byte sector is written spares its
 neighbours. Padding to 4 KiB would assume less, but it writes 3.5 bytes a byte at the lower rate.
+We have since dropped that assumption, and pay that price: see [disk-faults.md](disk-faults.md).
 
 We meant to recycle segment files. But a missing last segment can be noticed only with a list of segments, and
 keeping the list costs a sync at every change of file. Once each frame names its own batches, their order in the
