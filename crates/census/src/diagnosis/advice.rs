@@ -151,7 +151,7 @@ impl Advice {
                 census.roster.cluster
             ),
             Advice::AcceptLoss { groups, machines } => format!(
-                "{}: `rightlink vouch --accept-loss {} {}`",
+                "{}: `rightlink vouch --accept-loss {} {} --cluster-id {}`",
                 if groups.iter().any(|group| census.roster.groups.contains_key(group)) {
                     "Too few replicas of a group are up with their data, so acknowledged writes may be gone. Only if no \
                      better disk can be brought back, make sure that the absent machines are stopped, and accept the loss"
@@ -160,7 +160,8 @@ impl Advice {
                      and no data moves between groups. Unless it is still running, finish it"
                 },
                 groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
-                arguments(machines)
+                arguments(machines),
+                census.roster.cluster
             ),
             Advice::AddMachine => {
                 "A loss cannot be accepted with only one machine up. If no other will return, first \

@@ -109,7 +109,10 @@ fn a_lost_majority_names_the_machines_to_bring_back() {
         first.contains("1 of 3 replicas. Bring back m2:1 and m3:1.") && !first.contains("vouch"),
         "{text}"
     );
-    assert!(last_resort.contains("`rightlink vouch --accept-loss 1 m1:1`"), "{text}");
+    assert!(
+        last_resort.contains("`rightlink vouch --accept-loss 1 m1:1 --cluster-id 0000000000000001`"),
+        "{text}"
+    );
     assert_eq!(text.matches("vouch").count(), 1, "{text}");
 }
 
@@ -133,7 +136,8 @@ fn a_command_that_was_run_for_one_machine_of_two_is_given_again_for_the_other() 
 fn vouching_for_a_forgetful_disk_comes_with_a_warning() {
     let text = diagnose([PROVEN, awaiting_third(true), None], false);
     assert!(
-        text.contains("accept the loss") && text.contains("`rightlink vouch --accept-loss 1 m2:1`"),
+        text.contains("accept the loss")
+            && text.contains("`rightlink vouch --accept-loss 1 m2:1 --cluster-id 0000000000000001`"),
         "{text}"
     );
 }

@@ -73,6 +73,9 @@ fn tell(progress: &Progress) {
             ranges.iter().for_each(|range| note(format!("  {}", ScanKey::show_range(range))));
             note("Afterwards, `rightlink restore DIR --merge` adds what a backup has and these ranges lack.");
         }
+        Progress::Unreadable(keys) => {
+            note(format!("A damaged leaf was passed over: {}", ScanKey::show_range(keys)))
+        }
         Progress::Salvaged { records } => note(format!("Salvaged {}.", count(*records, "record"))),
     }
 }

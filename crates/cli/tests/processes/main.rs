@@ -21,6 +21,7 @@ mod keys;
 mod monitoring;
 mod other_clusters;
 mod reboots;
+mod recovery;
 mod repair;
 mod settings;
 mod split_storm;

@@ -150,7 +150,7 @@ fn page_of_facts(all: impl Iterator<Item = Fact>, page_bytes: usize) -> Recovery
     RecoveryReply::Facts { facts, next: None }
 }
 
-/// A leaf that is damaged is left out, so that another replica's is used. The page ends early at one that is still
+/// Reads leaves until the page is full. One that is damaged is only named. The page ends early at one that is still
 /// being read, and within one that is too large for it.
 fn page_of_leaves(
     keys: &Fences,
@@ -161,6 +161,7 @@ fn page_of_leaves(
     let leaves = nodes.overlapping(Level::LEAF, keys).take(LEAVES_PER_PAGE);
     leaves.filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(&mut env.pages));
     let (mut remnants, mut room, mut rest) = (Vec::new(), page_bytes, Some(keys.clone()));
+    let mut unreadable = Vec::new();
     for passed in 0..LEAVES_PER_PAGE {
         let Some(open) = rest.as_ref().filter(|_| room > 0) else { break };
         let Some(mut fences) =
@@ -180,13 +181,13 @@ fn page_of_leaves(
                     records,
                 });
             }
-            (_, Err(Unread::Damaged(_))) => {}
+            (_, Err(Unread::Damaged(_))) => unreadable.push(fences.clone()),
             (_, Err(unread)) if passed == 0 => return Err(unread),
             (_, Err(_)) => break,
         }
         rest = fences.high.key().and_then(|low| keys.intersect(&Fences::new(low, None)));
     }
-    Ok(RecoveryReply::Remnants { remnants, next: rest.map(|rest| rest.low) })
+    Ok(RecoveryReply::Remnants { remnants, unreadable, next: rest.map(|rest| rest.low) })
 }
 
 /// The high key up to which the records inside `fences` fill `room`, which must be above zero.

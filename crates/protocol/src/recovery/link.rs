@@ -80,12 +80,17 @@ impl Link {
         self.perform(Action::Tell(progress)).await
     }
 
+    /// Waits a moment.
+    pub async fn wait(&self) {
+        self.perform(Action::Wait(PAUSE)).await
+    }
+
     /// Waits a moment before another try, or fails with `obstacle` if the deadline has passed.
     pub async fn pause(&self, deadline: Time, obstacle: String) -> Attempt<()> {
         if self.now() >= deadline {
             return Err(obstacle);
         }
-        self.perform(Action::Wait(PAUSE)).await;
+        self.wait().await;
         Ok(())
     }
 

@@ -101,8 +101,16 @@ pub struct Remnant {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryReply {
     Fenced(Fenced),
-    Facts { facts: Vec<Fact>, next: Option<Key> },
-    Remnants { remnants: Vec<Remnant>, next: Option<Key> },
+    Facts {
+        facts: Vec<Fact>,
+        next: Option<Key>,
+    },
+    /// The leaves that are `unreadable` were left out.
+    Remnants {
+        unreadable: Vec<Fences>,
+        remnants: Vec<Remnant>,
+        next: Option<Key>,
+    },
 }
 
 /// Roughly how many bytes it takes to encode something that has these fences, apart from its records.

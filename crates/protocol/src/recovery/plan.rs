@@ -58,7 +58,7 @@ pub async fn make(
             return Ok(None);
         }
         named.iter().try_for_each(|&group| view.check_lost(group))?;
-        match view.check_others_serve(named) {
+        match view.check_leaders(named) {
             Ok(()) => return Ok(Some(view.into_plan(named))),
             Err(obstacle) => link.pause(deadline, obstacle).await?,
         }
@@ -150,8 +150,19 @@ impl View {
         Ok(())
     }
 
-    /// Only a group itself can say which keys are its own, so each must either serve or be given up.
-    fn check_others_serve(&self, named: &BTreeSet<GroupId>) -> Attempt<()> {
+    /// Fails unless the named groups have no leader, and all the others have one. Either may change in a moment.
+    fn check_leaders(&self, named: &BTreeSet<GroupId>) -> Attempt<()> {
+        // It may be this command that is cut off from the absent machines, and not the survivor.
+        let is_led = |(_, replica): (_, &ReplicaStatus)| {
+            replica.proof == ProofStatus::Proven && replica.leader.is_some()
+        };
+        let mut listed = named.iter().filter(|group| self.roster.groups.contains_key(group));
+        if let Some(group) = listed.find(|&&group| self.replicas(group).any(is_led)) {
+            return Err(format!(
+                "group {group} still has a leader, so machines that do not answer here are running"
+            ));
+        }
+        // Only a group itself can say which keys are its own, so each must either serve or be given up.
         let others = self.roster.groups.iter().filter(|(group, _)| !named.contains(group));
         let mut born = others.filter(|(_, entry)| entry.stage != Stage::Unborn).map(|(&group, _)| group);
         match born.find(|&group| !self.replicas(group).any(|(_, replica)| replica.serving)) {

@@ -42,6 +42,8 @@ pub enum Progress {
     Retired { successor: GroupId },
     /// These keys were the lost groups'. Writes to them may have been lost, and writes to no others.
     AtRisk(Vec<Fences>),
+    /// One replica's leaf for these keys is damaged. Their records come from another, if there is one.
+    Unreadable(Fences),
     /// This run has taken so many records from the survivors.
     Salvaged { records: u64 },
 }

@@ -7,13 +7,17 @@
 use std::collections::VecDeque;
 use std::slice;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId, High, Key, Records};
 use rightlink_wire::Address;
 
 use super::link::{Attempt, Call, Link, unexpected};
-use super::{GroupRequest, Listing, RecoveryReply, RecoveryRequest, Remnant};
+use super::{GroupRequest, Listing, Progress, RecoveryReply, RecoveryRequest, Remnant};
 use crate::admin::AdminReply;
+
+/// A read error may pass, and machines read a damaged page again every second. Only after this is a leaf given up.
+const TIME_TO_REREAD: Duration = Duration::from_secs(3);
 
 /// A place where leaves without an owner may be found.
 pub enum Source {
@@ -72,10 +76,11 @@ impl<'a> Salvage<'a> {
 
     /// Reads until every source has a remnant at hand, or has no more.
     async fn read_on(&mut self, rest: &Fences) -> Attempt<()> {
+        let mut deadline = self.link.now() + TIME_TO_REREAD;
         loop {
             let (mut readers, mut calls) = (Vec::new(), Vec::new());
             for reader in self.readers.iter_mut().filter(|reader| reader.remnants.is_empty()) {
-                if let Some(low) = reader.next.take() {
+                if let Some(low) = reader.next.clone() {
                     calls.push(reader.source.call(self.machines, Fences { low, high: rest.high.clone() }));
                     readers.push(reader);
                 }
@@ -83,11 +88,25 @@ impl<'a> Salvage<'a> {
             if calls.is_empty() {
                 return Ok(());
             }
+            let (is_patient, mut must_reread) = (self.link.now() < deadline, false);
             for (reader, reply) in readers.into_iter().zip(self.link.insist(&calls).await?) {
-                let AdminReply::Recovery(RecoveryReply::Remnants { remnants, next }) = reply else {
+                let AdminReply::Recovery(RecoveryReply::Remnants { remnants, unreadable, next }) = reply
+                else {
                     return unexpected();
                 };
+                if is_patient && !unreadable.is_empty() {
+                    must_reread = true;
+                    continue;
+                }
                 (reader.remnants, reader.next) = (remnants.into(), next);
+                for keys in unreadable {
+                    self.link.tell(Progress::Unreadable(keys)).await;
+                }
+            }
+            if must_reread {
+                self.link.wait().await;
+            } else {
+                deadline = self.link.now() + TIME_TO_REREAD;
             }
         }
     }

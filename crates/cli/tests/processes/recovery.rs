@@ -1,0 +1,52 @@
+//! Recovery from a lost majority, by the command that `status` gives.
+
+use crate::support::*;
+
+/// The words of the command for accepting a loss, if `status` gives one.
+fn advised_command(cluster: &Cluster) -> Option<String> {
+    let status = cluster.run("status").stdout;
+    let command = status.split('`').find(|text| text.starts_with("rightlink vouch --accept-loss"))?;
+    Some(command.trim_start_matches("rightlink ").to_owned())
+}
+
+/// The survivor has every write, though some are only in its log. So although the loss is accepted, nothing is lost.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_disks_of_three_are_lost_with_the_roster_and_the_advised_command_brings_every_key_back() {
+    let cluster = Cluster::up(3, "--leaf-records 8 --fanout 16 --cache-mb 8");
+    let survivor = cluster.local.address(2);
+    cluster.run(&format!("vouch --accept-loss 1 {survivor}")).fails(3, "group 1 has lost nothing");
+
+    // With one machine down, the survivor is part of every majority.
+    cluster.local.kill(&[0]).unwrap();
+    let load = Load::start(&cluster, 16, 4).await;
+    load.advance(2_000).await;
+    let acknowledged = load.finish().await;
+    cluster.local.kill(&[1]).unwrap();
+    for node in [0, 1] {
+        std::fs::remove_dir_all(cluster.dir().join(format!("node-{node}"))).unwrap();
+        cluster.local_command(&format!("start --node {node}")).succeeds();
+    }
+    let is_every_group_named = |command: String| command.contains("--accept-loss 0,1,2,3,4,5,6 ");
+    until("status gives the command", || {
+        cluster.status()["nodes_up"] == 3 && advised_command(&cluster).is_some_and(is_every_group_named)
+    })
+    .await;
+
+    let command = advised_command(&cluster).unwrap();
+    let ran = cluster.run(&command);
+    for said in [
+        "Found the roster's group again",
+        "Retire group 1, and salvage",
+        "Writes may have been lost in 1 range",
+    ] {
+        assert!(ran.stderr.contains(said), "{}", ran.stderr);
+    }
+    assert_eq!(ran.succeeds(), "");
+    assert_holds_exactly(&cluster, &acknowledged).await;
+    cluster.converged().await;
+
+    assert!(cluster.run(&command).stderr.contains("retired already"));
+    cluster.run("set repair-after 7m").succeeds();
+    cluster.run("put hello world").succeeds();
+    assert_eq!(advised_command(&cluster), None);
+}
