@@ -37,8 +37,8 @@ pub struct Gossiper {
 }
 
 impl Gossiper {
-    /// Tells one neighbour, each in turn, what this machine has.
-    pub fn tick(&mut self, digest: Option<u64>, env: &mut Env) {
+    /// Tells one neighbour, each in turn, what this machine has. `has_no_majority` says that none of its groups has one.
+    pub fn tick(&mut self, digest: Option<u64>, has_no_majority: bool, env: &mut Env) {
         self.announce_if_due(env);
         let neighbours = env.overlay.neighbours();
         if !neighbours.is_empty() && env.now >= self.due_at {
@@ -46,7 +46,10 @@ impl Gossiper {
             env.loads.expire(env.me, env.clock.read(env.now));
             let neighbour = neighbours[self.rumours % neighbours.len()];
             // The neighbours that this roster names may all have left the cluster since.
-            let is_forsaken = neighbours.iter().all(|&neighbour| env.peers.is_closed(neighbour));
+            let is_gone =
+                |&neighbour: &MachineId| env.peers.is_closed(neighbour) || env.roster.is_missing(neighbour);
+            // Or they died without a sound, and this machine's groups have been given up. It must hear of that.
+            let is_forsaken = neighbours.iter().all(is_gone) || (has_no_majority && env.rng.bool());
             let anyone = is_forsaken.then(|| env.rng.choice(env.roster.machines.keys().copied())).flatten();
             let neighbour = anyone.filter(|&machine| machine != env.me).unwrap_or(neighbour);
             let loads = env.loads.sample(env.me, &mut env.rng);

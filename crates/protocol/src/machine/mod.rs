@@ -247,7 +247,7 @@ impl Machine {
         self.relays.tick(&mut self.copies, env);
         self.survey.tick(&self.replicas.current_states(env), env);
         let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.wide_digest());
-        self.gossiper.tick(digest, env);
+        self.gossiper.tick(digest, self.replicas.has_no_majority(env), env);
     }
 
     fn poll_parts(&mut self) {
