@@ -28,6 +28,7 @@ that the work began from.
 | A cluster that looks after itself | |
 |---|---|
 | [repair](repair.md), [drain](drain.md) | Replacing, adding and removing machines |
+| [recovery](recovery.md) | Giving up groups that have lost their majority |
 | [two-of-three](two-of-three.md) | Proving a disk after a reboot while a member is silent: tokens and watermarks |
 | [balance](balance.md), [moving-an-edge](moving-an-edge.md) | Spreading load and data with no master |
 | [bulk-load](bulk-load.md) | Giving a range away before it is filled, and hot edges to large machines |

@@ -673,3 +673,20 @@ We found these by reading, while deciding what that file system should be allowe
 
 The test of a killed process also failed in 4 of 150 runs on a loaded box. It demanded a mark when only a checkpoint had been confirmed, and no batch. It now demands
 that the mark lie between the last confirmed batch and the end of the log, which it had not checked before.
+
+## Accepting a loss broke the tree
+
+- **Symptom.** After `vouch --accept-loss`, two groups served one key or none did, new writes were lost, machines panicked at every start, and the roster used its numbers again.
+  With no survivor, or with spares at new addresses, the command did nothing.
+- **Found by** an outside review.
+- **Cause.** The survivor continued a history whose end was lost, although other groups had acted on that end.
+- **Fix.** The group is retired, and a successor takes what nobody owns ([recovery](recovery.md)). The `rule11-*` scripts and one seed in five test it.
+
+## A machine whose neighbours had all died silently never got a newer roster
+
+Gossip went to any machine only when every neighbour's connection had closed. Found by a seed with a lost majority. `rule11-returns-to-dead-neighbours` fails without the fix.
+
+## A machine went on refusing the keys of a group that its own replica knew to be back
+
+A machine that has found a group down asks after it ten times a second, and refuses in between, even if its own replica is following a new leader. No answer was wrong. It showed when a change
+to gossip shifted the timing of `shipped-corruption-on-one-replica`. A machine's searches now hear from its own replicas at every poll.

@@ -179,6 +179,8 @@ pub struct ReplicaStatus {
     pub group: GroupId,
     pub term: Term,
     pub leader: Option<MachineId>,
+    /// It is serving, or is in touch with that leader. A replica that has lost its majority may still name one.
+    pub hears_leader: bool,
     /// It leads, hears from a majority, and has applied all that earlier leaders committed.
     pub serving: bool,
     pub proof: ProofStatus,

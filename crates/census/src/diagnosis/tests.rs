@@ -16,6 +16,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         group: GroupId(1),
         term: Term(1),
         leader: None,
+        hears_leader: serving,
         serving,
         proof,
         voters: MEMBERS.into(),

@@ -252,6 +252,7 @@ impl Machine {
 
     fn poll_parts(&mut self) {
         self.replicas.poll(&mut self.env, |fact| self.relays.announce(fact, &mut self.copies));
+        self.replicas.report_sought_leaders(&mut self.env);
         if let Some(roster) = self.replicas.newer_roster(&self.env) {
             self.adopt_roster(roster);
         }

@@ -153,9 +153,7 @@ impl View {
     /// Fails unless the named groups have no leader, and all the others have one. Either may change in a moment.
     fn check_leaders(&self, named: &BTreeSet<GroupId>) -> Attempt<()> {
         // It may be this command that is cut off from the absent machines, and not the survivor.
-        let is_led = |(_, replica): (_, &ReplicaStatus)| {
-            replica.proof == ProofStatus::Proven && replica.leader.is_some()
-        };
+        let is_led = |(_, replica): (_, &ReplicaStatus)| replica.hears_leader;
         let mut listed = named.iter().filter(|group| self.roster.groups.contains_key(group));
         if let Some(group) = listed.find(|&&group| self.replicas(group).any(is_led)) {
             return Err(format!(

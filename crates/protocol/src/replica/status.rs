@@ -22,6 +22,7 @@ impl Replica {
             group: state.group(),
             term: consensus.term(),
             leader: consensus.leader(),
+            hears_leader: matches!(self.outlook(env), Outlook::Leading | Outlook::Following(_)),
             serving: leads && self.core.is_current(),
             proof: self.proof.status(&self.core, env),
             voters: consensus.membership().voters.clone(),

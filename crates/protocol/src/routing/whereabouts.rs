@@ -103,6 +103,11 @@ impl Whereabouts {
         self.seeking.iter().filter(|(_, seeking)| seeking.rest_at != Time::NEVER).map(|(&group, _)| group)
     }
 
+    /// Whether some search is waiting to learn who leads the group, or has found it down.
+    pub fn is_seeking(&self, group: GroupId) -> bool {
+        self.seeking.contains_key(&group)
+    }
+
     pub fn is_fresh(&self, group: GroupId, now: Time) -> bool {
         self.leaders.get(&group).and_then(|&(_, shown_at)| shown_at).is_some_and(|at| now - at < FRESH)
     }

@@ -1,0 +1,81 @@
+# Recovery from a lost majority
+
+## The problem
+
+`vouch --accept-loss` used to tell a group's replicas to go on with whatever they still had. An outside review showed, in eleven runs of real
+processes, what that did. The survivor had missed handoffs that its partners remembered, so two groups served one key, or none did, or machines
+panicked at every start. The roster went on from an older edition and used numbers twice. A member that returned with a better disk made the group
+lose new writes. With no survivor, or with dead members and spares at new addresses, the command did nothing. All of it had one cause: a history
+that was cut short was continued, although others had acted on the part that was gone.
+
+## What others do
+
+We read TiKV's manual for online unsafe recovery, and the planner of CockroachDB's `debug recover` (`loqrecovery/plan.go`). What follows about TiKV's
+stages is partly from memory.
+
+| | TiKV | CockroachDB | Rightlink |
+|---|---|---|---|
+| Who decides | PD, from reports of every store | A tool, from reports of every store | The command, from reports of every group |
+| Meanwhile | Scheduling, splits and merges are paused | | Handoffs are paused. Splits stay inside a group, and go on |
+| The lost group | Goes on: a survivor is forced to lead, and the failed voters are demoted | Goes on, from one designated survivor | Is retired |
+| Old numbers | | The next replica id jumps by 10 | Editions, ids, versions and stamps jump to a new block |
+| No survivor | An empty region is created | Reported as a problem | The same path as with one |
+| Overlaps and gaps | Resolved in the plan | Reported; the operator may go on regardless | Cannot arise |
+
+We took from TiKV the pause, the collection of reports before anything is decided, and applying a survivor's whole log. We took from CockroachDB the plan
+that is shown first, and the jump in numbers. Both let the survivor carry on, which suits stores in which a group *is* a range. Ours trade ranges all
+the time, so a survivor's idea of its own keys is worth nothing. We also let dead machines come back, where both expel them: a cluster of three
+would otherwise need a new machine after every recovery.
+
+## Choices
+
+None of these was measured. They were decided by argument, and the model then checked the result.
+
+- **Wait for open handoffs, or count them.** Reports from different moments can be reconciled by their handoff counters, as the survey does. With
+  thousands of groups that keep moving nodes, that need never converge. A pause makes ownership constant, and the argument is one sentence.
+- **A stranded handoff is not taken back.** A giver does that when its receiver was drained, and we first meant to reuse that code. But a drained group has proved that
+  it never took the run, and a lost one may have passed it on. `rule11-stranded-leaf-was-passed-on` is that story.
+- **Bottom up, with complete nodes.** Empty interior nodes first, filled by posts, would need every live group to mark all its nodes as unposted, in
+  work that grows with the leaves. Built from below, each node is complete when it is adopted, and a second run only finds fewer gaps.
+- **A new successor for each run,** and no resuming. An interrupted run costs one spare group. In return there is no state to resume from, and a run that
+  is still going somewhere is shut out by the next one's fence.
+- **One successor,** however many groups were lost. It is the limit of this design: three machines must hold all that is salvaged. Several would
+  need the keys divided in the roster beforehand.
+- **The clock leaps.** "The floor is the present stamp" is wrong, because the cluster's clock stands still on a machine that is down, and so a lone
+  survivor may be hours behind the lost members.
+- **Three rounds to found the roster again.** With one, an interrupted run and the next can found two different rosters in one era. With two, a claim
+  that reached one machine can override a later run's roster. The model refutes both.
+- **`async` functions as the state machine.** The procedure is nested loops over levels, gaps, pages and retries. They await only a mailbox, so
+  it has the usual `poll` and `handle` interface, and no runtime.
+
+## The model
+
+`crates/model/src/recovery` has one key, three groups, two runs and their successors. Any group and the roster may be lost, members may return, and any
+request may arrive late.
+
+| Bounds | States |
+|---|---|
+| 2 moves, 1 failure | 267,994 |
+| 1 move, 2 failures | 542,232 |
+| 2 moves, 2 failures (`--ignored`) | 3,629,751 |
+| Eras: 3 machines, 3 runs | 429,022 |
+
+It refutes eleven flawed variants, and found no fault in the design itself. It leaves out records, write ids and interior nodes, which scripts and
+seeds cover.
+
+## What we got wrong
+
+- **We forgot the clients.** After the leap every client's stamp was too old, a failed response carried no stamp, and so a client that only wrote was told
+  "unknown" for up to a minute. Four of the first eleven scripts failed so. `FORGOTTEN` now carries a stamp, and our client sends the write anew if no
+  attempt is in doubt.
+- **Gossip assumed that some neighbour lives.** One of the first few hundred seeds with a loss left a returning member whose neighbours had all died silently.
+  It never heard of the recovery. A machine without a majority now gossips to anyone half of the time.
+- **A replica that names a leader need not hear one.** We made the command refuse while a survivor has a leader, in case it is only the operator who is cut off. Two
+  seeds showed that the name outlives the leader, and the command then refused for ever. It now asks whether the leader is in touch.
+- **Our first seeds could wipe the last machine** that knew the cluster, and then start it with a roster that nobody could have given it. The generator now spares it.
+
+## Not done
+
+- A majority of old members that starts together serves until gossip reaches it. Closing that would make every restart wait for the roster.
+- The salvage is one stream through the command, and has not been timed on large groups.
+- While any group is neither serving nor given up, nothing is recovered, not even keys that cannot be that group's.
