@@ -72,6 +72,8 @@ seeds cover.
   It never heard of the recovery. A machine without a majority now gossips to anyone half of the time.
 - **A replica that names a leader need not hear one.** We made the command refuse while a survivor has a leader, in case it is only the operator who is cut off. Two
   seeds showed that the name outlives the leader, and the command then refused for ever. It now asks whether the leader is in touch.
+- **New parents were cut at the size of a stream's piece,** which seeds shrink to 100 bytes. One seed so rebuilt a binary tree of ten levels, and the height never
+  falls. They are now cut at the fan-out.
 - **Our first seeds could wipe the last machine** that knew the cluster, and then start it with a roster that nobody could have given it. The generator now spares it.
 
 ## Not done

@@ -41,11 +41,16 @@ impl Stage {
     }
 }
 
-/// The groups in which no replica is serving.
+/// The groups in which no replica is serving, of those that the machines which answer know of.
 fn stopped_groups(world: &World) -> Vec<GroupId> {
-    let statuses =
-        world.machines().into_iter().filter(|&id| !world.is_paused(id)).filter_map(|id| world.machine(id));
-    let replicas: Vec<_> = statuses.flat_map(|machine| machine.status().replicas).collect();
+    let answering =
+        || world.machines().into_iter().filter(|&id| !world.is_paused(id)).filter_map(|id| world.machine(id));
+    let replicas: Vec<_> = answering().flat_map(|machine| machine.status().replicas).collect();
     let serves = |group: &GroupId| replicas.iter().any(|replica| replica.group == *group && replica.serving);
-    world.roster().groups.keys().copied().filter(|group| !serves(group)).collect()
+    let roster = answering().map(|machine| machine.roster()).max_by_key(|roster| roster.edition);
+    roster
+        .into_iter()
+        .flat_map(|roster| roster.groups.keys().copied())
+        .filter(|group| !serves(group))
+        .collect()
 }

@@ -16,6 +16,9 @@ use super::{Adoption, Contents, Fenced, GroupRequest, Listing, NewNode, Progress
 use crate::admin::AdminReply;
 use crate::roster::Recovery;
 
+/// A new interior node goes into the log in one command. With the longest keys this is still over 200 children.
+const MAX_PARENT_BYTES: usize = 512 << 10;
+
 /// What the rebuilding works with. Every group in it is fenced, and no handoff among them is open.
 pub struct Rebuild<'a> {
     pub link: &'a Link,
@@ -136,8 +139,7 @@ impl Rebuild<'_> {
             let reached = page.last().and_then(|child| child.fences.high.key());
             cursor = reached.filter(|key| gap.contains(key)).cloned();
             for child in page {
-                // With two children at least, each level is narrower than the last, and the tree comes to a root.
-                if children.len() >= 2 && (children.len() >= self.fanout || bytes >= self.piece_bytes) {
+                if children.len() >= self.fanout || bytes >= MAX_PARENT_BYTES {
                     self.adopt(vec![parent(std::mem::take(&mut children))]).await?;
                     bytes = 0;
                 }

@@ -14,7 +14,7 @@ use super::{Failure, Fence, Fenced, GroupRequest, Progress, RecoveryReply, Recov
 use crate::admin::AdminReply;
 use crate::roster::{Loss, Recovery, RecoveryNumber, Roster, Stage};
 
-/// Runs one recovery from its plan to its conclusion. `piece_bytes` bounds each entry that it adds to a log.
+/// Runs one recovery from its plan to its conclusion. `piece_bytes` bounds the leaves that are adopted at once.
 pub async fn run(
     link: Link,
     named: BTreeSet<GroupId>,
