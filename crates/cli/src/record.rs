@@ -45,6 +45,10 @@ impl<'a> JsonRecord<'a> {
         let unhex = |text: String| hex::decode(text).map(Bytes::from).map_err(|e| format!("bad hex: {e}"));
         let key = match (self.key_hex, self.key) {
             (Some(text), _) => unhex(text)?,
+            // Another program's `key` may mean anything, and must not take the place of the one that was meant.
+            (None, Some(_)) if self.depot.is_some() || self.micros.is_some() || self.parcel.is_some() => {
+                return Err("give either `key`, or `depot`, `micros` and `parcel`, but not both".into());
+            }
             (None, Some(text)) => ScanKey::parse_key(&text).map_err(|error| error.to_string())?,
             (None, None) => ScanKey::new(
                 self.depot.ok_or_else(|| missing("depot"))?,
@@ -86,5 +90,11 @@ mod tests {
                 assert_eq!(record.key_and_value().unwrap(), (key.to_vec().into(), value.to_vec().into()));
             }
         }
+    }
+
+    #[test]
+    fn a_line_that_gives_its_key_in_two_ways_is_refused() {
+        let line = r#"{"depot":17,"micros":0,"parcel":"1Z9","value":"v","key":"scan"}"#;
+        assert!(serde_json::from_str::<JsonRecord>(line).unwrap().key_and_value().is_err());
     }
 }
