@@ -8,7 +8,7 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, Move};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Limits, MachineId, Moment, codec};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, Crash, Fault, Injury, Setup, World};
+use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Injury, Setup, World};
 use rightlink_tree::{Fences, GroupId, Key, Level, MAX_KEY_BYTES, MAX_VALUE_BYTES};
 use rightlink_wire::{MAX_PEER_FRAME, Op, SessionId, Stamp, Write, WriteId};
 
@@ -151,6 +151,25 @@ fn a_replica_that_is_far_behind_does_not_have_its_peers_read_all_that_it_missed(
     assert!(has_caught_up && peak < 1 << 20, "a peer held {peak} bytes of leaves");
     // The repair had begun, and stopped when its first leaves turned out to be from the follower's future.
     assert!((1..20).contains(&count(&world, Moment::RepairInPieces)), "{:?}", world.coverage().reached);
+    world.settle().map(drop)
+}
+
+#[test]
+fn a_snapshot_goes_on_where_it_was_after_the_replicas_store_has_stalled() -> Result<(), Violation> {
+    let (mut world, leader, follower) = cluster(Setup::default())?;
+    world.inject(Fault::Crash(follower, Crash::Kill))?;
+    // These 40 MB are more than twice what the follower lets wait for its store.
+    perform(&mut world, leader, 16, (0..600).map(|n| put(format!("k/{n:05}"), MAX_VALUE_BYTES)))?;
+    world.run_for(SECOND)?;
+
+    world.heal();
+    for _ in 0..6 {
+        world.inject(Fault::Disk(follower, DiskHealth::StoreHung))?;
+        world.run_for(5 * SECOND)?;
+        world.inject(Fault::Disk(follower, DiskHealth::Sound))?;
+        world.run_for(SECOND / 20)?;
+    }
+    assert!(count(&world, Moment::SnapshotInstalled) > 0);
     world.settle().map(drop)
 }
 

@@ -110,6 +110,11 @@ impl Receiver {
         self.next_pull_at = self.next_pull_at.max(time);
     }
 
+    /// Notes that the caller cannot take more just now. That is no fault of the sender's, so no timeout runs.
+    pub fn hold_back(&mut self, now: Time) {
+        (self.pulled_at, self.advanced_at) = (None, now);
+    }
+
     /// Returns the pull to send now, if one is due, and brings `wake` forward to when the next will be. A caller that
     /// cannot take more applies back pressure by not calling this.
     pub fn poll_pull(&mut self, now: Time, wake: &mut Time) -> Option<Pull> {

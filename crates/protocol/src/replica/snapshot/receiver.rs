@@ -97,11 +97,12 @@ impl Intake {
 
     /// Pulls the next window, if the disk keeps up.
     pub fn poll(&mut self, core: &Core, env: &mut Env) {
-        if let Intake::Fetching(snapshot) = self
-            && env.pages.unstored_bytes() <= UNSTORED_BYTES
-            && !env.health.disk_full
-            && let Some(pull) = snapshot.receiver.poll_pull(env.now, &mut env.wake)
-        {
+        let Intake::Fetching(snapshot) = self else { return };
+        if env.health.disk_full {
+            // The snapshot will time out, which frees the pages that it has written.
+        } else if env.pages.unstored_bytes() > UNSTORED_BYTES {
+            snapshot.receiver.hold_back(env.now);
+        } else if let Some(pull) = snapshot.receiver.poll_pull(env.now, &mut env.wake) {
             let fetch = SnapshotMessage::Fetch(snapshot.request, pull);
             core.send(snapshot.leader, ReplicaMessage::Snapshot(fetch), env);
         }

@@ -15,7 +15,8 @@ use crate::state::{Node, Nodes, Sessions, Source, View, read_ahead};
 use crate::transfer::{self, Pull, Sender};
 use crate::{Index, MachineId, Moment, Time};
 
-/// A replica asks for nothing while its disk takes a snapshot in. If the log went on without it, it would need another.
+/// A replica asks for nothing while its disk takes in a part of a snapshot, or the whole. If the leader gave up
+/// meanwhile, the replica would have to begin again.
 const LONGEST_SAVING: Duration = Duration::from_secs(30);
 /// Bounds the work of one poll, when most nodes are unchanged or tiny.
 const NODES_PER_POLL: usize = 1024;
@@ -61,7 +62,8 @@ impl Snapshots {
         let consensus = &core.consensus;
         // One that is finished stays, which gives its member the time to save it and fetch the log that followed.
         self.outgoing.retain(|&member, snapshot| {
-            let is_saving = snapshot.sender.has_sent_last() && consensus.matched(member) <= snapshot.as_of;
+            let is_in_use = snapshot.sender.has_sent_last() || core.mates.live(member, env).is_some();
+            let is_saving = is_in_use && consensus.matched(member) <= snapshot.as_of;
             snapshot.sender.idle_for(env.now) < if is_saving { LONGEST_SAVING } else { transfer::TIMEOUT }
         });
         for member in consensus.membership().members() {
