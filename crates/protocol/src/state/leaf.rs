@@ -154,6 +154,11 @@ impl Leaf {
         if part.layers.is_empty() { Leaf::new(part.combine(Vec::new())) } else { part }
     }
 
+    /// The same leaf, without the records that its pages can bring back.
+    pub fn uncached(self) -> Leaf {
+        if self.layers.is_empty() { self } else { Leaf { image: None, upper: None, ..self } }
+    }
+
     /// Asks for the pages that [`Leaf::fetch`] needs, and says whether they are all at hand.
     pub fn request_pages(&self, pages: &mut Pages) -> Result<(), Unread> {
         if self.image.is_some() { Ok(()) } else { pages.request(self.pages()) }

@@ -1,7 +1,8 @@
 //! Reading a group's nodes as they were at one log index, a few at a time, while the group goes on changing.
 //!
 //! A view copies on write. Opening one copies nothing, and a node is copied only if it is about to change before the
-//! view has passed it. The copy shares the node's records, and keeps its pages from being freed.
+//! view has passed it. The copy keeps the node's pages from being freed. It keeps records in memory only if no page has
+//! them, since the cache could not take them back.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
@@ -9,7 +10,7 @@ use std::sync::{Arc, Mutex, Weak};
 
 use rightlink_tree::{Key, Level};
 
-use super::{Node, NodeKey, Nodes};
+use super::{Leaf, Node, NodeKey, Nodes};
 use crate::Index;
 
 /// The nodes of a group as of one log index, in the order of their levels and keys. Dropping the view ends the copying.
@@ -60,7 +61,10 @@ impl Views {
             let Some(view) = view.upgrade() else { return false };
             let mut unvisited = view.lock().expect("no holder panics");
             if node.changed_at <= unvisited.as_of && node.key() >= unvisited.from {
-                unvisited.preserved.entry(node.key()).or_insert_with(|| node.clone());
+                unvisited
+                    .preserved
+                    .entry(node.key())
+                    .or_insert_with(|| node.clone().map_leaf(Leaf::uncached));
             }
             true
         });
@@ -109,8 +113,10 @@ mod tests {
 
     use super::*;
     use crate::ops::{clear, split, write};
+    use crate::persist::Pages;
     use crate::roster::{FIRST_GROUP, Settings};
     use crate::state::GroupState;
+    use crate::storage::StoreWrite;
 
     fn contents(node: &Node) -> (Header, usize) {
         (node.header.clone(), node.leaf().map_or(0, |leaf| leaf.size().records))
@@ -149,5 +155,26 @@ mod tests {
             }
             assert_eq!(seen, expected, "seed {seed}");
         }
+    }
+
+    #[test]
+    fn a_view_keeps_no_records_in_memory_that_are_on_disk() {
+        let (mut state, mut pages) = (GroupState::empty(FIRST_GROUP, &Settings::default()), Pages::default());
+        state.found(None);
+        let (nodes, point) = (&mut state.nodes, Point::At(b"k"));
+        let put = |at, nodes: &mut Nodes| {
+            let record = Record { key: b"k", value: Some(b"") };
+            nodes.edit(Level::LEAF, point, at, |leaf| write::change_leaf(record, leaf));
+        };
+        put(Index(10), nodes);
+        nodes.rearrange(point, |leaf| _ = leaf.save(&mut pages));
+        pages.submit(StoreWrite::default());
+        pages.handle_stored();
+        let cached = nodes.iter().find_map(|node| node.leaf()?.image()).map(Arc::downgrade).unwrap();
+
+        let _view = nodes.view(Index(10));
+        put(Index(11), nodes);
+        nodes.remove_overlapping(Level::LEAF, &Fences::all());
+        assert!(cached.upgrade().is_none() && !pages.has_released());
     }
 }
