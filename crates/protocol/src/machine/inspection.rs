@@ -9,7 +9,7 @@ use crate::admin::{AdminReply, ContentsReport, NodeReport};
 use crate::env::Env;
 use crate::persist::{Pages, Unread};
 use crate::replica::Core;
-use crate::state::{Body, Node};
+use crate::state::{Body, Leaf, Node};
 use crate::{ClientId, Index, Limits, codec};
 
 /// Bound the pause that one page of a `check` causes.
@@ -34,15 +34,12 @@ impl Inspections {
         self.0.len() >= MAX_INSPECTIONS
     }
 
-    pub fn begin(
-        &mut self,
-        asker: (ClientId, u64),
-        core: &Core,
-        level: Level,
-        keys: &Fences,
-        limits: &Limits,
-    ) {
-        self.0.push(Inspection::new(asker, core, level, keys, limits));
+    pub fn begin(&mut self, asker: (ClientId, u64), core: &Core, level: Level, keys: &Fences, env: &mut Env) {
+        let inspection = Inspection::new(asker, core, level, keys, &env.limits);
+        // What a cache holds, this machine's or the system's, says nothing about what a restart would find.
+        let pages = inspection.nodes.iter().filter_map(Node::leaf).flat_map(Leaf::pages);
+        pages.for_each(|page| env.pages.verify(page));
+        self.0.push(inspection);
     }
 
     pub fn poll(&mut self, env: &mut Env) {
@@ -64,7 +61,7 @@ impl Inspection {
             }
             bytes += node.bytes();
             reply_bytes += report_bytes(node);
-            nodes.push(node.clone());
+            nodes.push(node.clone().map_leaf(Leaf::uncached));
         }
         Inspection { asker, group: core.state.group(), applied: core.consensus.applied().index, nodes, next }
     }

@@ -93,7 +93,7 @@ impl Machine {
         if self.inspections.is_full() {
             return Err(Outcome::failed(FailureKind::Overloaded, "too many checks are under way"));
         }
-        self.inspections.begin(asker, replica.core(), level, keys, &self.env.limits);
+        self.inspections.begin(asker, replica.core(), level, keys, &mut self.env);
         Ok(Sequel::Inspecting)
     }
 
