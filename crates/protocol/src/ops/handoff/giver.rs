@@ -8,10 +8,11 @@ use rightlink_wire::{FailureKind, Outcome};
 
 use super::payload::{PayloadCursor, PayloadItem};
 use super::{HandoffMessage, Run, send};
-use crate::admin::{AdminReply, Move};
+use crate::admin::{AdminReply, Chore, Move};
 use crate::env::Env;
 use crate::load::Bid;
 use crate::ops::{Command, Proposals};
+use crate::persist::Unread;
 use crate::state::{GroupState, HandoffNumber, Nodes, Outgoing};
 use crate::transfer::{Pull, Sender, StreamId};
 use crate::{Moment, Time};
@@ -24,6 +25,8 @@ const PROBE_AFTER: Duration = Duration::from_millis(200);
 pub struct Giver {
     /// To whom, and until when.
     offered: Vec<(Run, GroupId, Time)>,
+    /// The offers that their receivers are ready for, while their leaves are being read.
+    accepted: Vec<(Run, GroupId, Time)>,
     /// One for each handoff that the replicated state shows as open.
     shipments: BTreeMap<(GroupId, HandoffNumber), Shipment>,
 }
@@ -75,21 +78,25 @@ impl Giver {
         }
     }
 
-    pub fn handle_ready(
-        &mut self,
-        run: Run,
-        receiver: GroupId,
-        nodes: &Nodes,
-        proposals: &mut Proposals,
-        env: &mut Env,
-    ) {
-        let was_offered =
-            self.offered.extract_if(.., |(offered, to, _)| *offered == run && *to == receiver).count() > 0;
-        // If no replica can repair the page, the run would never arrive, and no group could even delete its keys.
-        if was_offered && run.fits(2 * env.limits.run_bytes, nodes) && !run.has_unreadable_leaf(nodes, env) {
-            env.moments |= Moment::LetGoProposed;
-            proposals.push(&Command::LetGo(run, receiver));
-        }
+    pub fn handle_ready(&mut self, run: Run, receiver: GroupId) {
+        let offers = self.offered.extract_if(.., |(offered, to, _)| *offered == run && *to == receiver);
+        self.accepted.extend(offers.last());
+    }
+
+    /// Lets go of each accepted run once it has been read. If no replica could read one of its pages, the run would
+    /// never arrive, nor would any later one, and no group could even delete its keys.
+    fn let_go_when_read(&mut self, nodes: &Nodes, proposals: &mut Proposals, env: &mut Env) {
+        self.accepted.retain(|(run, receiver, until)| {
+            if env.now >= *until || env.is_held(Chore::Moves) || !run.fits(2 * env.limits.run_bytes, nodes) {
+                return false;
+            }
+            let read = run.request_pages(nodes, &mut env.pages);
+            if read.is_ok() {
+                env.moments |= Moment::LetGoProposed;
+                proposals.push(&Command::LetGo(run.clone(), *receiver));
+            }
+            matches!(read, Err(Unread::Reading(_)))
+        });
     }
 
     pub fn handle_pull(&mut self, receiver: GroupId, number: HandoffNumber, pull: Pull, env: &Env) {
@@ -116,8 +123,9 @@ impl Giver {
         }
     }
 
-    pub fn poll(&mut self, state: &GroupState, env: &mut Env) {
+    pub fn poll(&mut self, state: &GroupState, proposals: &mut Proposals, env: &mut Env) {
         self.offered.retain(|(.., until)| env.now < *until);
+        self.let_go_when_read(&state.nodes, proposals, env);
         let open = state.ledger.handoffs.outgoing();
         let key = |outgoing: &Outgoing| (outgoing.forwarding.group, outgoing.number);
         self.shipments.retain(|shipped, _| open.iter().any(|outgoing| key(outgoing) == *shipped));
