@@ -547,6 +547,37 @@ with seed 5, at `b74257a`. It now asks the others in turn. `set` still asks once
 - **Found by** an outside review. Reading for more of the kind, we found that a machine that is called could show the same chain, and that one IPv6 host counted as many callers.
 - **Fix.** [strangers](strangers.md).
 
+## Damage on several replicas at once was handled badly
+
+All four were found by an independent reading, and each has a test in `sim/tests/damage.rs`.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| `status` advised deleting records of which a replica that was up had a sound copy | A wound could be cured only by a peer that had applied as much as the asker, and the replica could not catch up, since its snapshot needed the damaged leaves. `status` left it out as unproven | A peer need only have applied the entry that last changed the leaf. `status` counts every member that has the leaf or will get it from the log |
+| Leaves that a peer could supply were never repaired | Each request began with the newest wounds, and a megabyte of those that nobody could cure filled it | Wounds take turns |
+| `status` never named leaves that no replica could read, if a few thousand others came before them | Wounds were dropped every second, and looked for again from the first leaf, so they never lasted for a whole run of censuses | They are measured again in place |
+| A run was let go and could never be sent, and the delete that `status` advised could not reach it | The giver checked only for damage that it had met already | It reads the run before it lets go. A run whose last copy is damaged between that reading and the sending is still stranded |
+
+## `check` took a cached leaf for a sound one
+
+It summarised the records in memory, or read them through the system's cache. So it said that the tree was sound while every disk had lost the leaf. Found by an independent reading.
+It now reads each page from the device. That also makes the machine write a damaged leaf again while it still has the records.
+
+## A snapshot began again whenever the replica's store stalled
+
+A replica stops pulling while 16 MB wait for its store, and both sides took three seconds of that for a dead stream. With a store that stalled now and then, a large snapshot never
+finished. Found by an independent reading. The replica's own back pressure now runs no timeout, and the leader waits 30 s for a member that it hears.
+
+## A snapshot could hold a whole group in the leader's memory
+
+Its view copied each leaf that was about to change together with its cached records, which the cache could then not free. Found by an independent reading. The copy now keeps only
+what is in no page.
+
+## `import` stored lines under a key that was not theirs
+
+A field named `key` took the place of `depot`, `micros` and `parcel`. Three lines with `"key":"scan"` became one record, and it reported three. Found by an independent reading.
+Such a line is now refused.
+
 ## Retention removed records that were not old
 
 - **Symptom.** With all three clocks a year ahead for 10 s, 84,055 records fell to 1,112. And `set retention 30d` at once removed fresh records whose keys held a counter or milliseconds.

@@ -25,7 +25,7 @@ pub enum Anomaly {
     Handoff { giver: GroupId, handoff: OpenHandoff },
     /// A leader's log goes on beyond this entry, and it has applied nothing more.
     Stalled { group: GroupId, applied: Index },
-    /// No sound replica that answered can read these keys from its disk.
+    /// No replica that answered can read these keys from its disk.
     Unreadable { group: GroupId, keys: Fences },
     /// A machine cannot reach the leader of a group, so it refuses the requests that it should pass on.
     Unreachable { machine: MachineId, group: GroupId },
@@ -92,7 +92,7 @@ fn of_group(group: &Group, leader: &ReplicaStatus) -> impl Iterator<Item = Anoma
     let handoff = leader.oldest_handoff.clone().map(|handoff| Anomaly::Handoff { giver: group.id, handoff });
     let stalled =
         leader.has_unapplied.then_some(Anomaly::Stalled { group: group.id, applied: leader.applied });
-    let unreadable = unreadable_keys(group).map(|keys| Anomaly::Unreadable { group: group.id, keys });
+    let unreadable = unreadable_keys(group, leader).map(|keys| Anomaly::Unreadable { group: group.id, keys });
     [handoff, stalled, unreadable].into_iter().flatten()
 }
 
@@ -111,7 +111,10 @@ fn of_machine(status: &MachineStatus, census: &Census) -> impl Iterator<Item = A
 }
 
 /// Each replica names only its first run of damaged leaves. Those that a peer can repair soon go, and leave one that none can.
-fn unreadable_keys(group: &Group) -> Option<Fences> {
-    let damaged = group.sound().map(|(_, replica)| replica.unreadable.clone());
+/// A replica need not be proven to supply a leaf, since all that it has applied was committed.
+fn unreadable_keys(group: &Group, leader: &ReplicaStatus) -> Option<Fences> {
+    let holders = &leader.unreadable.as_ref()?.holders;
+    let replicas = group.replicas.iter().filter(|(machine, _)| holders.contains(machine));
+    let damaged = replicas.map(|(_, replica)| Some(replica.unreadable.as_ref()?.keys.clone()));
     damaged.reduce(|common, next| common?.intersect(&next?))?
 }

@@ -203,7 +203,7 @@ pub struct ReplicaStatus {
     pub has_unapplied: bool,
     pub damaged_pages: u64,
     /// The first run of keys that it cannot read until a damaged page is repaired.
-    pub unreadable: Option<Fences>,
+    pub unreadable: Option<UnreadableRun>,
     /// Requests a second, if it leads.
     pub load: u64,
     pub repair: RepairStatus,
@@ -215,6 +215,15 @@ pub struct OpenHandoff {
     pub number: HandoffNumber,
     /// The nodes that move, and their receiver.
     pub to: Fact,
+}
+
+/// Neighbouring leaves that a replica cannot read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnreadableRun {
+    pub keys: Fences,
+    /// The members that have some of these leaves, or will get them from the log. Only a leader can tell. The others
+    /// wait for a snapshot, which cannot be sent without these leaves.
+    pub holders: Vec<MachineId>,
 }
 
 /// What a replica knows of its group's troubles.

@@ -11,10 +11,11 @@ use super::Core;
 use super::mend_transfer::{Fetch, MendMessage, Replacement, Supplies, Want};
 use super::scrub::Scrub;
 use super::tidy::Tidier;
+use crate::admin::UnreadableRun;
 use crate::env::Env;
 use crate::state::{Leaf, Node, NodeKey, Nodes};
 use crate::storage::PageId;
-use crate::{Index, MachineId, Moment};
+use crate::{Index, MachineId, Moment, Time};
 
 /// A truncated file leaves tens of thousands of wounds. These bound what is asked for in one tick.
 pub const MENDS_A_TICK: usize = 512;
@@ -52,10 +53,11 @@ pub struct Mender {
 struct Wound {
     /// Of the leaf when the damage was found. It may have split since.
     fences: Fences,
-    /// What had been applied when the damage was found.
+    /// The entry that had last changed the leaf by then. Any peer that has applied it can answer, however far behind.
     since: Index,
     bytes: usize,
     asks: u8,
+    asked_at: Time,
 }
 
 impl Mender {
@@ -63,17 +65,23 @@ impl Mender {
         self.wounds.keys().map(|(page, _)| page).collect::<BTreeSet<_>>().len()
     }
 
-    /// The keys of the first run of neighbouring leaves that this replica is known to be unable to read.
-    pub fn first_unreadable_keys(&self, nodes: &Nodes, env: &Env) -> Option<Fences> {
+    /// The first run of neighbouring leaves that this replica is known to be unable to read.
+    pub fn first_unreadable_run(&self, core: &Core, env: &Env) -> Option<UnreadableRun> {
         // A wound only says where to look, since its leaf may have been split or cleared after it was found.
         let from = self.wounds.keys().map(|(_, low)| low).min()?;
-        let leaves = nodes.overlapping(Level::LEAF, &Fences::new(from, None)).take(LOOKS_A_TICK);
-        let mut unreadable = leaves.filter(|node| node.is_unreadable(&env.pages)).map(Node::fences);
-        let mut run = unreadable.next()?.clone();
-        while let Some(next) = unreadable.next().filter(|next| run.high.is(&next.low)) {
-            run.high = next.high.clone();
+        let leaves = core.state.nodes.overlapping(Level::LEAF, &Fences::new(from, None)).take(LOOKS_A_TICK);
+        let mut unreadable = leaves.filter(|node| node.is_unreadable(&env.pages));
+        let first = unreadable.next()?;
+        let (mut keys, mut oldest) = (first.fences().clone(), first.changed_at);
+        while let Some(next) = unreadable.next().filter(|next| keys.high.is(&next.fences().low)) {
+            (keys.high, oldest) = (next.fences().high.clone(), oldest.min(next.changed_at));
         }
-        Some(run)
+        let lacks_all = |&member: &MachineId| {
+            core.consensus.needs_snapshot(member)
+                && core.mates.live(member, env).is_some_and(|mate| mate.committed < oldest)
+        };
+        let holders = core.consensus.membership().members().filter(|member| !lacks_all(member)).collect();
+        Some(UnreadableRun { keys, holders })
     }
 
     pub fn tidy(&mut self, leaves: Vec<NodeKey>) {
@@ -109,14 +117,17 @@ impl Mender {
         let peers = members.filter_map(|member| Some((member, core.mates.live(member, env)?.committed)));
         let able: Vec<_> = peers.filter(|&(_, committed)| committed >= earliest).collect();
         let Some((peer, committed)) = env.rng.choice(able) else { return };
-        // Newest first, since a cure also replaces all the pages beneath the one that it is for.
+        // Wounds take turns, or those that no peer can cure would fill every request. Within a turn the newest page
+        // comes first, since a cure also replaces all the pages beneath the one that it is for.
+        let mut due: Vec<_> =
+            self.wounds.iter_mut().rev().filter(|(_, wound)| wound.since <= committed).collect();
+        due.sort_by_key(|(_, wound)| wound.asked_at);
         let (mut wants, mut bytes) = (Vec::new(), 0);
-        for (&(page, _), wound) in self.wounds.iter_mut().rev().filter(|(_, wound)| wound.since <= committed)
-        {
+        for (&(page, _), wound) in due {
             if wants.len() >= MENDS_A_TICK || bytes >= MEND_BYTES_A_TICK {
                 break;
             }
-            (bytes, wound.asks) = (bytes + wound.bytes, wound.asks + 1);
+            (bytes, wound.asks, wound.asked_at) = (bytes + wound.bytes, wound.asks + 1, env.now);
             wants.push(Want { page, fences: wound.fences.clone(), since: wound.since });
         }
         self.fetch = Some(Fetch::begin(peer, wants, core, env));
@@ -125,11 +136,11 @@ impl Mender {
     fn find_wounds(&mut self, core: &mut Core, env: &mut Env) {
         let damaged = env.pages.damaged();
         self.wounds.retain(|(page, _), _| damaged.contains(page));
-        let before = self.wounds.len();
-        self.wounds.retain(|_, wound| wound.asks < MAX_ASKS);
-        if self.wounds.len() < before {
-            self.looked_for.clear();
-        }
+        // They are measured again at once, since operators are told only of the wounds that are known.
+        let is_stale = |wound: &Wound| wound.asks >= MAX_ASKS;
+        let stale: Vec<_> = self.wounds.values().filter(|w| is_stale(w)).map(|w| w.fences.clone()).collect();
+        self.wounds.retain(|_, wound| !is_stale(wound));
+        stale.iter().for_each(|fences| _ = self.look(fences, LOOKS_A_TICK, core, env));
         if self.looking_from.is_none() && !damaged.iter().eq(&self.looked_for) {
             (self.looked_for, self.looking_from) = (damaged.iter().copied().collect(), Some(Key::first()));
         }
@@ -141,13 +152,14 @@ impl Mender {
 
     /// Notes the wounds of at most `most` of these leaves, and returns where it stopped short.
     fn look(&mut self, keys: &Fences, most: usize, core: &Core, env: &Env) -> Option<Key> {
-        let (since, damaged) = (core.consensus.applied().index, env.pages.damaged());
+        let damaged = env.pages.damaged();
         for (looked_at, node) in core.state.nodes.overlapping(Level::LEAF, keys).enumerate() {
             if looked_at == most || self.wounds.len() >= MAX_WOUNDS {
                 return Some(node.fences().low.clone());
             }
             for page in node.leaf().into_iter().flat_map(Leaf::pages).filter(|page| damaged.contains(page)) {
-                let wound = Wound { fences: node.fences().clone(), since, bytes: node.bytes(), asks: 0 };
+                let (fences, since) = (node.fences().clone(), node.changed_at);
+                let wound = Wound { fences, since, bytes: node.bytes(), asks: 0, asked_at: Time::ZERO };
                 self.wounds.entry((page, wound.fences.low.clone())).or_insert(wound);
             }
         }

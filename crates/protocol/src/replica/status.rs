@@ -38,7 +38,7 @@ impl Replica {
             served: if leads { state.nodes.coverage().clone() } else { Coverage::default() },
             has_unapplied: consensus.last().index > consensus.applied().index,
             damaged_pages: self.mender.damaged() as u64,
-            unreadable: self.mender.first_unreadable_keys(&state.nodes, env),
+            unreadable: self.mender.first_unreadable_run(&self.core, env),
             load: env.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),
             repair: self.repair_status(env),
         }

@@ -1,0 +1,182 @@
+//! Pages that are damaged on several replicas at once. What some replica can still read must be repaired, and `status`
+//! must name exactly the rest, with a command that frees those keys.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_census::diagnosis::{Advice, advice, problems};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ContentsReport, Move};
+use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::{Limits, MachineId};
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Injury, Setup, World};
+use rightlink_tree::{Fences, GroupId, Key, Level, MAX_VALUE_BYTES};
+use rightlink_wire::{Op, Scan, Write};
+
+type Result<T = ()> = std::result::Result<T, Violation>;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Three machines with no cache and a leaf for each record, so that every read needs one page of its own.
+struct Stage {
+    world: World,
+    client: ClientNo,
+}
+
+impl Stage {
+    fn new() -> Result<Stage> {
+        let settings = Settings { leaf_records: 1, ..Settings::default() };
+        let limits = Limits { tail_bytes: 0, checkpoint_interval: SECOND, ..Limits::default() };
+        let mut world = World::new(Setup { settings, limits, cache_bytes: 0, ..Setup::default() });
+        world.await_groups()?;
+        world.hold(Chore::Balance, 3600 * SECOND);
+        let client = world.add_client(ClientKind::Smart(world.machines()));
+        Ok(Stage { world, client })
+    }
+
+    fn succeeds(&mut self, op: Op) -> Result<bool> {
+        Ok(self.world.call(self.client, op, 3 * SECOND)?.result.is_ok())
+    }
+
+    /// Writes so many keys that begin with `prefix`, and waits until they are on disk.
+    fn fill(&mut self, prefix: &str, records: usize, value_bytes: usize) -> Result {
+        let value = Bytes::from(vec![7; value_bytes]);
+        let put = |number| Write::Put { key: key(prefix, number), value: value.clone() };
+        let ops: Vec<_> = (0..records).map(|number| Op::Write { id: None, write: put(number) }).collect();
+        for burst in ops.chunks(50) {
+            let submit = |op: &Op| self.world.submit(self.client, op.clone(), 5 * SECOND);
+            for ticket in burst.iter().map(submit).collect::<Vec<_>>() {
+                self.world.wait(ticket)?.result.expect("the write is served");
+            }
+        }
+        self.world.run_for(3 * SECOND)
+    }
+
+    fn reads(&mut self, key: Bytes) -> Result<bool> {
+        self.succeeds(Op::Get { key })
+    }
+
+    fn delete(&mut self, keys: &Fences) -> Result {
+        let Scan { from, to, .. } = Scan::of(keys);
+        assert!(self.succeeds(Op::Write { id: None, write: Write::Clear { from, to } })?, "{keys:?} stay");
+        Ok(())
+    }
+
+    fn damage(&mut self, machines: &[MachineId], share: f64) -> Result {
+        machines.iter().try_for_each(|&id| self.world.inject(Fault::Injure(id, Injury::DamagePages(share))))
+    }
+
+    /// The scrub begins at once after a start, so this makes the machines find their damage.
+    fn restart_all(&mut self) -> Result {
+        self.world
+            .machines()
+            .into_iter()
+            .try_for_each(|id| self.world.inject(Fault::Crash(id, Crash::Kill)))?;
+        self.world.heal();
+        self.world.run_for(5 * SECOND)
+    }
+
+    /// Returns the keys that `status` advises the operator to give up.
+    #[track_caller]
+    fn keys_to_give_up(&mut self) -> Result<Fences> {
+        let census = self.world.status(World::run_for)?;
+        match &advice(&census)[..] {
+            [Advice::Delete { keys }] => Ok(keys.clone()),
+            other => panic!("{other:?} for {:?}", problems(&census)),
+        }
+    }
+}
+
+fn key(prefix: &str, number: usize) -> Bytes {
+    format!("{prefix}{number:05}").into()
+}
+
+#[test]
+fn a_run_is_not_let_go_before_it_has_been_read() -> Result {
+    let mut stage = Stage::new()?;
+    stage.fill("k", 4, 1)?;
+    stage.damage(&stage.world.machines(), 1.0)?;
+    let wish = Move { level: Level::LEAF, key: Key::first(), neighbours: 3, to: GroupId(2) };
+    let leader = stage.world.leader_of(FIRST_GROUP).expect("it has served");
+    stage.world.tell(leader, &AdminRequest::Move(wish));
+    stage.world.run_for(3 * SECOND)?;
+
+    let keys = stage.keys_to_give_up()?;
+    stage.delete(&keys)?;
+    stage.world.run_for(3 * SECOND)?;
+    stage.world.demand_all_is_well()
+}
+
+#[test]
+fn leaves_that_nobody_can_read_do_not_keep_the_others_from_being_repaired() -> Result {
+    let mut stage = Stage::new()?;
+    stage.fill("k", 100, MAX_VALUE_BYTES)?;
+    stage.damage(&stage.world.machines(), 0.8)?;
+    stage.restart_all()?;
+    stage.world.run_for(5 * SECOND)?;
+
+    // What is left is damaged on all three.
+    let damaged = |id| stage.world.machine(id).expect("it is up").status().damaged_pages;
+    let counts: Vec<_> = stage.world.machines().into_iter().map(damaged).collect();
+    assert!(counts[0] > 0 && counts.iter().all(|&count| count == counts[0]), "{counts:?}");
+    Ok(())
+}
+
+#[test]
+fn unreadable_leaves_are_reported_however_many_sound_ones_come_before_them() -> Result {
+    let mut stage = Stage::new()?;
+    stage.fill("z", 100, 1)?;
+    stage.damage(&stage.world.machines(), 1.0)?;
+    stage.delete(&Fences::new(b"", Some(b"z")))?;
+    stage.fill("a", 4000, 1)?;
+    stage.restart_all()?;
+    assert_eq!(stage.keys_to_give_up()?, Fences::new(b"z", None));
+    Ok(())
+}
+
+/// The replica cannot catch up, since its snapshot needs the newer leaves. After a power cut it is not even proven.
+#[test]
+fn a_replica_that_is_behind_supplies_the_leaves_that_it_has_and_only_the_others_are_given_up() -> Result {
+    for crash in [Crash::PowerCut, Crash::Kill] {
+        let mut stage = Stage::new()?;
+        stage.fill("a", 10, 1)?;
+        let mut others = stage.world.machines();
+        let behind = others.pop().expect("there are three");
+        stage.world.inject(Fault::Crash(behind, crash))?;
+        stage.fill("b", 10, 1)?;
+        stage.damage(&others, 1.0)?;
+        stage.world.heal();
+        stage.world.run_for(5 * SECOND)?;
+
+        let keys = stage.keys_to_give_up()?;
+        // The last of the older leaves has been split since.
+        assert!(keys.low[..] > key("a", 8)[..], "{keys:?} after a {crash:?}");
+        stage.delete(&keys)?;
+        stage.world.settle()?;
+        assert!(stage.reads(key("a", 0))?);
+        stage.world.demand_all_is_well()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_check_reads_the_pages_of_leaves_that_are_in_the_cache() -> Result {
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    let mut stage = Stage { world, client };
+    stage.fill("k", 1, 1)?;
+    stage.world.run_for(Limits::default().checkpoint_interval)?;
+    stage.damage(&stage.world.machines(), 1.0)?;
+
+    for machine in stage.world.machines() {
+        let request = AdminRequest::Nodes { group: FIRST_GROUP, level: Level::LEAF, keys: Fences::all() };
+        let Some(AdminReply::Nodes { nodes, .. }) = stage.world.ask(machine, &request)? else { panic!() };
+        assert_eq!(nodes[0].contents, ContentsReport::Unreadable);
+    }
+    // Now that the damage is known, each machine writes the leaf again from its cache.
+    stage.world.run_for(2 * Limits::default().checkpoint_interval)?;
+    stage.restart_all()?;
+    assert!(stage.reads(key("k", 0))?);
+    Ok(())
+}
