@@ -27,6 +27,8 @@ are in fact wrong, it would remove everything.
 
 - An outage of the whole cluster cannot be told from a jump. Each one delays expiry by its length, plus up to 20 s that were not saved, and once they add up to five
   minutes an operator must confirm the time. We first chose one minute, and raised it on finding those 20 s: three quick restarts of an idle cluster would have used it up.
+  In a minute of torture (seed 1), three outages of the whole cluster delayed expiry by 19 s. So torture now confirms the time before it waits for expiry,
+  if the delay has passed 30 s.
 - Expiry could have gone on at the pace of the cluster's clock, in place of stopping. But when two clocks disagree by much we do not know which is wrong, and
   accepting a loss moves the cluster's clock far ahead. For that reason a difference in either direction stops it.
 

@@ -48,9 +48,18 @@ impl Retention {
 
     /// Returns the time before which records have expired, or `None` if the clocks disagree and nothing may expire.
     pub fn horizon(&self, now: ClockReading) -> Option<TimeOfDay> {
-        let gained = now.offset() - self.anchor.offset();
-        (gained.unsigned_abs() <= Retention::CLOCK_TOLERANCE.as_micros())
-            .then(|| now.time_of_day.earlier_by(Duration::from_micros(gained.max(0) as u64) + self.span))
+        (self.gained(now).unsigned_abs() <= Retention::CLOCK_TOLERANCE.as_micros())
+            .then(|| now.time_of_day.earlier_by(self.delay(now) + self.span))
+    }
+
+    /// How late records expire, because the time of day has passed by more than the cluster's clock has counted.
+    pub fn delay(&self, now: ClockReading) -> Duration {
+        Duration::from_micros(self.gained(now).clamp(0, u64::MAX.into()) as u64)
+    }
+
+    /// How many microseconds the time of day has gained on the cluster's clock since the retention was set.
+    pub fn gained(&self, now: ClockReading) -> i128 {
+        now.offset() - self.anchor.offset()
     }
 
     /// Whether the record under this key has expired.

@@ -16,7 +16,7 @@ pub fn stopped(census: &Census) -> Option<String> {
             "Expiry has stopped in the groups that have a wrong clock, until it is set right.".into(),
         );
     }
-    let gained = (now.offset() - retention.anchor.offset()) / 1_000_000;
+    let gained = retention.gained(now) / 1_000_000;
     let by = format_duration(Duration::from_secs(gained.unsigned_abs() as u64));
     let cause = match gained > 0 {
         true => format!("the clocks have jumped ahead by {by}, or the whole cluster was down for that long"),

@@ -70,6 +70,7 @@ fn to_json(census: &Census) -> Value {
         "repair_after_ms": census.roster.settings.repair_after.as_millis() as u64,
         "retention_ms": census.roster.settings.retention.as_ref().map(|retention| retention.span.as_millis() as u64),
         "retention_depots": census.roster.settings.retention.as_ref().map(|retention| retention.depots.to_string()),
+        "expiry_delay_ms": census.roster.settings.retention.as_ref().zip(census.clocks()).map(|(retention, now)| retention.delay(now).as_millis() as u64),
         "expiry_stopped": census.up().any(|status| status.expiry_stopped),
         "problems": diagnosis::problems(census),
         "notes": diagnosis::notes(census),

@@ -66,6 +66,7 @@ async fn stopped_expiry_shows_in_the_log_the_metrics_and_the_status_whose_comman
     until("a machine says so", || (0..3).any(|node| is_alarmed(node) && is_logged(node))).await;
     cluster.run("put 7/2001-01-01T00:00:00Z/P v").succeeds();
     let status = cluster.status();
+    assert!(status["expiry_delay_ms"].as_u64() > Some(364 * 86_400_000), "{status}");
     let mut problems = status["problems"].as_array().unwrap().iter().map(|problem| problem.as_str().unwrap());
     let problem =
         problems.find(|problem| problem.contains("jumped ahead by 11months")).expect("status says so");
