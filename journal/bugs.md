@@ -691,7 +691,7 @@ its mark now sends nothing until its first batch is synced and marked.
 
 - **Symptom.** One failed read of the index discarded the store, and a few seconds of failed reads refused keys until a restart. 190 failed starts dropped acknowledged batches, and 64 made the mark
   look foreign. The scrub read the system's cache, and never the index, where one bit cost a machine all its groups. What was set aside could fill the disk for good.
-- **Found by** an outside review. 242 of 400 seeds of the real disk on a faulty file system then failed, and none of 7,000 after the fixes.
+- **Found by** an outside review. 242 of 400 seeds of the real disk on a faulty file system then failed, and none of 8,500 after the fixes.
 - **Fix.** [disk-faults](disk-faults.md).
 
 We found these by reading, while deciding what that file system should be allowed to do:

@@ -17,7 +17,7 @@ Before the fixes below, **242 of the first 400 seeds failed**: 176 lost confirme
 that no damage had hit, and one reported damage that was not there. That was after the move to the traits, which had already padded frames to 4 KiB and
 stopped taking a failed read of the log or a note for damage. After the fixes, none of 7,000 failed. They had 141,000 power cuts, 48,000 torn sectors,
 58,000 flipped bits, 9,000 unreadable sectors, 295,000 failed calls, 18,000 failed starts, 3,400 waits for room, and 561 crash loops of 220 starts.
-So the seeds found nothing that we had not found by reading while we designed them.
+Another 1,500 passed on the finished code. So the seeds found nothing that we had not found by reading while we designed them.
 
 ## The decisions
 
