@@ -7,12 +7,14 @@
 //! | [`handoff`] | moving nodes between groups | one group serves a key, and a write applies once |
 //! | [`rejoin`] | a replica that cannot trust its disk | nothing committed is lost |
 //! | [`recovery`] | giving up groups that have lost their majority | afterwards each key has exactly one owner |
+//! | [`incarnation`] | two processes that run as one machine | only one of them counts |
 //!
 //! A check that cannot fail shows nothing. So each model has `Flaw`s, which take out one safeguard each and
 //! must be [`refute`]d, and `sometimes` properties, which name the dangerous moments and must be reached.
 //! `cargo test -p rightlink-model -- --nocapture` prints the state counts and the counterexamples.
 
 pub mod handoff;
+pub mod incarnation;
 pub mod lazy;
 pub mod recovery;
 pub mod rejoin;
