@@ -66,7 +66,7 @@ pub enum Faults {
 #[derive(Clone, Copy, Debug)]
 pub struct Incarnations {
     pub faults: Faults,
-    /// How often a process may start again, with its watermark or without.
+    /// How often a process may start again, with its mark or without.
     pub restarts: u8,
     /// How many incarnations may be claimed in all.
     pub claims: u8,
@@ -123,9 +123,9 @@ pub enum Step {
     Prove(Id),
 
     StartTwin(Id, Twin),
-    /// The watermark survives.
+    /// The mark survives.
     Crash(Id),
-    /// The watermark is lost.
+    /// The mark is lost.
     Reboot(Id),
 }
 
@@ -204,7 +204,10 @@ impl Incarnations {
     fn report(&self, world: &mut World, from: Id, to: Id) -> Option<()> {
         self.agree(world, from, to).then_some(())?;
         let [witness, asker] = world.processes.get_disjoint_mut([from, to]).ok()?;
-        let is_durable = witness.synced == witness.vector || self.has(Flaw::RecordsInMemory);
+        // A witness that holds no incarnation would have to hear from everyone again after a crash.
+        let is_durable = witness.synced == witness.vector
+            || witness.phase == Phase::Polling
+            || self.has(Flaw::RecordsInMemory);
         (witness.is_up() && asker.is_unproven() && is_durable).then_some(())?;
         let report = &mut asker.reports[machine(from)];
         let written = match *report {
@@ -276,9 +279,9 @@ impl Incarnations {
         Some(())
     }
 
-    fn restart(&self, world: &mut World, id: Id, has_watermark: bool) -> Option<()> {
+    fn restart(&self, world: &mut World, id: Id, has_mark: bool) -> Option<()> {
         let phase = world.processes[id].phase;
-        let is_proven = has_watermark && phase == Phase::TakingPart;
+        let is_proven = has_mark && phase == Phase::TakingPart;
         (phase != Phase::Absent && (is_proven || self.may_doubt(world, id))).then_some(())?;
         let process = &mut world.processes[id];
         process.vector = process.synced;

@@ -160,6 +160,8 @@ pub struct MachineStatus {
     pub damaged_pages: u64,
     /// The first few of the groups whose leaders it has lately needed and could not reach.
     pub unreachable_groups: Vec<GroupId>,
+    /// The machines of which it has lately seen a second process, which was told to stop.
+    pub twins: Vec<MachineId>,
     pub time_of_day: TimeOfDay,
     /// The cluster's clock at that time of day. A machine that has just started does not know it yet.
     pub clock: Option<Stamp>,

@@ -21,6 +21,7 @@ use crate::query::{Answer, Ask, Asker, Errand, ErrandId, Query};
 use crate::roster::{Change, Roster};
 use crate::routing::{Target, Whereabouts};
 use crate::throttle::Throttle;
+use crate::twins::Twins;
 use crate::{ClientId, Limits, MachineId, Moments, Start, Time};
 
 /// The services that replicas and searches draw on. They never call each other: what one has for another
@@ -44,6 +45,7 @@ pub struct Env {
     pub holds: BTreeMap<Chore, Time>,
 
     pub peers: Peers,
+    pub twins: Twins,
     pub overlay: Overlay,
     pub whereabouts: Whereabouts,
     pub loads: Loads,

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use crate::gossip::Gossip;
 use crate::ops::handoff::HandoffMessage;
 use crate::query::{Answer, Ask, Outlook, Ticket};
-use crate::replica::{ReplicaMessage, Standing};
+use crate::replica::{IncarnationDigest, ReplicaMessage, Standing};
 use crate::roster::{Amendment, Change, Roster};
 use crate::routing::{RelayMessage, SurveyMessage};
 use crate::transfer::{Piece, Pull};
+use crate::twins::Seniority;
 use crate::{MachineId, Start, codec};
 
 /// What one machine sends another at one time. It may be lost or overtaken, and see [`Envelope::may_repeat`].
@@ -19,20 +20,25 @@ pub struct Envelope {
     pub from: MachineId,
     pub(crate) from_start: Start,
     /// The start of the receiver that the sender has in mind.
-    pub(crate) to_start: Option<Start>,
+    pub to_start: Option<Start>,
     pub(crate) clock: Stamp,
     pub(crate) messages: Vec<Message>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// Which start of yours is the present one?
+    /// Asks the receiving process to show that it is alive, by echoing a fresh number.
     Challenge(u64),
-    Echo(u64),
+    Echo(u64, Seniority),
+    /// The sender listens to another live process of the receiver's machine, so the receiver must stop.
+    Refused,
+    /// The sender has learned from the receiver that it was replaced, and is about to stop.
+    Evicted,
     /// The one heartbeat for all the groups that two machines share.
     Pulse(Vec<Standing>),
-    /// Between replicas of one group. Like a pulse, it counts only between the starts that it was meant for.
-    Replica(GroupId, ReplicaMessage),
+    /// Between replicas of one group. Like a pulse, it counts only between the starts that it was meant for,
+    /// and between replicas that agree on every member's incarnation.
+    Replica(GroupId, IncarnationDigest, ReplicaMessage),
     /// Between the leaders of two groups.
     Handoff {
         from: GroupId,

@@ -115,6 +115,13 @@ pub enum Moment {
     TrustedByWatermark,
     /// A token's holder has reported on behalf of the stopped member.
     ReportRelayed,
+    /// A replica has logged its claim to a new incarnation, and another has logged what it heard of one.
+    IncarnationClaimed,
+    IncarnationRecorded,
+    /// A replica that was taking part learns that another process has its place.
+    ProcessFenced,
+    /// A peer's second process is told to stop.
+    TwinRefused,
 
     ReplacementAsked,
     ReplicaDropped,

@@ -7,6 +7,7 @@ use rightlink_wire::Address;
 
 use crate::message::Message;
 use crate::roster::Roster;
+use crate::twins::Seniority;
 use crate::{MachineId, Start, Time};
 
 /// A machine that pulses and has not been heard for this long is taken for dead.
@@ -25,6 +26,8 @@ const FAREWELL: Duration = Duration::from_secs(5);
 pub struct Peers {
     by_id: BTreeMap<MachineId, Peer>,
     outbox: BTreeMap<MachineId, Vec<Message>>,
+    /// Messages for one particular process of a machine, which need not be the present one.
+    for_starts: Vec<(MachineId, Start, Message)>,
     /// The addresses of machines that the roster no longer lists, or not yet, and until when they are kept.
     unlisted: BTreeMap<MachineId, (Address, Time)>,
     lenience: Duration,
@@ -39,8 +42,14 @@ pub enum Fit {
 
 #[derive(Default)]
 struct Peer {
+    /// The present start: the one process of that machine whose replicas this machine listens to.
     start: Option<Start>,
+    /// When the present start was last heard, unless its connection has closed since.
+    answered_at: Option<Time>,
+    /// The number that another start must echo to be considered.
     challenge: Option<u64>,
+    contender: Option<Contender>,
+    /// When any process of that machine was last heard.
     heard_at: Option<Time>,
     /// Its longest recent silence, and when that ended.
     longest_gap: (Duration, Time),
@@ -48,9 +57,36 @@ struct Peer {
     closed: bool,
 }
 
+/// A live process that would be the present start, were the present one not still being heard.
+struct Contender {
+    start: Start,
+    seniority: Seniority,
+    /// Drawn after the contender was heard. If the present start echoes it, the two have been running at once.
+    probe: u64,
+}
+
+/// A process's answer to a challenge.
+pub struct Echo {
+    pub start: Start,
+    pub number: u64,
+    pub seniority: Seniority,
+}
+
+/// What an [`Echo`] has settled.
+#[derive(Default)]
+pub struct Verdict {
+    /// The machine has a new present start.
+    pub has_restarted: bool,
+    /// Two of its processes were running, and one was told to stop.
+    pub refused_twin: bool,
+}
+
 impl Peers {
-    pub fn hear(&mut self, now: Time, from: MachineId) {
+    pub fn hear(&mut self, now: Time, from: MachineId, start: Start) {
         let peer = self.by_id.entry(from).or_default();
+        if peer.start == Some(start) {
+            peer.answered_at = Some(now);
+        }
         // A silence that was too long to wait out is an outage, and says nothing about the next.
         let gap = peer.heard_at.map(|at| now - at).filter(|&gap| gap < MOST_PATIENCE && !peer.closed);
         let (longest, ended) = peer.longest_gap;
@@ -85,7 +121,8 @@ impl Peers {
     }
 
     pub fn close(&mut self, machine: MachineId) {
-        self.by_id.entry(machine).or_default().closed = true;
+        let peer = self.by_id.entry(machine).or_default();
+        (peer.closed, peer.answered_at) = (true, None);
     }
 
     pub fn is_closed(&self, machine: MachineId) -> bool {
@@ -119,22 +156,62 @@ impl Peers {
 
     /// Starts are random, so an unfamiliar one may be an old one whose message was delayed. Only an echo of
     /// a number drawn since the last start was accepted shows that it is a later one.
-    pub fn challenge(&mut self, machine: MachineId, rng: &mut fastrand::Rng) {
+    pub fn challenge(&mut self, machine: MachineId, start: Start, rng: &mut fastrand::Rng) {
         let challenge = *self.by_id.entry(machine).or_default().challenge.get_or_insert_with(|| rng.u64(..));
-        self.send(machine, Message::Challenge(challenge));
+        self.send_to_start(machine, start, Message::Challenge(challenge));
     }
 
-    /// Returns whether the machine turns out to have started again.
-    pub fn handle_echo(&mut self, from: MachineId, start: Start, echo: u64) -> bool {
+    /// Decides which start of a machine is the present one. A new start is accepted once the old one is silent. If the
+    /// old one still answers, the two are twins: the senior stays, or else the old one, and the other must stop.
+    pub fn handle_echo(
+        &mut self,
+        now: Time,
+        from: MachineId,
+        echo: Echo,
+        rng: &mut fastrand::Rng,
+    ) -> Verdict {
+        let silence = self.silence();
         let peer = self.by_id.entry(from).or_default();
-        let is_new =
-            peer.challenge.take_if(|challenge| *challenge == echo).is_some() && peer.start != Some(start);
-        if is_new {
-            peer.start = Some(start);
-            let queued = self.outbox.entry(from).or_default();
-            queued.retain(|message| !matches!(message, Message::Replica(..)));
+        if peer.start == Some(echo.start) {
+            let Some(contender) = peer.contender.take_if(|contender| contender.probe == echo.number) else {
+                return Verdict::default();
+            };
+            let has_restarted = contender.seniority > echo.seniority;
+            if has_restarted {
+                self.accept(now, from, contender.start);
+            }
+            self.send_to_start(
+                from,
+                if has_restarted { echo.start } else { contender.start },
+                Message::Refused,
+            );
+            return Verdict { has_restarted, refused_twin: true };
         }
-        is_new
+        if peer.challenge != Some(echo.number) {
+            return Verdict::default();
+        }
+        let Some(present) = peer.start.filter(|_| peer.answered_at.is_some_and(|at| now - at < silence))
+        else {
+            self.accept(now, from, echo.start);
+            return Verdict { has_restarted: true, refused_twin: false };
+        };
+        let known = peer.contender.as_ref().filter(|contender| contender.start == echo.start);
+        let probe = known.map_or_else(|| rng.u64(..), |contender| contender.probe);
+        peer.contender = Some(Contender { start: echo.start, seniority: echo.seniority, probe });
+        self.send_to_start(from, present, Message::Challenge(probe));
+        Verdict::default()
+    }
+
+    /// Makes `start` the present start of `machine`, and drops what its replicas were to be told as the last one.
+    fn accept(&mut self, now: Time, machine: MachineId, start: Start) {
+        let peer = self.by_id.entry(machine).or_default();
+        (peer.start, peer.answered_at, peer.challenge, peer.contender) = (Some(start), Some(now), None, None);
+        self.outbox.entry(machine).or_default().retain(|message| !matches!(message, Message::Replica(..)));
+    }
+
+    /// Queues a message for one process of a machine, whether or not it is the present start.
+    pub fn send_to_start(&mut self, to: MachineId, start: Start, message: Message) {
+        self.for_starts.push((to, start, message));
     }
 
     pub fn send(&mut self, to: MachineId, message: Message) {
@@ -153,9 +230,15 @@ impl Peers {
         most_bytes: usize,
         mut post: impl FnMut(MachineId, &Address, Option<Start>, Vec<Message>, Fit),
     ) {
+        let address_of =
+            |to| roster.address_of(to).or_else(|| self.unlisted.get(&to).map(|(address, _)| address));
+        for (to, start, message) in self.for_starts.drain(..) {
+            if let Some(address) = address_of(to) {
+                post(to, address, Some(start), vec![message], Fit::Fits);
+            }
+        }
         while let Some((to, mut messages)) = self.outbox.pop_first() {
-            let unlisted = || self.unlisted.get(&to).map(|(address, _)| address);
-            let Some(address) = roster.address_of(to).or_else(unlisted) else { continue };
+            let Some(address) = address_of(to) else { continue };
             while !messages.is_empty() {
                 let mut bytes = 0;
                 let first_beyond = messages.iter().position(|message| {

@@ -52,6 +52,7 @@ mod switch {
         VoteForOlderLog,
         TokenUsedTwice,
         MarkIgnoresToken,
+        HeedReplacedProcess,
         FreePageEarly,
         ServeDamagedPage,
         SickLeaderStays,

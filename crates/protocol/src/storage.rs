@@ -40,6 +40,43 @@ pub struct Mark {
     /// The groups for which it has forgotten nothing either, on the word of a watermark or a token. Their replicas
     /// ask the other voters before they take part.
     pub provisional: Vec<GroupId>,
+    /// The groups in which this disk has lost its data and has promised nothing since, each with what the mark
+    /// said before, if there was one. The disk may be standing in by mistake, as when a volume is not mounted, and
+    /// then the real one must find its mark as it left it.
+    pub untouched: Vec<(GroupId, Option<GroupMark>)>,
+}
+
+/// How far the last disk that may have promised anything in one group had got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupMark {
+    pub start: Start,
+    pub synced: LogSeq,
+    pub proven: bool,
+    pub provisional: bool,
+}
+
+impl Mark {
+    /// What a disk must have reached to have forgotten nothing of `group`. `None` if that is not known.
+    pub fn about(&self, group: GroupId) -> Option<GroupMark> {
+        match self.untouched.iter().find(|(untouched, _)| *untouched == group) {
+            Some(&(_, earlier)) => earlier,
+            None => Some(GroupMark {
+                start: self.start,
+                synced: self.synced,
+                proven: self.proven.contains(&group),
+                provisional: self.provisional.contains(&group),
+            }),
+        }
+    }
+
+    /// The same mark, with each group that it proves listed only as provisional.
+    pub fn into_provisional(mut self) -> Mark {
+        self.provisional.append(&mut self.proven);
+        for earlier in self.untouched.iter_mut().filter_map(|(_, earlier)| earlier.as_mut()) {
+            earlier.provisional |= std::mem::take(&mut earlier.proven);
+        }
+        self
+    }
 }
 
 /// Where a machine keeps its watermark.

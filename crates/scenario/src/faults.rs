@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rightlink_protocol::MachineId;
-use rightlink_sim::world::{Crash, DiskHealth, Fault, Injury, Strike, Weather, World};
+use rightlink_sim::world::{Crash, DiskHealth, Fault, Injury, Strike, TwinDisk, Weather, World};
 
 use crate::cast::Cast;
 use crate::line::Line;
@@ -29,6 +29,11 @@ pub fn parse(verb: &str, line: &mut Line<'_>, cast: &Cast, world: &mut World) ->
         "reboot" => {
             let steps = |id| [Fault::Crash(id, Crash::PowerCut), Fault::Restart(id)];
             return Ok(cast.machines(line, world)?.into_iter().flat_map(steps).collect());
+        }
+        "twin" => {
+            let fault = of_one_machine(line.word()?)?;
+            let on_twin = |id| Fault::OnTwin(id, Box::new(fault(id)));
+            return Ok(cast.machines(line, world)?.into_iter().map(on_twin).collect());
         }
         "disk" => {
             let (machines, _is) = (cast.machines(line, world)?, line.word()?);
@@ -57,6 +62,12 @@ fn of_one_machine(verb: &str) -> Result<fn(MachineId) -> Fault> {
         "restore-with-watermark" => |id| Fault::Injure(id, Injury::RestoreWithWatermark),
         "lose-watermark" => |id| Fault::Injure(id, Injury::LoseWatermark),
         "wipe" => |id| Fault::Injure(id, Injury::Wipe),
+        "unmount" => |id| Fault::Injure(id, Injury::Unmount),
+        "mount" => |id| Fault::Injure(id, Injury::Mount),
+        "empty-twin" => |id| Fault::Twin(id, TwinDisk::Empty),
+        "copied-twin" => |id| Fault::Twin(id, TwinDisk::Copy),
+        "move-address" => Fault::MoveAddress,
+        "scrap-twin" => Fault::ScrapTwin,
         "damage-log" => |id| Fault::Injure(id, Injury::DamageLog),
         "damage-store" => |id| Fault::Injure(id, Injury::DamageStore),
         "damage-pages" => |id| Fault::Injure(id, Injury::DamagePages(1.0)),

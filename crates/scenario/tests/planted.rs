@@ -60,6 +60,7 @@ mod hunt {
             Bug::VoteForOlderLog => "rule9-witness-falls-silent",
             Bug::TokenUsedTwice => "rule9-token-is-used-once",
             Bug::MarkIgnoresToken => "rule9-token-outranks-the-mark",
+            Bug::HeedReplacedProcess => "rule12-replaced-machine-wakes",
             Bug::FreePageEarly => "disk-crash-after-mending",
             Bug::ServeDamagedPage => "disk-flipped-bit-met-by-read",
             Bug::SickLeaderStays => "disk-hung-under-reads",

@@ -71,6 +71,20 @@ pub enum ServerError {
     SeedsDisagree { first: (Address, ClusterId), second: (Address, ClusterId) },
 
     #[error(
+        "another process is running as the machine at {address}, and {witness} listens to that one, so this one has \
+         stopped. The cluster's data is unharmed. If this is meant to be a further machine, give it an address of its \
+         own (--advertise) and an empty --dir. If it is meant to replace the other, stop that one first."
+    )]
+    Twin { address: String, witness: String },
+
+    #[error(
+        "the machine at {address} was replaced while this process was away, as {witness} has recorded, so this one has \
+         stopped. Its disk is out of date, and the cluster's data is unharmed. Leave it stopped. If the replacement is \
+         gone for good, start this one again, and it will catch up."
+    )]
+    Replaced { address: String, witness: String },
+
+    #[error(
         "{path} has format {version}, and this release {FORMAT}. Nothing was changed. Run the release that \
          wrote it."
     )]

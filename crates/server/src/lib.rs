@@ -25,6 +25,7 @@ mod error;
 mod identity;
 mod join;
 mod mailbox;
+mod mark_lock;
 mod member;
 mod meter;
 mod notice;

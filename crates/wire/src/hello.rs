@@ -24,6 +24,8 @@ pub struct PeerHello {
     pub to: u32,
     /// Where the sender listens.
     pub address: Address,
+    /// Which process of its machine the sender is.
+    pub start: u64,
 }
 
 impl Hello {
@@ -65,7 +67,12 @@ impl Hello {
             reads_from: reads.oldest,
             reads_to: reads.newest,
         });
-        let peer = peer.map(|p| proto::Peer { from: p.from, to: p.to, address: p.address.to_string() });
+        let peer = peer.map(|p| proto::Peer {
+            from: p.from,
+            to: p.to,
+            address: p.address.to_string(),
+            start: p.start,
+        });
         frame::write_message(out, &proto::Hello { version, oldest_version, format, cluster, peer, error });
     }
 
@@ -78,7 +85,8 @@ impl Hello {
             writes: f.writes,
             reads: Versions { oldest: f.reads_from, newest: f.reads_to },
         });
-        let peer = peer.map(|p| PeerHello { from: p.from, to: p.to, address: p.address.into() });
+        let peer =
+            peer.map(|p| PeerHello { from: p.from, to: p.to, address: p.address.into(), start: p.start });
         Ok(Hello { versions, format, cluster, peer, error })
     }
 }

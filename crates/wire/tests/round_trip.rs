@@ -138,7 +138,7 @@ proptest! {
 
     #[test]
     fn hellos_survive(versions: (u32, u32), format: Option<(u32, (u32, u32))>, cluster in option::of(number()), peer: Option<(u32, u32, String)>, error: Option<String>) {
-        let peer = peer.map(|(from, to, address)| PeerHello { from, to, address: address.into() });
+        let peer = peer.map(|(from, to, address)| PeerHello { from, to, address: address.into(), start: u64::from(from) << 32 });
         let range = |(oldest, newest)| Versions { oldest, newest };
         let format = format.map(|(writes, reads)| Format { writes, reads: range(reads) });
         let hello = Hello { versions: range(versions), format, cluster, peer, error };

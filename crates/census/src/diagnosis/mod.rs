@@ -8,7 +8,7 @@ mod repairs;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use indicatif::HumanBytes;
 use rightlink_client::ScanKey;
@@ -34,6 +34,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(anomalies::describe(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
     problems.extend(empty_machines(census));
+    problems.extend(twins(census));
     problems.extend(missing_voters(&serving));
     problems.extend(laggards(census));
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
@@ -81,6 +82,18 @@ fn empty_machines(census: &Census) -> Option<String> {
     Some(format!(
         "Running with a lost disk, and not yet back in the cluster: {names}. If this lasts, check its --join."
     ))
+}
+
+/// Names the machines of which a second process has lately been running.
+fn twins(census: &Census) -> Option<String> {
+    let seen: BTreeSet<_> = census.up().flat_map(|status| &status.twins).copied().collect();
+    (!seen.is_empty()).then(|| {
+        format!(
+            "Within the last minute a second process ran as {}, and was told to stop. Nothing is lost. Look for a \
+             copied configuration or disk, or a replaced machine that has woken, and see that it stays down.",
+            addresses(census, seen)
+        )
+    })
 }
 
 fn missing_voters(serving: &[&Group]) -> Option<String> {

@@ -44,6 +44,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         replicas: vec![replica],
         root_level: Level::LEAF,
         cache_bytes: 0,
+        twins: Vec::new(),
         disk_full: false,
         disk_slow: false,
         damaged_pages: 0,

@@ -86,7 +86,13 @@ fn run(
         now.storing |= checkpoint;
         drop(now);
 
-        let mark = Mark { start: Start(1), synced: seq, proven: Vec::new(), provisional: Vec::new() };
+        let mark = Mark {
+            start: Start(1),
+            synced: seq,
+            proven: Vec::new(),
+            provisional: Vec::new(),
+            untouched: Vec::new(),
+        };
         disk.submit(DiskRequest::Append(LogBatch { seq, bytes: bytes.clone(), mark }));
         if !storing {
             readable = workload.lasting.len();

@@ -197,7 +197,13 @@ pub fn batches(seqs: impl Iterator<Item = u64>) -> Vec<Bytes> {
 }
 
 pub fn mark(seq: u64) -> Mark {
-    Mark { start: Start(7), synced: LogSeq(seq), proven: Vec::new(), provisional: Vec::new() }
+    Mark {
+        start: Start(7),
+        synced: LogSeq(seq),
+        proven: Vec::new(),
+        provisional: Vec::new(),
+        untouched: Vec::new(),
+    }
 }
 
 /// From 1 to 150 records, some of them deletions.

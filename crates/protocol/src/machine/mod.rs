@@ -44,6 +44,7 @@ use crate::routing::{Copies, Guide, Owner, Relays, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, LogSeq, Recovered, WatermarkPlace};
 use crate::traffic::Traffic;
 use crate::transfer::envelopes::LargeEnvelopes;
+use crate::twins::Eviction;
 use crate::{ClientId, Index, Limits, MachineId, Moment, Moments, Start, Term, Time};
 
 /// A search that stays on this machine takes a few rounds for each level. A crash is better than a hang.
@@ -108,6 +109,7 @@ impl Machine {
             moments: Moments::new(),
             holds: BTreeMap::new(),
             peers: Default::default(),
+            twins: Default::default(),
             overlay: Default::default(),
             whereabouts: Default::default(),
             loads: Default::default(),
@@ -308,6 +310,11 @@ impl Machine {
     /// Whether some token has yet to reach its holder. It is safe to exit all the same.
     pub fn is_leaving_tokens(&self) -> bool {
         self.replicas.iter().any(|replica| replica.is_leaving_token())
+    }
+
+    /// Why the process must stop at once, if it has learned that another one speaks for its machine (Rule 12).
+    pub fn eviction(&self) -> Option<Eviction> {
+        self.env.twins.eviction(self.env.log.synced())
     }
 
     pub fn leads_any_group(&self) -> bool {

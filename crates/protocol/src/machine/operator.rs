@@ -51,7 +51,8 @@ impl Machine {
             AdminRequest::Found(_) => {
                 return Err(invalid(format!("this machine already belongs to cluster {}", roster.cluster)));
             }
-            // A machine that lost its disk gets its old number back even while the roster group is down.
+            // A machine that lost its disk gets its old number back even while the roster group is down. That gives it
+            // no say: its groups refuse it while the old process answers, and otherwise fence that one (Rule 12).
             AdminRequest::Join(applicant) if roster.machine_at(&applicant.address).is_some() => own_roster(),
             AdminRequest::Join(applicant) => change(Change::Join(applicant)),
             AdminRequest::Set(setting) => change(Change::Set(setting)),
@@ -121,6 +122,7 @@ impl Machine {
             disk_slow: self.env.health.is_disk_slow(self.env.now),
             damaged_pages: self.env.pages.damaged().len() as u64,
             unreachable_groups: down.take(UNREACHABLE_GROUPS_SHOWN).collect(),
+            twins: self.env.twins.seen_lately(self.env.now),
             time_of_day: self.env.time_of_day,
             clock: self.env.clock.issue(self.env.now),
             expiry_stopped: self.replicas.iter().any(|replica| replica.is_expiry_stopped(&self.env)),

@@ -16,6 +16,7 @@ use crate::replica::{Replica, Standing};
 use crate::roster::{Roster, is_roster_group};
 use crate::state::GroupState;
 use crate::storage::DiskRequest;
+use crate::twins::Seniority;
 use crate::{MachineId, Moment, Time};
 
 pub struct Replicas {
@@ -35,7 +36,18 @@ impl Replicas {
             recovered.into_iter().map(|(group, replica)| (group, Replica::new(replica, env))).collect();
         let mut replicas = Replicas { by_group, dropped: BTreeSet::new(), checkpoints };
         replicas.follow_roster(env);
+        for (&group, replica) in &replicas.by_group {
+            if replica.incarnation_number(env.me).is_none() {
+                env.log.leave_untouched(group);
+            }
+        }
         replicas
+    }
+
+    /// How good this process's title to the machine is, should a peer meet another.
+    pub fn seniority(&self, me: MachineId) -> Seniority {
+        let incarnation = self.iter().filter_map(|replica| replica.incarnation_number(me)).max();
+        Seniority { incarnation, is_proven: self.iter().any(Replica::is_proven) }
     }
 
     pub fn get(&self, group: GroupId) -> Option<&Replica> {

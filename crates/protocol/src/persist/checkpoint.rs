@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::consensus::Saved;
 use crate::env::Env;
-use crate::replica::Token;
+use crate::replica::{IncarnationMap, Token};
 use crate::roster::Roster;
 use crate::state::{Body, LeafRow, Ledger, Node, NodeKey, Nodes};
 use crate::storage::{DiskRequest, StoreWrite};
@@ -45,10 +45,23 @@ const ROSTER_INTERVAL: (Duration, Duration) = (Duration::from_secs(1), Duration:
 #[derive(Serialize, Deserialize)]
 #[expect(clippy::large_enum_variant, reason = "a row lives only until it is encoded")]
 pub enum Row<'a> {
-    Machine { lineage: Vec<Start>, clock: Stamp },
+    Machine {
+        lineage: Vec<Start>,
+        clock: Stamp,
+    },
     Roster(Cow<'a, Roster>),
-    Group { group: GroupId, saved: Saved, forgetful: bool, token: Option<Token>, ledger: Cow<'a, Ledger> },
-    Node { group: GroupId, node: Node<LeafRow> },
+    Group {
+        group: GroupId,
+        saved: Saved,
+        forgetful: bool,
+        token: Option<Token>,
+        incarnations: IncarnationMap,
+        ledger: Cow<'a, Ledger>,
+    },
+    Node {
+        group: GroupId,
+        node: Node<LeafRow>,
+    },
 }
 
 /// The changes of one checkpoint, as they are gathered.

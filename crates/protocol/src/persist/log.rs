@@ -8,9 +8,9 @@ use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::{Ballot, Entry, Membership};
-use crate::replica::Token;
+use crate::replica::{IncarnationMap, Token};
 use crate::roster::Roster;
-use crate::storage::{LogBatch, LogSeq, Mark};
+use crate::storage::{GroupMark, LogBatch, LogSeq, Mark};
 use crate::{Index, Start, Time, codec};
 
 /// Each batch is given room by the size of the last, so that it is seldom moved as it grows.
@@ -61,6 +61,11 @@ pub enum LogRecord<'a> {
     },
     /// A roster that a restart must not go back behind.
     Roster(Box<Roster>),
+    /// Incarnations that the replica has claimed or heard of. They are merged with those that it knew.
+    Incarnations {
+        group: GroupId,
+        map: IncarnationMap,
+    },
 }
 
 /// With syncs this slow, a handoff or a change of leader would stop its keys for half a second.
@@ -79,6 +84,10 @@ pub struct Log {
     /// How long batches have lately waited.
     usual_wait: Duration,
     synced_at: Time,
+    /// The mark and the watermark as this process found them, if it did.
+    found_marks: Vec<Mark>,
+    /// Goes into every new mark, as [`Mark::untouched`].
+    untouched: Vec<(GroupId, Option<GroupMark>)>,
 }
 
 impl Log {
@@ -92,7 +101,24 @@ impl Log {
             bytes_since_checkpoint,
             usual_wait: Duration::ZERO,
             synced_at: Time::ZERO,
+            found_marks: Vec::new(),
+            untouched: Vec::new(),
         }
+    }
+
+    /// Remembers the marks that this process is about to replace, the more recent first.
+    pub fn succeed(&mut self, marks: Vec<Mark>) {
+        self.found_marks = marks;
+    }
+
+    /// Makes new marks repeat what those found at the start said of `group`.
+    pub fn leave_untouched(&mut self, group: GroupId) {
+        self.untouched.push((group, self.found_marks.iter().find_map(|mark| mark.about(group))));
+    }
+
+    /// Makes the mark of the open batch, and all later ones, speak of this disk for `group`.
+    pub fn touch(&mut self, group: GroupId) {
+        self.untouched.retain(|(untouched, _)| *untouched != group);
     }
 
     /// Returns the batch that will hold the record.
@@ -115,7 +141,13 @@ impl Log {
         self.unsynced.push_back((now, self.open.len()));
         self.unsynced_bytes += self.open.len();
         self.bytes_since_checkpoint += self.open.len();
-        let mark = Mark { start, synced: self.sealed, proven: proven(), provisional: Vec::new() };
+        let mark = Mark {
+            start,
+            synced: self.sealed,
+            proven: proven(),
+            provisional: Vec::new(),
+            untouched: self.untouched.clone(),
+        };
         let room = Vec::with_capacity((2 * self.open.len()).min(LARGEST_GUESS_BYTES));
         Some(LogBatch { seq: self.sealed, bytes: std::mem::replace(&mut self.open, room).into(), mark })
     }

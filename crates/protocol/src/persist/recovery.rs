@@ -8,10 +8,10 @@ use rightlink_wire::Stamp;
 use super::checkpoint::Row;
 use super::{Log, LogRecord, Page, Pages};
 use crate::consensus::{Membership, Saved};
-use crate::replica::Token;
+use crate::replica::{IncarnationMap, Token};
 use crate::roster::{Roster, Settings};
 use crate::state::{GroupState, Leaf};
-use crate::storage::{LogSeq, Mark, PageId, Recovered};
+use crate::storage::{GroupMark, LogSeq, Mark, PageId, Recovered};
 use crate::{Start, codec};
 
 /// How many of the latest starts are remembered, besides those that the mark and the watermark name.
@@ -37,6 +37,9 @@ pub struct RecoveredReplica {
     pub provisional: bool,
     /// What its last clean stop left, if it has not taken part since.
     pub token: Option<Token>,
+    pub incarnations: IncarnationMap,
+    /// The mark shows that this process follows the one that held the machine's incarnation (Rule 12).
+    pub inherits: bool,
 }
 
 impl RecoveredReplica {
@@ -50,6 +53,8 @@ impl RecoveredReplica {
             proven: false,
             provisional: false,
             token: None,
+            incarnations: IncarnationMap::default(),
+            inherits: false,
         }
     }
 
@@ -108,9 +113,9 @@ impl Recovery {
                     self.roster = roster.into_owned()
                 }
                 Row::Roster(_) => {}
-                Row::Group { group, saved, forgetful, token, ledger } => {
+                Row::Group { group, saved, forgetful, token, incarnations, ledger } => {
                     let replica = self.replica(group);
-                    replica.token = token;
+                    (replica.token, replica.incarnations) = (token, incarnations);
                     (replica.saved, replica.forgetful, replica.state.ledger) =
                         (saved, forgetful, ledger.into_owned());
                 }
@@ -153,6 +158,7 @@ impl Recovery {
                     let saved = &mut self.replica(group).saved;
                     saved.committed = saved.committed.max(index);
                 }
+                LogRecord::Incarnations { group, map } => drop(self.replica(group).incarnations.merge(&map)),
                 LogRecord::Dropped { group } => self.replica(group).reset(),
                 LogRecord::Roster(roster) if roster.edition > self.roster.edition => self.roster = *roster,
                 LogRecord::Roster(_) => {}
@@ -164,19 +170,31 @@ impl Recovery {
     /// forgotten nothing. The watermark is a copy of the mark that outlives a reboot. Without either, nothing is
     /// known either way.
     fn judge(&mut self, mark: Option<Mark>, watermark: Option<Mark>, last: LogSeq, whole: bool) {
-        let marks = || mark.iter().chain(&watermark);
-        let went_back = marks().any(|mark| last < mark.synced || !self.lineage.contains(&mark.start));
+        // A watermark may have been restored with the disk, so it is never proof by itself.
+        let marks: Vec<Mark> = mark.into_iter().chain(watermark.map(Mark::into_provisional)).collect();
         for (&group, replica) in &mut self.replicas {
+            let marks = || marks.iter().filter_map(|mark| mark.about(group));
+            let went_back = marks().any(|mark| last < mark.synced || !self.lineage.contains(&mark.start));
+            // A disk that has claimed an incarnation since did so on another computer, where a copy may still run.
+            let has_not_claimed_since = |mark: GroupMark| {
+                starts_after(mark.start, &self.lineage)
+                    .is_some_and(|starts| !replica.incarnations.has_claim_by(starts))
+            };
+            replica.inherits =
+                !replica.forgetful && marks().filter(|mark| mark.proven).any(has_not_claimed_since);
             if went_back || !whole {
                 // The next sync moves the mark, so this must be on disk by then to survive another restart.
                 replica.forgetful = true;
                 self.log.append(&LogRecord::Forgetful { group, forgetful: true });
             }
-            replica.provisional = !replica.forgetful
-                && marks().any(|mark| mark.proven.contains(&group) || mark.provisional.contains(&group));
-            replica.proven = !replica.forgetful
-                && replica.token.is_none()
-                && mark.as_ref().is_some_and(|mark| mark.proven.contains(&group));
+            replica.provisional = !replica.forgetful && marks().any(|mark| mark.proven || mark.provisional);
+            replica.proven = !replica.forgetful && replica.token.is_none() && replica.inherits;
         }
+        self.log.succeed(marks);
     }
+}
+
+/// The starts that wrote to this disk after `start`. `None` if that one never wrote to it.
+fn starts_after(start: Start, lineage: &[Start]) -> Option<&[Start]> {
+    lineage.iter().position(|&earlier| earlier == start).map(|position| &lineage[position + 1..])
 }

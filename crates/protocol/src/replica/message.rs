@@ -3,6 +3,7 @@
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
+use super::incarnation::{IncarnationDigest, IncarnationMap};
 use super::mend_transfer::MendMessage;
 use super::read_queue::Round;
 use super::rejoin::{RejoinMessage, Report};
@@ -22,6 +23,8 @@ pub enum ReplicaMessage {
     AskCommitted(Term, Round),
     Committed(Round, Position),
     Rejoin(RejoinMessage),
+    /// All that the sender knows of the members' incarnations.
+    Incarnations(IncarnationMap),
     Snapshot(SnapshotMessage),
     Mend(MendMessage),
 }
@@ -31,12 +34,18 @@ impl ReplicaMessage {
     /// of a machine that has dropped its replica, and that word is what a wiped disk would give.
     ///
     /// A group that was removed gets no word. It has no successors to name, so an old disk could bring it back.
-    pub fn answer_without_replica(self, from: MachineId, group: GroupId, env: &mut Env) {
+    pub fn answer_without_replica(
+        self,
+        from: MachineId,
+        group: GroupId,
+        digest: IncarnationDigest,
+        env: &mut Env,
+    ) {
         if let ReplicaMessage::Rejoin(RejoinMessage::Ask(number)) = self
             && !env.roster.has_removed_group(group)
         {
             let report = RejoinMessage::Report(number, Box::new(Report::blank(group, env)));
-            env.send(from, Message::Replica(group, ReplicaMessage::Rejoin(report)));
+            env.send(from, Message::Replica(group, digest, ReplicaMessage::Rejoin(report)));
         }
     }
 }

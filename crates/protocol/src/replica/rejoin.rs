@@ -6,6 +6,7 @@
 //!
 //! 1. It asks every other voter for its term and its last position, and takes no part until all have said.
 //!    Then it asks them all again, because only now can nobody still be counting its old promises.
+//!    Unless it has inherited an incarnation, it claims one before these two rounds (see [`super::incarnation`]).
 //! 2. It never again votes in a term up to the highest reported.
 //! 3. It is proven once its log is as new as the newest reported. Until then it does not campaign or
 //!    confirm reads, its acknowledgments commit nothing, and it votes only for a log that is that new.
@@ -198,7 +199,11 @@ impl Proof {
 
     pub fn handle(&mut self, from: MachineId, message: RejoinMessage, core: &mut Core, env: &mut Env) {
         let proven = self.ability() == Ability::Proven;
+        let may_return_alone = core.incarnations.is_held() || self.is_provisional() || self.token().is_some();
         match (message, &mut self.inquiry) {
+            // Rule 12: a report also promises that this replica will never count on an older incarnation. One that would
+            // need everyone's word after a crash keeps that promise anyway, so its hung disk need delay nobody.
+            (RejoinMessage::Ask(_), _) if may_return_alone && !core.incarnations.is_synced() => {}
             (RejoinMessage::Ask(number), _) => {
                 let confirms = self.deposits.reserved_for(from);
                 let report =
@@ -244,6 +249,16 @@ impl Proof {
         self.deposits.handle_restart(peer);
         if let Some(inquiry) = &mut self.inquiry {
             inquiry.reports.remove(&peer);
+        }
+    }
+
+    /// Asks every witness afresh, now that this replica has a new incarnation. Until a witness has recorded that, it
+    /// may still be counting on an earlier process of this machine that is alive.
+    pub fn handle_claim(&mut self, core: &Core, env: &mut Env) {
+        if let Some(inquiry) = self.inquiry.as_mut().filter(|inquiry| inquiry.trust.granted().is_none()) {
+            inquiry.number = env.rng.u64(..);
+            inquiry.ask(core, env);
+            (inquiry.reports, inquiry.fenced) = Default::default();
         }
     }
 
@@ -293,7 +308,11 @@ impl Proof {
         match &self.inquiry {
             None => ProofStatus::Proven,
             Some(inquiry) if inquiry.newest.is_some() => inquiry.catch_up_status(core, env),
-            Some(inquiry) => inquiry.obstacle(core, env).unwrap_or(ProofStatus::CatchingUp),
+            Some(inquiry) => inquiry.obstacle(core, env).unwrap_or_else(|| {
+                // It is claiming an incarnation, and will then ask them all again.
+                let from = inquiry.reports.keys().copied().collect();
+                ProofStatus::AwaitingWord { from, forgetful: inquiry.forgetful }
+            }),
         }
     }
 }
@@ -423,6 +442,9 @@ impl Inquiry {
         let trusted = self.review_trust(core, env);
         if trusted.is_none() && self.obstacle(core, env).is_some() {
             return;
+        }
+        if !core.incarnations.is_held() {
+            return core.incarnations.claim(core.state.group(), env);
         }
         let is_fenced = self.reports.keys().all(|witness| self.fenced.contains(witness));
         if trusted.is_none() && self.newest.is_none() && !is_fenced {

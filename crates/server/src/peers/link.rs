@@ -10,7 +10,7 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rightlink_protocol::MachineId;
+use rightlink_protocol::{MachineId, Start};
 use rightlink_wire::{Hello, MAX_PEER_FRAME, WireError, frame};
 use rustix::io::fcntl_dupfd_cloexec;
 use socket2::SockRef;
@@ -60,6 +60,8 @@ impl LinkError {
 
 pub struct Link {
     pub peer: MachineId,
+    /// The process at the other end, once it has greeted.
+    pub start: Option<Start>,
     pub stream: Stream,
     pub stage: Stage,
     pub born: Instant,
@@ -75,9 +77,15 @@ impl Link {
         Link::new(now, peer, stream, Stage::Connecting)
     }
 
-    pub fn answer(now: Instant, me: &Me, peer: MachineId, mut stream: Stream) -> io::Result<Link> {
+    pub fn answer(
+        now: Instant,
+        me: &Me,
+        peer: MachineId,
+        start: Start,
+        mut stream: Stream,
+    ) -> io::Result<Link> {
         me.hello_to(peer).encode_frame(stream.output());
-        Link::new(now, peer, stream, Stage::Open)
+        Ok(Link { start: Some(start), ..Link::new(now, peer, stream, Stage::Open)? })
     }
 
     fn new(now: Instant, peer: MachineId, stream: Stream, stage: Stage) -> io::Result<Link> {
@@ -88,6 +96,7 @@ impl Link {
             .filter(|number| ABOVE_CLIENTS.contains(&number.as_raw_fd()));
         Ok(Link {
             peer,
+            start: None,
             stream,
             stage,
             born: now,
@@ -143,11 +152,15 @@ impl Link {
         if let Some(reason) = hello.error {
             return Err(LinkError::Refused(reason));
         }
-        if hello.cluster != Some(me.cluster.0) || hello.peer.is_none_or(|peer| peer.from != self.peer.0) {
-            return Err(LinkError::Impostor);
-        }
+        let peer = hello.peer.filter(|peer| peer.from == self.peer.0 && hello.cluster == Some(me.cluster.0));
+        self.start = Some(Start(peer.ok_or(LinkError::Impostor)?.start));
         self.stage = Stage::Open;
         Ok(())
+    }
+
+    /// Whether the process at the other end may be `start`. It may if either is unknown.
+    pub fn may_reach(&self, start: Option<Start>) -> bool {
+        self.start.zip(start).is_none_or(|(ours, wanted)| ours == wanted)
     }
 
     pub fn say_goodbye(&mut self, now: Instant) {

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Registry, Token};
-use rightlink_protocol::{ClusterId, MachineId};
+use rightlink_protocol::{ClusterId, MachineId, Start};
 use rightlink_wire::{Address, Hello, MAX_PEER_FRAME, PeerHello, frame};
 use slab::Slab;
 
@@ -51,12 +51,18 @@ const SWEEP_EVERY: Duration = Duration::from_millis(500);
 pub struct Me {
     pub cluster: ClusterId,
     pub machine: MachineId,
+    pub start: Start,
     pub address: Address,
 }
 
 impl Me {
     fn hello_to(&self, peer: MachineId) -> Hello {
-        let peer = PeerHello { from: self.machine.0, to: peer.0, address: self.address.clone() };
+        let peer = PeerHello {
+            from: self.machine.0,
+            to: peer.0,
+            address: self.address.clone(),
+            start: self.start.0,
+        };
         Hello { peer: Some(peer), ..Hello::of_machine(Some(self.cluster.0)) }
     }
 }
@@ -65,7 +71,8 @@ impl Me {
 pub enum PeerEvent {
     /// An envelope, still encoded.
     Frame(MachineId, Bytes),
-    LinkClosed(MachineId),
+    /// With the process that was at its other end, if that had introduced itself.
+    LinkClosed(MachineId, Option<Start>),
 }
 
 pub struct Peers {
@@ -128,7 +135,9 @@ impl Peers {
             let reason = format!("this is {machine} of cluster {ours}, not {wanted} of cluster {cluster}");
             return door::refuse(stream, reason);
         }
-        let Ok(slot) = Link::answer(now, &self.me, id, stream).and_then(|link| self.add(link)) else {
+        let Ok(slot) =
+            Link::answer(now, &self.me, id, Start(hello.start), stream).and_then(|link| self.add(link))
+        else {
             return;
         };
         self.peers.entry(id).or_insert_with(|| Peer::new(now, hello.address)).note_success();
@@ -141,7 +150,7 @@ impl Peers {
         peer.is_resolving = false;
         peer.socket_address = found.or(peer.socket_address);
         if peer.socket_address.is_none() && peer.links.is_empty() {
-            self.lose(now, id, io::Error::other("its name does not resolve").into());
+            self.lose(now, id, None, io::Error::other("its name does not resolve").into());
         }
     }
 
@@ -172,10 +181,19 @@ impl Peers {
         self.events.drain(..)
     }
 
-    pub fn send(&mut self, now: Instant, to: MachineId, address: Address, encode: impl FnOnce(&mut Vec<u8>)) {
+    /// Queues an envelope on the newest link to the process `start` of that machine, or else on the newest of all. A
+    /// second process that calls under the machine's number therefore does not take over its traffic.
+    pub fn send(
+        &mut self,
+        now: Instant,
+        (to, start): (MachineId, Option<Start>),
+        address: Address,
+        encode: impl FnOnce(&mut Vec<u8>),
+    ) {
         let peer = self.peers.entry(to).or_insert_with(|| Peer::new(now, address.clone()));
         peer.note_address(address);
-        let (unsent, out) = if let Some(&slot) = peer.links.last() {
+        let to_start = peer.links.iter().rfind(|&&slot| self.links[slot].may_reach(start));
+        let (unsent, out) = if let Some(&slot) = to_start.or(peer.links.last()) {
             self.to_write.insert(slot);
             let link = &mut self.links[slot];
             link.last_used = now;
@@ -241,7 +259,7 @@ impl Peers {
     fn begin_link(&mut self, now: Instant, id: MachineId, link: io::Result<Link>) {
         match link.and_then(|link| self.add(link)) {
             Ok(slot) => self.peer(id).dial = Some(slot),
-            Err(error) => self.lose(now, id, error.into()),
+            Err(error) => self.lose(now, id, None, error.into()),
         }
     }
 
@@ -293,19 +311,22 @@ impl Peers {
             Err(error) => {
                 let link = self.remove(slot);
                 let others = &self.peers[&link.peer].links;
-                let is_superseded = others.iter().any(|&other| self.links[other].born >= link.born);
+                let supersedes = |other: &Link| other.born >= link.born && other.may_reach(link.start);
+                let is_superseded = others.iter().any(|&other| supersedes(&self.links[other]));
                 if !link.is_parting() && !is_superseded {
-                    self.lose(now, link.peer, error);
+                    self.lose(now, link.peer, link.start, error);
                 }
             }
         }
     }
 
-    /// The newest word on this peer is that it is gone.
-    fn lose(&mut self, now: Instant, id: MachineId, error: LinkError) {
+    /// The newest word on this peer is that it is gone, or with `start`, that this process of it is.
+    fn lose(&mut self, now: Instant, id: MachineId, start: Option<Start>, error: LinkError) {
         // If it lives after all, it should not take our closing its older links for our death.
         for slot in self.peer(id).links.clone() {
-            self.part(now, slot);
+            if self.links[slot].may_reach(start) {
+                self.part(now, slot);
+            }
         }
         let peer = self.peers.get_mut(&id).expect("every link has its peer");
         if error.is_ordinary() || mem::replace(&mut peer.is_complained_of, true) {
@@ -319,7 +340,7 @@ impl Peers {
             peer.resolve(id, &self.driver);
         }
         self.wanted.remove(&id);
-        self.events.push_back(PeerEvent::LinkClosed(id));
+        self.events.push_back(PeerEvent::LinkClosed(id, start));
     }
 
     fn close_idle_links(&mut self, now: Instant) {

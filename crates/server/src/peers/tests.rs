@@ -25,7 +25,7 @@ impl End {
         let notices = events.mailbox();
         let rooms = Rooms { clients: Vec::new(), driver: notices.clone(), web: None };
         let _door = Door::open(listener, Arc::default(), None, rooms).unwrap();
-        let me = Me { cluster: ClusterId(1), machine: MachineId(id), address };
+        let me = Me { cluster: ClusterId(1), machine: MachineId(id), start: Start(0), address };
         let peers = Peers::new(Instant::now(), me, events.registry().unwrap(), notices.clone(), None);
         End {
             peers,
@@ -43,7 +43,7 @@ impl End {
     }
 
     fn send(&mut self, (to, address): (MachineId, Address), bytes: &[u8]) {
-        self.peers.send(Instant::now() + self.clock_lead, to, address, |out| out.extend(bytes));
+        self.peers.send(Instant::now() + self.clock_lead, (to, None), address, |out| out.extend(bytes));
     }
 
     fn turn(&mut self) {
@@ -140,7 +140,7 @@ fn a_death_is_reported_and_so_is_each_refused_dial() {
         until([&mut a], |[a]| a.heard.len() == reports);
         a.send(name.clone(), b"anyone?");
     }
-    assert!(a.heard.iter().all(|event| *event == PeerEvent::LinkClosed(name.0)));
+    assert!(a.heard.iter().all(|event| matches!(event, PeerEvent::LinkClosed(peer, _) if *peer == name.0)));
 }
 
 #[test]
@@ -152,6 +152,25 @@ fn a_stale_link_closes_unreported_if_a_newer_one_lives() {
     drop(old_b);
     until([&mut a], |[a]| a.peers.links.len() == 1);
     assert_eq!(a.heard, [frame(2, b"back")]);
+}
+
+#[test]
+fn a_second_process_of_a_peer_takes_neither_its_traffic_nor_its_link_away() {
+    let (mut a, mut b) = linked_pair();
+    let mut twin = End::new(2);
+    twin.peers.me.start = Start(1);
+    twin.send(a.name(), b"me too");
+    until([&mut a, &mut twin], |[a, _]| !a.heard.is_empty());
+    for (start, bytes) in [(Start(0), b"first"), (Start(1), b"other")] {
+        a.peers.send(Instant::now(), (MachineId(2), Some(start)), b.name().1, |out| out.extend(bytes));
+    }
+    until([&mut a, &mut b, &mut twin], |[_, b, twin]| b.heard.len() + twin.heard.len() == 2);
+    assert_eq!((&b.heard, &twin.heard), (&vec![frame(1, b"first")], &vec![frame(1, b"other")]));
+
+    drop(twin);
+    until([&mut a], |[a]| a.heard.len() == 2);
+    assert_eq!(a.heard[1], PeerEvent::LinkClosed(MachineId(2), Some(Start(1))));
+    assert_eq!(a.peers.peers[&MachineId(2)].links.len(), 1);
 }
 
 #[test]
@@ -215,5 +234,8 @@ fn a_peer_can_be_named_and_must_be_the_one_that_was_meant() {
     a.send((MachineId(3), by_name.clone()), b"not for b");
     a.send((MachineId(2), by_name), b"for b");
     until([&mut a, &mut b], |ends| ends.iter().all(|end| !end.heard.is_empty()));
-    assert_eq!((a.heard, b.heard), (vec![PeerEvent::LinkClosed(MachineId(3))], vec![frame(1, b"for b")]));
+    assert_eq!(
+        (a.heard, b.heard),
+        (vec![PeerEvent::LinkClosed(MachineId(3), None)], vec![frame(1, b"for b")])
+    );
 }

@@ -23,7 +23,7 @@ fn a_peer_is_admitted_only_if_each_reads_what_the_other_writes() {
     let node = Node::start(options(dir.path()));
     let cluster = node.found_alone().0;
     let refusal_of = |format| {
-        let peer = Some(PeerHello { from: 2, to: 1, address: free_address().into() });
+        let peer = Some(PeerHello { from: 2, to: 1, address: free_address().into(), start: 1 });
         Wire::open(node.address()).greet(Hello { format, peer, ..Hello::new(Some(cluster)) }).error
     };
     let (ours, unknown) = (FORMAT.writes, FORMAT.reads.newest + 1);

@@ -4,6 +4,7 @@ mod ailment;
 pub(crate) mod flood;
 mod incident;
 mod loss;
+mod mix_up;
 mod nemesis;
 mod operator;
 mod outage;

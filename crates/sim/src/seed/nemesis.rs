@@ -9,6 +9,7 @@ use rightlink_protocol::admin::{AdminRequest, Chore};
 use rightlink_protocol::roster::GroupEntry;
 use rightlink_protocol::{MachineId, Moment, Time};
 
+use super::mix_up::MixUp;
 use super::{CRASHES, INJURIES, Plan, Theme, Workload, flood, millis, pick, roughly};
 use crate::Violation;
 use crate::world::{ClientNo, Crash, DiskHealth, Fault, Injury, Party, Strike, Weather, World};
@@ -31,6 +32,8 @@ pub enum Mischief {
     Hold,
     Vouch,
     Ambush,
+    Twin,
+    MissingMount,
 }
 
 pub struct Nemesis {
@@ -44,15 +47,18 @@ pub struct Nemesis {
     absent: BTreeMap<MachineId, Time>,
     /// The machines whose disks have lost something, and have not recovered.
     injured: BTreeSet<MachineId>,
+    /// Those of them that cannot be seen to have recovered, because they may not know yet that they were replaced.
+    outdated: BTreeSet<MachineId>,
+    mix_up: Option<MixUp>,
     backed_up: BTreeSet<MachineId>,
     stopping: BTreeSet<MachineId>,
 }
 
 impl Nemesis {
     pub fn new(plan: &Plan, workload: &Workload, rng: Rng) -> Nemesis {
-        let (strike_at, due, absent, injured, backed_up, stopping) = Default::default();
+        let (strike_at, due, absent, injured, outdated, mix_up, backed_up, stopping) = Default::default();
         let (plan, clients) = (plan.clone(), workload.clients().to_vec());
-        Nemesis { plan, rng, clients, strike_at, due, absent, injured, backed_up, stopping }
+        Nemesis { plan, rng, clients, strike_at, due, absent, injured, outdated, mix_up, backed_up, stopping }
     }
 
     pub fn step(&mut self, world: &mut World) -> Result<(), Violation> {
@@ -60,10 +66,12 @@ impl Nemesis {
         for (_, fault) in self.due.extract_if(.., |(at, _)| *at <= now) {
             world.inject(fault)?;
         }
+        self.advance_mix_up(now, world)?;
         self.bring_back_absent(world)?;
         if now >= self.strike_at {
             self.strike_at = now + roughly(self.plan.fault_gap, &mut self.rng);
-            self.injured.retain(|&machine| !world.has_recovered(machine));
+            self.injured.retain(|&machine| self.outdated.contains(&machine) || !world.has_recovered(machine));
+            self.injured.extend(self.mix_up.iter().flat_map(|mix_up| &mix_up.victims));
             if let Some(mischief) = self.rng.choice(self.plan.mischief) {
                 self.strike(mischief, world)?;
             }
@@ -71,10 +79,44 @@ impl Nemesis {
         Ok(())
     }
 
-    pub fn finish(self, world: &mut World) -> Result<(), Violation> {
+    pub fn finish(mut self, world: &mut World) -> Result<(), Violation> {
+        self.advance_mix_up(Time::NEVER, world)?;
         self.stopping.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::Kill)))?;
         world.heal();
         Ok(())
+    }
+
+    fn advance_mix_up(&mut self, until: Time, world: &mut World) -> Result<(), Violation> {
+        if let Some(mix_up) = &mut self.mix_up {
+            self.outdated.extend(mix_up.step(until, world)?);
+        }
+        self.mix_up.take_if(|mix_up| mix_up.is_over());
+        Ok(())
+    }
+
+    /// A mix-up counts as the loss of the victim's disk, and a copy is a loss that nothing can detect.
+    fn begin_mix_up(
+        &mut self,
+        mischief: Mischief,
+        victim: MachineId,
+        world: &mut World,
+    ) -> Result<(), Violation> {
+        if self.mix_up.is_some() || self.plan.theme == Theme::BeyondPromise || !self.may_injure(victim, world)
+        {
+            return Ok(());
+        }
+        let mix_up = if mischief == Mischief::Twin {
+            MixUp::twin(victim, world.now(), &mut self.rng)
+        } else {
+            // Two empty starts must harm nothing if the two share all their groups, so that neither takes part.
+            let is_fixed = !self.plan.upkeep && !self.plan.mischief.contains(Mischief::Join);
+            let may_pair = is_fixed && world.machines().len() == 3 && self.injured.is_empty();
+            let other = Some(self.victim(world)).filter(|&other| may_pair && other != victim);
+            MixUp::missing_mount(other.into_iter().chain([victim]).collect(), world.now(), &mut self.rng)
+        };
+        self.injured.extend(&mix_up.victims);
+        self.mix_up = Some(mix_up);
+        self.advance_mix_up(world.now(), world)
     }
 
     /// An ambush chooses its own victim, so absences are noticed rather than planned.
@@ -159,6 +201,7 @@ impl Nemesis {
             // The operator's word must be true.
             Mischief::Vouch if self.injured.is_empty() => world.tell(victim, &AdminRequest::Vouch),
             Mischief::Ambush => self.ambush(crash, world)?,
+            Mischief::Twin | Mischief::MissingMount => self.begin_mix_up(mischief, victim, world)?,
             Mischief::CrashAll | Mischief::DamagePages | Mischief::Join | Mischief::Vouch => {}
         }
         Ok(())
@@ -248,8 +291,9 @@ impl Nemesis {
             let has = |entry: &GroupEntry, machine| entry.holders().any(|holder| holder == machine);
             *other != victim && groups.any(|entry| has(entry, victim) && has(entry, *other))
         };
+        let is_mixed_up = self.mix_up.as_ref().is_some_and(|mix_up| mix_up.victims.contains(&victim));
         self.plan.theme == Theme::BeyondPromise
-            || (has_company(victim, world) && !self.injured.iter().any(shares_group))
+            || (has_company(victim, world) && !is_mixed_up && !self.injured.iter().any(shares_group))
     }
 }
 
@@ -257,7 +301,7 @@ impl Nemesis {
 fn lose_in_sight_of_mark(victim: MachineId, injury: Injury, world: &mut World) -> Result<(), Violation> {
     let mut faults =
         [Fault::Crash(victim, Crash::Kill), Fault::Injure(victim, injury), Fault::Restart(victim)];
-    if world.has_mark(victim) {
+    if world.has_mark_for_every_group(victim) {
         faults.iter().try_for_each(|fault| world.inject(fault.clone()))?;
     }
     if !world.run_until(Duration::from_millis(50), |world| world.has_mark(victim))? {

@@ -56,8 +56,9 @@ impl Plan {
             _ => pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 6, 7, 9, 12], rng),
         };
         let share = pick(&[0.15, 0.3, 0.6], rng);
+        let mix_ups = Mischief::Twin | Mischief::MissingMount;
         let mut mischief: EnumSet<Mischief> =
-            EnumSet::<Mischief>::all().iter().filter(|_| rng.f64() < share).collect();
+            mix_ups.complement().iter().filter(|_| rng.f64() < share).collect();
         if theme == BeyondPromise {
             mischief |= Mischief::LoseDisk;
         }
@@ -65,6 +66,9 @@ impl Plan {
         let mut setup = draw_setup(machines, rng);
         let sizes = Sizes::draw(rng);
         sizes.fit(&mut setup.limits, rng);
+        // These have a generator of their own, so that they leave the rest of the plan as it is.
+        let mut own_rng = Rng::with_seed(!setup.seed);
+        mischief.extend(mix_ups.iter().filter(|_| own_rng.f64() < share));
         // An outage is staged against groups that keep their members.
         let upkeep = theme != Outage && setup.seed.is_multiple_of(3);
         if upkeep {

@@ -4,8 +4,8 @@ use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{MachineId, Moment, Moments, Start, Time};
 
 use super::disk::Image;
-use super::host::Input;
-use super::{DiskHealth, Party, Weather, World, trace};
+use super::host::{Host, Input};
+use super::{DiskHealth, Party, TwinDisk, Weather, World, trace};
 use crate::Violation;
 
 /// A fault that does not apply, such as restarting a machine that is up, does nothing.
@@ -42,6 +42,15 @@ pub enum Fault {
     /// Damaged pages aside, the machine must be down.
     Injure(MachineId, Injury),
 
+    /// A second computer starts as this machine, without its address.
+    Twin(MachineId, TwinDisk),
+    /// The machine's two computers change places: the twin gets the address, and the other becomes the twin.
+    MoveAddress(MachineId),
+    /// Does to the machine's twin what the fault would do to the machine.
+    OnTwin(MachineId, Box<Fault>),
+    /// The twin is killed, and its disk is thrown away.
+    ScrapTwin(MachineId),
+
     /// A new machine asks to be let in, until it is.
     Join,
     /// Strikes the next machine to pass this moment. If `cuts_short`, it has not yet done all that it decided.
@@ -70,6 +79,9 @@ pub enum Injury {
     RestoreWithWatermark,
     /// The watermark's directory is found empty or damaged.
     LoseWatermark,
+    /// The machine finds an empty directory, until its volume is mounted again as it was.
+    Unmount,
+    Mount,
     /// The disk finds its store unreadable, and begins again.
     DamageStore,
     DamageLog,
@@ -106,7 +118,7 @@ impl World {
             Fault::Isolate(machine) => self.isolate(machine),
             Fault::Reconnect => self.network.cuts.clear(),
             Fault::Weather(weather) => self.network.weather = weather,
-            Fault::CloseLink(machine, peer) => self.close_link(peer, machine),
+            Fault::CloseLink(machine, peer) => self.close_link(peer, self.hosts[&peer].start(), machine),
             Fault::WallClock(machine, error) => self.host(machine).wall_clock_error = error,
             Fault::Disk(machine, health) => self.set_disk_health(machine, health),
             Fault::KeepWatermark(machine, keeps) => {
@@ -120,6 +132,10 @@ impl World {
                 host.backup = Some(host.disk.image.clone());
             }
             Fault::Injure(machine, injury) => self.injure(machine, injury),
+            Fault::Twin(machine, disk) => return self.start_twin(machine, disk),
+            Fault::MoveAddress(machine) => self.move_address(machine),
+            Fault::OnTwin(machine, fault) => return self.as_twin(machine, |world| world.inject(*fault)),
+            Fault::ScrapTwin(machine) => return self.scrap_twin(machine),
             Fault::Join => self.begin_join(),
             Fault::Ambush { moment, strike, cuts_short } => {
                 self.ambushes.push(Ambush { moment, strike, cuts_short })
@@ -152,6 +168,13 @@ impl World {
         host.disk.mark.as_ref().is_some_and(|mark| host.start() == Some(mark.start))
     }
 
+    /// Whether, besides, its mark would give an old disk away in every group. After a reboot, a disk that has lost
+    /// everything leaves the question open, because the real one may only be unmounted.
+    pub fn has_mark_for_every_group(&self, id: MachineId) -> bool {
+        let mut untouched = self.hosts[&id].disk.mark.iter().flat_map(|mark| &mark.untouched);
+        self.has_mark(id) && untouched.all(|(_, earlier)| earlier.is_some())
+    }
+
     /// Whether the machine has every replica that it should, each proven on its disk, and no damaged page.
     pub fn has_recovered(&self, id: MachineId) -> bool {
         let host = &self.hosts[&id];
@@ -180,13 +203,20 @@ impl World {
             self.watch.see_states(id, machine.inspect());
             host.last_replicas = machine.status().replicas;
         }
-        let was_up = host.process.take().is_some();
+        let start = host.process.take().map(|process| process.start);
         host.refuses = crash == Crash::Kill;
         host.disk.mark.take_if(|_| crash == Crash::PowerCut);
         host.disk.crash(&mut self.rng)?;
-        if was_up && crash == Crash::Kill {
-            self.machines().into_iter().filter(|&peer| peer != id).for_each(|peer| self.close_link(id, peer));
-            self.clients.connections_to(id).into_iter().for_each(|connection| self.hang_up(connection));
+        if let Some(start) = start.filter(|_| crash == Crash::Kill) {
+            self.machines()
+                .into_iter()
+                .filter(|&peer| peer != id)
+                .for_each(|peer| self.close_link(id, Some(start), peer));
+            let other = self.twins.get(&id).and_then(Host::start);
+            self.clients
+                .connections_to(id, |open| Some(open) != other)
+                .into_iter()
+                .for_each(|connection| self.hang_up(connection));
         }
         Ok(())
     }
@@ -252,6 +282,8 @@ impl World {
                 host.disk.watermark = host.disk.old_watermark.clone();
             }
             Injury::LoseWatermark => host.disk.watermark = None,
+            Injury::Unmount => host.unmounted = Some(std::mem::replace(image, Image::blank(roster))),
+            Injury::Mount => host.unmounted.take().into_iter().for_each(|real| *image = real),
             Injury::DamageLog => image.damage_log(&mut self.rng),
             Injury::DamageStore => {
                 *image = Image::blank(image.roster.clone());

@@ -7,7 +7,7 @@ use rightlink_protocol::admin::ReplicaStatus;
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::storage::{DiskEvent, DiskRequest};
 use rightlink_protocol::{
-    ClientId, Config, Effect, Envelope, Machine, MachineId, Start, Time, TimeOfDay, codec,
+    ClientId, Config, Effect, Envelope, Machine, MachineId, Moment, Start, Time, TimeOfDay, codec,
 };
 use rightlink_wire::{Address, Request};
 
@@ -29,6 +29,10 @@ pub struct Host {
     pub address: Address,
     pub disk: Disk,
     pub backup: Option<Image>,
+    /// The real disk, while the machine runs on an empty directory in its place.
+    pub unmounted: Option<Image>,
+    /// Whether a process here has claimed an incarnation since the machine got a twin.
+    pub has_claimed: bool,
     /// With no process, it refuses connections. Otherwise it is silent.
     pub refuses: bool,
     /// In microseconds.
@@ -71,7 +75,8 @@ impl Clock {
 
 pub enum Input {
     Envelope(MachineId, Bytes),
-    LinkClosed(MachineId),
+    /// With the process that was at the other end. A connection that was refused had none.
+    LinkClosed(MachineId, Option<Start>),
     Dial(ConnectionNo),
     Request(ConnectionNo, Request),
     FromOperator(Request),
@@ -115,6 +120,22 @@ impl Process {
 }
 
 impl Host {
+    /// A computer on which no process runs yet.
+    pub fn new(address: Address, disk: Disk) -> Host {
+        Host {
+            address,
+            disk,
+            backup: None,
+            unmounted: None,
+            has_claimed: false,
+            refuses: true,
+            wall_clock_error: 0,
+            process: None,
+            has_left: false,
+            last_replicas: Vec::new(),
+        }
+    }
+
     pub fn machine(&self) -> Option<&Machine> {
         self.process.as_ref().map(|process| &process.machine)
     }
@@ -139,17 +160,7 @@ impl World {
         let id = roster.machine_at(&applicant.address).expect("the roster lists the applicant");
         let mut disk = Disk::new(Image::blank(roster), self.setup.sync_time);
         disk.keeps_watermark = self.setup.watermarks;
-        let host = Host {
-            address: applicant.address.clone(),
-            disk,
-            backup: None,
-            refuses: true,
-            wall_clock_error: 0,
-            process: None,
-            has_left: false,
-            last_replicas: Vec::new(),
-        };
-        self.hosts.insert(id, host);
+        self.hosts.insert(id, Host::new(applicant.address.clone(), disk));
         self.boot(id, applicant.start);
     }
 
@@ -183,9 +194,9 @@ impl World {
                 trace!(self, Everything, "{id} from {from}: {envelope:?}");
                 machine.handle_envelope(now, envelope);
             }
-            Input::LinkClosed(peer) => {
+            Input::LinkClosed(peer, start) => {
                 trace!(self, Everything, "{id} lost its link to {peer}");
-                machine.handle_link_closed(now, peer);
+                machine.handle_link_closed(now, peer, start);
             }
             Input::Dial(connection) => return self.accept(connection),
             Input::Request(connection, request) if self.clients.is_open_to(connection, process.start) => {
@@ -206,15 +217,15 @@ impl World {
     fn bounce(&mut self, id: MachineId, input: Input) {
         match input {
             _ if !self.hosts[&id].refuses => {}
-            Input::Envelope(from, _) => self.close_link(id, from),
+            Input::Envelope(from, _) => self.close_link(id, None, from),
             Input::Dial(connection) | Input::Request(connection, _) => self.hang_up(connection),
-            Input::LinkClosed(_) | Input::FromOperator(_) | Input::Disk(_) => {}
+            Input::LinkClosed(..) | Input::FromOperator(_) | Input::Disk(_) => {}
         }
     }
 
-    pub(super) fn close_link(&mut self, from: MachineId, to: MachineId) {
+    pub(super) fn close_link(&mut self, from: MachineId, start: Option<Start>, to: MachineId) {
         if let Some(delay) = self.network.carry(Party::Machine(from), Party::Machine(to), &mut self.rng) {
-            self.agenda.add(self.now + delay, Event::Input(to, Input::LinkClosed(from)));
+            self.agenda.add(self.now + delay, Event::Input(to, Input::LinkClosed(from, start)));
         }
     }
 
@@ -270,12 +281,13 @@ impl World {
             self.agenda.add(alarm_at, Event::Poll(id));
         }
         process.settle_debts(&effects)?;
-        self.watch.see_leaderships(id, &process.machine)?;
+        self.watch.see_leaderships(id, (process.start, self.twins.contains_key(&id)), &process.machine)?;
         let moments = process.machine.take_moments();
         for moment in moments {
             trace!(self, Story, "{id} {moment:?}");
             *self.coverage.reached.entry(moment).or_default() += 1;
         }
+        self.host(id).has_claimed |= moments.contains(Moment::IncarnationClaimed);
         let ambush = self.take_ambush(moments);
         if ambush.as_ref().is_some_and(|ambush| ambush.cuts_short) {
             effects.truncate(self.rng.usize(..=effects.len()));
@@ -286,6 +298,7 @@ impl World {
             self.host(id).has_left = true;
             self.inject(Fault::Crash(id, Crash::Kill))?;
         }
+        self.obey_eviction(id)?;
         ambush.map_or(Ok(()), |ambush| self.spring(ambush, id))
     }
 

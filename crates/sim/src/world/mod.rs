@@ -23,6 +23,7 @@ mod settle;
 mod status;
 mod stop;
 mod trace;
+mod twin;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -46,6 +47,7 @@ pub use self::network::{Party, Weather};
 use self::operator::Operator;
 use self::trace::trace;
 pub use self::trace::{Detail, Trace};
+pub use self::twin::TwinDisk;
 use self::watch::Watch;
 use crate::{Broken, Violation};
 
@@ -97,6 +99,8 @@ pub struct World {
     agenda: Agenda,
     network: Network,
     hosts: BTreeMap<MachineId, Host>,
+    /// Second computers, which run as a machine and do not have its address.
+    twins: BTreeMap<MachineId, Host>,
     clients: Clients,
     operator: Operator,
     recovery: recovery::RecoveryRun,
@@ -115,6 +119,7 @@ impl World {
             agenda: Agenda::default(),
             network: Network::new(setup.latency),
             hosts: BTreeMap::new(),
+            twins: BTreeMap::new(),
             clients: Clients::default(),
             operator: Operator::default(),
             recovery: Default::default(),
@@ -206,6 +211,7 @@ impl World {
         if self.agenda.is_spinning() {
             return Err(Broken::Progress.by("the machines are busy without end, and time hardly passes"));
         }
+        let Some(event) = self.share_with_twin(event)? else { return Ok(()) };
         match event {
             Event::Input(machine, input) => self.deliver(machine, input),
             Event::Poll(machine) => self.poll_machine(machine)?,

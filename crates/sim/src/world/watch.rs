@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_check::{Evidence, Finding, Flaw, Replica, verify};
 use rightlink_protocol::admin::NodeReport;
-use rightlink_protocol::{Index, Machine, MachineId, Term};
+use rightlink_protocol::{Index, Machine, MachineId, Start, Term};
 use rightlink_tree::{GroupId, Level, RangeSet};
 
 use super::World;
@@ -16,7 +16,7 @@ use crate::{Broken, Violation};
 
 #[derive(Default)]
 pub struct Watch {
-    leaders: BTreeMap<(GroupId, Term), MachineId>,
+    leaders: BTreeMap<(GroupId, Term), (MachineId, Start)>,
     furthest: BTreeMap<GroupId, Replica>,
     /// States seen since the last check that were not, or are no longer, the furthest.
     others: Vec<Replica>,
@@ -27,10 +27,16 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn see_leaderships(&mut self, id: MachineId, machine: &Machine) -> Result<(), Violation> {
+    pub fn see_leaderships(
+        &mut self,
+        id: MachineId,
+        (start, has_twin): (Start, bool),
+        machine: &Machine,
+    ) -> Result<(), Violation> {
         for (group, term) in machine.leaderships() {
-            let first = *self.leaders.entry((group, term)).or_insert(id);
-            if first != id {
+            let (first, first_start) = *self.leaders.entry((group, term)).or_insert((id, start));
+            // A sole voter that crashes before its vote is synced has done nothing, and may lead that term again.
+            if first != id || (has_twin && first_start != start) {
                 let detail = format!("{first} and {id} have both led group {group} in term {}", term.0);
                 return Err(Broken::OneLeaderATerm.by(detail));
             }
@@ -94,7 +100,7 @@ impl Watch {
 impl World {
     /// Verifies the tree as it is now. That includes that at most one group serves each key.
     pub fn check_tree(&mut self) -> Result<(), Violation> {
-        for (&id, host) in &self.hosts {
+        for (&id, host) in self.hosts.iter().chain(&self.twins) {
             host.machine().into_iter().for_each(|machine| self.watch.see_states(id, machine.inspect()));
         }
         let (roster, seen) = (self.roster(), self.watch.furthest.keys().copied());

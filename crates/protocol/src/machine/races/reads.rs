@@ -67,7 +67,7 @@ fn a_replica_on_a_restored_disk_does_not_confirm_a_deposed_leader() {
     trio.disk(restored).restore(backup);
     trio.restart(restored);
     trio.hold(|_| false);
-    trio.run_until_sent(|packet| packet.from == leader && matches!(packet.message(), Message::Echo(_)));
+    trio.run_until_sent(|packet| packet.from == leader && matches!(packet.message(), Message::Echo(..)));
     assert_ne!(trio.call(leader, get()), found("old"));
     assert!(trio.sent(is_confirm).is_some());
 }

@@ -39,7 +39,7 @@ impl Packet {
 
     /// The message, if it is between two replicas of [`GROUP`].
     pub fn replica(&self) -> Option<&ReplicaMessage> {
-        if let Message::Replica(GROUP, message) = self.message() { Some(message) } else { None }
+        if let Message::Replica(GROUP, _, message) = self.message() { Some(message) } else { None }
     }
 
     pub fn raft(&self) -> Option<&RaftMessage> {

@@ -46,11 +46,15 @@ impl Clients {
         self.connections[connection.0 as usize].start == Some(start)
     }
 
-    /// Takes the machine's open connections away from it.
-    pub fn connections_to(&mut self, machine: MachineId) -> Vec<ConnectionNo> {
+    /// Takes the machine's open connections away from those of its processes that are gone.
+    pub fn connections_to(
+        &mut self,
+        machine: MachineId,
+        is_gone: impl Fn(Start) -> bool,
+    ) -> Vec<ConnectionNo> {
         let all =
             (0..).map(ConnectionNo).zip(&mut self.connections).filter(|(_, open)| open.machine == machine);
-        all.filter_map(|(number, open)| open.start.take().map(|_| number)).collect()
+        all.filter_map(|(number, open)| open.start.take_if(|start| is_gone(*start)).map(|_| number)).collect()
     }
 }
 

@@ -1,0 +1,266 @@
+//! Rule 12: of all the processes that have run as one machine, only the latest counts in a group.
+//!
+//! A machine is known by its address, so several processes may answer to its number: a replacement and the hung
+//! process that it replaced, or a disk and a copy of it. Were both to count, one could acknowledge a write and the
+//! other elect a leader without it.
+//!
+//! An *incarnation* is the right to act as a machine in one group. A restart inherits it if the mark shows that
+//! it follows the process which held it. Any other process claims a higher one, which fences all before it:
+//!
+//! 1. Each replica keeps a durable map of the highest incarnation that it knows of each member.
+//! 2. Every message between replicas carries a digest of the sender's map. If the receiver's differs, it drops the
+//!    message, and the two exchange and merge their maps. So a process that was replaced can work only with
+//!    replicas that do not know it, and learns of it from the first that does.
+//! 3. The claim is a step of [`super::rejoin`], whose witnesses report only once they cannot forget it. So
+//!    every other voter has recorded a claim before the claimant counts.
+//!
+//! A process claims only when nothing else stands between it and its proof. One that starts on an empty disk while
+//! the group has no sound majority therefore changes nothing, and the real disk can still return.
+
+use std::collections::BTreeMap;
+
+use rightlink_tree::GroupId;
+use serde::{Deserialize, Serialize};
+
+use super::trust::Trust;
+use super::{Ability, Proof, Replica, ReplicaMessage};
+use crate::consensus::Consensus;
+use crate::env::Env;
+use crate::message::Message;
+use crate::persist::LogRecord;
+use crate::planted::planted;
+use crate::storage::LogSeq;
+use crate::twins::Eviction;
+use crate::{MachineId, Moment, Start};
+
+/// One process's claim to act as its machine in a group. A later claim compares higher.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Incarnation {
+    number: u64,
+    /// The process that made the claim. It breaks a tie between two that chose the same number.
+    start: Start,
+}
+
+/// The highest incarnation known of each machine that has been in a group. A founder is absent until it claims one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncarnationMap(BTreeMap<MachineId, Incarnation>);
+
+/// Stands for an [`IncarnationMap`] in messages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncarnationDigest(u64);
+
+impl IncarnationMap {
+    /// Takes the higher incarnation of each machine, and returns the machines for which that was the other map's.
+    pub fn merge(&mut self, other: &IncarnationMap) -> Vec<MachineId> {
+        let mut raised = Vec::new();
+        for (&machine, &incarnation) in &other.0 {
+            if self.0.get(&machine).is_none_or(|known| *known < incarnation) {
+                self.0.insert(machine, incarnation);
+                raised.push(machine);
+            }
+        }
+        raised
+    }
+
+    /// Whether any of these processes claimed one of the incarnations.
+    pub fn has_claim_by(&self, starts: &[Start]) -> bool {
+        self.0.values().any(|incarnation| starts.contains(&incarnation.start))
+    }
+
+    fn number_of(&self, machine: MachineId) -> u64 {
+        self.0.get(&machine).map_or(0, |incarnation| incarnation.number)
+    }
+
+    /// Starts are random and the same on every release, so they serve as the keys of the hash.
+    pub fn digest(&self) -> IncarnationDigest {
+        let hashes = self.0.values().map(|claim| claim.number.wrapping_mul(claim.start.0 | 1));
+        IncarnationDigest(hashes.fold(0, u64::wrapping_add))
+    }
+}
+
+/// Whether this process holds the incarnation that the map shows for its own machine.
+enum Tenure {
+    Unclaimed,
+    /// It has logged this claim in this batch. Nobody hears of the claim before that is synced, since a disk that
+    /// does not know its machine's latest incarnation is taken to have lost data.
+    Claiming(IncarnationMap, LogSeq),
+    Held,
+}
+
+/// One replica's map, and its own place in it.
+pub struct Incarnations {
+    map: IncarnationMap,
+    digest: IncarnationDigest,
+    tenure: Tenure,
+    /// The number of this process's latest claim. Even one that it gave up is in the log, and must not be the highest.
+    last_claimed: u64,
+    /// The batch that holds the latest change to the map, until it is synced.
+    unsynced: Option<LogSeq>,
+    /// The machines that are to be sent the map at the next poll.
+    owed_to: Vec<MachineId>,
+}
+
+impl Incarnations {
+    /// `is_inherited` says that this process follows the one that last held the machine's incarnation.
+    pub fn new(map: IncarnationMap, is_inherited: bool) -> Incarnations {
+        let tenure = if is_inherited { Tenure::Held } else { Tenure::Unclaimed };
+        Incarnations {
+            digest: map.digest(),
+            map,
+            tenure,
+            last_claimed: 0,
+            unsynced: None,
+            owed_to: Vec::new(),
+        }
+    }
+
+    pub fn digest(&self) -> IncarnationDigest {
+        self.digest
+    }
+
+    /// Whether this process holds its machine's latest incarnation, as far as it knows.
+    pub fn is_held(&self) -> bool {
+        matches!(self.tenure, Tenure::Held)
+    }
+
+    /// Whether the map would survive a crash.
+    pub fn is_synced(&self) -> bool {
+        self.unsynced.is_none()
+    }
+
+    /// What a checkpoint must save. It may cover the batch of a claim that is not in the map yet.
+    pub fn to_save(&self) -> IncarnationMap {
+        let mut map = self.map.clone();
+        if let Tenure::Claiming(claim, _) = &self.tenure {
+            map.merge(claim);
+        }
+        map
+    }
+
+    /// Whether a message with this digest may be heeded. If not, its sender will be sent the map.
+    pub fn admits(&mut self, from: MachineId, digest: IncarnationDigest) -> bool {
+        let agrees = digest == self.digest || planted!(HeedReplacedProcess);
+        if !agrees && !self.owed_to.contains(&from) {
+            self.owed_to.push(from);
+        }
+        agrees
+    }
+
+    /// Begins to claim an incarnation above all that are known, unless this process has one or is being evicted.
+    pub fn claim(&mut self, group: GroupId, env: &mut Env) {
+        if !matches!(self.tenure, Tenure::Unclaimed) || env.twins.is_evicted() {
+            return;
+        }
+        // Safety needs no clock. But a dead process may have told its claim to a machine that this one has not heard
+        // from, and with the time of day as a floor, that claim will not later evict this one.
+        let number = (self.map.number_of(env.me).max(self.last_claimed) + 1).max(env.time_of_day.0);
+        let map = IncarnationMap([(env.me, Incarnation { number, start: env.start })].into());
+        env.log.touch(group);
+        let batch = env.log.append(&LogRecord::Incarnations { group, map: map.clone() });
+        (self.tenure, self.last_claimed) = (Tenure::Claiming(map, batch), number);
+        env.moments |= Moment::IncarnationClaimed;
+    }
+
+    /// Merges `other` into the map, and returns the machines that turn out to have a later incarnation. The replica's
+    /// votes and acknowledgments wait until the change is synced.
+    fn learn(
+        &mut self,
+        other: &IncarnationMap,
+        group: GroupId,
+        consensus: &mut Consensus,
+        env: &mut Env,
+    ) -> Vec<MachineId> {
+        let raised = self.map.merge(other);
+        if !raised.is_empty() {
+            self.digest = self.map.digest();
+            let record = LogRecord::Incarnations { group, map: self.map.clone() };
+            self.unsynced = Some(consensus.record(&record, &mut env.log));
+            env.moments |= Moment::IncarnationRecorded;
+        }
+        raised
+    }
+}
+
+impl Replica {
+    /// Merges another replica's map into this one's, and drops whatever was promised by a process that it fences.
+    pub(super) fn handle_incarnations(&mut self, from: MachineId, map: &IncarnationMap, env: &mut Env) {
+        let (group, core) = (self.core.state.group(), &mut self.core);
+        let raised = core.incarnations.learn(map, group, &mut core.consensus, env);
+        for &machine in &raised {
+            if machine == env.me {
+                self.give_up_incarnation(from, env)
+            } else if env.peers.start_of(machine) != Some(map.0[&machine].start) {
+                self.handle_restart(machine, env)
+            }
+        }
+        if !raised.is_empty() {
+            self.announce_incarnations(env);
+        }
+        if self.core.incarnations.admits(from, map.digest()) && !self.intake.is_installing() {
+            // The sender may have dropped a request for its report, while it disagreed or its map was not synced.
+            self.proof.tick(&mut self.core, env);
+        }
+    }
+
+    /// Another process has claimed this machine's place, and may have promised things that this disk knows nothing of.
+    fn give_up_incarnation(&mut self, witness: MachineId, env: &mut Env) {
+        let (group, took_part) = (self.core.state.group(), self.proof.ability() > Ability::Asking);
+        self.core.incarnations.tenure = Tenure::Unclaimed;
+        // A token that was used twice would be caught here too, so that planted bug takes out both safeguards.
+        if planted!(TokenUsedTwice) {
+            return;
+        }
+        self.proof = Proof::new(false, true, Trust::new(false, self.proof.token()), env);
+        let consensus = &mut self.core.consensus;
+        consensus.follow(consensus.term(), None);
+        let batch = consensus.record(&LogRecord::Forgetful { group, forgetful: true }, &mut env.log);
+        if took_part {
+            env.twins.evict(Eviction::Replaced { group, witness }, batch);
+            env.send(witness, Message::Evicted);
+            env.moments |= Moment::ProcessFenced;
+        }
+    }
+
+    /// Sends the map to every other replica, ahead of the messages that will carry its new digest.
+    fn announce_incarnations(&mut self, env: &mut Env) {
+        self.core.incarnations.owed_to = self.mates(env);
+        self.send_owed_incarnations(env);
+        env.pulse_now = true;
+        // What was on its way under the old digest is lost, and requests should not wait a tick for that.
+        if let Some(leader) = &self.leader {
+            self.core.consensus.ping();
+            leader.rounds.ask(&self.core, env);
+        }
+    }
+
+    fn send_owed_incarnations(&mut self, env: &mut Env) {
+        for machine in std::mem::take(&mut self.core.incarnations.owed_to) {
+            self.core.send(machine, ReplicaMessage::Incarnations(self.core.incarnations.map.clone()), env);
+        }
+    }
+
+    /// Acts on the claim, and on the changes to the map, that the disk has synced since the last poll.
+    pub(super) fn poll_incarnations(&mut self, env: &mut Env) {
+        let (incarnations, synced) = (&mut self.core.incarnations, env.log.synced());
+        let is_saved = incarnations.unsynced.take_if(|batch| *batch <= synced).is_some();
+        if let Tenure::Claiming(claim, batch) = &incarnations.tenure
+            && *batch <= synced
+        {
+            let raised = incarnations.map.merge(claim);
+            assert_eq!(raised, [env.me], "a higher incarnation would have ended the claim");
+            (incarnations.digest, incarnations.tenure) = (incarnations.map.digest(), Tenure::Held);
+            self.announce_incarnations(env);
+            self.proof.handle_claim(&self.core, env);
+        } else if is_saved {
+            // It can now report, and whoever is waiting for that will ask again.
+            self.core.incarnations.owed_to = self.mates(env);
+        }
+        self.send_owed_incarnations(env);
+    }
+
+    /// The number of the incarnation that this replica's disk belongs to, unless it has lost data and holds none.
+    pub fn incarnation_number(&self, me: MachineId) -> Option<u64> {
+        let incarnations = &self.core.incarnations;
+        (incarnations.is_held() || !self.is_forgetful()).then(|| incarnations.map.number_of(me))
+    }
+}

@@ -1,0 +1,42 @@
+//! Giving each process on a computer a mark of its own.
+//!
+//! A mark proves that no other process has acted for the machine since it was written. That holds only if no two
+//! processes use it at once, and two may run as one machine on one computer: a hung one and its replacement, or one
+//! on a copy of the other's directory. So a process locks its mark for as long as it lives.
+
+use std::fs::File;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use rustix::fs::{FlockOperation, flock};
+
+use crate::identity::Owner;
+
+/// The exclusive use of one mark file.
+pub struct MarkLock {
+    path: PathBuf,
+    _locked: File,
+}
+
+impl MarkLock {
+    /// Locks the machine's usual file. If another process has that, it takes a file named after `data_folder`, to which
+    /// it then keeps at later starts. `None` if no file can be had, and the process must do without a mark.
+    pub fn take(owner: Owner, data_folder: &Path) -> Option<MarkLock> {
+        let usual = rightlink_disk::mark_path(owner.cluster, owner.machine)?;
+        let folder = crc32fast::hash(data_folder.canonicalize().ok()?.as_os_str().as_bytes());
+        let own = usual.with_extension(format!("{folder:08x}.mark"));
+        let usual = Some(usual).filter(|_| !own.exists());
+        usual.and_then(MarkLock::lock).or_else(|| MarkLock::lock(own))
+    }
+
+    fn lock(path: PathBuf) -> Option<MarkLock> {
+        let file = File::options().append(true).create(true).mode(0o600).open(&path).ok()?;
+        flock(&file, FlockOperation::NonBlockingLockExclusive).ok()?;
+        Some(MarkLock { path, _locked: file })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+}
