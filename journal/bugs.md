@@ -721,3 +721,17 @@ Gossip went to any machine only when every neighbour's connection had closed. Fo
 
 A machine that has found a group down asks after it ten times a second, and refuses in between, even if its own replica is following a new leader. No answer was wrong. It showed when a change
 to gossip shifted the timing of `shipped-corruption-on-one-replica`. A machine's searches now hear from its own replicas at every poll.
+
+## Two processes counted as one machine
+
+- **Symptom.** An acknowledged write was lost after a replaced machine woke, and after a second node was started with a live one's address.
+- **Found by** an outside review, at `77fe66f`.
+- **Cause.** Peers listened to whichever process had echoed last, and nothing recorded that one had replaced the other.
+- **Fix.** Replicas agree on each member's incarnation, and the junior of two live processes is told to stop ([incarnations](incarnations.md)).
+
+## A start without the volume condemned the real disk
+
+- **Symptom.** Two machines started once on empty directories. Back on their own disks, they declared a loss, and their groups refused for good.
+- **Found by** an outside review, at `77fe66f`.
+- **Cause.** The empty start overwrote the mark, which then named a process that the real disk had never seen.
+- **Fix.** A disk that has lost its data repeats the old mark for each group, until it takes part in that group.

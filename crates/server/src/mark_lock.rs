@@ -40,3 +40,24 @@ impl MarkLock {
         &self.path
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rightlink_protocol::{ClusterId, MachineId};
+
+    use super::*;
+
+    #[test]
+    fn a_second_process_gets_a_file_of_its_own_and_keeps_to_it() {
+        let owner = Owner { cluster: ClusterId(getrandom::u64().unwrap()), machine: MachineId(1) };
+        let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let take = |folder: usize| MarkLock::take(owner, folders[folder].path()).unwrap();
+        let paths = [take(0), take(1)].map(|lock| lock.path().to_owned());
+        let paths_alone = [0, 1].map(|folder| take(folder).path().to_owned());
+        paths.iter().for_each(|path| drop(std::fs::remove_file(path)));
+
+        assert_eq!(Some(&paths[0]), rightlink_disk::mark_path(owner.cluster, owner.machine).as_ref());
+        assert_ne!(paths[0], paths[1]);
+        assert_eq!(paths_alone, paths);
+    }
+}

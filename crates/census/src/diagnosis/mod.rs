@@ -8,12 +8,12 @@ mod repairs;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use indicatif::HumanBytes;
 use rightlink_client::ScanKey;
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::MachineStatus;
+use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Stage, is_roster_group};
 
 pub use self::advice::{Advice, advice};
@@ -32,9 +32,9 @@ pub fn problems(census: &Census) -> Vec<String> {
     let (stopped, serving): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.is_unavailable());
     let mut problems: Vec<_> = stopped.iter().map(|group| outage(census, group)).collect();
     problems.extend(anomalies::describe(census));
+    problems.extend(missing_volumes(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
     problems.extend(empty_machines(census));
-    problems.extend(twins(census));
     problems.extend(missing_voters(&serving));
     problems.extend(laggards(census));
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
@@ -84,14 +84,15 @@ fn empty_machines(census: &Census) -> Option<String> {
     ))
 }
 
-/// Names the machines of which a second process has lately been running.
-fn twins(census: &Census) -> Option<String> {
-    let seen: BTreeSet<_> = census.up().flat_map(|status| &status.twins).copied().collect();
-    (!seen.is_empty()).then(|| {
+/// Where a majority of a group has lost data, the real disks may only be missing, and can still return.
+fn missing_volumes(census: &Census) -> Option<String> {
+    let has_lost = |replica: &ReplicaStatus| replica.proof == ProofStatus::MajorityForgot { forgetful: true };
+    let machines = census.up().filter(|status| status.replicas.iter().any(has_lost));
+    let names = addresses(census, machines.map(|status| status.machine));
+    (!names.is_empty()).then(|| {
         format!(
-            "Within the last minute a second process ran as {}, and was told to stop. Nothing is lost. Look for a \
-             copied configuration or disk, or a replaced machine that has woken, and see that it stays down.",
-            addresses(census, seen)
+            "Running on an empty or an old disk: {names}. First check that the volume is mounted and that --dir is \
+             right. If you restart them on their own disks, the groups that have stopped lose nothing."
         )
     })
 }

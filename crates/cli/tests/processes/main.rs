@@ -28,4 +28,5 @@ mod split_storm;
 mod support;
 mod surprises;
 mod system_calls;
+mod twins;
 mod versions;
