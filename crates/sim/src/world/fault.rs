@@ -201,7 +201,8 @@ impl World {
         let host = self.hosts.get_mut(&id).expect("the machine was admitted");
         if let Some(machine) = host.machine() {
             self.watch.see_states(id, machine.inspect());
-            host.last_replicas = machine.status().replicas;
+            (host.last_replicas, host.last_roster) =
+                (machine.status().replicas, Some(machine.roster().clone()));
         }
         let start = host.process.take().map(|process| process.start);
         host.refuses = crash == Crash::Kill;
@@ -269,7 +270,14 @@ impl World {
 
     fn injure(&mut self, id: MachineId, injury: Injury) {
         // A machine with an empty directory asks to join, and is given the roster as it is by then.
-        let roster = self.roster().clone();
+        // With nobody up, that must not be the roster of the founding, which no machine has any more.
+        let last_rosters = self.hosts.values().filter_map(|host| host.last_roster.as_ref());
+        let stand_ins = last_rosters.filter(|_| self.running().next().is_none());
+        let roster = stand_ins
+            .chain([self.roster()])
+            .max_by_key(|roster| roster.edition)
+            .expect("there is one")
+            .clone();
         let host = self.hosts.get_mut(&id).expect("the machine was admitted");
         let image = &mut host.disk.image;
         match injury {

@@ -42,6 +42,8 @@ pub struct Host {
     pub has_left: bool,
     /// What its last process would have reported, at the instant that it died.
     pub last_replicas: Vec<ReplicaStatus>,
+    /// The roster that it had then.
+    pub last_roster: Option<Roster>,
 }
 
 pub struct Process {
@@ -133,6 +135,7 @@ impl Host {
             process: None,
             has_left: false,
             last_replicas: Vec::new(),
+            last_roster: None,
         }
     }
 
