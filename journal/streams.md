@@ -39,6 +39,8 @@ Fragments were kept as the fourth user of the stream, for any envelope that is t
 The review's reproductions, in the development build on a busy machine: the four above pass. So do the two that were not the aim, a new disk behind a link of 100 Mbit/s
 (17 s for the whole script), and the rebuilding of a replica of six million records in small leaves, which allows its peers no stall over 250 ms. We did not measure throughput.
 
-
+Seeds now draw sizes too. Of the first 4,000, with one piece in flight, two failed, both by [merges that had nothing to do with sizes](bugs.md#interior-nodes-merged-and-split-for-ever).
+In the last 3,400 of them a handoff was applied in part some 250,000 times, with 86 crashes at that moment, and 98,000 envelopes arrived in pieces. With that fix, eight pieces in
+flight and survey reports in pages, 1,500 further seeds passed and reached every coverage point.
 
 [docs/bounds.md](../docs/bounds.md) lists what still grows.
