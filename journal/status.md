@@ -43,6 +43,9 @@ know more than an operator could, but neither waits to be asked, so each tests s
 - **The first command for an unreadable leaf named one leaf.** Writes go on in such a leaf, and it goes on splitting, so the operator was still deleting pieces after a minute. It now names a whole run.
 - **The first check for false alarms let no time pass between looks.** It failed 5 seeds of 400, on an election or a commit that was under way at that instant. The check was
   wrong, was never committed, and now pauses as `status` does.
+- **The operator first asked `status` again only after a request had failed.** In seed 3969 a handoff of 100-byte pieces took over 8 s, outlasted a scan, and ended just before that
+  `status` did, which was then rightly content. The operator now also runs `status` while a request is overdue, and there it does report that handoff. A request that fails
+  with no admission at either time is still a violation.
 - **A test hung all three disks of a group, and expected a leader that commits nothing.** It got elections without end, because each machine tries to hand over what it leads. The anomaly needs
   followers that lead nothing.
 

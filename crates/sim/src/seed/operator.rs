@@ -16,13 +16,16 @@ use rightlink_tree::Fences;
 use rightlink_wire::{Op, Scan, Write};
 
 use super::probe::leaves;
+use super::workload::sequel;
 use super::{Workload, millis, pick};
-use crate::world::{ClientKind, Crash, Fault, World};
+use crate::world::{ClientKind, ClientNo, Crash, Ended, Fault, World};
 use crate::{Broken, Violation};
 
 /// Time for dozens of commands, so that missing it means that none of them helps.
 const TIME_LIMIT: Duration = Duration::from_secs(60);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// A request that has taken this long leaves time for a whole run of `status` before it fails.
+const OVERDUE: Duration = Duration::from_secs(1);
 /// After so many lapses the operator takes care, so that a failure is never the operator's fault.
 const MOST_LAPSES: u32 = 4;
 
@@ -108,39 +111,51 @@ impl<'a> Operator<'a> {
         self.workload.run_for(millis(milliseconds, &mut self.rng), self.world)
     }
 
-    /// Checks the claim that every key is served. It may have been true when it was made, or a hung disk may not have
-    /// been used yet. So it is a violation only if `status` makes it again after a request has failed.
+    /// Checks the claim that every key is served: a new client writes to every group that has a leaf, and reads every key.
     fn is_served_as_claimed(&mut self) -> Result<bool, Violation> {
-        let Some(failure) = self.find_unserved_key()? else { return Ok(true) };
-        let census = self.status()?;
-        let admits_it = census.tree_groups().iter().any(Group::is_unavailable) || census.has_blocked_keys();
-        if admits_it {
-            return Ok(false);
-        }
-        Err(Broken::Status.by(format!("{failure}, and it lists only {:?}", diagnosis::problems(&census))))
-    }
-
-    /// A new client writes to every group that has a leaf, and reads every key. Returns the first failure.
-    fn find_unserved_key(&mut self) -> Result<Option<String>, Violation> {
         let homes: BTreeMap<_, _> =
             leaves(self.world)?.into_iter().map(|leaf| (leaf.group, leaf.fences.low)).collect();
         let mut ops: Vec<_> =
             homes.values().map(|key| self.workload.put(Bytes::copy_from_slice(key))).collect();
         ops.push(Op::Scan(Scan::of(&Fences::all())));
-        self.call_all(ops)
-    }
-
-    /// Makes these requests and those that go on from their cursors, and describes the first that fails.
-    fn call_all(&mut self, mut ops: Vec<Op>) -> Result<Option<String>, Violation> {
         let client = self.world.add_client(ClientKind::Smart(self.world.machines()));
         while let Some(op) = ops.pop() {
-            let ended = self.world.call(client, op, REQUEST_TIMEOUT)?;
-            if let Err(error) = &ended.result {
-                return Ok(Some(format!("{:?} was {error}", ended.op)));
-            }
-            ops.extend(super::workload::sequel(ended));
+            let Some(ended) = self.call_unless_admitted(client, op)? else { return Ok(false) };
+            ops.extend(sequel(ended));
         }
-        Ok(None)
+        Ok(true)
+    }
+
+    /// Makes a request, which may fail only if `status` admits that some key is not served. It then returns `None`.
+    ///
+    /// The trouble may have begun since the claim, or a hung disk may not have been used until now. So `status` is run
+    /// again: while the request is overdue, or else just after it has failed.
+    fn call_unless_admitted(&mut self, client: ClientNo, op: Op) -> Result<Option<Ended>, Violation> {
+        let ticket = self.world.submit(client, op, REQUEST_TIMEOUT);
+        let has_ended = self.world.run_until(OVERDUE, |world| world.has_ended(ticket))?;
+        let was_admitted = !has_ended && admits_unserved_keys(&self.status()?);
+        let ended = self.world.wait(ticket)?;
+        let Err(error) = &ended.result else { return Ok(Some(ended)) };
+        if was_admitted {
+            return Ok(None);
+        }
+        let census = self.status()?;
+        if admits_unserved_keys(&census) {
+            return Ok(None);
+        }
+        let problems = diagnosis::problems(&census);
+        Err(Broken::Status.by(format!("{:?} was {error}, and it lists only {problems:?}", ended.op)))
+    }
+
+    /// Deletes a range as the command does, step by step until one fails.
+    fn delete(&mut self, keys: &Fences) -> Result<(), Violation> {
+        let client = self.world.add_client(ClientKind::Smart(self.world.machines()));
+        let Scan { from, to, .. } = Scan::of(keys);
+        let mut next = Some(Op::Write { id: None, write: Write::Clear { from, to } });
+        while let Some(op) = next {
+            next = sequel(self.world.call(client, op, REQUEST_TIMEOUT)?);
+        }
+        Ok(())
     }
 
     /// Takes any of the advice, but accepts a loss only when nothing else can be done, as the advice says.
@@ -213,10 +228,7 @@ impl<'a> Operator<'a> {
                 }
             }
             Advice::AddMachine => self.world.inject(Fault::Join)?,
-            Advice::Delete { keys } => {
-                let Scan { from, to, .. } = Scan::of(&keys);
-                self.call_all(vec![Op::Write { id: None, write: Write::Clear { from, to } }])?;
-            }
+            Advice::Delete { keys } => self.delete(&keys)?,
             Advice::AcceptLoss { groups, machines } => {
                 self.world.begin_recovery(&groups, &machines);
                 if std::mem::take(&mut self.is_to_be_interrupted) {
@@ -230,6 +242,11 @@ impl<'a> Operator<'a> {
         }
         Ok(())
     }
+}
+
+/// Whether `status` says that some key cannot be served.
+fn admits_unserved_keys(census: &Census) -> bool {
+    census.tree_groups().iter().any(Group::is_unavailable) || census.has_blocked_keys()
 }
 
 /// Leaves out one item at least, unless there is only one.

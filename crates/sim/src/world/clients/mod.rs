@@ -105,11 +105,16 @@ impl World {
         self.clients.ended.remove(&ticket)
     }
 
+    /// Whether the operation has ended, whether or not that has been told.
+    pub fn has_ended(&self, ticket: Ticket) -> bool {
+        !self.clients.pending.contains_key(&ticket)
+    }
+
     /// Runs until the operation has ended.
     pub fn wait(&mut self, ticket: Ticket) -> Result<Ended, Violation> {
         let left =
             self.clients.pending.get(&ticket).map_or(Duration::ZERO, |pending| pending.deadline - self.now);
-        self.run_until(left, |world| !world.clients.pending.contains_key(&ticket))?;
+        self.run_until(left, |world| world.has_ended(ticket))?;
         self.take_ended(ticket)
             .ok_or_else(|| Broken::Progress.by(format!("{ticket:?} outlived its deadline")))
     }
