@@ -735,3 +735,8 @@ to gossip shifted the timing of `shipped-corruption-on-one-replica`. A machine's
 - **Found by** an outside review, at `77fe66f`.
 - **Cause.** The empty start overwrote the mark, which then named a process that the real disk had never seen.
 - **Fix.** A disk that has lost its data repeats the old mark for each group, until it takes part in that group.
+
+## Not fixed: a healthy leader refuses writes as overloaded while a follower's disk ails
+
+Seeds 10579 and 10627 failed so at `f7cd4ee`, in a batch of 1,000. In one a disk was a hundred times slower, and in the other it was full. Both draw keys of 1 KiB and a
+backlog of only 40,000 bytes. We have not traced the cause.

@@ -49,6 +49,11 @@ know more than an operator could, but neither waits to be asked, so each tests s
 - **A test hung all three disks of a group, and expected a leader that commits nothing.** It got elections without end, because each machine tries to hand over what it leads. The anomaly needs
   followers that lead nothing.
 
+## The runs
+
+While it and the store were changing, the operator was in 7,000 seeds, over six versions, and about one seed in five has an incident. Eleven of them failed on `status`: the six of the partition,
+and seeds 1302, 2023, 2384, 2463 and 3969. The last 1,500 had no such failure. Each test in `sim/tests/status.rs` fails if the census believes no anomaly.
+
 ## What it cannot see
 
 A page that nobody has read since it was damaged, a hung disk that nothing has been written to, and a partition that no request has had to cross. And a leaf that becomes
