@@ -73,7 +73,8 @@ seeds cover.
 - **A replica that names a leader need not hear one.** We made the command refuse while a survivor has a leader, in case it is only the operator who is cut off. Two
   seeds showed that the name outlives the leader, and the command then refused for ever. It now asks whether the leader is in touch.
 - **New parents were cut at the size of a stream's piece,** which seeds shrink to 100 bytes. One seed so rebuilt a binary tree of ten levels, and the height never
-  falls. They are now cut at the fan-out.
+  falls. They are now cut at the fan-out. Another seed was still rebuilding when we stopped it, and we infer that parents, made one to a round trip, never caught up with
+  the edge. They are now made a page at a time, and a seed fails if a run takes two minutes.
 - **Our first seeds could wipe the last machine** that knew the cluster, and then start it with a roster that nobody could have given it. The generator now spares it.
 
 ## Not done

@@ -22,6 +22,8 @@ use crate::roster::RecoveryNumber;
 use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes};
 use crate::{Index, Moment};
 
+/// With the longest keys, so many facts take about 256 KiB.
+const FACTS_PER_PAGE: usize = 128;
 /// How many leaves one page may ask the disk for.
 const LEAVES_PER_PAGE: usize = 64;
 
@@ -122,32 +124,25 @@ pub fn resume(recovery: RecoveryNumber, state: &mut GroupState) -> Applied {
 
 /// Reads one page of a listing.
 pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outcome, Unread> {
-    let (group, page_bytes) = (nodes.group(), env.limits.piece_bytes);
+    let group = nodes.group();
     let reply = match listing {
         Listing::Extents(level, keys) => {
             let first_node = |extent: &Fences| nodes.serving(*level, Point::At(&extent.low));
             let fact = |extent| first_node(&extent).expect("it is served").header.fact(group).about(extent);
-            page_of_facts(nodes.extents_within(*level, keys).map(fact), page_bytes)
+            page_of_facts(nodes.extents_within(*level, keys).map(fact))
         }
         Listing::Nodes(level, keys) => {
             let served = nodes.overlapping(*level, keys).filter(|node| !node.leaving);
-            page_of_facts(served.filter_map(|node| node.header.fact(group).clip(keys)), page_bytes)
+            page_of_facts(served.filter_map(|node| node.header.fact(group).clip(keys)))
         }
-        Listing::Leaves(keys) => page_of_leaves(keys, page_bytes, nodes, env)?,
+        Listing::Leaves(keys) => page_of_leaves(keys, env.limits.piece_bytes, nodes, env)?,
     };
     Ok(AdminReply::Recovery(reply).into())
 }
 
-fn page_of_facts(all: impl Iterator<Item = Fact>, page_bytes: usize) -> RecoveryReply {
-    let (mut facts, mut bytes) = (Vec::new(), 0);
-    for fact in all {
-        if bytes >= page_bytes {
-            return RecoveryReply::Facts { facts, next: Some(fact.fences.low) };
-        }
-        bytes += overhead(&fact.fences);
-        facts.push(fact);
-    }
-    RecoveryReply::Facts { facts, next: None }
+fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {
+    let facts = all.by_ref().take(FACTS_PER_PAGE).collect();
+    RecoveryReply::Facts { facts, next: all.next().map(|fact| fact.fences.low) }
 }
 
 /// Reads leaves until the page is full. One that is damaged is only named. The page ends early at one that is still

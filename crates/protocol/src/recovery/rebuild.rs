@@ -16,8 +16,9 @@ use super::{Adoption, Contents, Fenced, GroupRequest, Listing, NewNode, Progress
 use crate::admin::AdminReply;
 use crate::roster::Recovery;
 
-/// A new interior node goes into the log in one command. With the longest keys this is still over 200 children.
-const MAX_PARENT_BYTES: usize = 512 << 10;
+/// A new interior node goes into the log in one command, with those that one more page of children completes. With the
+/// longest keys this is still over 100 children.
+const MAX_PARENT_BYTES: usize = 256 << 10;
 
 /// What the rebuilding works with. Every group in it is fenced, and no handoff among them is open.
 pub struct Rebuild<'a> {
@@ -138,13 +139,18 @@ impl Rebuild<'_> {
             let page = self.children_from(Fences { low, high: gap.high.clone() }, below).await?;
             let reached = page.last().and_then(|child| child.fences.high.key());
             cursor = reached.filter(|key| gap.contains(key)).cloned();
+            // A busy edge splits all the while, so each round trip must gain on it.
+            let mut full = Vec::new();
             for child in page {
                 if children.len() >= self.fanout || bytes >= MAX_PARENT_BYTES {
-                    self.adopt(vec![parent(std::mem::take(&mut children))]).await?;
+                    full.push(parent(std::mem::take(&mut children)));
                     bytes = 0;
                 }
                 bytes += overhead(&child.fences);
                 children.push(child);
+            }
+            if !full.is_empty() {
+                self.adopt(full).await?;
             }
         }
         let last = parent(children);

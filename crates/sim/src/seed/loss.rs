@@ -30,6 +30,8 @@ const ONE_SEED_IN: u8 = 5;
 const LENGTH: Duration = Duration::from_millis(1000);
 /// How long the operator waits before looking at `status`.
 const LOOK_AFTER: Duration = Duration::from_millis(700);
+/// Far more than a run takes, so that missing it means being stuck.
+const LONGEST_RUN: Duration = Duration::from_secs(120);
 /// How many times the operator looks, once nothing more goes wrong, before the cluster is taken to be stuck.
 const CALM_LOOKS: u32 = 12;
 
@@ -172,7 +174,11 @@ impl Disaster<'_> {
             if !self.begin_what_is_advised(&census) && census.is_serving() {
                 return Ok(());
             }
+            let deadline = self.world.now() + LONGEST_RUN;
             while self.world.is_recovering() {
+                if self.world.now() >= deadline {
+                    return Err(Broken::Progress.by("a recovery neither ends nor gives up"));
+                }
                 self.workload.step(self.world)?;
             }
         }
