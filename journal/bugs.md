@@ -740,3 +740,7 @@ to gossip shifted the timing of `shipped-corruption-on-one-replica`. A machine's
 
 Seeds 10579 and 10627 failed so at `f7cd4ee`, in a batch of 1,000. In one a disk was a hundred times slower, and in the other it was full. Both draw keys of 1 KiB and a
 backlog of only 40,000 bytes. We have not traced the cause.
+## `status` left a lost group out of the command that it gave
+
+A new group's only voter lost its disk while the other members were fetching their first copy from it. They went on reporting that they were catching up, so `status` waited for them, and the
+recovery refused for ever, since that group neither served nor was named. Found by one of a thousand seeds with a lost majority. A replica whose goal no witness holds any more now reports what is in its way.

@@ -76,6 +76,8 @@ seeds cover.
   falls. They are now cut at the fan-out. Another seed was still rebuilding when we stopped it, and we infer that parents, made one to a round trip, never caught up with
   the edge. They are now made a page at a time, and a seed fails if a run takes two minutes.
 - **Our first seeds could wipe the last machine** that knew the cluster, and then start it with a roster that nobody could have given it. The generator now spares it.
+  A second hole of the same kind wiped a machine while no other was running, and it came back with the cluster's first roster. Two runs then had no disk in common, which
+  the design excludes, and used the same numbers. The simulator now gives such a disk the newest roster.
 
 ## Not done
 

@@ -487,6 +487,15 @@ impl Inquiry {
     fn catch_up_status(&self, core: &Core, env: &Env) -> ProofStatus {
         let holders = self.reports.iter().filter(|(_, report)| Some(report.last) >= self.newest);
         let holders: Vec<MachineId> = holders.map(|(&witness, _)| witness).collect();
+        // The only witness with that log may have returned without it. Then waiting will not help either.
+        let has_no_source =
+            holders.is_empty() && !core.consensus.leader().is_some_and(|leader| env.hears(leader));
+        if has_no_source
+            && Some(core.consensus.last()) < self.newest
+            && let Some(obstacle) = self.obstacle(core, env)
+        {
+            return obstacle;
+        }
         let mut sources = holders.iter().copied().chain(core.consensus.leader());
         if holders.is_empty() || sources.any(|source| env.hears(source)) {
             return ProofStatus::CatchingUp;
