@@ -63,6 +63,11 @@ request may arrive late.
 It refutes eleven flawed variants, and found no fault in the design itself. It leaves out records, write ids and interior nodes, which scripts and
 seeds cover.
 
+## The seeds
+
+One seed in five has a further cluster that loses a majority. We also ran such clusters alone. The last two batches of 1,000 had one violation (`status` left a group out of
+its command, see [bugs](bugs.md)) and, after that was mended, none, in 1.4 million operations. The first of them rebuilt a root 842 times and met 282 stranded handoffs.
+
 ## What we got wrong
 
 - **We forgot the clients.** After the leap every client's stamp was too old, a failed response carried no stamp, and so a client that only wrote was told
