@@ -558,6 +558,10 @@ All four were found by an independent reading, and each has a test in `sim/tests
 | `status` never named leaves that no replica could read, if a few thousand others came before them | Wounds were dropped every second, and looked for again from the first leaf, so they never lasted for a whole run of censuses | They are measured again in place |
 | A run was let go and could never be sent, and the delete that `status` advised could not reach it | The giver checked only for damage that it had met already | It reads the run before it lets go. A run whose last copy is damaged between that reading and the sending is still stranded |
 
+## No page was repaired from peers that took over 200 ms to answer
+
+A request was given up after that long, and its answer was then ignored. Found by an independent reading. The wait now doubles while no request is answered, up to a stream's timeout.
+
 ## `check` took a cached leaf for a sound one
 
 It summarised the records in memory, or read them through the system's cache. So it said that the tree was sound while every disk had lost the leaf. Found by an independent reading.

@@ -25,9 +25,13 @@ struct Stage {
 
 impl Stage {
     fn new() -> Result<Stage> {
+        Stage::with_latency(Setup::default().latency)
+    }
+
+    fn with_latency(latency: Duration) -> Result<Stage> {
         let settings = Settings { leaf_records: 1, ..Settings::default() };
         let limits = Limits { tail_bytes: 0, checkpoint_interval: SECOND, ..Limits::default() };
-        let mut world = World::new(Setup { settings, limits, cache_bytes: 0, ..Setup::default() });
+        let mut world = World::new(Setup { settings, limits, latency, cache_bytes: 0, ..Setup::default() });
         world.await_groups()?;
         world.hold(Chore::Balance, 3600 * SECOND);
         let client = world.add_client(ClientKind::Smart(world.machines()));
@@ -178,5 +182,19 @@ fn a_check_reads_the_pages_of_leaves_that_are_in_the_cache() -> Result {
     stage.world.run_for(2 * Limits::default().checkpoint_interval)?;
     stage.restart_all()?;
     assert!(stage.reads(key("k", 0))?);
+    Ok(())
+}
+
+#[test]
+fn a_page_is_repaired_from_peers_that_are_far_away() -> Result {
+    let mut stage = Stage::with_latency(Duration::from_millis(210))?;
+    stage.fill("k", 1, 1)?;
+    let machine = stage.world.machines()[0];
+    stage.world.inject(Fault::Crash(machine, Crash::Kill))?;
+    stage.damage(&[machine], 1.0)?;
+    stage.world.heal();
+    stage.world.run_for(10 * SECOND)?;
+    let status = stage.world.machine(machine).expect("it is up").status();
+    assert_eq!((status.counters.pages_repaired, status.damaged_pages), (1, 0));
     Ok(())
 }

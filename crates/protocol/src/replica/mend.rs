@@ -4,6 +4,7 @@
 //! that leaf's fences ([`super::mend_transfer`]), and they take the page's place once this replica has applied as much as the peer had.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use rightlink_tree::{Fences, Key, Level, Point};
 
@@ -43,6 +44,8 @@ pub struct Mender {
     has_ticked: bool,
     /// The one request that this replica has open.
     fetch: Option<Fetch>,
+    /// See [`Fetch::next_patience`].
+    patience: Duration,
     /// A peer's leaves, which wait until this replica has applied as much as that peer had.
     replacements: Vec<Replacement>,
     supplies: Supplies,
@@ -107,7 +110,9 @@ impl Mender {
 
     /// Asks one peer for the leaves of some wounds, once the last request has been dealt with.
     fn ask_for_cures(&mut self, core: &Core, env: &mut Env) {
-        self.fetch.take_if(|fetch| fetch.is_over(core, env));
+        if let Some(fetch) = self.fetch.take_if(|fetch| fetch.is_over(core, env)) {
+            self.patience = fetch.next_patience(env.now);
+        }
         let earliest = self.wounds.values().map(|wound| wound.since).min();
         let Some(earliest) = earliest.filter(|_| self.fetch.is_none() && self.replacements.is_empty()) else {
             return;
@@ -130,7 +135,7 @@ impl Mender {
             (bytes, wound.asks, wound.asked_at) = (bytes + wound.bytes, wound.asks + 1, env.now);
             wants.push(Want { page, fences: wound.fences.clone(), since: wound.since });
         }
-        self.fetch = Some(Fetch::begin(peer, wants, core, env));
+        self.fetch = Some(Fetch::begin(peer, wants, self.patience, core, env));
     }
 
     fn find_wounds(&mut self, core: &mut Core, env: &mut Env) {

@@ -7,6 +7,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rightlink_tree::{Fences, Level, Point, Records};
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ use crate::persist::Unread;
 use crate::state::read_ahead;
 use crate::storage::PageId;
 use crate::transfer::{self, Decoder, Piece, Pull, Receiver, Sender};
-use crate::{Index, MachineId, Moment};
+use crate::{Index, MachineId, Moment, Time};
 
 /// Names one request, and is drawn at random.
 type RequestId = u64;
@@ -52,18 +53,26 @@ pub struct Replacement {
 pub struct Fetch {
     peer: MachineId,
     request: RequestId,
+    began: Time,
     receiver: Receiver,
     decoder: Decoder,
     is_over: bool,
 }
 
 impl Fetch {
-    /// Sends the request.
-    pub fn begin(peer: MachineId, wants: Vec<Want>, core: &Core, env: &mut Env) -> Fetch {
+    /// Sends the request, and waits at least `patience` for the answer to begin.
+    pub fn begin(peer: MachineId, wants: Vec<Want>, patience: Duration, core: &Core, env: &mut Env) -> Fetch {
         let (request, mut receiver) = (env.rng.u64(..), Receiver::new(env.limits.piece_bytes, env.now));
         let pull = receiver.poll_pull(env.now, &mut env.wake).expect("the first pull is due at once");
+        receiver.pause_until(env.now + patience);
         core.send(peer, ReplicaMessage::Mend(MendMessage::Request(request, wants, pull)), env);
-        Fetch { peer, request, receiver, decoder: Decoder::default(), is_over: false }
+        Fetch { peer, request, began: env.now, receiver, decoder: Decoder::default(), is_over: false }
+    }
+
+    /// Returns the patience for the request after this one. It doubles while none is answered, since the peers may
+    /// only be far away or slow.
+    pub fn next_patience(&self, now: Time) -> Duration {
+        if self.receiver.stream().is_some() { Duration::ZERO } else { 2 * (now - self.began) }
     }
 
     /// Returns the leaves that `piece` completes.
