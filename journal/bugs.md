@@ -748,3 +748,15 @@ backlog of only 40,000 bytes. We have not traced the cause.
 
 A new group's only voter lost its disk while the other members were fetching their first copy from it. They went on reporting that they were catching up, so `status` waited for them, and the
 recovery refused for ever, since that group neither served nor was named. Found by one of a thousand seeds with a lost majority. A replica whose goal no witness holds any more now reports what is in its way.
+
+## Five faults in the new recovery
+
+An independent reading found these. Each has a script that fails without its fix.
+
+| Symptom | Cause | Fix | Script |
+|---|---|---|---|
+| The only survivor was frozen for three seconds while the advised command ran. The command exited with 0, the survivor then dropped its replicas, and all 20,000 records of a real cluster were gone. After a run that failed because the survivor had stopped, `status` advised finishing it, to the same effect | One unanswered request counted as the operator's word that the machine was gone | `status` names every survivor, and the command refuses unless all that it names answer. The roster remembers the survivors, and `status` warns if one is down | `rule11-survivor-is-silent-for-a-moment`, `rule11-survivor-stops-during-the-run` |
+| Two runs that began together founded two roster groups with one number, each with a leader in the same term | Both claimed the same era and the same run number, and each took the other's success for its own | A run has a random id, and goes on only if the roster shows it | `rule11-two-operators-at-once` |
+| An acknowledged write was lost although a survivor had it | Leaves were compared by the index of their last change, so a deposed leader's longer log won | Within a group, logs are compared as Raft compares them | `rule11-deposed-leader-survives` |
+| A recovery could never finish, if a handoff was open towards a group that had sealed itself in a drain | The recovery waited for the handoff, the handoff for the group's removal, and the removal for the recovery | The fence bars sealed groups too, and the leaves are salvaged from the giver | `rule11-handoff-to-a-sealed-group` |
+| One full disk stopped the recovery, which asked for "a second machine". Disks that filled during a run were written to regardless | The successor was given members that could take no copy, and adoptions passed none of the checks on a put | Full machines get no seat during a recovery, and an adoption needs room and no backlog | `rule11-successor-avoids-a-full-disk`, `rule11-successor-runs-out-of-room` |

@@ -83,9 +83,11 @@ its command, see [bugs](bugs.md)) and, after that was mended, none, in 1.4 milli
 - **Our first seeds could wipe the last machine** that knew the cluster, and then start it with a roster that nobody could have given it. The generator now spares it.
   A second hole of the same kind wiped a machine while no other was running, and it came back with the cluster's first roster. Two runs then had no disk in common, which
   the design excludes, and used the same numbers. The simulator now gives such a disk the newest roster.
+- **Silence is not an attestation, and two runs can begin at once.** An independent reading proved these and three more faults ([bugs](bugs.md#five-faults-in-the-new-recovery)).
 
 ## Not done
 
 - A majority of old members that starts together serves until gossip reaches it. Closing that would make every restart wait for the roster.
-- The salvage is one stream through the command, and has not been timed on large groups.
+- The salvage is one stream through the command. It has been timed once: 1.5 million records (284 MiB) took 11 s over TLS, in a development build on one busy computer.
+- A survivor that is silent and that the command does not name is taken for gone. Only the command that `status` gives is sure to name them all.
 - While any group is neither serving nor given up, nothing is recovered, not even keys that cannot be that group's.

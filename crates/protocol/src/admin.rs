@@ -9,8 +9,9 @@ use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Link};
 use rightlink_wire::{MAX_PEER_FRAME, Op, Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
+pub use crate::consensus::Position;
 use crate::recovery::{RecoveryReply, RecoveryRequest};
-use crate::roster::{Applicant, Roster};
+use crate::roster::{Applicant, Roster, is_roster_group};
 pub use crate::state::Coverage;
 use crate::state::HandoffNumber;
 use crate::storage::WatermarkPlace;
@@ -189,6 +190,8 @@ pub struct ReplicaStatus {
     pub voters: Vec<MachineId>,
     pub learners: Vec<MachineId>,
     pub applied: Index,
+    /// The last entry of its log.
+    pub last_logged: Position,
     /// How many nodes it holds on each level, from the leaves up.
     pub nodes: Vec<u64>,
     /// An estimate where a leaf was written without being read.
@@ -209,6 +212,13 @@ pub struct ReplicaStatus {
     /// Requests a second, if it leads.
     pub load: u64,
     pub repair: RepairStatus,
+}
+
+impl ReplicaStatus {
+    /// False for a replica of the roster's group, and for one that began empty and has been sent nothing yet.
+    pub fn may_hold_nodes(&self) -> bool {
+        !is_roster_group(self.group) && !self.voters.is_empty()
+    }
 }
 
 /// A handoff that the giver has let go of, and that the receiver has not confirmed.

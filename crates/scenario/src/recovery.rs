@@ -1,25 +1,48 @@
 //! The commands by which a script's operator accepts a loss.
 
+use rightlink_census::diagnosis::{Advice, advice, problems};
+use rightlink_protocol::MachineId;
 use rightlink_protocol::recovery::Failure;
 use rightlink_sim::world::World;
 use rightlink_tree::GroupId;
 
 use crate::line::Line;
 use crate::stage::Stage;
-use crate::{Flop, Result, cast};
+use crate::{Flop, Result, cast, malformed};
 
 impl Stage {
-    /// `accept-loss m1 m2 also=g7 => refused` gives up every group that is not serving, and any that is named too.
-    /// The machines are those through which the command reaches the cluster. Without `waits`, it only begins.
-    pub fn accept_loss(&mut self, line: &mut Line<'_>, waits: bool) -> Result<Option<String>> {
+    /// `note-advice => WORDS` runs `status`, which must advise accepting a loss, in a sentence with those words. The
+    /// command that it gives is kept for `accept-loss advised=true`.
+    pub fn note_advice(&mut self, line: &mut Line<'_>) -> Result<()> {
+        let (census, words) = (self.world.status(World::run_for)?, line.expectation().unwrap_or_default());
+        for advice in advice(&census).into_iter().filter(|advice| advice.describe(&census).contains(words)) {
+            if let Advice::AcceptLoss { groups, machines } = advice {
+                self.advised = Some((groups, machines));
+                return Ok(());
+            }
+        }
+        Err(Flop::Unmet(format!("status says: {}", problems(&census).join(" "))))
+    }
+
+    /// The groups and machines of `accept-loss m1 m2 also=g7`, which gives up every group that is not serving, and any
+    /// that is named too. The machines are those through which the command reaches the cluster.
+    fn arguments(&mut self, line: &mut Line<'_>) -> Result<(Vec<GroupId>, Vec<MachineId>)> {
+        if line.option_or("advised", false)? {
+            return self.advised.clone().ok_or_else(|| malformed("`note-advice` must come first"));
+        }
         let mut groups = stopped_groups(&self.world);
         groups.extend(line.option("also").map(|word| cast::group(word, &mut self.world)).transpose()?);
         if let Some(spared) = line.option("but") {
             let spared = cast::group(spared, &mut self.world)?;
             groups.retain(|&group| group != spared);
         }
-        let machines = self.cast.machines(line, &mut self.world)?;
-        self.world.begin_recovery(&groups, &machines);
+        Ok((groups, self.cast.machines(line, &mut self.world)?))
+    }
+
+    /// Runs the command beside any that is under way, and returns how it ended. Without `waits`, it only begins.
+    pub fn accept_loss(&mut self, line: &mut Line<'_>, waits: bool) -> Result<Option<String>> {
+        let (groups, machines) = self.arguments(line)?;
+        self.world.begin_rival_recovery(&groups, &machines);
         if !waits {
             return Ok(None);
         }

@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rightlink_protocol::Limits;
 use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::roster::Settings;
+use rightlink_protocol::{Limits, MachineId};
 use rightlink_sim::world::{Detail, Fault, Setup, Ticket, World};
+use rightlink_tree::GroupId;
 
 use crate::cast::{self, Cast};
 use crate::keys::ScriptKey;
@@ -29,6 +30,8 @@ pub struct Stage {
     pub load: Load,
     pub begun: Vec<Ticket>,
     pub open_scan: Option<OpenScan>,
+    /// The groups and machines of the last `vouch --accept-loss` that `status` advised.
+    pub advised: Option<(Vec<GroupId>, Vec<MachineId>)>,
     /// Makes each value different.
     pub puts: u64,
     /// A machine forgets these when it restarts.
@@ -68,10 +71,11 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
 
 impl Stage {
     pub fn new(setup: Setup) -> Stage {
-        let (cast, mark, load, begun, open_scan, puts) = Default::default();
+        let (cast, mark, load, begun, open_scan, advised, puts) = Default::default();
         // Nodes live where the script puts them, or it could not know whom to kill.
         let holds = BTreeSet::from([Chore::Balance]);
-        let mut stage = Stage { world: World::new(setup), cast, mark, load, begun, open_scan, puts, holds };
+        let mut stage =
+            Stage { world: World::new(setup), cast, mark, load, begun, open_scan, advised, puts, holds };
         stage.renew_holds();
         stage
     }
@@ -107,6 +111,13 @@ impl Stage {
             }
             verb @ ("accept-loss" | "begin-accept-loss") => {
                 seen = self.accept_loss(&mut line, verb == "accept-loss")?
+            }
+            "note-advice" => self.note_advice(&mut line)?,
+            "drain" => {
+                let through = self.world.leader_of(self.world.roster().home());
+                let through = through.ok_or_else(|| Flop::Unmet("the roster has no leader".into()))?;
+                let machines = self.cast.machines(&mut line, &mut self.world)?;
+                machines.into_iter().for_each(|id| self.world.tell(through, &AdminRequest::Drain(id)));
             }
             "interrupt" => self.world.interrupt_recovery(),
             "settle" => self.settle()?,

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::ProofStatus;
+use rightlink_protocol::admin::{ProofStatus, ReplicaStatus};
 use rightlink_tree::{Fences, GroupId};
 
 use super::addresses;
@@ -21,7 +21,8 @@ pub enum Advice {
     /// Attest that the disks of these machines were neither wiped nor restored. No data is given up.
     Vouch { machines: Vec<MachineId> },
     /// Retire these groups and give up whatever they have lost, so that their keys are served again. The machines are
-    /// only a way to reach the cluster. It is the last resort: a machine that can be restarted should be.
+    /// the survivors, without which the command refuses to go on. It is the last resort: a machine that can be restarted
+    /// should be.
     AcceptLoss { groups: Vec<GroupId>, machines: Vec<MachineId> },
     /// Start a spare machine. The group that takes over from a lost one needs two.
     AddMachine,
@@ -126,15 +127,35 @@ fn accept_loss(lost: &[&Group], census: &Census) -> Option<Advice> {
         // If only the roster was lost, any group that is retired will do to name. Its first one is.
         groups.extend(groups.is_empty().then_some(GroupId(0)));
     }
-    // The command finds every machine from any one. Those that wait for it are the natural ones to name.
-    let replicas = lost.iter().flat_map(|group| &group.replicas);
-    let stuck = replicas.filter(|(_, replica)| is_stuck(&replica.proof, census).is_some());
-    let mut machines: BTreeSet<_> = stuck.map(|&(machine, _)| machine).collect();
+    let is_remnant = |replica: &ReplicaStatus| groups.contains(&replica.group) && replica.may_hold_nodes();
+    let survivors = census.up().filter(|status| status.replicas.iter().any(is_remnant));
+    let mut machines: Vec<_> = survivors.map(|status| status.machine).collect();
     if machines.is_empty() {
-        machines.extend(census.up().map(|status| status.machine));
+        // The command finds every machine from any one.
+        machines.extend(census.up().map(|status| status.machine).take(MACHINES_NAMED));
     }
-    let machines = machines.into_iter().take(MACHINES_NAMED).collect();
     (!groups.is_empty()).then(|| Advice::AcceptLoss { groups: groups.into_iter().collect(), machines })
+}
+
+/// What an operator must know before running the command that gives up these groups.
+fn reason_to_accept_loss(groups: &[GroupId], census: &Census) -> String {
+    let survivors = census.roster.recovery().into_iter().flat_map(|recovery| &recovery.survivors);
+    let absent: Vec<_> = survivors.copied().filter(|&survivor| !census.is_up(survivor)).collect();
+    if !absent.is_empty() {
+        format!(
+            "A recovery from a lost majority has begun and not ended, and records that it has yet to salvage may be \
+             only on {}. Bring that back first. Only if it will never return, give up those records too",
+            addresses(census, absent)
+        )
+    } else if groups.iter().any(|group| census.roster.groups.contains_key(group)) {
+        "Too few replicas of a group are up with their data, so acknowledged writes may be gone. Only if no better disk \
+         can be brought back, make sure that the absent machines are stopped, and accept the loss"
+            .into()
+    } else {
+        "A recovery from a lost majority has begun and not ended. Until it does, some keys may be refused, and no data \
+         moves between groups. Unless it is still running, finish it"
+            .into()
+    }
 }
 
 impl Advice {
@@ -152,13 +173,7 @@ impl Advice {
             ),
             Advice::AcceptLoss { groups, machines } => format!(
                 "{}: `rightlink vouch --accept-loss {} {} --cluster-id {}`",
-                if groups.iter().any(|group| census.roster.groups.contains_key(group)) {
-                    "Too few replicas of a group are up with their data, so acknowledged writes may be gone. Only if no \
-                     better disk can be brought back, make sure that the absent machines are stopped, and accept the loss"
-                } else {
-                    "A recovery from a lost majority has begun and not ended. Until it does, some keys may be refused, \
-                     and no data moves between groups. Unless it is still running, finish it"
-                },
+                reason_to_accept_loss(groups, census),
                 groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
                 arguments(machines),
                 census.roster.cluster

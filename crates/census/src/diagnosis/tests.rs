@@ -22,6 +22,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         voters: MEMBERS.into(),
         learners: vec![],
         applied: Index(1),
+        last_logged: Default::default(),
         nodes: vec![1],
         records: 0,
         bytes: 0,
@@ -139,7 +140,7 @@ fn vouching_for_a_forgetful_disk_comes_with_a_warning() {
     let text = diagnose([PROVEN, awaiting_third(true), None], false);
     assert!(
         text.contains("accept the loss")
-            && text.contains("`rightlink vouch --accept-loss 1 m2:1 --cluster-id 0000000000000001`"),
+            && text.contains("`rightlink vouch --accept-loss 1 m1:1 m2:1 --cluster-id 0000000000000001`"),
         "{text}"
     );
 }

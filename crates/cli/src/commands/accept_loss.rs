@@ -7,7 +7,7 @@ use std::time::Instant;
 use rightlink_census::Fleet;
 use rightlink_census::fleet::for_each;
 use rightlink_client::ScanKey;
-use rightlink_protocol::recovery::{Action, Failure, LostGroup, Plan, Procedure, Progress};
+use rightlink_protocol::recovery::{Action, Failure, LostGroup, Plan, Procedure, Progress, RunId};
 use rightlink_protocol::roster::is_roster_group;
 use rightlink_protocol::{Limits, Time};
 use rightlink_tree::GroupId;
@@ -18,7 +18,8 @@ use crate::wait;
 
 /// Gives up the groups, and returns when every key is served again.
 pub async fn run(fleet: &Fleet, groups: Vec<GroupId>) -> Result {
-    let mut procedure = Procedure::new(groups, fleet.seeds().to_vec(), &Limits::default());
+    let mut procedure =
+        Procedure::new(RunId(rand::random()), groups, fleet.seeds().to_vec(), &Limits::default());
     let (began, mut has_plan) = (Instant::now(), false);
     loop {
         match procedure.poll(Time::ZERO + began.elapsed()) {

@@ -16,7 +16,7 @@ pub struct Args {
     #[arg(required = true, value_name = "ADDR", value_parser = target::address)]
     machines: Vec<Address>,
     /// Retire these groups and serve what is left of their keys, although acknowledged writes may be gone. You attest
-    /// that every machine which does not answer is stopped. The addresses are then only a way to reach the cluster
+    /// that every machine which does not answer is stopped. Name the survivors: it changes nothing unless they all answer
     #[arg(long, value_name = "GROUP,...", value_delimiter = ',')]
     accept_loss: Vec<u32>,
 }

@@ -17,9 +17,7 @@ impl Machine {
         Ok(match request {
             RecoveryRequest::KeepRoster(roster) => self.keep_roster(*roster)?,
             RecoveryRequest::Begin(loss) => Sequel::Search(Ask::Roster(Change::BeginRecovery(loss))),
-            RecoveryRequest::Conclude(number) => {
-                Sequel::Search(Ask::Roster(Change::ConcludeRecovery(number)))
-            }
+            RecoveryRequest::Conclude(run) => Sequel::Search(Ask::Roster(Change::ConcludeRecovery(run))),
             RecoveryRequest::Live(group, request) => Sequel::Search(Ask::Recover(group, Box::new(request))),
             RecoveryRequest::Remains(group, keys) => self.read_remains(group, keys)?,
         })

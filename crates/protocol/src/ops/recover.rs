@@ -38,17 +38,17 @@ pub fn fence(fence: &Fence, state: &mut GroupState) -> Applied {
     }
     // A group that is newer than every listed one is the successor of a later run.
     let is_unlisted = |group: &_| Some(group) < fence.live.last() && fence.live.binary_search(group).is_err();
-    for lost in handoffs.partners().filter(is_unlisted).chain(fence.lost.clone()).collect::<Vec<_>>() {
+    for lost in handoffs.partners().filter(is_unlisted).chain(fence.barred.clone()).collect::<Vec<_>>() {
         handoffs.bar(lost);
     }
     let stranded =
         handoffs.outgoing().iter().filter(|open| handoffs.is_barred(open.forwarding.group)).count();
-    let moving = handoffs.outgoing().len() - stranded;
+    let (moving, is_sealed) = (handoffs.outgoing().len() - stranded, handoffs.is_sealed());
     if stranded > 0 {
         state.nodes.note(Moment::HandoffStranded);
     }
     state.nodes.note(Moment::Fenced);
-    reply(RecoveryReply::Fenced(Fenced { moving, stranded, top: top(&state.nodes) }))
+    reply(RecoveryReply::Fenced(Fenced { moving, stranded, is_sealed, top: top(&state.nodes) }))
 }
 
 /// The highest level on which the group serves a node, and whether that node is the root.
@@ -170,11 +170,7 @@ fn page_of_leaves(
                 fences.high = end_of_part(records, &fences, room);
                 let records = Arc::new(records.clip(&fences));
                 room = room.saturating_sub(overhead(&fences) + records.bytes());
-                remnants.push(Remnant {
-                    fences: fences.clone(),
-                    recency: (leaf.header.version, leaf.changed_at),
-                    records,
-                });
+                remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records });
             }
             (_, Err(Unread::Damaged(_))) => unreadable.push(fences.clone()),
             (_, Err(unread)) if passed == 0 => return Err(unread),

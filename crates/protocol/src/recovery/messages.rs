@@ -6,8 +6,7 @@ use std::sync::Arc;
 use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level, Records, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::Index;
-use crate::roster::{Loss, RecoveryNumber, Roster};
+use crate::roster::{Loss, RecoveryNumber, Roster, RunId};
 
 /// A request of a recovery to one machine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,8 +15,8 @@ pub enum RecoveryRequest {
     KeepRoster(Box<Roster>),
     /// Asks the roster to retire some groups and found their successor.
     Begin(Loss),
-    /// Asks the roster to close this recovery.
-    Conclude(RecoveryNumber),
+    /// Asks the roster to close the recovery, if it is still this run's.
+    Conclude(RunId),
     /// Asks the leader of a live group. Any machine passes the request on.
     Live(GroupId, GroupRequest),
     /// Reads a page of the leaves in this machine's own replica of a lost group.
@@ -39,7 +38,8 @@ pub struct Fence {
     pub recovery: RecoveryNumber,
     /// The edition of the roster from which the other fields come.
     pub edition: u64,
-    pub lost: BTreeSet<GroupId>,
+    /// The lost groups, and any live ones that are sealed.
+    pub barred: BTreeSet<GroupId>,
     /// Every group that is still listed, in ascending order. A roster that was itself lost cannot name all the others.
     pub live: Vec<GroupId>,
 }
@@ -49,8 +49,10 @@ pub struct Fence {
 pub struct Fenced {
     /// How many of its handoffs to live groups are still open. Their keys are in no group's extents yet.
     pub moving: usize,
-    /// How many of its handoffs are open towards lost groups. It still has the records of those.
+    /// How many of its handoffs are open towards barred groups. It still has the records of those.
     pub stranded: usize,
+    /// It is being drained and takes nothing more, so a handoff that is open towards it will never end.
+    pub is_sealed: bool,
     /// The highest level on which it serves a node, and whether that node is the root.
     pub top: Option<(Level, bool)>,
 }
@@ -91,9 +93,8 @@ pub enum Listing {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Remnant {
     pub fences: Fences,
-    /// Of two remnants with a key in common, the one for which this is greater is the later. A key's version rises
-    /// whenever it changes group, and within one group the index of the leaf's last change decides.
-    pub recency: (Version, Index),
+    /// A key's version rises whenever it changes group, so this orders the remnants of different groups.
+    pub version: Version,
     pub records: Arc<Records>,
 }
 

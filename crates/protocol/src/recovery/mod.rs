@@ -15,7 +15,8 @@
 //!
 //! [`Procedure`] drives these steps from outside the cluster, and keeps no state that matters. Each run has a new
 //! [`RecoveryNumber`] and a successor of its own, and groups refuse the requests of older runs. So a run may be
-//! interrupted at any point: the next one finds fewer keys without an owner.
+//! interrupted at any point: the next one finds fewer keys without an owner. Of two runs that begin together, at most
+//! one goes on, since the roster records the [`RunId`] of the one that came first.
 //!
 //! The machines' side is in `roster::loss`, `roster::era` and `ops::recover`.
 
@@ -34,4 +35,4 @@ pub use self::messages::{
 };
 pub use self::plan::{LostGroup, Plan};
 pub use self::procedure::{Action, Failure, Procedure, Progress};
-pub use crate::roster::RecoveryNumber;
+pub use crate::roster::{RecoveryNumber, RunId};

@@ -11,8 +11,8 @@ use crate::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, Replica
 use crate::roster::{Roster, Stage};
 use crate::{MachineId, Start};
 
-/// How long a group that was not named is given to elect a leader.
-const TIME_TO_ELECT: Duration = Duration::from_secs(3);
+/// How long a group that was not named is given to elect a leader, and a machine that was named to answer.
+const TIME_TO_SETTLE: Duration = Duration::from_secs(3);
 
 /// What a run is about to do.
 #[derive(Clone, Debug)]
@@ -51,14 +51,14 @@ pub async fn make(
     seeds: &[Address],
 ) -> Attempt<Option<(View, Plan)>> {
     let mut view = View::take(link, seeds).await?;
-    let deadline = link.now() + TIME_TO_ELECT;
+    let deadline = link.now() + TIME_TO_SETTLE;
     loop {
         let roster = &view.roster;
         if roster.recovery().is_none() && named.iter().all(|&group| roster.has_removed_group(group)) {
             return Ok(None);
         }
         named.iter().try_for_each(|&group| view.check_lost(group))?;
-        match view.check_leaders(named) {
+        match view.check_answering(seeds).and_then(|()| view.check_leaders(named)) {
             Ok(()) => return Ok(Some(view.into_plan(named))),
             Err(obstacle) => link.pause(deadline, obstacle).await?,
         }
@@ -98,6 +98,11 @@ impl View {
 
     pub fn absent(&self) -> impl Iterator<Item = MachineId> {
         self.roster.machines.keys().copied().filter(|machine| !self.answering.contains_key(machine))
+    }
+
+    /// The machines whose disks are full.
+    pub fn full(&self) -> impl Iterator<Item = MachineId> {
+        self.answering.values().filter(|status| status.disk_full).map(|status| status.machine)
     }
 
     /// The machine that is to found new groups: one that stays, with as much free space as any.
@@ -150,6 +155,18 @@ impl View {
         Ok(())
     }
 
+    /// Fails if a machine that the operator named is silent. `status` names every survivor, and what a survivor holds is
+    /// gone for good if the recovery goes on without it. That must not follow from one lost answer.
+    fn check_answering(&self, named: &[Address]) -> Attempt<()> {
+        match self.absent().map(|machine| self.address(machine)).find(|address| named.contains(address)) {
+            None => Ok(()),
+            Some(address) => Err(format!(
+                "{address} does not answer, and may hold records that no other machine has. Leave it out of the \
+                 command only if it will not return"
+            )),
+        }
+    }
+
     /// Fails unless the named groups have no leader, and all the others have one. Either may change in a moment.
     fn check_leaders(&self, named: &BTreeSet<GroupId>) -> Attempt<()> {
         // It may be this command that is cut off from the absent machines, and not the survivor.
@@ -186,7 +203,7 @@ impl View {
     }
 
     fn describe(&self, id: GroupId) -> LostGroup {
-        let holders = self.replicas(id).filter(|(_, replica)| !replica.voters.is_empty());
+        let holders = self.replicas(id).filter(|(_, replica)| replica.may_hold_nodes());
         let survivors = holders.map(|(machine, replica)| (self.address(machine), replica.records)).collect();
         let voters = self.voters(id);
         let absent = voters.iter().filter(|voter| !self.answering.contains_key(voter));

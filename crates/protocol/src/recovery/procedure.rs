@@ -11,7 +11,7 @@ use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::Address;
 
 use super::link::Link;
-use super::{Plan, steps};
+use super::{Plan, RunId, steps};
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{Limits, Time};
 
@@ -58,10 +58,11 @@ pub enum Failure {
 }
 
 impl Procedure {
-    /// Prepares to give up the `lost` groups of the cluster to which the `seeds` belong.
-    pub fn new(lost: Vec<GroupId>, seeds: Vec<Address>, limits: &Limits) -> Procedure {
+    /// Prepares to give up the `lost` groups of the cluster to which the `seeds` belong. All the seeds must answer,
+    /// and no other run may have this `id`.
+    pub fn new(id: RunId, lost: Vec<GroupId>, seeds: Vec<Address>, limits: &Limits) -> Procedure {
         let link = Link::default();
-        let steps = steps::run(link.clone(), lost.into_iter().collect(), seeds, limits.piece_bytes);
+        let steps = steps::run(link.clone(), id, lost.into_iter().collect(), seeds, limits.piece_bytes);
         Procedure { link, steps: Box::pin(steps) }
     }
 

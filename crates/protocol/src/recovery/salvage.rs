@@ -3,8 +3,12 @@
 //! Several replicas may hold leaves of the range, each from another moment and cut at other keys. They are read side by
 //! side, a page at a time, as in a merge join. For each key the latest leaf wins, even if it lacks the key, so that a
 //! record which is known to have been deleted stays deleted.
+//!
+//! Among the replicas of one group, the latest leaf is that of the newest log, by Raft's comparison. A leaf's own version
+//! or index would not do, since a deposed leader's log may run on with entries that the group replaced. Between groups,
+//! the higher version is the later.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
@@ -45,6 +49,7 @@ struct Reader<'a> {
 }
 
 impl<'a> Salvage<'a> {
+    /// Of two `sources` for one group, the one with the newer log must come first.
     pub fn new(link: &'a Link, machines: &'a [Address], sources: &'a [Source], keys: &Fences) -> Salvage<'a> {
         let reader = |source| Reader { source, remnants: VecDeque::new(), next: Some(keys.low.clone()) };
         Salvage { link, machines, rest: Some(keys.clone()), readers: sources.iter().map(reader).collect() }
@@ -62,7 +67,13 @@ impl<'a> Salvage<'a> {
         };
         let high = fronts().map(next_change).fold(rest.high.clone(), High::min);
         let fences = Fences { low: rest.low.clone(), high };
-        let latest = fronts().filter(|remnant| remnant.fences.encloses(&fences)).max_by_key(|r| r.recency);
+        let mut latest_of_group = BTreeMap::new();
+        for Reader { source, remnants, .. } in &self.readers {
+            if let Some(remnant) = remnants.front().filter(|remnant| remnant.fences.encloses(&fences)) {
+                latest_of_group.entry(source.group()).or_insert(remnant);
+            }
+        }
+        let latest = latest_of_group.into_values().max_by_key(|remnant| remnant.version);
         let records = latest.map_or_else(Arc::default, |remnant| Arc::new(remnant.records.clip(&fences)));
 
         self.rest = rest.without(&fences).next();
@@ -113,6 +124,12 @@ impl<'a> Salvage<'a> {
 }
 
 impl Source {
+    /// The group whose leaves it holds.
+    fn group(&self) -> GroupId {
+        let (Source::Survivor(_, group) | Source::Giver(group)) = self;
+        *group
+    }
+
     /// The call that reads a page of this source's leaves.
     fn call<'a>(&'a self, machines: &'a [Address], keys: Fences) -> Call<'a> {
         match *self {

@@ -1,5 +1,6 @@
 //! The steps of one run, in order. The [module above](super) says why each is needed.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
 
@@ -11,12 +12,15 @@ use super::plan::{self, Plan, View};
 use super::rebuild::Rebuild;
 use super::salvage::Source;
 use super::{Failure, Fence, Fenced, GroupRequest, Progress, RecoveryReply, RecoveryRequest};
-use crate::admin::AdminReply;
-use crate::roster::{Loss, Recovery, RecoveryNumber, Roster, Stage};
+use crate::admin::{AdminReply, AdminRequest};
+use crate::roster::{Loss, Recovery, Roster, RunId, Stage};
+
+const SUPERSEDED: &str = "another run of the recovery has taken over from this one";
 
 /// Runs one recovery from its plan to its conclusion. `piece_bytes` bounds the leaves that are adopted at once.
 pub async fn run(
     link: Link,
+    id: RunId,
     named: BTreeSet<GroupId>,
     seeds: Vec<Address>,
     piece_bytes: usize,
@@ -25,12 +29,13 @@ pub async fn run(
         return Ok(());
     };
     link.tell(Progress::Planned(plan.clone())).await;
-    let run = Run { machines: view.addresses(), link, view, piece_bytes };
+    let run = Run { id, machines: view.addresses(), link, view, piece_bytes };
     run.carry_out(&plan).await.map_err(Failure::Unfinished)
 }
 
 /// What one run knows throughout.
 struct Run {
+    id: RunId,
     link: Link,
     /// The cluster as it was when the plan was made.
     view: View,
@@ -47,10 +52,10 @@ impl Run {
         let recovery = self.retire(plan).await?;
         let successor = *recovery.successors.last().expect("each run founds a successor");
         self.link.tell(Progress::Retired { successor }).await;
-        let roster = self.await_successor(recovery.number, successor).await?;
+        let roster = self.await_successor(successor).await?;
         let groups = self.fence(&recovery, &roster).await?;
 
-        let mut sources = self.survivors(&recovery);
+        let mut sources = self.survivors(&recovery).await?;
         let stranded = groups.iter().filter(|(_, fenced)| fenced.stranded > 0);
         sources.extend(stranded.map(|(&group, _)| Source::Giver(group)));
         let rebuild = Rebuild {
@@ -63,61 +68,74 @@ impl Run {
             piece_bytes: self.piece_bytes,
         };
         rebuild.fill_every_level(&sources, self.view.root_level()).await?;
-        self.conclude(recovery.number).await
+        self.conclude().await
     }
 
     /// Gives the roster a new group, in a new era. As in Paxos, the era is claimed before it is used: every machine
     /// holds each roster before any is given the next. So a later run, if it reaches even one of these machines,
     /// chooses an era above any in which a group may have been founded.
     async fn refound_roster(&self) -> Attempt<()> {
-        let homeless = self.view.roster.begin_era()?;
-        let founded = homeless.found_home(self.view.founder());
-        for roster in [&self.view.roster, &homeless, &founded] {
-            self.keep_everywhere(roster).await?;
+        let claim = self.view.roster.begin_era(self.id)?;
+        self.keep_everywhere(&self.view.roster).await?;
+        self.keep_everywhere(&claim).await?;
+        // A run that began at the same time claims the same era. Only one that every machine saw first may use it.
+        let held = self.ask_every_machine(AdminRequest::Roster).await?;
+        if !held.iter().all(|reply| matches!(reply, AdminReply::Roster(roster) if **roster == claim)) {
+            return Err(SUPERSEDED.into());
         }
-        Ok(())
+        self.keep_everywhere(&claim.found_home(self.view.founder())).await
     }
 
     /// Removes the lost groups from the roster, and makes sure that no machine that answers can forget that.
     async fn retire(&self, plan: &Plan) -> Attempt<Recovery> {
         let number = self.view.roster.recoveries().next();
-        let groups = plan.lost.iter().map(|group| group.id).collect();
-        let loss =
-            Loss { number, groups, absent: self.view.absent().collect(), founder: self.view.founder() };
+        let groups: Vec<_> = plan.lost.iter().map(|group| group.id).collect();
+        let survivors = groups.iter().flat_map(|&group| self.view.replicas(group));
+        let survivors = survivors.filter(|(_, replica)| replica.may_hold_nodes());
+        let loss = Loss {
+            number,
+            run: self.id,
+            survivors: survivors.map(|(machine, _)| machine).collect(),
+            groups,
+            absent: self.view.absent().collect(),
+            full: self.view.full().collect(),
+            founder: self.view.founder(),
+        };
         self.link.call(Call::new(&self.machines, RecoveryRequest::Begin(loss))).await?;
         let has_begun = |roster: &Roster| roster.recoveries() >= number;
         let roster = self.await_roster("the roster does not show the recovery", has_begun).await?;
-        let recovery = own_recovery(&roster, number)?.clone();
+        let recovery = self.own_recovery(&roster)?.clone();
         self.keep_everywhere(&roster).await?;
         Ok(recovery)
     }
 
     /// Waits until the successor has all the members that it can get. One is not enough, since the survivors will
     /// drop their records, and a write is to be acknowledged only when two disks have it.
-    async fn await_successor(&self, number: RecoveryNumber, successor: GroupId) -> Attempt<Roster> {
+    async fn await_successor(&self, successor: GroupId) -> Attempt<Roster> {
         let is_ready = |roster: &Roster| {
             roster.groups.get(&successor).is_some_and(|entry| {
                 let is_replicated = entry.members.len() >= roster.machines.len().min(2);
                 entry.stage == Stage::Open && entry.reseating.is_none() && is_replicated
             })
         };
-        let obstacle =
-            format!("group {successor} needs a second machine. Start a spare that joins the cluster");
-        let roster = self.await_roster(&obstacle, is_ready).await?;
-        own_recovery(&roster, number)?;
+        let obstacle = format!(
+            "group {successor} needs a second machine with room on its disk. Start a spare that joins the cluster"
+        );
+        let is_decided = |roster: &Roster| is_ready(roster) || self.own_recovery(roster).is_err();
+        let roster = self.await_roster(&obstacle, is_decided).await?;
+        self.own_recovery(&roster)?;
         Ok(roster)
     }
 
     /// Fences every live group, and waits until the handoffs among them have ended. No key changes its owner after that.
     async fn fence(&self, recovery: &Recovery, roster: &Roster) -> Attempt<BTreeMap<GroupId, Fenced>> {
         let live: Vec<_> = roster.groups.keys().copied().filter(|&group| group != roster.home()).collect();
-        let (lost, edition) = (recovery.lost.clone(), roster.edition);
-        let fence =
-            GroupRequest::Fence(Fence { recovery: recovery.number, edition, lost, live: live.clone() });
-        let calls: Vec<_> =
-            live.iter().map(|&group| Call::to_group(&self.machines, group, fence.clone())).collect();
+        let (barred, edition) = (recovery.lost.clone(), roster.edition);
+        let mut fence = Fence { recovery: recovery.number, edition, barred, live: live.clone() };
         let (deadline, mut was_still) = (self.link.now() + PATIENCE, false);
         loop {
+            let call = |&group| Call::to_group(&self.machines, group, GroupRequest::Fence(fence.clone()));
+            let calls: Vec<_> = live.iter().map(call).collect();
             let mut groups = BTreeMap::new();
             for (&group, reply) in live.iter().zip(self.link.insist(&calls).await?) {
                 let AdminReply::Recovery(RecoveryReply::Fenced(fenced)) = reply else { return unexpected() };
@@ -127,6 +145,11 @@ impl Run {
             if was_still {
                 return Ok(groups);
             }
+            // A giver takes its nodes back from a sealed group once the roster has removed that, which it does not do
+            // during a recovery. So such a handoff is stranded like one towards a lost group, and its records salvaged.
+            fence
+                .barred
+                .extend(groups.iter().filter(|(_, fenced)| fenced.is_sealed).map(|(&group, _)| group));
             match groups.iter().find(|(_, fenced)| fenced.moving > 0) {
                 Some((group, _)) => {
                     self.link.pause(deadline, format!("a handoff from group {group} does not end")).await?
@@ -136,24 +159,36 @@ impl Run {
         }
     }
 
-    /// The replicas of the lost groups that are on machines which answered.
-    fn survivors(&self, recovery: &Recovery) -> Vec<Source> {
-        let replicas = recovery.lost.iter().flat_map(|&group| self.view.replicas(group));
-        replicas
-            .map(|(machine, replica)| Source::Survivor(self.view.address(machine), replica.group))
-            .collect()
+    /// The replicas of the lost groups that are on machines which answered, those with the newest logs first. The
+    /// machines are asked again, because their logs may have grown between the plan and the halt.
+    async fn survivors(&self, recovery: &Recovery) -> Attempt<Vec<Source>> {
+        let mut survivors = Vec::new();
+        for (machine, reply) in self.machines.iter().zip(self.ask_every_machine(AdminRequest::Status).await?)
+        {
+            let AdminReply::Status(status) = reply else { return unexpected() };
+            for replica in status.replicas.iter().filter(|replica| recovery.lost.contains(&replica.group)) {
+                survivors.push((replica.last_logged, Source::Survivor(machine.clone(), replica.group)));
+            }
+        }
+        survivors.sort_by_key(|&(last_logged, _)| Reverse(last_logged));
+        Ok(survivors.into_iter().map(|(_, source)| source).collect())
     }
 
-    async fn conclude(&self, number: RecoveryNumber) -> Attempt<()> {
-        self.link.call(Call::new(&self.machines, RecoveryRequest::Conclude(number))).await?;
+    async fn conclude(&self) -> Attempt<()> {
+        self.link.call(Call::new(&self.machines, RecoveryRequest::Conclude(self.id))).await?;
         let has_ended = |roster: &Roster| roster.recovery().is_none();
         self.await_roster("the roster does not show that the recovery is over", has_ended).await.map(drop)
     }
 
     async fn keep_everywhere(&self, roster: &Roster) -> Attempt<()> {
-        let keep =
-            |machine| Call::new(slice::from_ref(machine), RecoveryRequest::KeepRoster(roster.clone().into()));
-        self.link.insist(&self.machines.iter().map(keep).collect::<Vec<_>>()).await.map(drop)
+        let keep = AdminRequest::Recover(RecoveryRequest::KeepRoster(roster.clone().into()));
+        self.ask_every_machine(keep).await.map(drop)
+    }
+
+    /// Insists on a reply from each machine that answered when the plan was made.
+    async fn ask_every_machine(&self, request: AdminRequest) -> Attempt<Vec<AdminReply>> {
+        let call = |machine| Call { to: slice::from_ref(machine), request: request.clone() };
+        self.link.insist(&self.machines.iter().map(call).collect::<Vec<_>>()).await
     }
 
     /// Watches the founder's copy of the roster until it shows what is awaited.
@@ -167,10 +202,9 @@ impl Run {
             }
         }
     }
-}
 
-/// The open recovery, unless another run has taken over.
-fn own_recovery(roster: &Roster, number: RecoveryNumber) -> Attempt<&Recovery> {
-    let recovery = roster.recovery().filter(|recovery| recovery.number == number);
-    recovery.ok_or_else(|| "another run of the recovery has taken over from this one".into())
+    /// The open recovery, unless another run has taken over.
+    fn own_recovery<'a>(&self, roster: &'a Roster) -> Attempt<&'a Recovery> {
+        roster.recovery().filter(|recovery| recovery.run == self.id).ok_or_else(|| SUPERSEDED.into())
+    }
 }

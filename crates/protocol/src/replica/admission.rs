@@ -10,6 +10,7 @@ use crate::env::Env;
 use crate::ops::Proposals;
 use crate::persist::checkpoint::Checkpoints;
 use crate::query::{Answer, Ask};
+use crate::recovery::GroupRequest;
 
 /// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
 const STAMP_LEAD: u64 = 60_000;
@@ -45,6 +46,16 @@ impl Admission {
             Ask::Op(Op::Write { id, write }) => {
                 if let Some((kind, reason)) = self.obstacle_to_write(*id, write, core, env) {
                     return Some(Answer::failed(kind, reason));
+                }
+                proposals.is_backlog() || Checkpoints::is_backlog(env)
+            }
+            // A recovery's new nodes are records like any others, and come faster than any client sends them.
+            Ask::Recover(_, request) if matches!(**request, GroupRequest::Adopt(_)) => {
+                if !self.majority_has_room {
+                    return Some(Answer::failed(
+                        FailureKind::DiskFull,
+                        "the disks of the new group are full",
+                    ));
                 }
                 proposals.is_backlog() || Checkpoints::is_backlog(env)
             }

@@ -28,6 +28,7 @@ impl Replica {
             voters: consensus.membership().voters.clone(),
             learners: consensus.membership().learners.clone(),
             applied: consensus.applied().index,
+            last_logged: consensus.last(),
             nodes: state.nodes.count_by_level(),
             records: state.nodes.total().records as u64,
             bytes: state.nodes.total().bytes as u64,

@@ -6,7 +6,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 
-use super::{Applicant, Loss, RecoveryNumber, Roster, Stage, drain, growth, loss, repair};
+use super::{Applicant, Loss, Roster, RunId, Stage, drain, growth, loss, repair};
 use crate::admin::{AdminReply, Setting};
 use crate::{MachineId, Start};
 
@@ -46,7 +46,7 @@ pub enum Change {
     /// From an operator, who gives up groups that have lost their majority.
     BeginRecovery(Loss),
     /// From that operator: every key has an owner again.
-    ConcludeRecovery(RecoveryNumber),
+    ConcludeRecovery(RunId),
 }
 
 /// Makes one edition of all the changes in a log entry. Planning looks at the whole roster, and when a zone is cut
@@ -104,7 +104,7 @@ impl Roster {
             Change::Retired(group) => self.remove_group(group, Stage::Retiring),
             Change::Told(machine) => drop(self.untold.remove(&machine)),
             Change::BeginRecovery(loss) => loss::begin(self, loss)?,
-            Change::ConcludeRecovery(number) => loss::conclude(self, number),
+            Change::ConcludeRecovery(run) => loss::conclude(self, run),
         }
         Ok(())
     }

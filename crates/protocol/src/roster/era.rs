@@ -8,7 +8,7 @@
 use rightlink_tree::GroupId;
 
 use super::amendment::History;
-use super::{FIRST_EDITION, Roster, Stage, growth};
+use super::{FIRST_EDITION, Roster, RunId, Stage, growth};
 use crate::{MachineId, Start};
 
 const EDITIONS_PER_ERA: u64 = 1 << 40;
@@ -43,12 +43,12 @@ impl Roster {
         self.next_machine.0 - self.home().0 < NUMBERS_PER_ERA
     }
 
-    /// The roster that claims the next era. It has no group to hold it, so it cannot change, and any two such claims
-    /// of one era give way to the roster that is founded in it.
+    /// The roster by which a run claims the next era. It has no group to hold it, so it cannot change. Two claims of
+    /// one era have the same edition, so a machine keeps the first that it sees, and both give way to the roster that is founded in it.
     ///
     /// Every group and machine that is not listed here counts as removed from now on. Such a group may own keys, so
     /// the roster opens a recovery.
-    pub(crate) fn begin_era(&self) -> Result<Roster, String> {
+    pub(crate) fn begin_era(&self, run: RunId) -> Result<Roster, String> {
         let era = self.era() + 1;
         if era >= u32::MAX / NUMBERS_PER_ERA {
             return Err("the roster has used up its numbers".into());
@@ -60,7 +60,7 @@ impl Roster {
         next.history = History::beginning_at(next.edition);
         // A lost edition may have lifted retention, and a record that has expired cannot be brought back.
         next.settings.retention = None;
-        next.open_recovery();
+        next.open_recovery(run);
         Ok(next)
     }
 

@@ -36,6 +36,11 @@ impl RecoveryNumber {
     }
 }
 
+/// A number that a run draws at random. Two runs that begin together want the same [`RecoveryNumber`] and the same
+/// era, and this tells each whether it was the one that got them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunId(pub u64);
+
 /// What the roster remembers of recoveries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Recoveries {
@@ -48,8 +53,14 @@ pub(super) struct Recoveries {
 pub struct Recovery {
     /// The latest run.
     pub number: RecoveryNumber,
+    /// The run that has that number, or that has claimed a new era since.
+    pub run: RunId,
     /// The groups that were retired. Their replicas are halted, and kept until the recovery ends.
     pub lost: BTreeSet<GroupId>,
+    /// The machines on which some run found a replica of a lost group.
+    pub survivors: BTreeSet<MachineId>,
+    /// The machines whose disks the latest run found full. They are given no seat until the recovery ends.
+    pub full: BTreeSet<MachineId>,
     /// The successor of each run, the latest last.
     pub successors: Vec<GroupId>,
 }
@@ -59,9 +70,14 @@ pub struct Recovery {
 pub struct Loss {
     /// The change does nothing unless this is the next number, so a late copy of it is harmless.
     pub number: RecoveryNumber,
+    pub run: RunId,
     pub groups: Vec<GroupId>,
+    /// The machines that answer, and hold something of those groups.
+    pub survivors: BTreeSet<MachineId>,
     /// The machines that do not answer. No group may be left that would report them missing.
     pub absent: Vec<MachineId>,
+    /// The machines whose disks are full. Such a machine takes no copy, so a successor that included it would never open.
+    pub full: BTreeSet<MachineId>,
     /// The first member of the successor.
     pub founder: (MachineId, Start),
 }
@@ -82,15 +98,17 @@ impl Roster {
         self.recovery().is_some_and(|recovery| recovery.lost.contains(&group))
     }
 
-    /// Opens a recovery, unless one is open.
-    pub(super) fn open_recovery(&mut self) -> &mut Recovery {
-        self.recoveries.open.get_or_insert_default()
+    /// Gives the open recovery to this run, and opens one if there is none.
+    pub(super) fn open_recovery(&mut self, run: RunId) -> &mut Recovery {
+        let recovery = self.recoveries.open.get_or_insert_default();
+        recovery.run = run;
+        recovery
     }
 }
 
 /// Retires the lost groups, and founds their successor.
 pub fn begin(roster: &mut Roster, loss: Loss) -> Result<(), String> {
-    let Loss { number, groups, absent, founder } = loss;
+    let Loss { number, run, groups, survivors, absent, full, founder } = loss;
     if number != roster.recoveries.latest.next() {
         return Ok(());
     }
@@ -106,14 +124,16 @@ pub fn begin(roster: &mut Roster, loss: Loss) -> Result<(), String> {
     let successor = growth::found_group(roster, founder);
 
     roster.recoveries.latest = number;
-    let recovery = roster.open_recovery();
+    let recovery = roster.open_recovery(run);
     recovery.number = number;
     recovery.lost.extend(lost);
+    recovery.full = full;
+    recovery.survivors.extend(survivors);
     recovery.successors.push(successor);
     Ok(())
 }
 
 /// Closes the recovery, unless a later run has taken over.
-pub fn conclude(roster: &mut Roster, number: RecoveryNumber) {
-    roster.recoveries.open.take_if(|recovery| recovery.number == number);
+pub fn conclude(roster: &mut Roster, run: RunId) {
+    roster.recoveries.open.take_if(|recovery| recovery.run == run);
 }

@@ -40,7 +40,7 @@ use self::amendment::History;
 pub(crate) use self::change::{Change, Draft};
 pub use self::era::is_roster_group;
 use self::loss::Recoveries;
-pub use self::loss::{Loss, Recovery, RecoveryNumber};
+pub use self::loss::{Loss, Recovery, RecoveryNumber, RunId};
 pub use self::repair::{Delay, Outage};
 use crate::{ClusterId, MachineId, Retention, Start};
 

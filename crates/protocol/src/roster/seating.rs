@@ -35,8 +35,11 @@ impl<'a> Seating<'a> {
         self.groups_of(machine).len()
     }
 
+    /// The machines that may be given a seat.
     pub fn usable(&self) -> impl Iterator<Item = MachineId> {
-        self.roster.machines.iter().filter(|(_, entry)| entry.is_usable()).map(|(&machine, _)| machine)
+        let usable = self.roster.machines.iter().filter(|(_, entry)| entry.is_usable());
+        let is_full = |machine: &_| self.roster.recovery().is_some_and(|open| open.full.contains(machine));
+        usable.map(|(&machine, _)| machine).filter(move |machine| !is_full(machine))
     }
 
     /// How many of `mates` are in the machine's zone.

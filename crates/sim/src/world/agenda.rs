@@ -22,7 +22,7 @@ pub enum Event {
     Wake(ClientNo),
     /// The machine that wants to join asks again.
     Apply,
-    /// The operator's recovery looks for its answers. It is void unless this run is still the current one.
+    /// The operator's recovery looks for its answers. It is void if this run has been interrupted.
     Recover(u64),
     Check,
 }

@@ -103,7 +103,7 @@ pub struct World {
     twins: BTreeMap<MachineId, Host>,
     clients: Clients,
     operator: Operator,
-    recovery: recovery::RecoveryRun,
+    recovery: recovery::Runs,
     ambushes: Vec<Ambush>,
     watch: Watch,
     coverage: Coverage,

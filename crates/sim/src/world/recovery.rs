@@ -3,10 +3,11 @@
 //! The world judges it by its own knowledge of the true tree. The keys that no live group serves once all are fenced
 //! are the only ones that may lose writes, and the procedure must have reported each of them.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_protocol::admin::AdminReply;
-use rightlink_protocol::recovery::{Action, Failure, Procedure, Progress};
+use rightlink_protocol::recovery::{Action, Failure, Procedure, Progress, RunId};
 use rightlink_protocol::{MachineId, Time};
 use rightlink_tree::{Fences, GroupId, Level, RangeSet};
 use rightlink_wire::Outcome;
@@ -21,14 +22,20 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Far longer than a run takes to succeed or to give up.
 const PATIENCE: Duration = Duration::from_secs(120);
 
-/// The latest run.
+/// The runs that operators have begun. They are numbered from 1.
 #[derive(Default)]
-pub struct RecoveryRun {
-    number: u64,
-    procedure: Option<Procedure>,
+pub struct Runs {
+    latest: u64,
+    under_way: BTreeMap<u64, Run>,
+    /// How the latest run ended.
+    result: Option<Result<(), Failure>>,
+}
+
+/// A run that is under way.
+struct Run {
+    procedure: Procedure,
     /// The requests that are out, with `None` for a machine that is down, and until when their answers are awaited.
     asked: Option<(Vec<Option<u64>>, Time)>,
-    result: Option<Result<(), Failure>>,
 }
 
 impl World {
@@ -48,20 +55,30 @@ impl World {
     /// Begins a run, which goes on as the world does. Any earlier one is interrupted.
     pub fn begin_recovery(&mut self, groups: &[GroupId], through: &[MachineId]) {
         self.interrupt_recovery();
-        trace!(self, Story, "operator: accept the loss of {groups:?}");
-        let seeds = through.iter().map(|machine| self.hosts[machine].address.clone()).collect();
-        self.recovery.procedure = Some(Procedure::new(groups.to_vec(), seeds, &self.setup.limits));
-        self.agenda.add(self.now, Event::Recover(self.recovery.number));
+        self.begin_rival_recovery(groups, through);
     }
 
-    /// Ends the current run where it is, as Ctrl-C would. The requests that it has sent still arrive.
+    /// Begins a run beside those that are under way, as a second operator might.
+    pub fn begin_rival_recovery(&mut self, groups: &[GroupId], through: &[MachineId]) {
+        trace!(self, Story, "operator: accept the loss of {groups:?}");
+        let seeds = through.iter().map(|machine| self.hosts[machine].address.clone()).collect();
+        let number = self.recovery.latest + 1;
+        let procedure = Procedure::new(RunId(number), groups.to_vec(), seeds, &self.setup.limits);
+        self.recovery.under_way.insert(number, Run { procedure, asked: None });
+        (self.recovery.latest, self.recovery.result) = (number, None);
+        self.agenda.add(self.now, Event::Recover(number));
+    }
+
+    /// Ends every run where it is, as Ctrl-C would. The requests that they have sent still arrive.
     pub fn interrupt_recovery(&mut self) {
-        self.take_replies();
-        self.recovery = RecoveryRun { number: self.recovery.number + 1, ..RecoveryRun::default() };
+        for mut run in std::mem::take(&mut self.recovery.under_way).into_values() {
+            self.take_replies(&mut run);
+        }
+        self.recovery.result = None;
     }
 
     pub fn is_recovering(&self) -> bool {
-        self.recovery.procedure.is_some()
+        !self.recovery.under_way.is_empty()
     }
 
     /// How the latest run ended, if it has.
@@ -70,25 +87,21 @@ impl World {
     }
 
     /// Polls the procedure if its answers are in, and carries out the next action.
-    pub(super) fn drive_recovery(&mut self, run: u64) -> Result<(), Violation> {
-        if run != self.recovery.number {
-            return Ok(());
-        }
+    pub(super) fn drive_recovery(&mut self, number: u64) -> Result<(), Violation> {
+        let Some(mut run) = self.recovery.under_way.remove(&number) else { return Ok(()) };
         let is_open = |id: &u64| self.operator.awaited[id].is_none();
-        if self
-            .recovery
+        if run
             .asked
             .as_ref()
             .is_some_and(|(ids, until)| self.now < *until && ids.iter().flatten().any(is_open))
         {
-            self.agenda.add(self.now + LOOK_EVERY, Event::Recover(run));
+            self.recovery.under_way.insert(number, run);
+            self.agenda.add(self.now + LOOK_EVERY, Event::Recover(number));
             return Ok(());
         }
-        let replies = self.take_replies();
-        let procedure = self.recovery.procedure.as_mut().expect("a run is under way");
-        replies.into_iter().for_each(|replies| procedure.handle_replies(replies));
+        self.take_replies(&mut run).into_iter().for_each(|replies| run.procedure.handle_replies(replies));
         let mut pause = LOOK_EVERY;
-        match procedure.poll(self.now) {
+        match run.procedure.poll(self.now) {
             Action::Ask(requests) => {
                 let ids = requests.into_iter().map(|(address, request)| {
                     let machine =
@@ -98,7 +111,7 @@ impl World {
                     Some(id)
                 });
                 let ids = ids.collect();
-                self.recovery.asked = Some((ids, self.now + REQUEST_TIMEOUT));
+                run.asked = Some((ids, self.now + REQUEST_TIMEOUT));
             }
             Action::Wait(span) => pause = span,
             Action::Tell(progress) => {
@@ -109,16 +122,19 @@ impl World {
             }
             Action::Finish(result) => {
                 trace!(self, Story, "recovery: {result:?}");
-                (self.recovery.procedure, self.recovery.result) = (None, Some(result));
+                if number == self.recovery.latest {
+                    self.recovery.result = Some(result);
+                }
                 return Ok(());
             }
         }
-        self.agenda.add(self.now + pause, Event::Recover(run));
+        self.recovery.under_way.insert(number, run);
+        self.agenda.add(self.now + pause, Event::Recover(number));
         Ok(())
     }
 
-    fn take_replies(&mut self) -> Option<Vec<Result<AdminReply, String>>> {
-        let (ids, _) = self.recovery.asked.take()?;
+    fn take_replies(&mut self, run: &mut Run) -> Option<Vec<Result<AdminReply, String>>> {
+        let (ids, _) = run.asked.take()?;
         let reply = |id: Option<u64>| match id.and_then(|id| self.operator.awaited.remove(&id).flatten()) {
             Some(Outcome::Failed(failure)) => Err(failure.message),
             outcome => outcome.and_then(decode).ok_or_else(|| "no answer".to_owned()),
