@@ -760,3 +760,10 @@ An independent reading found these. Each has a script that fails without its fix
 | An acknowledged write was lost although a survivor had it | Leaves were compared by the index of their last change, so a deposed leader's longer log won | Within a group, logs are compared as Raft compares them | `rule11-deposed-leader-survives` |
 | A recovery could never finish, if a handoff was open towards a group that had sealed itself in a drain | The recovery waited for the handoff, the handoff for the group's removal, and the removal for the recovery | The fence bars sealed groups too, and the leaves are salvaged from the giver | `rule11-handoff-to-a-sealed-group` |
 | One full disk stopped the recovery, which asked for "a second machine". Disks that filled during a run were written to regardless | The successor was given members that could take no copy, and adoptions passed none of the checks on a put | Full machines get no seat during a recovery, and an adoption needs room and no backlog | `rule11-successor-avoids-a-full-disk`, `rule11-successor-runs-out-of-room` |
+
+## Disks that were not mounted during a recovery served the retired group again
+
+- **Symptom.** Two machines ran on empty directories while a loss was accepted. Back on their own disks, and until they heard from another machine, they answered with old values.
+- **Found by** an independent reading, where two new mechanisms meet.
+- **Cause.** A process on an empty disk keeps the real disk's proof in the mark, for each group in which it has taken no part. Agreeing to a group's retirement did not count as taking part.
+- **Fix.** A replica that halts withdraws that proof. `rule11-unmounted-disks-return` fails without the fix.

@@ -37,7 +37,7 @@ impl Replicas {
         let mut replicas = Replicas { by_group, dropped: BTreeSet::new(), checkpoints };
         replicas.follow_roster(env);
         for (&group, replica) in &replicas.by_group {
-            if replica.incarnation_number(env.me).is_none() {
+            if replica.incarnation_number(env.me).is_none() && !replica.is_halted() {
                 env.log.leave_untouched(group);
             }
         }

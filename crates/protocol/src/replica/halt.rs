@@ -15,6 +15,8 @@ impl Replica {
     /// Makes the replica step down, and from now on neither send nor hear anything.
     pub fn halt(&mut self, env: &mut Env) {
         self.is_halted = true;
+        // This disk may stand in for one that was not mounted. The mark must no longer prove that one for this group.
+        env.log.touch(self.core.state.group());
         self.core.consensus.follow(self.core.consensus.term(), None);
         self.change_role(env);
     }
