@@ -767,3 +767,8 @@ An independent reading found these. Each has a script that fails without its fix
 - **Found by** an independent reading, where two new mechanisms meet.
 - **Cause.** A process on an empty disk keeps the real disk's proof in the mark, for each group in which it has taken no part. Agreeing to a group's retirement did not count as taking part.
 - **Fix.** A replica that halts withdraws that proof. `rule11-unmounted-disks-return` fails without the fix.
+
+## The recovery's advice on restoring undid deletions elsewhere
+
+It suggested `restore --merge` with no bounds. An independent reading followed that on six real machines, and five records that had been deleted came back in ranges
+that had lost nothing. It now gives `--from` and `--to`, with which those five stayed deleted.

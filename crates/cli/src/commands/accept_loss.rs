@@ -72,7 +72,10 @@ fn tell(progress: &Progress) {
         Progress::AtRisk(ranges) => {
             note(format!("Writes may have been lost in {}, and nowhere else:", count(ranges.len(), "range")));
             ranges.iter().for_each(|range| note(format!("  {}", ScanKey::show_range(range))));
-            note("Afterwards, `rightlink restore DIR --merge` adds what a backup has and these ranges lack.");
+            note(
+                "Afterwards, `rightlink restore DIR --merge --from LOW --to HIGH` adds what a backup has and one of \
+                 these ranges lacks. Without those bounds it also brings back what was deleted elsewhere.",
+            );
         }
         Progress::Unreadable(keys) => {
             note(format!("A damaged leaf was passed over: {}", ScanKey::show_range(keys)))

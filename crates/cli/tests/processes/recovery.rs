@@ -38,6 +38,7 @@ async fn two_disks_of_three_are_lost_with_the_roster_and_the_advised_command_bri
         "Found the roster's group again",
         "Retire group 1, and salvage",
         "Writes may have been lost in 1 range",
+        "--merge --from LOW --to HIGH",
     ] {
         assert!(ran.stderr.contains(said), "{}", ran.stderr);
     }
