@@ -188,6 +188,23 @@ fn a_torn_copy_of_a_note_is_repaired_before_the_other_is_written_over() {
 }
 
 #[test]
+fn a_lost_write_of_one_copy_of_a_note_costs_nothing() {
+    for (name, offset) in [("log.head", 0), ("log.head", 4096), ("stamp", 0), ("stamp", 4096)] {
+        let (rig, fs) = filled(0);
+        let old = read_whole(&fs, &rig.path(name)).unwrap().unwrap();
+        let (open, _) = rig.open();
+        open.store(covering(2, adding(20..=20)));
+        open.append_all(6..=8);
+        drop(open);
+        let file = fs.open(&rig.path(name)).unwrap();
+        file.write(offset as u64, &old[offset..offset + 4096]).and_then(|()| file.sync()).unwrap();
+        let (open, recovered) = rig.open();
+        assert!(!recovered.damaged && recovered.log == batches(3..=8), "{name} at {offset}");
+        assert_holds(&open, &recovered, 0..=20);
+    }
+}
+
+#[test]
 fn a_torn_write_damages_nothing_that_was_confirmed() {
     let mut torn = 0;
     for seed in 0..400 {
