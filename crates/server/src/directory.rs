@@ -99,7 +99,8 @@ pub fn resolve_watermark_dir(watermark_dir: &Path, data_dir: &Path) -> Result<Pa
     let bad = |cause| ServerError::BadWatermarkDir { path: watermark_dir.to_owned(), cause };
     let resolved = resolve(watermark_dir).map_err(bad)?;
     if resolve(data_dir).is_ok_and(|data_dir| resolved.starts_with(data_dir)) {
-        return Err(bad(io::Error::other("it is inside the data directory, and would be restored with it")));
+        let why = "it is inside the data directory, and would be restored with it";
+        return Err(bad(io::Error::new(io::ErrorKind::InvalidInput, why)));
     }
     if resolved.exists() && !resolved.is_dir() {
         return Err(bad(io::ErrorKind::NotADirectory.into()));

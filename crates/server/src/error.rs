@@ -113,10 +113,23 @@ impl From<DiskError> for ServerError {
 impl ServerError {
     /// Whether the fault lies in how the node was started, so that starting it the same way will fail again.
     pub fn is_bad_input(&self) -> bool {
-        !matches!(self, ServerError::Disk(_) | ServerError::System { .. })
+        match self {
+            ServerError::Disk(_) | ServerError::System { .. } => false,
+            ServerError::BadDirectory { cause, .. } | ServerError::BadWatermarkDir { cause, .. } => {
+                is_wrong_path(cause)
+            }
+            _ => true,
+        }
     }
 
     pub(crate) fn while_trying_to(action: &'static str) -> impl Fn(io::Error) -> ServerError {
         move |cause| ServerError::System { action, cause }
     }
+}
+
+/// Says whether an error shows that a path was badly chosen. Any other, such as a failure of the device or a lack of
+/// space or of file descriptors, may have passed by the next start.
+fn is_wrong_path(error: &io::Error) -> bool {
+    use io::ErrorKind::*;
+    matches!(error.kind(), NotFound | NotADirectory | PermissionDenied | InvalidInput | InvalidFilename)
 }

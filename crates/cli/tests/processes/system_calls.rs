@@ -118,3 +118,19 @@ async fn a_node_syncs_its_files_and_their_names_and_keeps_them_private() {
     fs::write(&identity, "damaged").unwrap();
     eventually("the identity is restored", async || (fs::read(&identity).ok()? == sound).then_some(())).await;
 }
+
+/// The service manager does not restart a node that exits with code 2, which stands for bad input.
+#[test]
+fn a_call_on_the_directory_that_fails_once_is_not_taken_for_bad_input() {
+    if Command::new("strace").arg("-V").output().is_err() {
+        return eprintln!("skipped: strace is not installed");
+    }
+    let (dir, ports) = (tempfile::tempdir().unwrap(), lease_ports(1).unwrap());
+    for fault in ["fsync:error=EIO", "fsync:error=ENOSPC", "flock:error=ENOLCK"] {
+        let mut strace = Command::new("strace");
+        strace.args(["-f", "-o", "/dev/null", "-e", &format!("inject={fault}:when=1"), BINARY, "node"]);
+        strace.args(["--listen", &format!("127.0.0.1:{}", ports.base()), "--dir"]).arg(dir.path());
+        let output = strace.output().unwrap();
+        assert_eq!(output.status.code(), Some(1), "{fault}: {}", String::from_utf8_lossy(&output.stderr));
+    }
+}
