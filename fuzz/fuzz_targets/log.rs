@@ -23,8 +23,9 @@ libfuzzer_sys::fuzz_target!(|input: (u8, u8, Vec<Frame>, Vec<(u32, u8)>, u64, u6
     }
 });
 
+/// A frame of these may span several sectors, so that a later one can lie inside it.
 fn batch(seq: u64) -> Vec<u8> {
-    seq.to_le_bytes().repeat(seq as usize % 50)
+    seq.to_le_bytes().repeat(8 * (seq as usize % 50))
 }
 
 fn damaged_file(frames: &[Frame], damage: &[(u32, u8)]) -> Vec<u8> {
@@ -38,7 +39,7 @@ fn damaged_file(frames: &[Frame], damage: &[(u32, u8)]) -> Vec<u8> {
     for &(offset, bits) in damage {
         match file.get_mut(offset as usize % (48 * SECTOR_BYTES)) {
             Some(byte) => *byte ^= bits,
-            None => file.truncate(file.len().saturating_sub(bits.into())),
+            None => file.truncate(file.len().saturating_sub(65 * usize::from(bits))),
         }
     }
     file

@@ -149,9 +149,14 @@ mod tests {
 
     use super::*;
 
+    /// Half are whole sectors, as in the log and the index, so that holes are often filled exactly.
+    fn lengths() -> impl Strategy<Value = u64> {
+        prop_oneof![1..20_000u64, (1..5u64).prop_map(|sectors| sectors * SECTOR)]
+    }
+
     proptest! {
         #[test]
-        fn no_byte_is_lost_or_given_out_twice(steps in prop::collection::vec((1..20_000u64, any::<Option<usize>>(), 0..3u64), 1..300)) {
+        fn no_byte_is_lost_or_given_out_twice(steps in prop::collection::vec((lengths(), any::<Option<usize>>(), 0..3u64), 1..300)) {
             let (mut space, mut used) = (Space::default(), Vec::<Extent>::new());
             for (len, victim, more) in steps {
                 if let Some(victim) = victim.filter(|_| !used.is_empty()) {

@@ -134,6 +134,21 @@ fn either_copy_of_the_index_is_enough_and_restores_the_other() {
 }
 
 #[test]
+fn one_copy_of_the_index_that_is_old_short_or_another_disks_costs_nothing() {
+    let (rig, other) = (Rig::in_memory(), Rig::in_memory());
+    drop(rig.open());
+    let (old, backup, foreign) = (rig.backup(), three_checkpoints(&rig), three_checkpoints(&other));
+    for name in INDEX {
+        let whole = &backup.0[name];
+        for bytes in [&old.0[name], &foreign.0[name], &whole[..whole.len() / 2]] {
+            rig.restore(&backup);
+            fs::write(rig.path(name), bytes).unwrap();
+            assert!(!assert_all_or_nothing(&rig, name));
+        }
+    }
+}
+
+#[test]
 fn a_stamp_that_has_gone_back_or_is_another_disks_is_noticed() {
     let (rig, other) = (Rig::in_memory(), Rig::in_memory());
     let old = three_checkpoints(&rig);

@@ -107,6 +107,25 @@ fn a_flipped_bit_in_both_copies_of_a_merged_index_loses_all_of_it_or_nothing() {
 #[test]
 fn a_merge_that_meets_damage_stops_the_disk_and_does_not_launder_it() {
     let rig = Rig::in_memory();
+    // The merge that the last of these commits begins is lost when the disk is closed.
+    run(&rig, 1..=8);
+    let (open, _) = rig.open();
+    let offset = rig.find("index", &noise(LARGE_ROWS - 1, LARGE_ROW_BYTES)[..16]);
+    INDEX.iter().for_each(|name| rig.flip(name, offset, 0));
+    // A write that commits nothing gives the merge a turn, but not the scrub, which would find the damage first.
+    let failure = (0..100).find_map(|_| {
+        open.disk.submit(DiskRequest::Store(StoreWrite::default()));
+        open.any_event().err()
+    });
+    assert!(failure.expect("no merge met it").to_string().contains("index is damaged"));
+    drop(open);
+    let (_, recovered) = rig.open();
+    assert!(recovered.damaged && recovered.rows.is_empty());
+}
+
+#[test]
+fn a_scrub_that_finds_both_copies_damaged_stops_the_disk() {
+    let rig = Rig::in_memory();
     let (open, _) = rig.open();
     open.store(round(1));
     let offset = rig.find("index", &noise(LARGE_ROWS - 1, LARGE_ROW_BYTES)[..16]);
@@ -115,7 +134,7 @@ fn a_merge_that_meets_damage_stops_the_disk_and_does_not_launder_it() {
         open.disk.submit(DiskRequest::Store(round(nth)));
         open.any_event().err()
     });
-    assert!(failure.expect("no merge met it").to_string().contains("index is damaged"));
+    assert!(failure.expect("nothing met it").to_string().contains("index is damaged"));
     drop(open);
     let (_, recovered) = rig.open();
     assert!(recovered.damaged && recovered.rows.is_empty());
