@@ -54,7 +54,7 @@ pub type SyncHook = Arc<dyn Fn(&Path) -> io::Result<()> + Send + Sync>;
 
 #[derive(Clone)]
 pub struct Options {
-    /// The file system that holds the data directory. By default it is the operating system's.
+    /// The file system that holds the data directory and the marks. By default it is the operating system's.
     pub fs: Arc<dyn FileSystem>,
     /// Where the mark is kept: see [`mark_path`]. With `None` there is no mark.
     pub mark_path: Option<PathBuf>,
@@ -112,8 +112,8 @@ impl Disk {
             Box::new(on_event),
             Box::new(move || drop(wake_store.send(Job::WatchRoom))),
         ));
-        let mut watermark = Watermark::open(&context, options.watermark_path.as_deref())?;
-        let (log, store, recovered) = recovery::recover(&context, options.mark_path, watermark.as_mut())?;
+        let watermark = Watermark::open(&context, options.watermark_path.as_deref())?;
+        let (log, store, recovered) = recovery::recover(&context, options.mark_path, watermark.as_ref())?;
         let notes = watermark.iter().map(Watermark::link_note).chain([log.head_note()]).collect();
         let small_files = SmallFiles::new(&context, notes, options.constant_files)?;
         context.set_running(true);

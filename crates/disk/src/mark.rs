@@ -1,16 +1,22 @@
 //! The mark, kept in memory-backed storage, where saving it costs one system call and no sync.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Read};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::fs::{self, DirBuilder};
+use std::io::ErrorKind;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use rightlink_protocol::storage::Mark;
 use rightlink_protocol::{ClusterId, MachineId};
-use rustix::fs::OFlags;
 
-use crate::error::{Doing, Result};
+use crate::error::{Doing, READ, Result};
+use crate::fs::{File, FileSystem, create_dir_durably, retry_read};
 use crate::seal::{seal, unseal};
+
+/// Holds an id that Linux draws at each boot.
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+/// No more of the mark's file is read than this.
+const MAX_BYTES: u64 = 1 << 20;
 
 /// Where this user keeps that machine's mark, if the system has a place that a reboot clears.
 pub fn mark_path(cluster: ClusterId, machine: MachineId) -> Option<PathBuf> {
@@ -28,41 +34,43 @@ pub fn mark_path(cluster: ClusterId, machine: MachineId) -> Option<PathBuf> {
 }
 
 pub(crate) struct MarkFile {
+    fs: Arc<dyn FileSystem>,
     /// `None` once it has proved unusable.
-    place: Option<(File, PathBuf)>,
+    place: Option<(Box<dyn File>, PathBuf)>,
     boot: String,
 }
 
 impl MarkFile {
-    /// A mark that cannot be kept up to date is not believed either.
-    pub fn open(path: Option<PathBuf>) -> (MarkFile, Option<Mark>) {
-        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
-        let place = path.and_then(|path| match open_or_create(&path) {
-            Ok(file) => Some((file, path)),
-            Err(_) => {
-                let _ = fs::remove_file(path);
-                None
+    /// Opens the mark's file, and returns the mark if one was saved since the last boot.
+    ///
+    /// If there is a file that cannot be opened or read, the start fails. To go on would leave a mark that falls
+    /// behind, and to remove it would throw away a proof, or the evidence of a loss, for a fault that may pass.
+    pub fn open(fs: &Arc<dyn FileSystem>, path: Option<PathBuf>) -> Result<(MarkFile, Option<Mark>)> {
+        let boot = match fs::read_to_string(BOOT_ID) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::PermissionDenied) => {
+                String::new()
             }
-        });
-        let mut bytes = Vec::new();
-        if let Some((file, _)) = &place {
-            let _ = file.take(1 << 20).read_to_end(&mut bytes);
+            result => result.doing(READ, Path::new(BOOT_ID))?,
+        };
+        let (mut place, mut bytes) = (None, Vec::new());
+        if let Some(path) = path {
+            if fs.exists(&path).doing("look for", &path)? {
+                let file = fs.open(&path).doing("open", &path)?;
+                bytes.resize(file.size().doing("measure", &path)?.min(MAX_BYTES) as usize, 0);
+                retry_read(|| file.read(0, &mut bytes)).doing(READ, &path)?;
+                place = Some((file, path));
+            } else {
+                let dir = path.parent().expect("a mark is a file in a directory");
+                place = create_dir_durably(&**fs, dir).and_then(|()| fs.open(&path)).ok().zip(Some(path));
+            }
         }
         let saved = unseal::<(String, Mark)>(&bytes).ok().filter(|(saved_in, _)| *saved_in == boot);
-        (MarkFile { place, boot }, saved.map(|(_, mark)| mark))
+        Ok((MarkFile { fs: fs.clone(), place, boot }, saved.map(|(_, mark)| mark)))
     }
 
     pub fn save(&mut self, mark: &Mark) -> Result<()> {
         match &self.place {
-            Some((file, _)) if file.write_all_at(&seal(&(&self.boot, mark)), 0).is_err() => self.abandon(),
-            _ => Ok(()),
-        }
-    }
-
-    /// Leaves no mark until the next is saved.
-    pub fn erase(&mut self) -> Result<()> {
-        match &self.place {
-            Some((file, _)) if file.set_len(0).is_err() => self.abandon(),
+            Some((file, _)) if file.write(0, &seal(&(&self.boot, mark))).is_err() => self.abandon(),
             _ => Ok(()),
         }
     }
@@ -71,14 +79,6 @@ impl MarkFile {
     /// without a mark, but not with one that can be neither written nor removed.
     fn abandon(&mut self) -> Result<()> {
         let Some((file, path)) = self.place.take() else { return Ok(()) };
-        fs::remove_file(&path).or_else(|_| file.set_len(0)).doing("write or remove", &path)
+        self.fs.remove(&path).or_else(|_| file.set_size(0)).doing("write or remove", &path)
     }
-}
-
-fn open_or_create(path: &Path) -> io::Result<File> {
-    if let Some(dir) = path.parent() {
-        DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
-    }
-    let no_follow = OFlags::NOFOLLOW.bits() as i32;
-    File::options().read(true).write(true).create(true).mode(0o600).custom_flags(no_follow).open(path)
 }

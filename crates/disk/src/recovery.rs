@@ -37,7 +37,7 @@ pub(crate) fn lock(fs: &dyn FileSystem, dir: &Path) -> Result<Lock> {
 pub(crate) fn recover(
     context: &Arc<Context>,
     mark_path: Option<PathBuf>,
-    watermark_file: Option<&mut Watermark>,
+    watermark_file: Option<&Watermark>,
 ) -> Result<(Log, Store, Recovered)> {
     let (note, stamp) = Note::open::<Stamp>(context, stamp::FILE)?;
     // The stamp is the first file to be written, so if there are others it has been lost.
@@ -51,15 +51,11 @@ pub(crate) fn recover(
     stamp.damaged |= found_store.is_cut_short || found_log.is_damaged();
     note.write(&stamp)?;
 
-    let (mut mark_file, mark) = MarkFile::open(mark_path);
-    let watermark = watermark_file.as_ref().and_then(|file| file.mark().cloned());
-    let watermark_place = watermark_file.as_ref().map(|file| file.place()).unwrap_or_default();
-    if stamp.damaged || mark.iter().chain(&watermark).any(|mark| mark.synced > found_log.last()) {
-        // The log is about to use the lost numbers again. If the process died before it saved a new mark,
-        // the old one would seem to fit.
-        mark_file.erase()?;
-        watermark_file.map_or(Ok(()), Watermark::erase)?;
-    }
+    // A mark that is ahead of the log stays, since it is the only evidence that the disk has gone back. The batch that
+    // replaces it records the loss.
+    let (mark_file, mark) = MarkFile::open(&context.fs, mark_path)?;
+    let watermark = watermark_file.and_then(Watermark::mark).cloned();
+    let watermark_place = watermark_file.map(Watermark::place).unwrap_or_default();
 
     let (rows, pages, covered) = (found_store.take_rows(), found_store.page_ids(), found_store.covered());
     let store = found_store.resume(note, stamp)?;

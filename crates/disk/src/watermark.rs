@@ -105,6 +105,8 @@ impl Watermark {
             result => result.doing("lock", path)?,
         };
         let file = fs.open(path).doing("open", path)?;
+        // A killed process may have left the newer slot unsynced, and the older is about to be written over.
+        file.sync().doing("sync", path)?;
         fs.sync_dir(dir).doing("sync", dir)?;
         let size = file.size().doing("measure", path)? as usize;
         let mut bytes = vec![0; size.min(2 * SLOT_BYTES)];
@@ -140,12 +142,6 @@ impl Watermark {
         } else {
             WatermarkPlace::OtherFileSystem
         }
-    }
-
-    /// Leaves no mark until the next is saved.
-    pub fn erase(&mut self) -> Result<()> {
-        self.slot.mark = None;
-        self.write_both_slots()
     }
 
     /// Saves the newest of the marks that are waiting, and reports its batch as logged, until the log's thread ends.

@@ -69,6 +69,12 @@ impl Mark {
         }
     }
 
+    /// Every start that the mark names. A disk must remember these to be recognised.
+    pub fn starts(&self) -> impl Iterator<Item = Start> {
+        let earlier = self.untouched.iter().filter_map(|(_, earlier)| Some(earlier.as_ref()?.start));
+        earlier.chain([self.start])
+    }
+
     /// The same mark, with each group that it proves listed only as provisional.
     pub fn into_provisional(mut self) -> Mark {
         self.provisional.append(&mut self.proven);
@@ -155,6 +161,8 @@ pub struct Recovered {
     pub covered: LogSeq,
     /// The batches that follow `covered`, up to the first that is missing or damaged.
     pub log: Vec<Bytes>,
+    /// It stays as it is until a batch is logged, even if it is ahead of the log. The log then uses the lost numbers
+    /// again, after which the old mark would seem to fit, so the first batch must record the loss.
     pub mark: Option<Mark>,
     /// `None` unless every start of this disk since the watermark was written has kept it.
     pub watermark: Option<Mark>,

@@ -63,6 +63,41 @@ fn a_backup_from_when_it_was_the_only_voter_does_not_make_a_machine_a_leader() -
     world.await_groups()
 }
 
+/// Two disks that alone held a write are restored from copies, and their first processes die before they log anything.
+#[test]
+fn a_start_that_fails_does_not_hide_that_a_disk_was_restored() -> Result<(), Violation> {
+    for (seed, crash) in (0..12).zip([Crash::Kill, Crash::PowerCut].into_iter().cycle()) {
+        let mut world = three_machines(seed)?;
+        let (machines, key) = (world.machines(), Bytes::from("parcel"));
+        let (absent, restored) = (machines[0], &machines[1..]);
+        for &machine in restored {
+            world.inject(Fault::Crash(machine, Crash::Kill))?;
+            world.inject(Fault::KeepWatermark(machine, crash == Crash::PowerCut))?;
+            world.inject(Fault::Restart(machine))?;
+            world.await_groups()?;
+            world.inject(Fault::Backup(machine))?;
+        }
+        world.inject(Fault::Crash(absent, Crash::Kill))?;
+        world.run_for(3 * SECOND)?;
+        let client = world.add_client(ClientKind::Smart(machines.clone()));
+        let put = Op::Write { id: None, write: Write::Put { key: key.clone(), value: "scanned".into() } };
+        world.call(client, put, 5 * SECOND)?.result.expect("two machines serve");
+
+        restored.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, crash)))?;
+        for &machine in restored {
+            world.inject(Fault::Injure(machine, Injury::Restore))?;
+            world.inject(Fault::Disk(machine, DiskHealth::Hung))?;
+            world.inject(Fault::Restart(machine))?;
+            world.inject(Fault::Crash(machine, crash))?;
+        }
+        world.heal();
+        world.run_for(10 * SECOND)?;
+        let result = world.call(client, Op::Get { key }, 5 * SECOND)?.result;
+        assert!(matches!(result, Err(Error::Refused(_))), "seed {seed}: {result:?}");
+    }
+    Ok(())
+}
+
 /// The roster group grows from three to five. The founders' disks hang at one moment after another, so that
 /// whatever its leader writes next reaches no disk but a learner's.
 #[test]

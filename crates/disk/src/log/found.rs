@@ -62,10 +62,6 @@ impl FoundLog {
         self.prefix.damaged
     }
 
-    pub fn last(&self) -> LogSeq {
-        self.prefix.last
-    }
-
     /// Cuts off whatever follows the valid prefix, and begins a new run.
     pub fn resume(self, mark: MarkFile) -> Result<(Log, Vec<Bytes>)> {
         let FoundLog { context, file, note, mut head, prefix } = self;

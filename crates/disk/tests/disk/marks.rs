@@ -1,8 +1,10 @@
 //! The mark shows when the disk has gone back in time.
 
-use std::fs;
-use std::sync::mpsc;
+use std::path::Path;
+use std::sync::{Arc, mpsc};
+use std::{fs, io};
 
+use rightlink_disk::fs::{Call, MemoryFs};
 use rightlink_disk::{Disk, Options};
 use rightlink_protocol::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq};
 use rightlink_protocol::{ClusterId, MachineId};
@@ -10,7 +12,7 @@ use rightlink_protocol::{ClusterId, MachineId};
 use crate::rig::*;
 
 #[test]
-fn a_mark_that_is_ahead_of_the_disk_is_shown_once_and_cannot_fit_later() {
+fn a_mark_that_is_ahead_of_the_disk_is_shown_until_a_batch_replaces_it() {
     let rig = Rig::new();
     rig.open().0.append_all(1..=3);
     let old = rig.backup();
@@ -18,7 +20,32 @@ fn a_mark_that_is_ahead_of_the_disk_is_shown_once_and_cannot_fit_later() {
     rig.restore(&old);
     let (_, recovered) = rig.open();
     assert_eq!((recovered.log.len(), recovered.mark), (3, Some(mark(4))));
-    assert_eq!(rig.open().1.mark, None);
+    let (open, recovered) = rig.open();
+    assert_eq!((recovered.log.len(), recovered.mark), (3, Some(mark(4))));
+    open.append_all(4..=5);
+    drop(open);
+    assert_eq!(rig.open().1.mark, Some(mark(5)));
+}
+
+#[test]
+fn a_call_that_fails_during_a_start_does_not_cost_the_mark() {
+    let (fs, path) = (MemoryFs::new(64 << 20, 0), Path::new("/run/mark"));
+    let start = || {
+        let options =
+            Options { fs: Arc::new(fs.clone()), mark_path: Some(path.into()), ..Options::default() };
+        Disk::open("/data", options, drop)
+    };
+    let batch = LogBatch { seq: LogSeq(1), bytes: batch(1), mark: mark(1) };
+    start().unwrap().0.submit(DiskRequest::Append(batch));
+    for failing in [Call::Stat, Call::Open, Call::Read] {
+        fs.set_hook(move |call, at| match (call, at) == (failing, path) {
+            true => Err(io::Error::other("injected")),
+            false => Ok(()),
+        });
+        assert!(start().is_err(), "{failing:?}");
+        fs.restart();
+        assert_eq!(start().unwrap().1.mark, Some(mark(1)), "{failing:?}");
+    }
 }
 
 #[test]

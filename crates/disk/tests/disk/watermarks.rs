@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 
-use rightlink_disk::fs::{FileSystem, MemoryFs, read_whole};
+use rightlink_disk::fs::{Call, FileSystem, MemoryFs, read_whole};
 use rightlink_disk::{Disk, DiskError, Options};
 use rightlink_protocol::storage::{DiskEvent, Recovered};
 
@@ -77,6 +77,35 @@ fn after_a_power_cut_at_any_step_it_covers_what_was_reported_and_no_more_than_th
     }
 }
 
+/// The killed process leaves its last write unsynced, so the slot that the next start takes for the older is the only
+/// one that the device holds for certain.
+#[test]
+fn a_kill_and_then_a_power_cut_during_the_next_start_do_not_cost_the_proof() {
+    for seed in 0..300 {
+        let computer = Computer::new(seed);
+        let die_before_syncing_a_write = || {
+            let (fs, has_written) = (computer.0.clone(), AtomicBool::new(false));
+            computer.0.set_hook(move |call, path| {
+                if path == Path::new(WATERMARK) && has_written.fetch_or(call == Call::Write, SeqCst) {
+                    fs.halt();
+                }
+                Ok(())
+            });
+        };
+        let (open, _) = computer.start();
+        open.append_all(1..=2);
+        die_before_syncing_a_write();
+        open.submit_batch(3, batch(3));
+        open.any_event().unwrap_err();
+        drop(open);
+        computer.0.restart();
+        die_before_syncing_a_write();
+        assert!(computer.try_start("/data", Some(WATERMARK)).is_err());
+        computer.0.power_cut();
+        assert!(computer.start().1.watermark.is_some_and(|mark| mark.synced.0 >= 2), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_failed_sync_of_it_is_a_failure_of_the_disk() {
     let computer = Computer::new(0);
@@ -134,12 +163,16 @@ fn a_damaged_one_is_none() {
 }
 
 #[test]
-fn one_that_is_ahead_of_the_disk_is_shown_once_and_cannot_fit_later() {
+fn one_that_is_ahead_of_the_disk_is_shown_until_a_batch_replaces_it() {
     let computer = Computer::new(0);
     computer.start().0.append_all(1..=2);
-    let start_empty = || computer.try_start("/empty", Some(WATERMARK)).unwrap().1.watermark;
-    assert_eq!(start_empty(), Some(mark(2)));
-    assert_eq!(start_empty(), None);
+    let start_empty = || computer.try_start("/empty", Some(WATERMARK)).unwrap();
+    for _ in 0..3 {
+        assert_eq!(start_empty().1.watermark, Some(mark(2)));
+        computer.0.power_cut();
+    }
+    start_empty().0.append_all(1..=1);
+    assert_eq!(start_empty().1.watermark, Some(mark(1)));
 }
 
 #[test]

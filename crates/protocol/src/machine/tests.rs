@@ -11,6 +11,7 @@ use crate::message::Message;
 use crate::ops::handoff::{HandoffMessage, Run};
 use crate::roster::{Applicant, FIRST_GROUP, Settings};
 use crate::state::HandoffNumber;
+use crate::storage::Mark;
 use crate::{ClusterId, codec};
 
 const ME: MachineId = MachineId(1);
@@ -104,6 +105,21 @@ fn the_late_messages_of_a_removed_group_do_not_make_a_giver_drop_its_nodes() {
 /// Each start reaches a checkpoint, but its log never syncs, so the mark goes on naming the first start.
 #[test]
 fn the_mark_still_fits_after_any_number_of_starts_that_never_moved_it() {
+    assert_mark_fits_after_many_starts(|mark| mark);
+}
+
+/// An empty disk has stood in for this one, and has passed on what the mark said of each group.
+#[test]
+fn a_mark_that_another_disk_passed_on_still_fits_after_any_number_of_starts() {
+    assert_mark_fits_after_many_starts(|mark| Mark {
+        start: Start(1000),
+        untouched: mark.proven.iter().map(|&group| (group, mark.about(group))).collect(),
+        ..mark
+    });
+}
+
+/// `kept` is given the mark of the first start, and returns the one that all later starts find.
+fn assert_mark_fits_after_many_starts(kept: impl Fn(Mark) -> Mark) {
     let roster = Alone::new().0.roster().clone();
     let (mut disk, mut rows) = (Recovered::default(), std::collections::BTreeMap::new());
     for start in (1..=100).map(Start) {
@@ -114,7 +130,7 @@ fn the_mark_still_fits_after_any_number_of_starts_that_never_moved_it() {
         for effect in effects {
             match effect {
                 Effect::Disk(DiskRequest::Append(batch)) => {
-                    let first = disk.mark.get_or_insert(batch.mark.clone());
+                    let first = disk.mark.get_or_insert_with(|| kept(batch.mark.clone()));
                     assert!(!first.proven.is_empty() && batch.mark.proven == first.proven, "{start:?}");
                 }
                 Effect::Disk(DiskRequest::Store(write)) => {
@@ -127,4 +143,32 @@ fn the_mark_still_fits_after_any_number_of_starts_that_never_moved_it() {
         disk.rows = rows.iter().filter_map(|(name, row)| Some((name.clone(), row.clone()?))).collect();
     }
     assert!(disk.covered.0 >= 100, "not every start reached a checkpoint");
+}
+
+/// The disk is one batch behind its mark. A start logs a batch of that number, and dies before the mark moves.
+#[test]
+fn a_mark_that_was_ahead_of_the_disk_proves_nothing_once_the_log_has_reached_it() {
+    let roster = Alone::new().0.roster().clone();
+    let log_first_batch = |start, disk: &mut Recovered| {
+        let config =
+            Config { me: ME, start, roster: roster.clone(), cache_bytes: 1 << 20, limits: Limits::default() };
+        let mut effects = Vec::new();
+        Machine::new(Time::ZERO, config, disk.clone()).poll(Time::ZERO, &mut effects);
+        let batch = effects.into_iter().find_map(|effect| match effect {
+            Effect::Disk(DiskRequest::Append(batch)) => Some(batch),
+            _ => None,
+        });
+        let batch = batch.expect("every start logs a batch");
+        disk.log.push(batch.bytes);
+        batch.mark
+    };
+    for is_ahead in [false, true] {
+        let mut disk = Recovered::default();
+        let mut mark = log_first_batch(Start(1), &mut disk);
+        mark.synced.0 += u64::from(is_ahead);
+        disk.mark = Some(mark);
+        log_first_batch(Start(2), &mut disk);
+        let mark = log_first_batch(Start(3), &mut disk);
+        assert_eq!(mark.proven.is_empty() && mark.provisional.is_empty(), is_ahead);
+    }
 }

@@ -88,7 +88,7 @@ impl Recovery {
         for batch in &disk.log {
             recovery.replay(batch, &mut misfits);
         }
-        let marked: Vec<Start> = disk.mark.iter().chain(&disk.watermark).map(|mark| mark.start).collect();
+        let marked: Vec<Start> = disk.mark.iter().chain(&disk.watermark).flat_map(Mark::starts).collect();
         recovery.judge(disk.mark, disk.watermark, last, !disk.damaged && misfits.is_empty());
         recovery.lineage.push(start);
         // Any number of starts may reach a checkpoint and die before their first sync moves the mark.

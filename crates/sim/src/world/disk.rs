@@ -162,20 +162,14 @@ impl Disk {
 
     pub fn recover(&mut self) -> Recovered {
         let image = &self.image;
-        let mark = self.mark.clone();
-        // The log is about to use the lost numbers again, after which the old mark would seem to fit.
-        let is_ahead = |mark: &mut Mark| image.damaged || mark.synced > image.last();
-        self.mark.take_if(is_ahead);
         self.watermark.take_if(|_| !self.keeps_watermark);
-        let watermark = self.watermark.clone();
-        self.watermark.take_if(is_ahead);
         Recovered {
             rows: image.rows.clone().into_iter().collect(),
             pages: image.pages.keys().copied().collect(),
             covered: image.covered,
             log: image.log.iter().cloned().collect(),
-            mark,
-            watermark,
+            mark: self.mark.clone(),
+            watermark: self.watermark.clone(),
             watermark_place: if self.keeps_watermark {
                 WatermarkPlace::OtherFileSystem
             } else {

@@ -21,6 +21,7 @@ pub enum Caller {
     Log,
     Store,
     Reader,
+    Watermark,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,15 +47,17 @@ pub struct Rule {
 
 impl Rule {
     /// Draws a rule that fails some calls or kills the process.
-    pub fn draw(rng: &mut Rng) -> Rule {
+    pub fn draw(rng: &mut Rng, has_watermark: bool) -> Rule {
         use Call::*;
-        let caller =
-            [Caller::Start, Caller::Log, Caller::Store, Caller::Store, Caller::Reader][rng.usize(..5)];
+        let callers =
+            [Caller::Start, Caller::Log, Caller::Store, Caller::Store, Caller::Reader, Caller::Watermark];
+        let caller = callers[rng.usize(..5 + usize::from(has_watermark))];
         let calls: &[Call] = match caller {
             Caller::Start => &[Open, Stat, Read, Read, Write, Sync, Sync, SyncDir, Allocate, Rename, Remove],
             Caller::Log => &[Write, Sync, Sync, Allocate],
             Caller::Store => &[Open, Stat, Read, Read, Write, Sync, Sync, Allocate],
             Caller::Reader => &[Read],
+            Caller::Watermark => &[Write, Sync],
         };
         let call = rng.choice(calls).copied().filter(|_| rng.u8(..4) > 0);
         let most_skipped = if call.is_some() { [4, 12, 60][rng.usize(..3)] } else { 100 };
@@ -130,6 +133,7 @@ impl Faults {
             Some("disk-log") => Caller::Log,
             Some("disk-store") => Caller::Store,
             Some("disk-read") => Caller::Reader,
+            Some("disk-watermark") => Caller::Watermark,
             _ => Caller::Start,
         };
         let (mut state, mut effect) = (self.state(), None);

@@ -9,6 +9,7 @@ use rightlink_disk::{Disk, DiskError, Options};
 use rightlink_protocol::storage::*;
 
 use super::faults::{Caller, Faults, Rule};
+use super::marks::{MARK, WATERMARK};
 use super::{DIR, World};
 use crate::rig::{mark, noise, page};
 
@@ -43,9 +44,15 @@ impl Life<'_> {
     pub fn run(world: &mut World, rules: Vec<Rule>, steps: usize) {
         let (sender, notices) = mpsc::channel();
         let faults = Faults::install(&world.fs, rules, sender.clone());
-        let options = Options { fs: Arc::new(world.fs.clone()), ..Options::default() };
+        let mut options = Options { fs: Arc::new(world.fs.clone()), ..Options::default() };
+        if world.has_marks {
+            (options.mark_path, options.watermark_path) = (Some(MARK.into()), Some(WATERMARK.into()));
+        }
         match Disk::open(DIR, options, move |event| drop(sender.send(Notice::Disk(event)))) {
             Ok((disk, found)) => {
+                if world.has_marks {
+                    world.check_marks(&found);
+                }
                 world.oracle.check_start(found);
                 world.has_unrepaired_copy &=
                     !faults.failed().is_empty() || world.is_full || faults.has_died();
@@ -87,11 +94,13 @@ impl Life<'_> {
         // Whatever was confirmed counts, even if the machine never heard of it.
         for notice in notices.try_iter() {
             match notice {
-                Notice::Disk(Ok(DiskEvent::Logged(seq))) => world.oracle.logged = seq.0,
+                Notice::Disk(Ok(DiskEvent::Logged(seq))) => world.oracle.confirm_batches(seq.0),
                 Notice::Disk(Ok(DiskEvent::Stored)) => world.oracle.confirm_write(),
                 _ => {}
             }
         }
+        // A mark that cannot be written is removed.
+        world.must_find_mark &= !faults.failed().contains(&(Caller::Log, Call::Write));
         world.count("failed calls", faults.failed().len());
     }
 
@@ -198,7 +207,7 @@ impl Life<'_> {
                 self.world.count("stops after an error", 1);
                 return Err(Ended);
             }
-            Notice::Disk(Ok(DiskEvent::Logged(seq))) => self.world.oracle.logged = seq.0,
+            Notice::Disk(Ok(DiskEvent::Logged(seq))) => self.world.oracle.confirm_batches(seq.0),
             Notice::Disk(Ok(DiskEvent::Stored)) => self.world.oracle.confirm_write(),
             Notice::Disk(Ok(DiskEvent::Read(id, records))) => {
                 self.unanswered_reads -= 1;

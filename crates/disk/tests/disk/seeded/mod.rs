@@ -1,12 +1,14 @@
 //! The real disk on a [`MemoryFs`], through many crashes, with faults and a workload that a seed chooses.
 //!
 //! No fault here excuses a loss, except that damage to the page file may cost the pages that it hits. So every
-//! start must find all that was confirmed, and must not report damage.
+//! start must find all that was confirmed, and must not report damage. Each seed is run twice: without a mark
+//! and a watermark, and with both.
 //!
 //! `DISK_SEEDS=0..20000 cargo test --workspace --test disk seeded -- --nocapture` runs many seeds.
 
 mod faults;
 mod life;
+mod marks;
 mod oracle;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -39,6 +41,10 @@ struct World {
     rng: Rng,
     oracle: Oracle,
     counts: Counts,
+    /// Whether the disk keeps a mark and a watermark.
+    has_marks: bool,
+    /// The last start found the mark, and nothing has happened since that excuses its absence.
+    must_find_mark: bool,
     last_page: u64,
     /// With large rows, a merge of the index spans several writes.
     largest_row: usize,
@@ -54,7 +60,7 @@ struct World {
 }
 
 impl World {
-    fn new(seed: u64) -> World {
+    fn new(seed: u64, has_marks: bool) -> World {
         // The disk draws its ids from this thread's generator.
         fastrand::seed(seed);
         let mut rng = Rng::with_seed(seed);
@@ -65,6 +71,8 @@ impl World {
             rng,
             oracle: Oracle::default(),
             counts: Counts::new(),
+            has_marks,
+            must_find_mark: false,
             last_page: 0,
             is_full: false,
             has_unrepaired_copy: false,
@@ -76,7 +84,8 @@ impl World {
 
     fn run(&mut self) {
         for _ in 0..LIVES {
-            let mut rules: Vec<Rule> = (0..self.rng.u8(..4)).map(|_| Rule::draw(&mut self.rng)).collect();
+            let mut rules: Vec<Rule> =
+                (0..self.rng.u8(..4)).map(|_| Rule::draw(&mut self.rng, self.has_marks)).collect();
             let (lives, steps) = match self.rng.u8(..200) {
                 0 => {
                     // Every life logs a batch, and none reaches a checkpoint.
@@ -106,6 +115,7 @@ impl World {
         Life::run(self, rules, steps);
         self.fs.restart();
         if self.rng.bool() {
+            self.clear_mark();
             let torn = self.fs.power_cut();
             self.count("power cuts", 1);
             self.count("torn sectors", torn);
@@ -120,7 +130,8 @@ impl World {
 
     /// Flips one bit or spoils one sector, unless that could be the second fault in the same data.
     fn damage_device(&mut self) {
-        let name = ["log", "log.head", "stamp", "index", "index.mirror", "pages"][self.rng.usize(..6)];
+        let names = ["log", "log.head", "stamp", "index", "index.mirror", "pages", "watermark.link"];
+        let name = names[self.rng.usize(..6 + usize::from(self.has_marks))];
         let (path, mut rng) = (Path::new(DIR).join(name), self.rng.fork());
         let Some(sector) = rng.choice(self.fs.written_sectors(&path)) else { return };
         let whole_sector = (name.starts_with("index") || name == "pages") && rng.u8(..4) == 0;
@@ -164,8 +175,8 @@ impl World {
 }
 
 /// Returns what the seed did, or why it failed.
-fn run_seed(seed: u64) -> Result<Counts, String> {
-    let mut world = World::new(seed);
+fn run_seed(seed: u64, has_marks: bool) -> Result<Counts, String> {
+    let mut world = World::new(seed, has_marks);
     let outcome = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| world.run()));
     // The hook refers to the file system, which would otherwise never be freed.
     world.fs.restart();
@@ -178,13 +189,24 @@ fn run_seed(seed: u64) -> Result<Counts, String> {
 
 #[test]
 fn no_fault_loses_what_was_confirmed() {
+    run_seeds(false);
+}
+
+#[test]
+fn no_fault_leaves_a_mark_or_a_watermark_behind_what_was_confirmed() {
+    run_seeds(true);
+}
+
+/// Runs the seeds that `DISK_SEEDS` names, or else those of CI.
+fn run_seeds(has_marks: bool) {
     let seeds = std::env::var("DISK_SEEDS").map_or(CI_SEEDS, |range| {
         let (first, end) = range.split_once("..").expect("a range, such as 0..1000");
         first.parse().expect("a number")..end.parse().expect("a number")
     });
     let replays = if seeds.clone().count() == 1 { REPLAYS } else { 1 };
     let queue = Mutex::new(seeds.clone().flat_map(|seed| std::iter::repeat_n(seed, replays)));
-    let work = || std::iter::from_fn(|| queue.lock().unwrap().next()).map(run_seed).collect::<Vec<_>>();
+    let take_seed = || queue.lock().unwrap().next();
+    let work = || std::iter::from_fn(take_seed).map(|seed| run_seed(seed, has_marks)).collect::<Vec<_>>();
     let outcomes: Vec<_> = std::thread::scope(|scope| {
         // A seed spends much of its time waiting for the disk's threads.
         let threads = 2 * std::thread::available_parallelism().map_or(1, usize::from);
@@ -203,6 +225,10 @@ fn no_fault_loses_what_was_confirmed() {
     assert!(failures.is_empty(), "{} runs failed:\n{}", failures.len(), failures.join("\n"));
     if seeds == CI_SEEDS {
         let reached = totals.values().filter(|&&times| times > 0).count();
-        assert_eq!(reached, 9, "some kind of fault never took effect: {totals:?}");
+        assert_eq!(
+            reached,
+            if has_marks { 11 } else { 9 },
+            "some kind of fault never took effect: {totals:?}"
+        );
     }
 }

@@ -22,6 +22,8 @@ pub struct Oracle {
     pub submitted: u64,
     /// The newest batch that must survive.
     pub logged: u64,
+    /// The newest batch that the disk has reported, which the marks must cover. A start may find later ones.
+    pub reported: u64,
     /// The oldest contents that a start may find.
     pub durable: Contents,
     /// The contents after each later write, and whether its confirmation makes it durable.
@@ -36,6 +38,11 @@ impl Oracle {
         self.submitted += 1;
         self.batches.insert(self.submitted, bytes);
         self.submitted
+    }
+
+    /// Notes that the disk has reported all batches up to this one.
+    pub fn confirm_batches(&mut self, seq: u64) {
+        (self.logged, self.reported) = (seq, seq);
     }
 
     /// Returns the contents once every write that was submitted is done.
