@@ -709,6 +709,19 @@ We found these by reading, while deciding what that file system should be allowe
 The test of a killed process also failed in 4 of 150 runs on a loaded box. It demanded a mark when only a checkpoint had been confirmed, and no batch. It now demands
 that the mark lie between the last confirmed batch and the end of the log, which it had not checked before.
 
+## Faults that an independent reading of storage found
+
+| Fault | What it cost | Fix | Test |
+|---|---|---|---|
+| A start erased a mark or watermark that was ahead of the disk, before the loss was logged | If that start failed, the disk was no longer known to have gone back. With two such disks the simulator saw two leaders in one term, where the group should have refused | Nothing is erased. The batch that would make the old mark fit also records the loss | `a_start_that_fails_does_not_hide_that_a_disk_was_restored` |
+| Of the two copies of `log.head` or the stamp, a start took the first that was intact, and wrote it over the other | If the device had dropped the write of the first, the repair destroyed the good copy, and confirmed batches were gone | Each copy holds a version, and the newer wins | `a_lost_write_of_one_copy_of_a_note_costs_nothing` |
+| Any error in opening or locking the mark's file counted as having no mark | One `EMFILE` removed the mark, or made the node run without it and leave it behind the disk for a later start to believe | If the file exists and cannot be used, the start fails | `a_call_that_fails_during_a_start_does_not_cost_the_mark`, `a_file_that_cannot_be_opened_is_not_passed_over` |
+| Any error in syncing, locking or listing the data directory counted as bad input | One `EIO` gave exit code 2, after which the service manager leaves the node down | Only errors that show a wrong path do | `a_call_on_the_directory_that_fails_once_is_not_taken_for_bad_input` |
+| A start wrote over the watermark's older slot without syncing the newer, which a killed process may have left unsynced | A power cut during that start could tear both, and cost the proof | The file is synced first | `a_kill_and_then_a_power_cut_during_the_next_start_do_not_cost_the_proof` |
+| A disk forgot, after 64 starts that logged nothing, a start that the mark named only for one group | A sound disk took itself for one that had gone back | It remembers every start that a mark names | `a_mark_that_another_disk_passed_on_still_fits_after_any_number_of_starts` |
+
+The disk's seeds now also run with a mark and a watermark. They found none of these by themselves.
+
 ## Accepting a loss broke the tree
 
 - **Symptom.** After `vouch --accept-loss`, two groups served one key or none did, new writes were lost, machines panicked at every start, and the roster used its numbers again.

@@ -61,5 +61,5 @@ pages that share a sector with an earlier write of the same start. That test had
 
 - A node does not start while any sector of its log is unreadable, even one that holds no frame that is needed. Nothing shows which it is.
 - If the scrub finds both copies of a block of the index damaged, the node stops and is rebuilt from its peers, although it has the rows in memory.
-- The seeds run without a mark or a watermark, and never let a second fault hit data whose first is not yet repaired.
+- The seeds never let a second fault hit data whose first is not yet repaired.
 - A replica whose disk has filled with its own records still cannot free them.

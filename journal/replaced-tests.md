@@ -170,3 +170,27 @@ Of the last outside check's five [corrections](../docs/promises.md#findings), an
 
 The code of `9d0447f` and `5e4f83f` was read too, and no way to lose data or answer wrongly was found. The log still syncs its new length before its head names it, and a delete is refused before it is proposed.
 By reading, `drain` can now succeed while an earlier attempt is still on its way, which could undo a `--cancel` made just after. The machine would then be drained in the usual way, with nothing lost.
+
+## The disk's tests, after the mirror and the error-correcting code
+
+A second reading of `d1aeceb` and `5701198`. Three tests had become weaker, although none had lost an assertion.
+
+| Weaker | Why | Since |
+|---|---|---|
+| `a_merge_that_meets_damage…` | The new scrub reached the damaged block at the fourth commit, and a merge begins only at the eighth. So no merge met it | It drives the merge with writes that commit nothing, which the scrub does not follow. The old body stays, as a test of the scrub |
+| The property in `space.rs` | It gained the demand that no sector is shared. But with lengths of up to 20,000 bytes and not 50, a hole was hardly ever filled exactly, as the log and the index fill them | Half of the lengths are whole sectors |
+| The log's fuzz target | Sectors had grown eightfold and its batches had not. No frame spanned two sectors, so none lay inside another, and a truncation hardly reached one | Batches are eight times as large, and truncations go further |
+
+| Obsolete or wrong, and replaced by one as strict | Verdict |
+|---|---|
+| `damaged_log.rs` flips two bits where it flipped one | One bit is now corrected, and a new test demands that. The header's fields and the body are sampled as before, with the same demands |
+| `damaged_store.rs`, `merges.rs`, `crashes.rs` and `full.rs` damage both copies of the index | One copy no longer loses anything. The demands are the same. A single copy was tried only with a flipped bit or missing, so we added one that is old, short or another disk's |
+| `a_flipped_bit_costs_one_page` skips padding | Padding belongs to no page, so the old demand was false there. Every other offset must still cost exactly one |
+| `rows_that_go_bad…` opens the disk again before the damage | The scrub raced with the test's own writes. The damage is still done under a running disk, and the demand is the same |
+| `killed.rs` allows no mark | Only if no batch was ever confirmed. Otherwise it is stricter, since the mark now has a lower bound |
+| The test of `Pages::verify` expects `Verify`, not `Read` | Stricter: the cache may not serve it |
+| The nemesis also draws `FailingReads` | It adds a fault and excuses nothing. Each of the other six is drawn a seventh less often |
+
+That reader also replaced two tests, which have had no second reader yet. `a_mark_that_is_ahead_of_the_disk_is_shown_once…` and its twin for the watermark demanded that a start erase such
+a mark, which was [the fault](bugs.md#faults-that-an-independent-reading-of-storage-found). They now demand that it stays until a batch replaces it. That it cannot vouch later
+is demanded of the machine, by `a_mark_that_was_ahead_of_the_disk_proves_nothing_once_the_log_has_reached_it`.
