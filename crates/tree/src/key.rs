@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 /// A key that serves as a fence. Splits choose short ones, so most are stored inline.
-#[derive(Clone, Default, PartialEq, Eq)]
+#[derive(Default, PartialEq, Eq)]
 pub struct Key(SmallVec<[u8; 16]>);
 
 impl Key {
@@ -32,6 +32,14 @@ impl Key {
     pub fn between(left: &[u8], right: &[u8]) -> Key {
         assert!(left < right);
         Key::from(&right[..=shared_len(left, right)])
+    }
+}
+
+/// Copies the bytes all at once. The derived implementation would copy them one by one.
+impl Clone for Key {
+    #[inline]
+    fn clone(&self) -> Key {
+        Key(SmallVec::from_slice(self))
     }
 }
 
