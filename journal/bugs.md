@@ -753,10 +753,15 @@ to gossip shifted the timing of `shipped-corruption-on-one-replica`. A machine's
 - **Cause.** The empty start overwrote the mark, which then named a process that the real disk had never seen.
 - **Fix.** A disk that has lost its data repeats the old mark for each group, until it takes part in that group.
 
-## Not fixed: a healthy leader refuses writes as overloaded while a follower's disk ails
+## A burst of writes was refused as overload
 
-Seeds 10579 and 10627 failed so at `f7cd4ee`, in a batch of 1,000. In one a disk was a hundred times slower, and in the other it was full. Both draw keys of 1 KiB and a
-backlog of only 40,000 bytes. We have not traced the cause.
+- **Symptom.** With one disk slow or full and the other two well, a put to a healthy leaf was refused as overloaded.
+- **Found by** seeds 10579 and 10627 at `f7cd4ee`. Both draw keys of 1 KiB and a backlog limit of 40,000 bytes, which one handoff or split can exceed.
+- **Cause.** A leader whose log was over the limit said `Busy` if it could hand over to a healthy majority, and otherwise `Overloaded`, even when one sync of 8 ms would end the backlog.
+  Clients give up after three such answers, and after one if they have been hearing them for a second.
+- **Fix.** The write is still turned away, so memory is bounded as before. But the answer is `Overloaded` only once the disk has been behind for 200 ms, or its syncs take 100 ms.
+  Both seeds pass at `f7cd4ee` with that change alone. We did not raise the seeds' limit. `sim/tests/overload.rs` has a test for each side.
+
 ## `status` left a lost group out of the command that it gave
 
 A new group's only voter lost its disk while the other members were fetching their first copy from it. They went on reporting that they were catching up, so `status` waited for them, and the

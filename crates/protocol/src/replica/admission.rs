@@ -68,7 +68,7 @@ impl Admission {
     }
 
     /// Clients take `DiskFull` as final, and soon give up on `Overloaded`. So a trouble that only this machine has is
-    /// called `Busy`: the others will serve as soon as one of them leads.
+    /// called `Busy`: the others will serve as soon as one of them leads. So is a burst that the disk is about to absorb.
     #[inline]
     fn obstacle_to_write(
         &self,
@@ -84,8 +84,12 @@ impl Admission {
             Some((FailureKind::DiskFull, "the disks of the key's group are full"))
         } else if needs_room && env.health.disk_full {
             Some((FailureKind::Busy, "the leader's disk is full, and it is handing over"))
-        } else if Checkpoints::is_backlog(env) && core.mates.majority_is_well(core, env) {
+        } else if !Checkpoints::is_backlog(env) {
+            None
+        } else if core.mates.majority_is_well(core, env) {
             Some((FailureKind::Busy, "the leader's disk has fallen behind, and it is handing over"))
+        } else if !env.health.is_disk_slow(env.now) && !env.log.is_swamped(env.now) {
+            Some((FailureKind::Busy, "the leader's disk is writing a burst"))
         } else {
             None
         }
