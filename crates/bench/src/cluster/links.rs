@@ -115,6 +115,11 @@ impl Links {
         Ok((!std::mem::replace(&mut link.announced, true)).then_some(News::Connected))
     }
 
+    /// Whether the link has been opened, and not closed by this side.
+    pub fn is_open(&mut self, owner: Owner) -> bool {
+        find(&mut self.table, owner).is_some()
+    }
+
     pub fn close(&mut self, Owner { client, connection }: Owner) {
         let place = self.table[client].get_mut(connection.index());
         let link = place.and_then(|place| place.take_if(|link| link.id == connection));

@@ -183,6 +183,8 @@ impl ClusterDriver {
         for (owner, event) in events.drain(..) {
             let outcome = match event {
                 Event::Frame(frame) => self.receive(now, owner, frame),
+                // A machine closes a connection that it has refused, and the refusal says more than that.
+                Event::Closed(_) if !self.links.is_open(owner) => Ok(()),
                 Event::Closed(error) => Err(error),
             };
             if let Err(error) = outcome {
