@@ -5,7 +5,7 @@ import itertools
 from grpc import StatusCode
 
 from rightlink import OutcomeUnknown, Refused
-from rightlink._setbacks import Setbacks
+from rightlink._setbacks import Outdated, Setbacks
 from rightlink.store_pb2 import Failure
 
 SILENCE = Failure(code=StatusCode.DEADLINE_EXCEEDED.value[0], message="no answer", refused=False)
@@ -25,3 +25,12 @@ def test_a_write_is_refused_only_if_every_attempt_was_refused() -> None:
                 assert isinstance(write.error(""), OutcomeUnknown) and not write.is_hopeless, attempts
             else:
                 assert isinstance(write.error(""), Refused), attempts
+
+
+def test_a_write_with_an_outdated_stamp_ends_at_once_and_is_sent_anew_only_if_no_attempt_is_in_doubt() -> None:
+    outdated = Failure(code=StatusCode.ABORTED.value[0], message="too old", refused=True)
+    for earlier, expected in [(UNAVAILABLE, Outdated), (SILENCE, OutcomeUnknown)]:
+        write = Setbacks(writes=True)
+        write.note(earlier)
+        write.note(outdated)
+        assert write.is_hopeless and type(write.error("")) is expected

@@ -27,6 +27,9 @@ fn advice(kind: Option<FailureKind>) -> &'static str {
         Some(FailureKind::Overloaded) => "Send less at once, or add machines.",
         Some(FailureKind::DiskFull) => "Reads still work. Free some space, or add machines.",
         Some(FailureKind::Denied) => "Use a certificate that allows this. See `rightlink cert`.",
+        Some(FailureKind::Forgotten) => {
+            "Get a new stamp. If no earlier call can have made this write, give it a new id."
+        }
         Some(_) => "Try again, and see `rightlink status` if this lasts.",
         None => "Check the addresses, any certificate, and that the machines are running.",
     }

@@ -16,6 +16,7 @@ from ._key import Key
 from ._machines import Machines
 from ._scan import Scan
 from ._session import Session
+from ._setbacks import Outdated
 
 AnyKey = TypeVar("AnyKey", bound=bytes)
 
@@ -99,6 +100,16 @@ class Client:
 
     def _write(self, batch: list[pb.Operation]) -> list[_batch.Outcome]:
         deadline = time.monotonic() + self._timeout
+        outcomes = self._write_with_new_ids(batch, deadline)
+        # A recovery from a lost majority outdates every stamp. Writes that were refused for that are sent as new ones.
+        while time.monotonic() < deadline and (
+            places := [place for place, outcome in enumerate(outcomes) if isinstance(outcome, Outdated)]
+        ):
+            for place, outcome in zip(places, self._write_with_new_ids([batch[place] for place in places], deadline)):
+                outcomes[place] = outcome
+        return outcomes
+
+    def _write_with_new_ids(self, batch: list[pb.Operation], deadline: float) -> list[_batch.Outcome]:
         writes = [operation.put if operation.HasField("put") else operation.delete for operation in batch]
         outcomes: list[_batch.Outcome] = []
         # A stamp is fetched by way of a key. If that is refused, so is its write, but the next may fare better.

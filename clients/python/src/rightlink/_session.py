@@ -33,7 +33,7 @@ class Session:
         return stamp
 
     def doubt_stamp(self) -> None:
-        """A power cut can set the cluster's clock back, and the stamp is then of no use until it has caught up."""
+        """A power cut can set the cluster's clock back, and a recovery sets it ahead. Either makes the stamp useless."""
         self._stamp = (0, float("-inf"))
 
     @contextmanager

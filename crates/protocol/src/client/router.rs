@@ -15,7 +15,7 @@ use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer};
 use super::operation::{Attempt, Operation, Step};
 use super::routes::{Members, Routes};
 use super::session::Session;
-use super::{Completion, Effect, Error};
+use super::{Cause, Completion, Effect, Error};
 use crate::Time;
 
 /// How long one request may take on a connection that is answering others, before a second machine is
@@ -213,7 +213,7 @@ impl<T> Router<T> {
         operation.hops = operation.hops.saturating_add(response.forwards);
         operation.root_restarts = operation.root_restarts.saturating_add(response.root_restarts);
         let fetched_stamp = matches!(operation.op, Op::Write { .. }) && !attempt.writes;
-        let failure = match response.outcome {
+        let mut failure = match response.outcome {
             Outcome::Failed(failure) => failure,
             outcome if !fetched_stamp => return self.finish(slot, Ok(outcome), response.route),
             // The write itself may have gone out since, on a stamp that another response brought.
@@ -221,15 +221,14 @@ impl<T> Router<T> {
             _ if self.session.has_stamp(now) => return self.advance(now, slot),
             _ => Failure::new(FailureKind::Busy, "the machine is starting"),
         };
-        let failure = match (failure.kind == FailureKind::Forgotten)
-            .then(|| operation.take_outdated_id(response.stamp))
-        {
-            Some(Some(outdated)) => {
-                self.session.settle(outdated);
-                Failure { kind: FailureKind::Busy, ..failure }
-            }
-            _ => failure,
-        };
+        if failure.kind == FailureKind::Forgotten && operation.is_outdated(response.stamp) {
+            let Some(outdated) = operation.take_own_id() else {
+                // Only the owner of the id knows whether it has sent the write before, and so may give it a new one.
+                return self.finish(slot, Err(Error::Refused(Cause::Failed(Box::new(failure)))), None);
+            };
+            self.session.settle(outdated);
+            failure.kind = FailureKind::Busy;
+        }
         if failure.kind == FailureKind::Overloaded && self.overload.has_lasted(now) {
             operation.accept_overload();
         }
