@@ -790,3 +790,35 @@ An independent reading found these. Each has a script that fails without its fix
 
 It suggested `restore --merge` with no bounds. An independent reading followed that on six real machines, and five records that had been deleted came back in ranges
 that had lost nothing. It now gives `--from` and `--to`, with which those five stayed deleted.
+
+## `vouch` reported a success that it had not had
+
+It said "Vouched" of a disk that needed no word, and exited with 0 while groups were still not serving. It now asks first whether a word would help, and its exit code says what came of it.
+Vouching for one machine of two exits with 1, and prints the command for the other.
+
+## A hung disk stopped a group with two sound ones, and `status` gave no command
+
+- **Symptom.** One machine's disk hung, and another machine, which had no watermark, rebooted. Their groups refused writes, and `status` waited for them to recover.
+- **Cause.** A voter reports to a rebooted peer only once it has synced the peer's new incarnation. `status` took any machine that answered for one that would report.
+- **Fix.** A machine says how long its log has waited for a sync. After two seconds it counts as absent wherever `vouch` can make up for it. With a watermark the group served already.
+- **Not done.** Without a watermark the group does not serve by itself. The hung voter would have to promise, without its disk, never to return on its mark alone, and the mark is written by the thread that has hung.
+
+## Callers over gRPC could not tell that a recovery had outdated their stamp
+
+The machine answered `UNKNOWN`, so the Python client sent the same write until its timeout and then called the outcome unknown, although nothing had been applied. A plain caller was told to go on for eight minutes.
+Such a call is now refused with `ABORTED`, and the Python client gives the write a new id if none of its attempts is in doubt.
+
+## `status` called an address that another cluster had taken "down"
+
+It advised starting the node again, which cannot work while the port is taken. The refusal now names the other cluster, and `status` reports that.
+
+## A leaf that became unreadable in a handoff blocked its keys for good
+
+- **Symptom.** Its pages were damaged on every replica after the group had let go of it. The handoff never ended, and no group served the keys, so no `delete` could reach them.
+- **Fix.** `delete --in-handoff` has the giver empty those leaves, and the handoff then ends as usual (`ops/handoff/damage.rs`).
+- **Passed over.** An ordinary delete after the emptying would destroy sound records if the receiver had the run already and only its receipt was lost. Letting the receiver refuse the handoff, so that the
+  giver could take the run back, would need no new command. But it changes Rule 10, on which the models and the recovery rely.
+
+## `bench` sometimes hid why a machine had refused it
+
+If the refusal and the end of the connection were read together, "the connection was closed" replaced the reason. `commands_keep_to_their_cluster` failed so on a busy box. The end of a connection that is already given up is now ignored.

@@ -6,17 +6,20 @@ use std::time::Duration;
 use rightlink_client::{Error, FailureKind};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Counters, MachineStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Roster, is_roster_group};
-use rightlink_protocol::{ClockReading, MachineId, TimeOfDay};
+use rightlink_protocol::{ClockReading, ClusterId, MachineId, TimeOfDay};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
 use crate::anomaly::{Anomaly, Suspicion};
-use crate::fleet::{Fleet, NoRoster};
+use crate::fleet::{Fleet, NoRoster, for_each};
 use crate::group::Group;
 use crate::lag::{self, Lag};
 
 /// In a cluster that holds elections all the time, some census must be the last.
 const MOST_LOOKS_FOR_ELECTIONS: u32 = 5;
+
+/// A disk is taken to have hung once a sync of its log has taken this long.
+const HUNG_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Census {
     pub roster: Roster,
@@ -34,6 +37,8 @@ pub enum Presence {
     Up(Box<MachineStatus>),
     /// A process listens at the address, but is waiting to be admitted.
     Waiting,
+    /// A machine of this other cluster listens at the address.
+    Displaced(ClusterId),
     Down,
 }
 
@@ -124,14 +129,11 @@ impl Census {
     async fn by(fleet: &Fleet, roster: Roster, is_skipped: impl Fn(MachineId) -> bool) -> Census {
         let (skipped, asked): (Vec<MachineId>, Vec<_>) =
             roster.machines.keys().partition(|&&id| is_skipped(id));
-        let addresses: Vec<_> = asked.iter().map(|id| &roster.machines[id].address).collect();
-        let replies = fleet.probe_all(addresses, &AdminRequest::Status).await;
-        let presence = |(id, reply)| match reply {
-            Ok(AdminReply::Status(status)) if status.machine == id => (id, Presence::Up(status)),
-            Err(Error::Refused { kind: Some(FailureKind::Busy), .. }) => (id, Presence::Waiting),
-            _ => (id, Presence::Down),
+        let probes: Vec<_> = asked.into_iter().map(|id| (id, roster.machines[&id].address.clone())).collect();
+        let probe = |(id, address): (MachineId, Address)| async move {
+            (id, Presence::at(&address, id, fleet).await)
         };
-        let answers = asked.into_iter().zip(replies).map(presence);
+        let answers = for_each(probes, probe).await.into_iter();
         Census::new(roster, answers.chain(skipped.into_iter().map(|id| (id, Presence::Down))).collect())
     }
 
@@ -141,6 +143,12 @@ impl Census {
 
     pub fn is_up(&self, machine: MachineId) -> bool {
         self.status(machine).is_some()
+    }
+
+    /// Whether the machine answers, but cannot sync its log. It then counts toward no majority, and cannot record the
+    /// new incarnation of a peer that has rebooted.
+    pub fn has_hung_disk(&self, machine: MachineId) -> bool {
+        self.status(machine).is_some_and(|status| status.sync_wait >= HUNG_AFTER)
     }
 
     pub fn status(&self, machine: MachineId) -> Option<&MachineStatus> {
@@ -167,6 +175,11 @@ impl Census {
     /// A machine that is newer than this roster goes by its number.
     pub fn address(&self, machine: MachineId) -> Address {
         self.roster.address_of(machine).cloned().unwrap_or_else(|| machine.to_string().into())
+    }
+
+    /// The address of some machine that is up, for a command that is to run as it stands.
+    pub(crate) fn any_address(&self) -> Address {
+        self.up().next().map(|status| self.address(status.machine)).unwrap_or_default()
     }
 
     /// Every group, the roster's included.
@@ -254,10 +267,20 @@ pub fn total(status: &MachineStatus, of: impl Fn(&ReplicaStatus) -> u64) -> u64 
 }
 
 impl Presence {
+    /// Asks whoever listens at the address of `machine`.
+    async fn at(address: &str, machine: MachineId, fleet: &Fleet) -> Presence {
+        let mut connection = fleet.connect_to_probe(address);
+        match connection.call(AdminRequest::Status).await {
+            Ok(AdminReply::Status(status)) if status.machine == machine => Presence::Up(status),
+            Err(Error::Refused { kind: Some(FailureKind::Busy), .. }) => Presence::Waiting,
+            _ => connection.other_cluster().map_or(Presence::Down, Presence::Displaced),
+        }
+    }
+
     pub fn status(&self) -> Option<&MachineStatus> {
         match self {
             Presence::Up(status) => Some(status),
-            Presence::Waiting | Presence::Down => None,
+            Presence::Waiting | Presence::Displaced(_) | Presence::Down => None,
         }
     }
 }

@@ -100,7 +100,17 @@ impl Fleet {
     /// For a request that is answered from memory. It gives up early on a frozen machine, so that the command
     /// can still end within its timeout.
     pub async fn probe(&self, address: &str, request: AdminRequest) -> Reply {
-        self.ask_within(self.timeout / 4, address, request).await
+        self.ask_within(self.probe_timeout(), address, request).await
+    }
+
+    /// A connection that gives up as early as [`Fleet::probe`] does. Some request must have been made before, which
+    /// binds the fleet to its cluster.
+    pub(crate) fn connect_to_probe(&self, address: &str) -> AdminConnection {
+        AdminConnection::new(address, &self.binding, self.probe_timeout(), self.tls.as_ref())
+    }
+
+    fn probe_timeout(&self) -> Duration {
+        self.timeout / 4
     }
 
     pub fn probe_all<'a>(

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use rightlink_access::Credentials;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::codec;
+use rightlink_protocol::{ClusterId, codec};
 use rightlink_wire::{Outcome, Request};
 use tokio::time::{Instant, timeout_at};
 
+use crate::binding::OtherCluster;
 use crate::client::check_address;
 use crate::connection::Connection;
 use crate::{Binding, Error};
@@ -30,6 +31,7 @@ pub struct AdminConnection {
     timeout: Duration,
     tls: Option<Credentials>,
     connection: Option<Connection>,
+    other_cluster: Option<ClusterId>,
 }
 
 impl AdminConnection {
@@ -41,7 +43,7 @@ impl AdminConnection {
         tls: Option<&Credentials>,
     ) -> AdminConnection {
         let (address, binding, tls) = (address.into(), binding.clone(), tls.cloned());
-        AdminConnection { address, binding, timeout, tls, connection: None }
+        AdminConnection { address, binding, timeout, tls, connection: None, other_cluster: None }
     }
 
     pub fn address(&self) -> &str {
@@ -53,6 +55,11 @@ impl AdminConnection {
         self.connection.is_some()
     }
 
+    /// The cluster of the machine that last refused to connect, if it refused because that is not ours.
+    pub fn other_cluster(&self) -> Option<ClusterId> {
+        self.other_cluster
+    }
+
     pub async fn call(&mut self, request: AdminRequest) -> Result<AdminReply, Error> {
         let (deadline, address, writes) =
             (Instant::now() + self.timeout, &self.address, !request.only_reads());
@@ -61,9 +68,11 @@ impl AdminConnection {
             Some(connection) => connection,
             None => {
                 check_address(address)?;
-                within(deadline, Connection::open_for_admin(address, &self.binding, self.tls.as_ref()))
-                    .await
-                    .map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?
+                let opening = Connection::open_for_admin(address, &self.binding, self.tls.as_ref());
+                let opened = within(deadline, opening).await;
+                let refusal = opened.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
+                self.other_cluster = refusal.map(|&OtherCluster { theirs, .. }| theirs);
+                opened.map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?
             }
         };
         let request = Request { id: 1, group: None, any_replica: false, op: (&request).into() };

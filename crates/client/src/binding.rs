@@ -25,6 +25,14 @@ const LONG_WAIT: Duration = Duration::from_secs(1);
 /// The wait once they no longer could. It is short because one frozen machine adds it to every command.
 const SHORT_WAIT: Duration = Duration::from_millis(100);
 
+/// Why a connection failed, if a machine of another cluster answered.
+#[derive(Debug, thiserror::Error)]
+#[error("this machine is in cluster {theirs}, not {ours}")]
+pub(crate) struct OtherCluster {
+    pub theirs: ClusterId,
+    ours: ClusterId,
+}
+
 /// The one cluster that a client may talk to: the one that it was given, or else the first that it hears of.
 ///
 /// Once bound it never changes. Clones share it, so several clients can be kept to the same cluster.
@@ -65,13 +73,18 @@ impl Binding {
     /// An answer that names no cluster is safe, since no cluster ever serves such a connection.
     pub fn accept(&self, answer: &Hello) -> io::Result<()> {
         if let Some(refusal) = &answer.error {
-            return Err(io::Error::other(refusal.clone()));
+            return Err(match (answer.cluster.map(ClusterId), self.cluster()) {
+                (Some(theirs), Some(ours)) if theirs != ours => {
+                    io::Error::other(OtherCluster { theirs, ours })
+                }
+                _ => io::Error::other(refusal.clone()),
+            });
         }
         let Some(theirs) = answer.cluster.map(ClusterId) else { return Ok(()) };
         let ours = if self.is_set_elsewhere { self.cluster() } else { Some(self.bind(theirs)) };
         match ours {
             Some(ours) if ours == theirs => Ok(()),
-            Some(ours) => Err(io::Error::other(format!("this machine is in cluster {theirs}, not {ours}"))),
+            Some(ours) => Err(io::Error::other(OtherCluster { theirs, ours })),
             None => Err(io::Error::other(format!("this machine is in cluster {theirs}, and we are in none"))),
         }
     }

@@ -60,6 +60,12 @@ pub enum AdminRequest {
         group: GroupId,
         from: Key,
     },
+    /// Gives up the records of leaves that this group has let go of and cannot read, so that their handoff can end.
+    /// Any machine will do.
+    EmptyLeaving {
+        group: GroupId,
+        keys: Fences,
+    },
 }
 
 /// A wish that some nodes live in another group, whatever the loads.
@@ -157,6 +163,8 @@ pub struct MachineStatus {
     pub disk_full: bool,
     /// Its disk does not keep up with its log, its checkpoints or its reads.
     pub disk_slow: bool,
+    /// How long the oldest batch of its log that is not yet synced has waited.
+    pub sync_wait: Duration,
     /// The pages that it has failed to read, and has not yet replaced.
     pub damaged_pages: u64,
     /// The first few of the groups whose leaders it has lately needed and could not reach.
@@ -187,6 +195,8 @@ pub struct ReplicaStatus {
     /// It leads, hears from a majority, and has applied all that earlier leaders committed.
     pub serving: bool,
     pub proof: ProofStatus,
+    /// It knows that it has lost data, and has not caught up since.
+    pub is_forgetful: bool,
     pub voters: Vec<MachineId>,
     pub learners: Vec<MachineId>,
     pub applied: Index,
@@ -236,6 +246,8 @@ pub struct UnreadableRun {
     /// The members that have some of these leaves, or will get them from the log. Only a leader can tell. The others
     /// wait for a snapshot, which cannot be sent without these leaves.
     pub holders: Vec<MachineId>,
+    /// The group has let go of these leaves in a handoff that is still open.
+    pub is_leaving: bool,
 }
 
 /// What a replica knows of its group's troubles.

@@ -51,6 +51,8 @@ pub enum Ask {
     Scatter(Fences),
     /// A request of a recovery, for this group whatever keys it has.
     Recover(GroupId, Box<GroupRequest>),
+    /// An operator gives up leaves that this group has let go of, and so no longer serves.
+    EmptyLeaving(GroupId, Fences),
 }
 
 /// A [`Point`] that owns its key.
@@ -118,13 +120,13 @@ impl Ask {
             Ask::Relink(fact) | Ask::Adopt(fact) => Some((fact.level, Point::Below(&fact.fences.low))),
             Ask::Move(wish) => Some((wish.level, Point::At(&wish.key))),
             Ask::Scatter(keys) => Some((Level::LEAF, Point::At(&keys.low))),
-            Ask::Roster(_) | Ask::Recover(..) => None,
+            Ask::Roster(_) | Ask::Recover(..) | Ask::EmptyLeaving(..) => None,
         }
     }
 
     /// The group that must answer a question which has no place in the tree.
     pub fn addressee(&self, roster: &Roster) -> GroupId {
-        if let Ask::Recover(group, _) = self { *group } else { roster.home() }
+        if let Ask::Recover(group, _) | Ask::EmptyLeaving(group, _) = self { *group } else { roster.home() }
     }
 
     /// What a recovery wants read, if this is such a request.

@@ -46,6 +46,14 @@ fn cut_near_from_far(world: &mut World) -> Result {
     world.inject(Fault::Cut(NEAR.map(Party::Machine).into(), FAR.map(Party::Machine).into()))
 }
 
+/// Has the first group let go of its first leaf and so many neighbours, and cuts it off from their receiver.
+fn strand_first_leaves(world: &mut World, neighbours: u32) -> Result {
+    let wish = Move { level: Level::LEAF, key: Key::first(), neighbours, to: FAR_GROUP };
+    world.tell(NEAR[0], &AdminRequest::Move(wish));
+    assert!(world.run_until(SECOND, |world| world.coverage().reached.contains_key(&Moment::LetGoProposed))?);
+    cut_near_from_far(world)
+}
+
 /// Checks that `status` says this, though no group lacks a leader. Returns its advice.
 #[track_caller]
 fn assert_reported(world: &mut World, words: &str) -> Result<Vec<Advice>> {
@@ -65,12 +73,46 @@ fn assert_well_once_healed(world: &mut World) -> Result {
 #[test]
 fn a_handoff_that_is_stuck_is_reported_with_its_keys() -> Result {
     let mut world = cluster()?;
-    let wish = Move { level: Level::LEAF, key: Key::first(), neighbours: 0, to: FAR_GROUP };
-    world.tell(NEAR[0], &AdminRequest::Move(wish));
-    assert!(world.run_until(SECOND, |world| world.coverage().reached.contains_key(&Moment::LetGoProposed))?);
-    cut_near_from_far(&mut world)?;
+    strand_first_leaves(&mut world, 0)?;
     world.run_for(SECOND)?;
     assert_reported(&mut world, "A handoff from group 1 to group 7 is not finishing, so requests for ..")?;
+    assert_well_once_healed(&mut world)
+}
+
+/// Has the first group let go of its first two leaves, and damages every page of its replicas before they arrive.
+fn damage_leaves_in_a_handoff(world: &mut World) -> Result {
+    strand_first_leaves(world, 1)?;
+    // The leaves must be on disk, and in no cache.
+    world.run_for(10 * SECOND)?;
+    for machine in NEAR {
+        world.inject(Fault::Crash(machine, Crash::Kill))?;
+        world.inject(Fault::Injure(machine, Injury::DamagePages(1.0)))?;
+    }
+    world.heal();
+    world.run_for(3 * SECOND)
+}
+
+#[test]
+fn leaves_that_become_unreadable_in_a_handoff_are_reported_and_the_command_frees_their_keys() -> Result {
+    let mut world = cluster()?;
+    damage_leaves_in_a_handoff(&mut world)?;
+    let advice = assert_reported(&mut world, "--in-handoff 1 --yes")?;
+    assert!(matches!(advice[..], [Advice::DeleteInHandoff { group: FIRST_GROUP, .. }]), "{advice:?}");
+
+    let mut rng = Rng::with_seed(0);
+    let mut workload = Workload::new(Mix::draw(&mut rng), &mut world, rng.fork());
+    Operator::new(&mut world, &mut workload, rng).restore_service()?;
+    assert_well_once_healed(&mut world)
+}
+
+#[test]
+fn a_leaf_in_a_handoff_cannot_be_given_up_while_it_can_be_read() -> Result {
+    let mut world = cluster()?;
+    strand_first_leaves(&mut world, 0)?;
+    world.run_for(SECOND)?;
+    let replicas = world.machine(NEAR[0]).expect("it is up").status().replicas;
+    let keys = replicas.into_iter().find_map(|replica| replica.oldest_handoff).expect("it is open").to.fences;
+    assert_eq!(world.ask(NEAR[0], &AdminRequest::EmptyLeaving { group: FIRST_GROUP, keys })?, None);
     assert_well_once_healed(&mut world)
 }
 

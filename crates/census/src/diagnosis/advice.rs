@@ -28,6 +28,8 @@ pub enum Advice {
     AddMachine,
     /// Give up these keys, which no replica can read, so that the range can be written and scanned again.
     Delete { keys: Fences },
+    /// Give up these keys likewise. Their group has let go of them, so that an ordinary delete cannot reach them.
+    DeleteInHandoff { group: GroupId, keys: Fences },
     /// Start these machines again. If that can be done, it makes the other advice needless.
     Restart { machines: Vec<MachineId> },
 }
@@ -37,9 +39,9 @@ pub enum Advice {
 ///
 /// It depends only on the present state of the cluster. So after a command that was run only in part, it asks for the rest.
 pub fn advice(census: &Census) -> Vec<Advice> {
-    let groups = census.groups();
+    let stopped = stopped_groups(census);
     let (mut vouchable, mut lost) = (BTreeSet::new(), Vec::new());
-    for group in groups.iter().filter(|group| group.is_unavailable()) {
+    for group in &stopped {
         match Remedy::of(group, census) {
             Remedy::Wait => {}
             Remedy::Vouch(machines) => vouchable.extend(machines),
@@ -53,19 +55,27 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     let loss = accept_loss(&lost, census);
     let is_alone = census.up().count() == 1 && census.machines.len() > 1;
     let spare = (loss.is_some() && is_alone).then_some(Advice::AddMachine);
-    [vouch, loss, spare, delete(&groups, census), restart].into_iter().flatten().collect()
+    [vouch, loss, spare, delete(&census.groups(), census), restart].into_iter().flatten().collect()
+}
+
+/// The groups that take no writes: those with no leader, and those whose leader could commit only with a hung disk.
+pub fn stopped_groups(census: &Census) -> Vec<Group<'_>> {
+    let needs_hung_disk = |group: &Group| {
+        let hung = group.sound().filter(|&(machine, _)| census.has_hung_disk(machine)).count();
+        hung > 0 && group.sound_members() - hung < group.majority()
+    };
+    census.groups().into_iter().filter(|group| group.is_unavailable() || needs_hung_disk(group)).collect()
 }
 
 /// A leaf is given up only when every voter has answered, since one that is away may have a sound copy.
 fn delete(groups: &[Group], census: &Census) -> Option<Advice> {
-    let is_all_up = |id| {
-        groups.iter().any(|group| group.id == id && group.voters().iter().all(|&voter| census.is_up(voter)))
-    };
-    census.anomalies().iter().find_map(|anomaly| match anomaly {
-        Anomaly::Unreadable { group, keys } if is_all_up(*group) => {
-            Some(Advice::Delete { keys: keys.clone() })
-        }
-        _ => None,
+    census.anomalies().iter().find_map(|anomaly| {
+        let Anomaly::Unreadable { group, keys } = anomaly.clone() else { return None };
+        let home = groups.iter().find(|candidate| candidate.id == group)?;
+        let is_leaving = home.leading_replica()?.unreadable.as_ref()?.is_leaving;
+        let advice =
+            if is_leaving { Advice::DeleteInHandoff { group, keys } } else { Advice::Delete { keys } };
+        home.voters().iter().all(|&voter| census.is_up(voter)).then_some(advice)
     })
 }
 
@@ -79,12 +89,22 @@ enum Remedy {
 }
 
 impl Remedy {
+    /// A machine whose disk has hung is as good as absent where a word can make up for it. It is no ground for accepting
+    /// a loss, which is refused while a sound majority answers. The operator is told to stop such a machine first.
     fn of(group: &Group, census: &Census) -> Remedy {
+        let can_sync = |machine| census.is_up(machine) && !census.has_hung_disk(machine);
+        match Remedy::among(group, &can_sync) {
+            remedy @ Remedy::Vouch(_) => remedy,
+            Remedy::Wait | Remedy::AcceptLoss => Remedy::among(group, &|machine| census.is_up(machine)),
+        }
+    }
+
+    /// The remedy if only the machines that pass `is_present` can help.
+    fn among(group: &Group, is_present: &impl Fn(MachineId) -> bool) -> Remedy {
         let (mut unaided, mut vouchable) = (0, Vec::new());
-        for &(machine, replica) in
-            group.replicas.iter().filter(|(machine, _)| group.voters().contains(machine))
-        {
-            match is_stuck(&replica.proof, census) {
+        let voters = group.replicas.iter().filter(|(machine, _)| group.voters().contains(machine));
+        for &(machine, replica) in voters.filter(|&&(machine, _)| is_present(machine)) {
+            match is_stuck(&replica.proof, is_present) {
                 None => unaided += 1,
                 Some(Disk::Intact) => vouchable.push(machine),
                 Some(Disk::LostData) => {}
@@ -107,12 +127,12 @@ enum Disk {
     LostData,
 }
 
-/// The state of a replica's disk, if the replica cannot prove itself with the help of the machines that are up.
-fn is_stuck(proof: &ProofStatus, census: &Census) -> Option<Disk> {
+/// The state of a replica's disk, if the replica cannot prove itself with the help of the machines that are present.
+fn is_stuck(proof: &ProofStatus, is_present: impl Fn(MachineId) -> bool) -> Option<Disk> {
     let disk = |forgetful: &bool| if *forgetful { Disk::LostData } else { Disk::Intact };
     match proof {
         ProofStatus::AwaitingWord { from, forgetful } => {
-            from.iter().any(|&witness| !census.is_up(witness)).then(|| disk(forgetful))
+            from.iter().any(|&witness| !is_present(witness)).then(|| disk(forgetful))
         }
         ProofStatus::MajorityForgot { forgetful } => Some(disk(forgetful)),
         ProofStatus::Proven | ProofStatus::CatchingUp => None,
@@ -166,8 +186,8 @@ impl Advice {
         };
         match self {
             Advice::Vouch { machines } => format!(
-                "Some machines cannot prove that their disks forgot nothing while others are away. If those will not \
-                 return, and these disks were not wiped or restored, give your word: `rightlink vouch {} --cluster-id {}`",
+                "Some machines cannot prove that their disks forgot nothing while others are away or cannot sync. If \
+                 those will not return, and these disks were not wiped or restored, give your word: `rightlink vouch {} --cluster-id {}`",
                 arguments(machines),
                 census.roster.cluster
             ),
@@ -183,13 +203,12 @@ impl Advice {
                  start `rightlink node` on a spare, with --join. It is admitted during the recovery."
                     .into()
             }
-            Advice::Delete { keys } => format!(
-                "If none of those disks can be made to read again, give up these records, and then bring back what a \
-                 backup has of them with restore --merge: `rightlink delete --hex {} --yes --cluster {} --cluster-id {}`",
-                range_arguments(keys),
-                census.up().next().map(|status| census.address(status.machine)).unwrap_or_default(),
-                census.roster.cluster,
-            ),
+            // The command wants one bound at least, and only the empty key comes before this one.
+            Advice::Delete { keys } if *keys == Fences::all() => describe_delete(" --from 00", census),
+            Advice::Delete { keys } => describe_delete(&range_arguments(keys), census),
+            Advice::DeleteInHandoff { group, keys } => {
+                describe_delete(&format!("{} --in-handoff {group}", range_arguments(keys)), census)
+            }
             Advice::Restart { machines } => format!(
                 "No answer from {}. Start `rightlink node` there again, or check the network.",
                 addresses(census, machines.iter().copied())
@@ -198,12 +217,19 @@ impl Advice {
     }
 }
 
-/// `--from` and `--to` in hexadecimal, which no shell can take amiss. The first key of all needs no bound.
+fn describe_delete(arguments: &str, census: &Census) -> String {
+    format!(
+        "If none of those disks can be made to read again, give up these records, and then bring back what a backup has \
+         of them with restore --merge: `rightlink delete --hex{arguments} --yes --cluster {} --cluster-id {}`",
+        census.any_address(),
+        census.roster.cluster,
+    )
+}
+
+/// `--from` and `--to` in hexadecimal, which no shell can take amiss, each after a space. An open end needs none.
 fn range_arguments(keys: &Fences) -> String {
     let hex = |key: &[u8]| key.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
-    let from = (!keys.low.is_empty()).then(|| format!("--from {}", hex(&keys.low)));
-    let to = keys.high.key().map(|high| format!("--to {}", hex(high)));
-    let bounds: Vec<_> = from.into_iter().chain(to).collect();
-    // The command wants one bound at least, and only the empty key comes before this one.
-    if bounds.is_empty() { "--from 00".into() } else { bounds.join(" ") }
+    let from = (!keys.low.is_empty()).then(|| format!(" --from {}", hex(&keys.low)));
+    let to = keys.high.key().map(|high| format!(" --to {}", hex(high)));
+    from.into_iter().chain(to).collect()
 }

@@ -75,6 +75,8 @@ fn line(anomaly: &Anomaly, is_coverage_explained: bool, census: &Census) -> Opti
             members(*group)
         ),
         Anomaly::Unreachable { .. } => return None,
+        // A disk that has hung for certain has a line of its own.
+        Anomaly::SlowDisk { machine } if census.has_hung_disk(*machine) => return None,
         Anomaly::SlowDisk { machine } => format!(
             "The disk of {} is not keeping up, or has hung. If the load is not unusual, stop that machine.",
             census.address(*machine)

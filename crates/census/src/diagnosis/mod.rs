@@ -16,7 +16,7 @@ use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Stage, is_roster_group};
 
-pub use self::advice::{Advice, advice};
+pub use self::advice::{Advice, advice, stopped_groups};
 pub use self::notes::notes;
 pub use self::repairs::{activities, obstacle};
 use crate::words::{count, list};
@@ -34,6 +34,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(anomalies::describe(census));
     problems.extend(missing_volumes(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
+    problems.extend(displaced_machines(census));
     problems.extend(empty_machines(census));
     problems.extend(missing_voters(&serving));
     problems.extend(laggards(census));
@@ -82,6 +83,20 @@ fn empty_machines(census: &Census) -> Option<String> {
     Some(format!(
         "Running with a lost disk, and not yet back in the cluster: {names}. If this lasts, check its --join."
     ))
+}
+
+fn displaced_machines(census: &Census) -> impl Iterator<Item = String> {
+    census.machines.iter().filter_map(|(&machine, presence)| {
+        let Presence::Displaced(other) = presence else { return None };
+        let address = census.address(machine);
+        Some(format!(
+            "A machine of another cluster, {other}, answers at {address}. If that is a mistake, stop it, and start this \
+             cluster's node there on its own directory. If the address has gone for good, remove the machine: \
+             `rightlink drain {address} --cluster {} --cluster-id {}`",
+            census.any_address(),
+            census.roster.cluster
+        ))
+    })
 }
 
 /// Where a majority of a group has lost data, the real disks may only be missing, and can still return.
@@ -137,7 +152,14 @@ fn disk_trouble(census: &Census, status: &MachineStatus) -> impl Iterator<Item =
         let pages = count(status.damaged_pages, "damaged page");
         format!("{address} has {pages}, not served and awaiting repair from a peer. Check its disk.")
     });
-    full.into_iter().chain(damaged)
+    let hung = census.has_hung_disk(status.machine).then(|| {
+        format!(
+            "The disk of {address} has synced nothing for {} s, and a peer that has rebooted or has a new disk must wait \
+             for it. If it cannot be made to work, stop `rightlink node` there, and run `rightlink status` again.",
+            status.sync_wait.as_secs()
+        )
+    });
+    [full, hung, damaged].into_iter().flatten()
 }
 
 /// Clocks matter only to retention.

@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use rightlink_client::{Client, ScanKey};
-use rightlink_tree::Fences;
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_tree::{Fences, GroupId};
 
 use crate::confirm::{self, Consent};
 use crate::failure::{Exit, Result};
@@ -15,7 +16,7 @@ use crate::target::Target;
 #[command(arg_required_else_help = true)]
 pub struct Args {
     /// DEPOT/TIME/PARCEL, such as 17/2027-01-01T08:00:00Z/1Z9, or plain text with no slash
-    #[arg(conflicts_with_all = ["from", "to"], required_unless_present_any = ["from", "to"])]
+    #[arg(conflicts_with_all = ["from", "to"], required_unless_present_any = ["from", "to", "in_handoff"])]
     key: Option<String>,
     /// Remove a range, from this key on: DEPOT, DEPOT/TIME, DEPOT/TIME/PARCEL or plain text [default: the beginning]
     // An empty bound is most likely a script's variable that was never set.
@@ -24,13 +25,17 @@ pub struct Args {
     /// The first key to keep, written likewise [default: the end]
     #[arg(long, value_name = "K")]
     to: Option<String>,
+    /// Give up only leaves that this group was handing to another when they became unreadable. Use it as `rightlink
+    /// status` gives it
+    #[arg(long, value_name = "GROUP", conflicts_with = "key")]
+    in_handoff: Option<u32>,
     #[command(flatten)]
     consent: Consent,
     #[command(flatten)]
     notation: Notation,
 }
 
-pub async fn run(target: &Target, Args { key, from, to, consent, notation }: Args) -> Result {
+pub async fn run(target: &Target, Args { key, from, to, in_handoff, consent, notation }: Args) -> Result {
     if let Some(key) = key {
         let key = notation.key(&key)?;
         return Ok(target.client().await?.delete(key).await?);
@@ -40,6 +45,14 @@ pub async fn run(target: &Target, Args { key, from, to, consent, notation }: Arg
     let range = Fences::new(&from, to.as_deref());
     if range.is_empty() {
         return Err(Exit::BadInput.because("--to must come after --from. Nothing was removed."));
+    }
+    if let Some(group) = in_handoff.map(GroupId) {
+        let shown = notation.show_range(&range);
+        note(format!("The records in {shown}, which group {group} cannot read, are to be given up."));
+        consent.require()?;
+        target.fleet()?.ask_any(AdminRequest::EmptyLeaving { group, keys: range }).await?;
+        note(format!("Gave up the records in {shown}, so their handoff can go on."));
+        return Ok(());
     }
     let client = target.client().await?;
     note(format!("Every record in {} is to be deleted.", notation.show_range(&range)));

@@ -31,6 +31,7 @@ fn to_json(census: &Census) -> Value {
         json!({
             "address": census.address(machine),
             "up": presence.status().is_some(),
+            "other_cluster": if let Presence::Displaced(other) = presence { Some(other.to_string()) } else { None },
             "http": census.address(machine),
             "grpc": census.address(machine),
             "records": sum(|replica| replica.records),
@@ -107,6 +108,7 @@ fn machine_table(census: &Census) -> String {
             Presence::Up(_) if entry.draining => "draining",
             Presence::Up(_) => "up",
             Presence::Waiting => "EMPTY",
+            Presence::Displaced(_) => "OTHER CLUSTER",
             Presence::Down => "DOWN",
         };
         let sum = |of: fn(&ReplicaStatus) -> u64| presence.status().map(|status| total(status, of));

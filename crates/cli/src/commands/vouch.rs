@@ -1,14 +1,23 @@
-//! `rightlink vouch`
+//! `rightlink vouch`: the operator's word that some disks have forgotten nothing.
+//!
+//! It exits with 0 only if the word was needed, and every group that a word can help then serves.
 
+use std::time::{Duration, Instant};
+
+use rightlink_census::diagnosis::{self, Advice};
+use rightlink_census::words::{count, list};
 use rightlink_census::{Census, Fleet};
-use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
-use crate::failure::{Result, partway};
+use crate::failure::{Exit, Result, partway, unexpected};
 use crate::output::note;
 use crate::target::{self, Target};
 use crate::wait;
+
+/// Replicas that only have to catch up get so many times `--timeout` for it.
+const TIMEOUTS_TO_CATCH_UP: u32 = 12;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,7 +25,7 @@ pub struct Args {
     #[arg(required = true, value_name = "ADDR", value_parser = target::address)]
     machines: Vec<Address>,
     /// Retire these groups and serve what is left of their keys, although acknowledged writes may be gone. You attest
-    /// that every machine which does not answer is stopped. Name the survivors: it changes nothing unless they all answer
+    /// that every machine which does not answer is stopped. The addresses are then only a way to reach the cluster
     #[arg(long, value_name = "GROUP,...", value_delimiter = ',')]
     accept_loss: Vec<u32>,
 }
@@ -26,26 +35,97 @@ pub async fn run(target: &Target, args: Args) -> Result {
     if !args.accept_loss.is_empty() {
         return super::accept_loss::run(&fleet, args.accept_loss.into_iter().map(GroupId).collect()).await;
     }
-    // A mistyped address should be found before any machine has been vouched for.
-    for address in fleet.seeds() {
-        fleet.ask(address, AdminRequest::Status).await?;
+    let unproven = unproven_machines(&fleet).await?;
+    if unproven.is_empty() {
+        return Err(Exit::Refused
+            .because("there is nothing to vouch for.")
+            .and("Nothing was changed. See `rightlink status`."));
     }
-    for (done, address) in fleet.seeds().iter().enumerate() {
+    let stopped = stopped_groups(&Census::take(&fleet).await?);
+    for (done, address) in unproven.into_iter().enumerate() {
         fleet.ask(address, AdminRequest::Vouch).await.map_err(|error| partway(done, error))?;
         note(format!("Vouched for the disk of {address}."));
     }
-    match tokio::time::timeout(target.timeout, until_all_groups_serve(&fleet)).await {
-        Ok(()) => {
-            wait::let_good_news_spread().await;
-            note("Every group is serving.");
-        }
-        Err(_) => note("Some groups are still not serving. See `rightlink status`."),
-    }
-    Ok(())
+    await_service(&fleet, &stopped, target.timeout).await
 }
 
-async fn until_all_groups_serve(fleet: &Fleet) {
-    while !Census::take(fleet).await.is_ok_and(|census| census.is_serving()) {
+/// Returns the named machines that a word would help, and says why it would not help the others. It asks them all, so
+/// that a mistyped address is found before any machine has been vouched for.
+async fn unproven_machines(fleet: &Fleet) -> Result<Vec<&Address>> {
+    let mut unproven = Vec::new();
+    for address in fleet.seeds() {
+        let AdminReply::Status(status) = fleet.ask(address, AdminRequest::Status).await? else {
+            return Err(unexpected(address));
+        };
+        match reason_not_to_vouch(&status) {
+            Some(reason) => note(format!("The disk of {address} {reason}.")),
+            None => unproven.push(address),
+        }
+    }
+    Ok(unproven)
+}
+
+fn reason_not_to_vouch(status: &MachineStatus) -> Option<&'static str> {
+    let unproven = || status.replicas.iter().filter(|replica| replica.proof != ProofStatus::Proven);
+    if unproven().next().is_none() {
+        Some("is proven already, and needs nobody's word")
+    } else if unproven().all(|replica| replica.is_forgetful) {
+        Some("is known to have lost data, which no word can cover")
+    } else {
+        None
+    }
+}
+
+fn stopped_groups(census: &Census) -> Vec<GroupId> {
+    diagnosis::stopped_groups(census).iter().map(|group| group.id).collect()
+}
+
+/// Waits for the groups that were `stopped` before the word was given, and reports what came of it.
+async fn await_service(fleet: &Fleet, stopped: &[GroupId], timeout: Duration) -> Result {
+    let given_at = Instant::now();
+    let out_of_time = || given_at.elapsed() >= TIMEOUTS_TO_CATCH_UP * timeout;
+    loop {
+        if let Ok(census) = Census::take(fleet).await {
+            let (left, advice) = (stopped_groups(&census), diagnosis::advice(&census));
+            let is_lost = |group| {
+                advice.iter().any(
+                    |advice| matches!(advice, Advice::AcceptLoss { groups, .. } if groups.contains(group)),
+                )
+            };
+            let are_all_lost = left.iter().all(is_lost);
+            if left.is_empty() || (are_all_lost && stopped.iter().any(|group| !left.contains(group))) {
+                wait::let_good_news_spread().await;
+                note(describe_success(&left));
+                return Ok(());
+            }
+            // For a moment after the word, `status` still asks for it.
+            let further_word = advice.iter().find(|advice| matches!(advice, Advice::Vouch { .. }));
+            if given_at.elapsed() >= timeout && (are_all_lost || further_word.is_some()) {
+                let next =
+                    further_word.map_or("See `rightlink status`.".into(), |word| word.describe(&census));
+                let problem = format!("your word stands, but it is not enough for {}.", name(&left));
+                return Err(Exit::Negative.because(problem).and(&next));
+            }
+        }
+        if out_of_time() {
+            return Err(Exit::Unknown
+                .because("your word stands, but some groups are still not serving.")
+                .and("They may yet catch up. See `rightlink status`."));
+        }
         wait::pause(fleet.seeds().len()).await;
     }
+}
+
+fn describe_success(lost: &[GroupId]) -> String {
+    if lost.is_empty() {
+        return "Every group is serving.".into();
+    }
+    format!(
+        "Every group that a word can help is serving. Too few disks are left for {}. See `rightlink status`.",
+        name(lost)
+    )
+}
+
+fn name(groups: &[GroupId]) -> String {
+    format!("{} ({})", count(groups.len(), "group"), list(groups))
 }

@@ -128,6 +128,30 @@ async fn after_a_power_cut_an_operator_is_needed_only_if_a_machine_stays_away() 
     cluster.check();
 }
 
+#[tokio::test]
+async fn vouch_succeeds_only_if_it_was_needed_and_the_groups_then_serve() {
+    let cluster = Cluster::up(3, SMALL_NODES);
+    let [first, second] = [0, 1].map(|node| cluster.local.address(node));
+    let needless = cluster.run(&format!("vouch {first}")).fails(3, "nothing to vouch for");
+    assert!(!needless.stderr.contains("Vouched"), "{}", needless.stderr);
+
+    cut_power(&cluster);
+    cluster.local_command("start --node 0").succeeds();
+    cluster.local_command("start --node 1").succeeds();
+    let both = format!("`rightlink vouch {first} {second} ");
+    until("status gives the command", || cluster.run("status").stdout.contains(&both)).await;
+    let one = cluster
+        .run(&format!("vouch {first} --timeout 3s"))
+        .fails(1, "your word stands, but it is not enough");
+    let rest =
+        one.stderr.split('`').find_map(|text| text.strip_prefix("rightlink ")).expect("it says what is next");
+    assert!(rest.contains(&second), "{rest}");
+    let other = cluster.run(rest);
+    assert!(other.stderr.contains("Every group is serving."), "{}", other.stderr);
+    other.succeeds();
+    cluster.run("put hello world").succeeds();
+}
+
 /// Where each key lives, once moves have stopped.
 async fn pin_routes(cluster: &Cluster, keys: &[Bytes]) -> Vec<Route> {
     cluster.run("hold moves 1h").succeeds();

@@ -41,6 +41,21 @@ impl Drop for Successor {
 }
 
 #[tokio::test]
+async fn status_says_when_another_cluster_has_taken_an_address() {
+    let old = Cluster::up(3, "");
+    let new = Successor::of(&old, 0).await;
+    new.run("init --timeout 60s").succeeds();
+    let theirs = new.run("status --json").json()["cluster"].as_str().unwrap().to_owned();
+
+    let said = rightlink(&format!("status --cluster {} --timeout 60s", old.local.address(1))).succeeds();
+    assert!(
+        said.contains(&format!("A machine of another cluster, {theirs}, answers at {}.", new.address)),
+        "{said}"
+    );
+    assert!(!said.contains("DOWN") && !said.contains("No answer"), "{said}");
+}
+
+#[tokio::test]
 async fn commands_keep_to_their_cluster() {
     let old = Cluster::up(3, "");
     let id = old.status()["cluster"].as_str().unwrap().to_owned();

@@ -70,7 +70,11 @@ impl Machine {
             AdminRequest::Copies { level, keys } => Sequel::Reply(self.copies_over(level, &keys)),
             AdminRequest::Extents { group, from } => Sequel::Reply(self.extents_from(group, &from)?),
             AdminRequest::Move(wish) => self.check_move(wish)?,
-            AdminRequest::Scatter(keys) => check_scatter(keys)?,
+            AdminRequest::Scatter(keys) => {
+                check_range(&keys)?;
+                Sequel::Search(Ask::Scatter(keys))
+            }
+            AdminRequest::EmptyLeaving { group, keys } => self.check_emptying(group, keys)?,
             AdminRequest::Hold(chore, span) => {
                 self.env.holds.insert(chore, self.env.now + span);
                 done
@@ -108,6 +112,14 @@ impl Machine {
         Ok(Sequel::Search(Ask::Move(wish)))
     }
 
+    fn check_emptying(&self, group: GroupId, keys: Fences) -> Result<Sequel, Outcome> {
+        if !self.env.roster.groups.contains_key(&group) {
+            return Err(invalid(format!("there is no group {group}")));
+        }
+        check_range(&keys)?;
+        Ok(Sequel::Search(Ask::EmptyLeaving(group, keys)))
+    }
+
     pub fn status(&self) -> MachineStatus {
         let down =
             self.env.whereabouts.down_groups().filter(|group| self.env.roster.groups.contains_key(group));
@@ -120,6 +132,7 @@ impl Machine {
             cache_bytes: self.env.cache.bytes() as u64,
             disk_full: self.env.health.disk_full,
             disk_slow: self.env.health.is_disk_slow(self.env.now),
+            sync_wait: self.env.log.lag(self.env.now),
             damaged_pages: self.env.pages.damaged().len() as u64,
             unreachable_groups: down.take(UNREACHABLE_GROUPS_SHOWN).collect(),
             twins: self.env.twins.seen_lately(self.env.now),
@@ -159,11 +172,11 @@ impl Machine {
     }
 }
 
-fn check_scatter(keys: Fences) -> Result<Sequel, Outcome> {
+fn check_range(keys: &Fences) -> Result<(), Outcome> {
     if keys.is_empty() || keys.bounds().any(|bound| bound.len() > MAX_KEY_BYTES + 1) {
-        return Err(invalid("the range to scatter is empty, or has a bound that is longer than any key"));
+        return Err(invalid("the range is empty, or has a bound that is longer than any key"));
     }
-    Ok(Sequel::Search(Ask::Scatter(keys)))
+    Ok(())
 }
 
 fn no_replica(group: GroupId) -> Outcome {

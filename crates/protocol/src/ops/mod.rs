@@ -74,6 +74,8 @@ pub enum Command<'a> {
     Fence(Fence),
     Adopt(Adoption),
     Resume(RecoveryNumber),
+    /// Gives up the records of the leaves in this range that are in an open handoff.
+    EmptyLeaving(Fences),
 }
 
 /// Readies the processor's cache for a few dozen commands.
@@ -118,6 +120,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::LetGo(run, receiver) => handoff::let_go(&run, receiver, at, state, limits),
         Command::TakeOver { giver, number, piece } => handoff::take_piece(giver, number, &piece, at, state),
         Command::Arrived { at: receiver, number } => handoff::drop_arrived(receiver, number, state),
+        Command::EmptyLeaving(keys) => handoff::empty_leaving(&keys, at, &mut state.nodes),
         Command::Seal(cleared) => retire::seal(&cleared, state),
         Command::ForgetGroup { gone, edition } => retire::forget(gone, edition, at, state),
         Command::Fence(fence) => recover::fence(&fence, state),

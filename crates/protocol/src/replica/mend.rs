@@ -76,7 +76,8 @@ impl Mender {
         let mut unreadable = leaves.filter(|node| node.is_unreadable(&env.pages));
         let first = unreadable.next()?;
         let (mut keys, mut oldest) = (first.fences().clone(), first.changed_at);
-        while let Some(next) = unreadable.next().filter(|next| keys.high.is(&next.fences().low)) {
+        let mut alike = unreadable.take_while(|next| next.leaving == first.leaving);
+        while let Some(next) = alike.next().filter(|next| keys.high.is(&next.fences().low)) {
             (keys.high, oldest) = (next.fences().high.clone(), oldest.min(next.changed_at));
         }
         let lacks_all = |&member: &MachineId| {
@@ -84,7 +85,7 @@ impl Mender {
                 && core.mates.live(member, env).is_some_and(|mate| mate.committed < oldest)
         };
         let holders = core.consensus.membership().members().filter(|member| !lacks_all(member)).collect();
-        Some(UnreadableRun { keys, holders })
+        Some(UnreadableRun { keys, holders, is_leaving: first.leaving })
     }
 
     pub fn tidy(&mut self, leaves: Vec<NodeKey>) {

@@ -25,6 +25,7 @@ pub fn command(query: &Query) -> Command<'_> {
         Ask::Post(facts) => Command::Post(facts.clone()),
         Ask::Relink(fact) => Command::Relink(fact.clone()),
         Ask::Roster(change) => Command::Roster(change.clone()),
+        Ask::EmptyLeaving(_, keys) => Command::EmptyLeaving(keys.clone()),
         Ask::Recover(_, request) => match &**request {
             GroupRequest::Fence(fence) => Command::Fence(fence.clone()),
             GroupRequest::Adopt(adoption) => Command::Adopt(adoption.clone()),

@@ -25,6 +25,7 @@ impl Replica {
             hears_leader: matches!(self.outlook(env), Outlook::Leading | Outlook::Following(_)),
             serving: leads && self.core.is_current(),
             proof: self.proof.status(&self.core, env),
+            is_forgetful: self.is_forgetful(),
             voters: consensus.membership().voters.clone(),
             learners: consensus.membership().learners.clone(),
             applied: consensus.applied().index,

@@ -229,6 +229,7 @@ impl<'a> Operator<'a> {
             }
             Advice::AddMachine => self.world.inject(Fault::Join)?,
             Advice::Delete { keys } => self.delete(&keys)?,
+            Advice::DeleteInHandoff { group, keys } => _ = self.world.delete_in_handoff(group, keys)?,
             Advice::AcceptLoss { groups, machines } => {
                 self.world.begin_recovery(&groups, &machines);
                 if std::mem::take(&mut self.is_to_be_interrupted) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, Setting};
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::{ClientId, ClockReading, MachineId, Retention, codec};
-use rightlink_tree::GroupId;
+use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Op, Outcome, Request, Response};
 
 use super::agenda::Event;
@@ -62,6 +62,15 @@ impl World {
         let anchor = ClockReading { time_of_day: World::time_of_day(self.now), elapsed };
         let depots = depots.parse().expect("a list of depots");
         AdminRequest::Set(Setting::Retention(Some(Retention { span, depots, anchor })))
+    }
+
+    /// Gives up unreadable leaves in an open handoff, as `rightlink delete --in-handoff` does, and says whether the
+    /// group did so. The history then allows for the loss of exactly these keys.
+    pub fn delete_in_handoff(&mut self, group: GroupId, keys: Fences) -> Result<bool, Violation> {
+        let Some(leader) = self.leader_of(group) else { return Ok(false) };
+        let to = keys.high.key().map(|high| &high[..]);
+        self.clients.history.allow_loss(&keys.low, to, self.now.as_micros());
+        Ok(self.ask(leader, &AdminRequest::EmptyLeaving { group, keys })?.is_some())
     }
 
     /// The newest roster that any machine has.

@@ -24,8 +24,8 @@ pub enum PayloadItem {
     End(Fact),
 }
 
-/// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, so it reads
-/// them from the group's state as the stream has room.
+/// How far the giver's leader has come in writing a payload. Nodes that were let go of change no more, unless an
+/// operator [gives one up](super::damage), so it reads them from the group's state as the stream has room.
 pub enum PayloadCursor {
     NodesFrom(Key),
     /// See [`Sessions::batch_before`].

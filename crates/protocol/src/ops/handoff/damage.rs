@@ -1,0 +1,35 @@
+//! The way out for a handoff whose leaves can no longer be read.
+//!
+//! A run is read before it is let go of, but its pages may be damaged on every replica afterwards. Its payload then
+//! cannot be sent, no later handoff to the same receiver can be taken, and no group serves the keys, not even to delete
+//! them. The giver must not take the run back (Rule 10). So an operator may have it empty the damaged leaves, and the
+//! handoff then ends as usual. If the receiver has the run already, and only its receipt was lost, no record is lost.
+
+use rightlink_tree::{Fences, Level};
+
+use crate::Index;
+use crate::admin::AdminReply;
+use crate::ops::Applied;
+use crate::persist::Pages;
+use crate::state::{Body, Leaf, Node, Nodes};
+
+/// Whether `keys` hold nothing but whole leaves that were let go of, and that this replica cannot read.
+pub fn may_empty(keys: &Fences, nodes: &Nodes, pages: &Pages) -> bool {
+    let mut leaves = nodes.overlapping(Level::LEAF, keys).peekable();
+    leaves.peek().is_some() && leaves.all(|leaf| is_leaving_within(keys, leaf) && leaf.is_unreadable(pages))
+}
+
+/// Empties the leaves within `keys` that were let go of. They keep their fences and versions.
+pub fn empty_leaving(keys: &Fences, at: Index, nodes: &mut Nodes) -> Applied {
+    let leaving = nodes.overlapping(Level::LEAF, keys).filter(|leaf| is_leaving_within(keys, leaf));
+    for fences in leaving.map(|leaf| leaf.fences().clone()).collect::<Vec<_>>() {
+        for Node { header, duties, .. } in nodes.remove_overlapping(Level::LEAF, &fences) {
+            nodes.insert(Node { leaving: true, duties, ..Node::new(header, Body::Leaf(Leaf::empty()), at) });
+        }
+    }
+    Applied::Done(AdminReply::Done.into())
+}
+
+fn is_leaving_within(keys: &Fences, leaf: &Node) -> bool {
+    leaf.leaving && keys.encloses(leaf.fences())
+}
