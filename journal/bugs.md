@@ -762,6 +762,35 @@ to gossip shifted the timing of `shipped-corruption-on-one-replica`. A machine's
 - **Fix.** The write is still turned away, so memory is bounded as before. But the answer is `Overloaded` only once the disk has been behind for 200 ms, or its syncs take 100 ms.
   Both seeds pass at `f7cd4ee` with that change alone. We did not raise the seeds' limit. `sim/tests/overload.rs` has a test for each side.
 
+## A process that woke late outranked its own replacement
+
+- **Symptom.** A machine with a watermark rebooted, hung while it waited for a silent voter, and was replaced. When it woke it counted as sound, and formed a majority with a member that lacked the replacement's writes.
+- **Found by** an independent reading.
+- **Cause.** It trusted its watermark on reports from before the pause, and its claim, numbered by the time of day, overwrote the only record of the replacement.
+- **Fix.** Such a claim is a renewal, which ranks below any replacement that it has not heard of (`rule12-late-claim-does-not-hide-a-replacement`).
+
+## A disk returned without the record that its stand-in had promised
+
+- **Symptom.** A copy replaced a hung machine while another member ran without its volume. That member's real disk and the hung process then formed a second majority, and a term had two leaders.
+- **Found by** an independent reading.
+- **Cause.** The stand-in recorded the claim on its own disk, and left the real disk a mark that proved it.
+- **Fix.** Before it reports to a replacement, a stand-in takes the proof out of that mark (`rule12-stand-in-witnessed-a-replacement`).
+
+## A start on an old directory condemned the real disk
+
+- **Symptom.** Two machines started once on old directories, and took part in nothing. Back on their own disks, they declared a loss, and their groups refused for good.
+- **Found by** an independent reading.
+- **Cause.** The mark was spared only in groups that the directory knew at its start, knew to have lost, and held no incarnation in.
+- **Fix.** It is also spared where no mark speaks for the disk, where the incarnation was inherited, and in groups that are heard of later (`rule12-leftovers-under-the-mount-point`,
+  `rule12-start-on-a-recent-copy`, `rule12-stand-in-has-an-old-roster`). It is still not spared in a group of which the wrong directory never makes a replica, or which it founds again.
+
+## A replaced machine exited again at its next start
+
+It recorded the loss only in the groups that had fenced it, and its mark proved the rest. A fenced process now leaves a mark that makes its next start ask first in every group.
+Found by an independent reading (`rule12-fenced-once`).
+
+## Not fixed: a healthy leader refuses writes as overloaded while a follower's disk ails
+
 ## `status` left a lost group out of the command that it gave
 
 A new group's only voter lost its disk while the other members were fetching their first copy from it. They went on reporting that they were catching up, so `status` waited for them, and the

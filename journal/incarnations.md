@@ -50,8 +50,16 @@ Those counts are from before the exception for hung disks, below. The smaller ch
 - **We first meant to key the mark by disk.** Then a real disk would not notice that an empty directory had acknowledged writes in its place. The mark stays one for each machine, and says group by group which disk last took part.
 - **We expected the mark's file to have one writer.** A hung process and its replacement can share a computer, so the file is now locked, and the second process takes another.
 
+An independent reading then found three more mistakes, which are in [bugs](bugs.md). The model missed the two that lose writes because it has no watermarks, and no disk that
+returns after a stand-in has run on its computer. It still has neither, so only scripts test those fixes.
+
+- **We let every claim outrank all before it.** A claim that rests on a watermark skips the reports that would show what a replacement acknowledged. There are now two kinds of claim.
+- **We took a stand-in's report to promise nothing.** It promises that the machine has recorded a claim.
+- **We thought only of empty directories.** What lies under a mount point may be an old disk. The first fix for a copy from the latest start made it claim an incarnation, which
+  needs every voter's disk, and `rule9-witness-falls-silent` failed. It still inherits one, and leaves the mark alone until it begins to catch up.
+
 ## What it costs
 
 A replica that needs the others' word waits for two more syncs and one more round trip. In one simulated trace, with 1 ms syncs, it had the word 4 ms after its claim.
-After a reboot, a start on an empty directory that takes part in nothing no longer makes the next disk suspect. That is the price of surviving a volume that mounts late: with no watermark,
+After a reboot, a start that takes part in nothing no longer makes the next disk suspect. That is the price of surviving a volume that mounts late: with no watermark,
 an old copy put there instead is as hard to detect as after any reboot.

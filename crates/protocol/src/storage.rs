@@ -40,7 +40,7 @@ pub struct Mark {
     /// The groups for which it has forgotten nothing either, on the word of a watermark or a token. Their replicas
     /// ask the other voters before they take part.
     pub provisional: Vec<GroupId>,
-    /// The groups in which this disk has lost its data and has promised nothing since, each with what the mark
+    /// The groups in which this disk may have lost data and has promised nothing since, each with what the mark
     /// said before, if there was one. The disk may be standing in by mistake, as when a volume is not mounted, and
     /// then the real one must find its mark as it left it.
     pub untouched: Vec<(GroupId, Option<GroupMark>)>,

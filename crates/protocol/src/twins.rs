@@ -9,6 +9,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
+use crate::replica::Incarnation;
 use crate::storage::LogSeq;
 use crate::{MachineId, Time};
 
@@ -18,8 +19,8 @@ const REPORTED_FOR: Duration = Duration::from_secs(60);
 /// How good a process's title to its machine is. Of two twins, the one that compares higher stays.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Seniority {
-    /// The number of its latest incarnation in any group. An empty disk has none.
-    pub incarnation: Option<u64>,
+    /// Its highest incarnation in any group. An empty disk has none.
+    pub incarnation: Option<Incarnation>,
     /// Whether it is proven in any group, which a copy of a running machine's disk is not.
     pub is_proven: bool,
 }
@@ -49,6 +50,11 @@ impl Twins {
 
     pub fn is_evicted(&self) -> bool {
         self.eviction.is_some()
+    }
+
+    /// Whether this process has been fenced in some group.
+    pub fn is_replaced(&self) -> bool {
+        matches!(self.eviction, Some((Eviction::Replaced { .. }, _)))
     }
 
     /// Why this process must stop now, if it must.

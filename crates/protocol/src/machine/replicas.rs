@@ -32,21 +32,17 @@ impl Replicas {
         checkpoints: Checkpoints,
         env: &mut Env,
     ) -> Replicas {
-        let by_group =
+        let by_group: BTreeMap<_, _> =
             recovered.into_iter().map(|(group, replica)| (group, Replica::new(replica, env))).collect();
+        by_group.values().for_each(|replica| replica.spare_mark(env));
         let mut replicas = Replicas { by_group, dropped: BTreeSet::new(), checkpoints };
         replicas.follow_roster(env);
-        for (&group, replica) in &replicas.by_group {
-            if replica.incarnation_number(env.me).is_none() && !replica.is_halted() {
-                env.log.leave_untouched(group);
-            }
-        }
         replicas
     }
 
     /// How good this process's title to the machine is, should a peer meet another.
     pub fn seniority(&self, me: MachineId) -> Seniority {
-        let incarnation = self.iter().filter_map(|replica| replica.incarnation_number(me)).max();
+        let incarnation = self.iter().filter_map(|replica| replica.incarnation(me)).max();
         Seniority { incarnation, is_proven: self.iter().any(Replica::is_proven) }
     }
 
@@ -177,7 +173,12 @@ impl Replicas {
             // In a later start, this disk may be a copy from before the group was founded.
             replica.proven = founded_as == Some(env.start);
         }
-        self.by_group.insert(group, Replica::new(replica, env));
+        let replica = Replica::new(replica, env);
+        // A replica that this process has dropped may have promised things since the mark was found.
+        if !self.dropped.contains(&group) {
+            replica.spare_mark(env);
+        }
+        self.by_group.insert(group, replica);
     }
 
     /// The operator speaks for the disk. A replica that was dropped and made again has forgotten its promises
@@ -258,6 +259,11 @@ impl Replicas {
         };
         if let Some(mut batch) = env.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
             batch.mark.provisional = groups(Replica::is_provisional);
+            if env.twins.is_replaced() {
+                // It has probably been replaced in its other groups too. A next start that took part in those would
+                // be fenced and exit again, whereas one that asks first catches up.
+                batch.mark = batch.mark.into_provisional();
+            }
             request(DiskRequest::Append(batch));
         }
         self.by_group.values_mut().for_each(|replica| replica.gather(&mut self.checkpoints, env));

@@ -111,9 +111,27 @@ impl Log {
         self.found_marks = marks;
     }
 
+    /// What the marks that were found at the start said of `group`.
+    pub fn found_mark(&self, group: GroupId) -> Option<GroupMark> {
+        self.found_marks.iter().find_map(|mark| mark.about(group))
+    }
+
     /// Makes new marks repeat what those found at the start said of `group`.
     pub fn leave_untouched(&mut self, group: GroupId) {
-        self.untouched.push((group, self.found_marks.iter().find_map(|mark| mark.about(group))));
+        self.untouched.push((group, self.found_mark(group)));
+    }
+
+    /// Whether new marks speak of another disk for `group`.
+    pub fn is_standing_in(&self, group: GroupId) -> bool {
+        self.untouched.iter().any(|(untouched, earlier)| *untouched == group && earlier.is_some())
+    }
+
+    /// Makes new marks stop proving that other disk, without making it seem to have lost data. Returns whether they
+    /// did prove it.
+    pub fn withdraw_proof(&mut self, group: GroupId) -> bool {
+        let entry = self.untouched.iter_mut().find(|(untouched, _)| *untouched == group);
+        let Some((_, Some(earlier))) = entry else { return false };
+        std::mem::take(&mut earlier.proven) | std::mem::take(&mut earlier.provisional)
     }
 
     /// Makes the mark of the open batch, and all later ones, speak of this disk for `group`.

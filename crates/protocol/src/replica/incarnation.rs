@@ -14,6 +14,10 @@
 //! 3. The claim is a step of [`super::rejoin`], whose witnesses report only once they cannot forget it. So
 //!    every other voter has recorded a claim before the claimant counts.
 //!
+//! A claim is a *renewal* if a watermark, a token or an operator speaks for the disk, and otherwise a *replacement*.
+//! A renewal need not reach every voter, and may rest on reports from before a long pause. So it ranks below every
+//! replacement that its disk has not heard of, and cannot hide that from it.
+//!
 //! A process claims only when nothing else stands between it and its proof. One that starts on an empty disk while
 //! the group has no sound majority therefore changes nothing, and the real disk can still return.
 
@@ -35,10 +39,32 @@ use crate::{MachineId, Moment, Start};
 
 /// One process's claim to act as its machine in a group. A later claim compares higher.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct Incarnation {
+struct Claim {
     number: u64,
     /// The process that made the claim. It breaks a tie between two that chose the same number.
     start: Start,
+}
+
+/// The right to act as a machine in a group. The default is a founder's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation {
+    /// The last replacement. It is compared first.
+    replacement: Option<Claim>,
+    /// The last renewal since then.
+    renewal: Option<Claim>,
+}
+
+impl Incarnation {
+    fn latest_claim(&self) -> Option<Claim> {
+        self.renewal.or(self.replacement)
+    }
+}
+
+/// Whether something other than the reports of all the voters speaks for a claimant's disk.
+#[derive(Clone, Copy)]
+pub enum ClaimKind {
+    Renewal,
+    Replacement,
 }
 
 /// The highest incarnation known of each machine that has been in a group. A founder is absent until it claims one.
@@ -64,16 +90,20 @@ impl IncarnationMap {
 
     /// Whether any of these processes claimed one of the incarnations.
     pub fn has_claim_by(&self, starts: &[Start]) -> bool {
-        self.0.values().any(|incarnation| starts.contains(&incarnation.start))
+        self.latest_claims().any(|claim| starts.contains(&claim.start))
     }
 
-    fn number_of(&self, machine: MachineId) -> u64 {
-        self.0.get(&machine).map_or(0, |incarnation| incarnation.number)
+    fn latest_claims(&self) -> impl Iterator<Item = Claim> {
+        self.0.values().filter_map(Incarnation::latest_claim)
+    }
+
+    fn of(&self, machine: MachineId) -> Incarnation {
+        self.0.get(&machine).copied().unwrap_or_default()
     }
 
     /// Starts are random and the same on every release, so they serve as the keys of the hash.
     pub fn digest(&self) -> IncarnationDigest {
-        let hashes = self.0.values().map(|claim| claim.number.wrapping_mul(claim.start.0 | 1));
+        let hashes = self.latest_claims().map(|claim| claim.number.wrapping_mul(claim.start.0 | 1));
         IncarnationDigest(hashes.fold(0, u64::wrapping_add))
     }
 }
@@ -147,18 +177,35 @@ impl Incarnations {
     }
 
     /// Begins to claim an incarnation above all that are known, unless this process has one or is being evicted.
-    pub fn claim(&mut self, group: GroupId, env: &mut Env) {
+    pub fn claim(&mut self, kind: ClaimKind, group: GroupId, env: &mut Env) {
         if !matches!(self.tenure, Tenure::Unclaimed) || env.twins.is_evicted() {
             return;
         }
         // Safety needs no clock. But a dead process may have told its claim to a machine that this one has not heard
         // from, and with the time of day as a floor, that claim will not later evict this one.
-        let number = (self.map.number_of(env.me).max(self.last_claimed) + 1).max(env.time_of_day.0);
-        let map = IncarnationMap([(env.me, Incarnation { number, start: env.start })].into());
+        let known = self.map.of(env.me);
+        let highest = known.latest_claim().map_or(0, |claim| claim.number).max(self.last_claimed);
+        let number = (highest + 1).max(env.time_of_day.0);
+        let claim = Some(Claim { number, start: env.start });
+        let incarnation = match kind {
+            ClaimKind::Renewal => Incarnation { renewal: claim, ..known },
+            ClaimKind::Replacement => Incarnation { replacement: claim, renewal: None },
+        };
+        let map = IncarnationMap([(env.me, incarnation)].into());
         env.log.touch(group);
         let batch = env.log.append(&LogRecord::Incarnations { group, map: map.clone() });
         (self.tenure, self.last_claimed) = (Tenure::Claiming(map, batch), number);
         env.moments |= Moment::IncarnationClaimed;
+    }
+
+    /// Call this before reporting to `asker`. If that is replacing another process, the report promises that this
+    /// machine will never count on the old one. A disk for which this one stands in has not recorded that, so it must
+    /// not return on its mark alone.
+    pub fn prepare_report(&mut self, asker: MachineId, group: GroupId, env: &mut Env) {
+        let replacer = self.map.of(asker).replacement.map(|claim| claim.start);
+        if replacer.is_some() && replacer == env.peers.start_of(asker) && env.log.withdraw_proof(group) {
+            self.unsynced = Some(env.log.append(&LogRecord::Incarnations { group, map: self.map.clone() }));
+        }
     }
 
     /// Merges `other` into the map, and returns the machines that turn out to have a later incarnation. The replica's
@@ -189,7 +236,7 @@ impl Replica {
         for &machine in &raised {
             if machine == env.me {
                 self.give_up_incarnation(from, env)
-            } else if env.peers.start_of(machine) != Some(map.0[&machine].start) {
+            } else if env.peers.start_of(machine) != map.of(machine).latest_claim().map(|claim| claim.start) {
                 self.handle_restart(machine, env)
             }
         }
@@ -258,9 +305,19 @@ impl Replica {
         self.send_owed_incarnations(env);
     }
 
-    /// The number of the incarnation that this replica's disk belongs to, unless it has lost data and holds none.
-    pub fn incarnation_number(&self, me: MachineId) -> Option<u64> {
+    /// The incarnation that this replica's disk belongs to, unless it has lost data and holds none.
+    pub fn incarnation(&self, me: MachineId) -> Option<Incarnation> {
         let incarnations = &self.core.incarnations;
-        (incarnations.is_held() || !self.is_forgetful()).then(|| incarnations.map.number_of(me))
+        (incarnations.is_held() || !self.is_forgetful()).then(|| incarnations.map.of(me))
+    }
+
+    /// Keeps the mark from speaking of this disk for the group, if the disk may be standing in for the real one. That
+    /// is so if it is known to have lost data, or if no mark says either way. This ends when it claims an
+    /// incarnation or, having inherited one, begins to catch up.
+    pub fn spare_mark(&self, env: &mut Env) {
+        let group = self.core.state.group();
+        if self.is_forgetful() || (!self.is_proven() && env.log.found_mark(group).is_none()) {
+            env.log.leave_untouched(group);
+        }
     }
 }

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
+use super::incarnation::ClaimKind;
 use super::token::{Departure, Deposits, Token};
 use super::trust::Trust;
 use super::{Ability, Core, ReplicaMessage};
@@ -199,7 +200,14 @@ impl Proof {
 
     pub fn handle(&mut self, from: MachineId, message: RejoinMessage, core: &mut Core, env: &mut Env) {
         let proven = self.ability() == Ability::Proven;
-        let may_return_alone = core.incarnations.is_held() || self.is_provisional() || self.token().is_some();
+        let group = core.state.group();
+        if matches!(message, RejoinMessage::Ask(_)) {
+            core.incarnations.prepare_report(from, group, env);
+        }
+        let may_return_alone = core.incarnations.is_held()
+            || self.is_provisional()
+            || self.token().is_some()
+            || env.log.is_standing_in(group);
         match (message, &mut self.inquiry) {
             // Rule 12: a report also promises that this replica will never count on an older incarnation. One that would
             // need everyone's word after a crash keeps that promise anyway, so its hung disk need delay nobody.
@@ -444,7 +452,9 @@ impl Inquiry {
             return;
         }
         if !core.incarnations.is_held() {
-            return core.incarnations.claim(core.state.group(), env);
+            let is_spoken_for = trusted.is_some() || self.trust.is_provisional();
+            let kind = if is_spoken_for { ClaimKind::Renewal } else { ClaimKind::Replacement };
+            return core.incarnations.claim(kind, core.state.group(), env);
         }
         let is_fenced = self.reports.keys().all(|witness| self.fenced.contains(witness));
         if trusted.is_none() && self.newest.is_none() && !is_fenced {
@@ -455,6 +465,7 @@ impl Inquiry {
             return self.ask(core, env);
         }
         env.moments |= trusted.unwrap_or(Moment::WordGiven);
+        env.log.touch(core.state.group());
         core.consensus
             .abstain_through(self.reports.values().map(|report| report.term).max().unwrap_or_default());
         self.newest = Some(self.witnesses(core, env).newest_log(&self.reports));
