@@ -789,8 +789,6 @@ to gossip shifted the timing of `shipped-corruption-on-one-replica`. A machine's
 It recorded the loss only in the groups that had fenced it, and its mark proved the rest. A fenced process now leaves a mark that makes its next start ask first in every group.
 Found by an independent reading (`rule12-fenced-once`).
 
-## Not fixed: a healthy leader refuses writes as overloaded while a follower's disk ails
-
 ## `status` left a lost group out of the command that it gave
 
 A new group's only voter lost its disk while the other members were fetching their first copy from it. They went on reporting that they were catching up, so `status` waited for them, and the
