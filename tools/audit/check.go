@@ -52,14 +52,18 @@ type register struct {
 	unborn zone  // absent, before any write
 	full   int64 // when a put was first acknowledged
 	writes []*zone
+	// After an accepted loss, the value that the key was first seen to have gone back to.
+	salvaged string
 }
 
 type judge struct {
 	registers  map[string]*register
 	writes     map[[2]string]*zone
 	keys       []string
-	born       []int64 // when each of the keys was first sent; until then it is plainly absent
+	sent       map[string]int64 // when each key was first sent; until then it is plainly absent
+	born       []int64          // the same, in the order of keys
 	bars       []event
+	claims     claims
 	counts     map[string]int
 	violations []string
 }
@@ -71,13 +75,34 @@ func (j *judge) fail(kind string, details ...any) {
 }
 
 func (j *judge) write(e event) {
-	key, z := e.args[0], &zone{e.args[1], e.outcome, e.start, never, e.start, false}
-	r := j.registers[key]
-	if r == nil {
-		r = &register{full: never}
-		j.registers[key], j.keys = r, append(j.keys, key)
+	key := e.args[0]
+	if j.registers[key] == nil {
+		j.keys = append(j.keys, key)
+		j.register(key)
 	}
-	if e.outcome == ok {
+	if first, known := j.sent[key]; !known || e.start < first {
+		j.sent[key] = e.start
+	}
+	// A write that was open while a loss was accepted may have been made on either side of it.
+	last := j.claims.epoch(key, e.end)
+	for epoch := j.claims.epoch(key, e.start); epoch < last; epoch++ {
+		if e.outcome != refused {
+			j.writeTo(inEpoch(key, epoch), e, unknown)
+		}
+	}
+	j.writeTo(inEpoch(key, last), e, e.outcome)
+}
+
+func (j *judge) register(name string) *register {
+	if j.registers[name] == nil {
+		j.registers[name] = &register{full: never}
+	}
+	return j.registers[name]
+}
+
+func (j *judge) writeTo(key string, e event, outcome string) {
+	r, z := j.register(key), &zone{e.args[1], outcome, e.start, never, e.start, false}
+	if outcome == ok {
 		z.firstEnd = e.end
 		if z.value != nothing {
 			r.full = min(r.full, e.end)
@@ -91,6 +116,15 @@ func (j *judge) write(e event) {
 
 func (j *judge) read(key, value string, e event) {
 	j.counts["reads of one key, by get or scan"]++
+	if epoch := j.claims.epoch(key, e.end); epoch != j.claims.epoch(key, e.start) {
+		j.counts["reads that spanned an accepted loss, not judged"]++
+		return
+	} else if epoch > 0 && j.registers[key] != nil {
+		if j.readSalvage(key, epoch, value, e) {
+			return
+		}
+		key = inEpoch(key, epoch)
+	}
 	r, z := j.registers[key], j.writes[[2]string{key, value}]
 	if value == nothing {
 		if r == nil {
@@ -208,11 +242,22 @@ func (o *outage) note(e event) {
 // whatever the maps say, no answer may come from a group that has no majority.
 func (j *judge) during(o *outage) {
 	slices.Reverse(o.before)
+	if !slices.ContainsFunc(o.operations, func(e event) bool { return e.outcome == ok }) && o.down[0] == "none" {
+		j.fail("nothing served", o.start, o.end)
+	}
 	moved := map[[2]int]bool{} // by its two routes, whether a slice is being served
 	for _, e := range o.operations {
 		if e.kind == "by" {
 			if j.counts["in outages, answers whose group was checked"]++; !o.hasMajority(e.args[1]) {
 				j.fail("served without a majority", e)
+			}
+			continue
+		}
+		// A write with no id gives up at its first "Perhaps", such as a connection that had been dead a while.
+		gaveUp := e.kind == "put" && e.outcome == unknown && e.end-e.start < 4e6
+		if o.down[0] == "none" { // Every range must serve, so no map is needed.
+			if j.counts["while every range had to serve: "+e.outcome]++; e.outcome != ok && !gaveUp {
+				j.fail("healthy range not served", e.kind, e.outcome, e.start, e.end, e.args[0])
 			}
 			continue
 		}
@@ -226,8 +271,6 @@ func (j *judge) during(o *outage) {
 			j.counts["in outages, holder not known"]++
 			continue
 		}
-		// A write with no id gives up at its first "Perhaps", such as a connection that had been dead a while.
-		gaveUp := e.kind == "put" && e.outcome == unknown && e.end-e.start < 4e6
 		healthy := o.hasMajority(o.before[was].args[2])
 		if slice := [2]int{was, is}; is >= 0 && o.hasMajority(o.after[is].args[2]) != healthy && !gaveUp {
 			if _, known := moved[slice]; !known {
@@ -247,9 +290,11 @@ func (j *judge) during(o *outage) {
 	}
 }
 
-// check goes through the record twice: for the writes, and then for the reads.
+// check goes through the record three times: for the claims, for the writes, and then for the reads.
 func check(lines func(func(string)), outages []*outage) *judge {
 	j := &judge{registers: map[string]*register{}, writes: map[[2]string]*zone{}, counts: map[string]int{}}
+	j.sent = map[string]int64{}
+	lines(j.claims.note)
 	lines(func(line string) {
 		if kind, _, _ := strings.Cut(line, " "); kind == "put" || kind == "grpc-put" {
 			j.write(parse(line))
@@ -259,8 +304,7 @@ func check(lines func(func(string)), outages []*outage) *judge {
 	})
 	sort.Strings(j.keys)
 	for _, key := range j.keys {
-		first := slices.MinFunc(j.registers[key].writes, func(a, b *zone) int { return int(a.sent - b.sent) })
-		j.born = append(j.born, first.sent)
+		j.born = append(j.born, j.sent[key])
 	}
 	j.counts["keys"] = len(j.keys)
 	lines(func(line string) {
@@ -272,6 +316,7 @@ func check(lines func(func(string)), outages []*outage) *judge {
 		for _, o := range outages {
 			o.note(e)
 		}
+		j.compareWithClaims(e)
 		if e.kind == "by" {
 			j.counts["by "+e.args[0]]++
 		} else if e.kind == "as" {
@@ -282,13 +327,18 @@ func check(lines func(func(string)), outages []*outage) *judge {
 		} else if e.outcome == ok && (e.kind == "up" || e.kind == "down") {
 			j.page(e)
 		} else if e.outcome == ok && e.kind == "again" {
-			z := j.writes[[2]string(e.args)] // an acknowledgment, even if the first attempts got none
-			z.firstEnd = min(z.firstEnd, e.end)
+			// This is an acknowledgment, even if the first attempts got none.
+			if z := j.writes[[2]string{inEpoch(e.args[0], j.claims.epoch(e.args[0], e.end)), e.args[1]}]; z != nil {
+				z.firstEnd = min(z.firstEnd, e.end)
+			} else {
+				j.fail("a retry from before a loss was acknowledged", e)
+			}
 		}
 	})
 	for _, o := range outages {
 		j.during(o)
 	}
+	j.judgeStatuses()
 	for key, r := range j.registers {
 		j.linearize(key, r)
 	}

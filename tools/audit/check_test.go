@@ -8,6 +8,7 @@ import (
 // Each forged record must get exactly this verdict. Times 1 to 9 are before the outage, and 5000000 is in it.
 func TestVerdicts(t *testing.T) {
 	const a, ab = "put 1 2 ok 1 a x;", "put 1 2 ok 1 a x;put 1 2 ok 1 b y;"
+	const lost = ab + "put 3 4 ok 1 a y;loss 5 5 ok 0 a b;"
 	const routes = "route 1 2 ok 1 a b p,q,r;route 1 2 ok 1 b c q,r,s;"
 	const swapped = ";route 9000001 9000002 ok 1 a b q,r,s;route 9000001 9000002 ok 1 b c p,q,r"
 	const kept = ";route 9000001 9000002 ok 1 a b p,q,r;route 9000001 9000002 ok 1 b c q,r,s"
@@ -44,6 +45,20 @@ func TestVerdicts(t *testing.T) {
 		"as 3 4 ok 1 ann put p;barred 1 9 ok 0 ann get put":  "barred but served",
 		"as 3 4 ok 1 ann put p;barred 5 9 ok 0 ann get put":  "",
 		"as 3 4 refused 1 ann put p;barred 1 9 ok 0 ann put": "",
+
+		lost + "get 6 7 ok 1 a x;put 8 9 ok 1 a z;get 10 11 ok 1 a z":   "",
+		lost + "get 6 7 ok 1 a -":                                       "",
+		lost + "get 6 7 ok 1 b -":                                       "lost or stale",
+		lost + "get 6 7 ok 1 a w":                                       "never written",
+		lost + "get 6 7 ok 1 a y;get 8 9 ok 1 a x":                      "went back twice",
+		lost + "get 6 7 ok 1 a x;up 8 9 ok 1 a b -":                     "went back twice",
+		lost + "put 6 7 ok 1 a z;get 8 9 ok 1 a x":                      "lost or stale",
+		lost + "put 6 7 ok 1 a z;get 8 9 ok 1 a -":                      "lost or stale",
+		lost + "put 6 7 ok 1 a -;get 8 9 ok 1 a y":                      "lost or stale",
+		lost + "again 6 7 ok 1 a x":                                     "a retry from before a loss was acknowledged",
+		a + "unserved 3 9 ok 0 a b;get 4 5 ok 1 a x":                    "a range that was serving was given up",
+		"get 1 2 refused 1 a -;status 3 4 well 0":                       "",
+		"get 1 2 refused 1 a -;status 3 4 well 0;get 5 6 refused 1 a -": "all is well, while lookups fail",
 
 		routes + served + swapped:                                             "",
 		routes + denied + swapped:                                             "",

@@ -19,7 +19,7 @@ import (
 )
 
 // gRPC's status codes, and two for a call that got none.
-const codeOK, codeUnavailable, notSent, noStatus = "0", "14", "not sent", "none"
+const codeOK, codeForgotten, codeUnavailable, notSent, noStatus = "0", "10", "14", "not sent", "none"
 
 const fullPatience = 3 * time.Second // a range with no majority is refused in about two
 
@@ -127,6 +127,9 @@ func (c *client) persist(repeatable bool, attempt func(addr string, patience tim
 		}
 		if attempts++; s.code == codeOK {
 			return ok, attempts
+		} else if s.code == codeForgotten {
+			c.stamped = time.Time{} // The cluster's clock has leapt, so the next write needs a new stamp.
+			return unknown, attempts
 		} else if !s.refused {
 			outcome = unknown
 		} else if s.code == codeUnavailable && patience == fullPatience {
@@ -167,7 +170,7 @@ func (w *worker) stream(from, to string, reverse bool, limit int) {
 				words[2], *bound = show(m.str(2)), m.str(2)
 			}
 			for _, row := range m.strs[1] {
-				words = append(words, show(decode([]byte(row)).str(1)), decode([]byte(row)).str(2))
+				words = append(words, show(decode([]byte(row)).str(1)), deflate(decode([]byte(row)).str(2)))
 			}
 			limit = max(0, limit-len(m.strs[1]))
 			w.note(kind, start, ok, calls, words...)

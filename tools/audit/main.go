@@ -42,6 +42,7 @@ func main() {
 	first := flag.Int("first-depot", 1001, "the first of the depots, which must be empty and used by nobody else")
 	depots := flag.Int("depots", 24, "how many depots")
 	sabotage := flag.Bool("sabotage", false, "send late copies without their ids, which the check must notice")
+	large := flag.Bool("large", false, "use keys of 1 KiB, and some values of 64 KiB")
 	identity := flag.String("tls", "", "the `directory` of an admin's certificate, if the cluster has TLS")
 	intruders := flag.String("intruders", "", "`directories`, with commas between, of certificates that try everything")
 	outagesPath := flag.String("outages", "", "a `file` of lines: START END ADDR,... (microseconds since 1970)")
@@ -50,6 +51,9 @@ func main() {
 		os.Exit(2)
 	}
 
+	if *large {
+		padding = strings.Repeat("\x00", maxKey-4-8-parcelWidth)
+	}
 	if *cluster != "" {
 		r := &recorder{machines: strings.Split(*cluster, ","), first: *first, depots: *depots, sabotage: *sabotage}
 		r.identity, r.intruders = credentials(*identity), strings.FieldsFunc(*intruders, func(c rune) bool { return c == ',' })

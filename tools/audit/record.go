@@ -12,6 +12,8 @@ package main
 //	up, down    FROM TO CURSOR [KEY VALUE]...   (one page of a scan)
 //	route       FROM TO REPLICA,...
 //	by          ROLE REPLICA,...   (who served the operation that began at START)
+//
+// Whoever injects the faults may add the lines that claims.go describes.
 
 import (
 	"bufio"
@@ -49,11 +51,11 @@ type recorder struct {
 func (r *recorder) now() int64 { return r.began.UnixMicro() + time.Since(r.began).Microseconds() }
 
 func (r *recorder) key(depot int, micros int64, parcel string) string {
-	b := binary.BigEndian.AppendUint32(nil, uint32(r.first+depot))
-	return string(binary.BigEndian.AppendUint64(b, uint64(micros))) + parcel
+	b := append(binary.BigEndian.AppendUint32(nil, uint32(r.first+depot)), padding...)
+	return string(binary.BigEndian.AppendUint64(b, uint64(micros))) + lengthen(parcel)
 }
 
-func show(key string) string { return hex.EncodeToString([]byte(key)) }
+func show(key string) string { return hex.EncodeToString([]byte(abridge(key))) }
 
 type lateCopy struct {
 	due        time.Time
@@ -132,7 +134,7 @@ func (w *worker) write(key string, remove bool) string {
 	id, value, op := w.writeID(), nothing, proto{}.str(reqDelete, key)
 	if !remove {
 		value = fmt.Sprintf("%d.%d", w.name, w.number)
-		op = proto{}.str(reqPut, string(proto{}.str(1, key).str(2, value)))
+		op = proto{}.str(reqPut, string(proto{}.str(1, key).str(2, inflate(value))))
 	}
 	if rand.Intn(10) == 0 {
 		id = nil
@@ -164,7 +166,7 @@ func (w *worker) get(key string) string {
 	w.aim(key, false)
 	return w.do("get", proto{}.str(reqGet, key), true, func(m message) []string {
 		if v := m.sub(resValue); v.has(1) {
-			return []string{show(key), v.str(1)}
+			return []string{show(key), deflate(v.str(1))}
 		}
 		return []string{show(key), nothing}
 	})
@@ -188,7 +190,7 @@ func (w *worker) scan(from, to string, reverse bool, rows, pages int) bool {
 			for b := []byte(page.str(1)); len(b) > 0; {
 				k := 6 + int(binary.LittleEndian.Uint16(b))
 				v := k + int(binary.LittleEndian.Uint32(b[2:]))
-				words, b = append(words, show(string(b[6:k])), string(b[k:v])), b[v:]
+				words, b = append(words, show(string(b[6:k])), deflate(string(b[k:v]))), b[v:]
 			}
 			return words
 		})

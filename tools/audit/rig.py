@@ -1,6 +1,8 @@
 """Real nodes, each in a network namespace of its own, and the ways to break them. `faults` tells the stories."""
 
-import glob, json, os, random, shutil, signal, struct, subprocess, time
+import glob, json, os, random, shutil, signal, struct, subprocess, threading, time
+
+TWIN = 100  # Process i + TWIN has the address of machine i, and a host of its own.
 
 
 def now():
@@ -16,7 +18,9 @@ class Rig:
         self.program, self.audit, self.secure, self.zones = program, audit, secure, zones
         self.nodes, self.spaces, self.children, self.members = {}, {}, [], set()
         self.faults, self.surprises, self.extra, self.backups = {}, [], [], []
-        self.began, self.clusters, self.wrapper = time.time(), [], []
+        self.began, self.wrapper = time.time(), []
+        self.large, self.watermarks = False, False
+        self.disturbances, self.statuses, self.watching = [], [], False
         self.outages = open("outages", "w", buffering=1)
         sh("ip link set lo up; ip link add hub type bridge; ip addr add 192.168.77.254/24 dev hub; ip link set hub up")
         if secure:
@@ -28,13 +32,13 @@ class Rig:
         self.start(*members)
         time.sleep(1)
         self.expect(self.run("init", "--leaf-records=16", "--fanout=16", "--timeout=30s").returncode == 0, "init")
-        self.clusters.append(self.status()["cluster"])
 
     def say(self, *words):
         print(f"{now()} {time.time() - self.began:6.1f}", *words, flush=True)
 
     def fault(self, name, *details):
         self.faults[name] = self.faults.get(name, 0) + 1
+        self.disturbances.append(now())
         self.say("FAULT", name, *details)
 
     def expect(self, holds, what):
@@ -43,7 +47,7 @@ class Rig:
             self.surprises.append(what)
 
     def host(self, i):
-        return f"192.168.77.{i + 1}"
+        return f"192.168.77.{i % TWIN + 1}"
 
     def addr(self, i):
         return f"{self.host(i)}:11300"
@@ -72,6 +76,25 @@ class Rig:
 
     def status(self):
         return json.loads(self.run("status", "--json").stdout or "{}")
+
+    def watch_status(self):
+        """Keeps asking `status` whether all is well, so that the judge can compare its word with what clients got."""
+
+        def watch():
+            while self.watching:
+                start, said = now(), subprocess.run(self.command("status"), capture_output=True, text=True).stdout
+                self.statuses.append((start, now(), "well" if "All is well" in said else "unwell"))
+                time.sleep(0.3)
+
+        self.watching = True
+        threading.Thread(target=watch, daemon=True).start()
+
+    def stop_watching(self):
+        """Passes on the answers that no new fault overtook."""
+        self.watching = False
+        for start, end, word in self.statuses:
+            if not any(start <= at <= end + 2_500_000 for at in self.disturbances):
+                self.extra.append(f"status {start} {end} {word} 0\n")
 
     def groups(self):
         return [[self.index(a) for a in g["replicas"]] for g in self.status()["group_details"] if g["records"]]
@@ -107,8 +130,19 @@ class Rig:
             while os.readlink(f"/proc/{pid}/ns/net") == os.readlink("/proc/self/ns/net"):
                 time.sleep(0.01)
             sh(f"ip link add name v{i} type veth peer name eth0 netns {pid} && ip link set dev v{i} master hub up && nsenter -n -t {pid}"
-               f" sh -c 'ip link set lo up; ip addr add {self.host(i)}/24 dev eth0; ip link set eth0 up'")
+               f" sh -c 'ip link set lo up; ip addr add {self.host(i)}/24 dev eth0; ip link set eth0 address {self.mac(i)} up'")
+            sh(f"mkdir shm{i} && mount -t tmpfs memory shm{i}")
         return ["nsenter", "-n", "-t", str(self.spaces[i])]
+
+    def mac(self, i):
+        return f"02:00:00:00:00:{i:02x}"
+
+    def point(self, some, at):
+        """Makes an address that two hosts share lead to this one, for these machines. None stands for the clients."""
+        self.disturbances.append(now())
+        for i in some:
+            where, device = ("", "hub") if i is None else (" ".join(self.inside(i)), "eth0")
+            sh(f"{where} ip neigh replace {self.host(at)} lladdr {self.mac(at)} dev {device} nud permanent")
 
     def start(self, *some):
         for i in some:
@@ -119,9 +153,13 @@ class Rig:
                     self.issue(f"m{i}", "machine", "--host", self.host(i))
             node = [self.program, "node", "--dir", f"n{i}", "--listen", self.addr(i), "--cache-mb=4", *how]
             node += [f"--zone=z{i % 3}"] if self.zones else []
-            self.nodes[i] = self.spawn(self.inside(i) + self.wrapper + node + ["--join", self.addrs(self.members - {i})], f"n{i}.log")
+            node += [f"--watermark-dir=w{i}"] if self.watermarks else []
+            node += ["--join", self.addrs(self.members - {i % TWIN})]
+            own_memory = ["unshare", "-m", "sh", "-c", f'mount --bind shm{i} /dev/shm && exec "$@"', "-"]
+            self.nodes[i] = self.spawn(self.inside(i) + own_memory + self.wrapper + node, f"n{i}.log")
 
     def send(self, number, *some):
+        self.disturbances.append(now())
         for i in some:
             self.nodes[i].send_signal(number)
 
@@ -132,6 +170,7 @@ class Rig:
 
     def deafen(self, some, to):
         """Drops what `some` are sent by `to`. Clients still reach everyone."""
+        self.disturbances.append(now())
         rule = f"ip saddr {{ {', '.join(map(self.host, to))} }} drop"
         for i in some:
             sh(" ".join(self.inside(i)) + f" nft 'add table ip cut; add chain ip cut c {{ type filter hook input priority 0; }}; add rule ip cut c {rule}'")
@@ -149,9 +188,7 @@ class Rig:
     def unmark(self, *some):
         """As a reboot does."""
         for i in some:
-            for data in glob.glob(f"n{i}/data-*"):
-                for mark in glob.glob(f"/dev/shm/rightlink-{os.getuid()}/{data.split('data-')[1]}.mark"):
-                    os.remove(mark)
+            sh(f"rm -rf shm{i}/*")
 
     def make_disks_volatile(self, lying):
         sh(f"cc -O2 -shared -fPIC -o disk.so {os.path.dirname(os.path.abspath(__file__))}/volatile/disk.c")
@@ -207,7 +244,13 @@ class Rig:
         time.sleep(max(0, seconds - (now() - start) / 1e6))
         print(start, now(), self.addrs(down) or "none", file=self.outages)
 
+    def must_serve(self, seconds=5):
+        """Some machines have just started. Tells the judge that from ten seconds on, every request must be served."""
+        time.sleep(8)  # The judge allows two more.
+        self.outage([], 2 + seconds)
+
     def recorder(self, record, machines, *flags):
+        flags += ("-large",) * self.large
         tls = os.environ.get("RIGHTLINK_TLS", "")
         return self.spawn([self.audit, "-cluster", self.addrs(machines), "-record", record, "-tls", tls, *flags], record + ".log")
 
@@ -215,6 +258,3 @@ class Rig:
         for child in self.children:
             child.kill()
             child.wait()
-        for cluster in self.clusters:
-            for mark in glob.glob(f"/dev/shm/rightlink-{os.getuid()}/{cluster}-*.mark"):
-                os.remove(mark)
