@@ -88,9 +88,10 @@ func (j *judge) compareWithClaims(e event) {
 }
 
 // judgeStatuses finds each "All is well" that came while lookups failed, both just before it and just after.
+// A lookup counts as failing from its end, or once it has waited for a second.
 func (j *judge) judgeStatuses() {
 	for _, s := range j.claims.statuses {
-		before := slices.ContainsFunc(j.claims.failedLookups, func(e event) bool { return e.start < s.start && e.end > s.start-1.5e6 })
+		before := slices.ContainsFunc(j.claims.failedLookups, func(e event) bool { return min(e.end, e.start+1e6) < s.start && e.end > s.start-1.5e6 })
 		after := slices.ContainsFunc(j.claims.failedLookups, func(e event) bool { return e.start > s.end && e.start < s.end+2e6 })
 		if before && after {
 			if j.counts["status while lookups failed: "+s.outcome]++; s.outcome == "well" {

@@ -57,7 +57,7 @@ def logs(r):
 
 
 def unwritten(before, after):
-    """How much of a log is as it was. A log that was empty before has at least that much room."""
+    """How much of a log no delete has used. All of it counts as room, which errs on the strict side."""
     return BLOCK * sum(before[at : at + BLOCK] == after[at : at + BLOCK] for at in range(0, len(before), BLOCK))
 
 
@@ -70,16 +70,18 @@ def full(r):
     load(r, r.members)
     client, keys = Client(r), (b"text %08d" % n + bytes(1000) for n in range(10**8))
     client.ask(field(6, field(1, b"kept") + field(2, b"x")))
+    r.fault("the recorder is paused")
     r.load.send_signal(signal.SIGSTOP)
     sleep(45)  # Two checkpoints empty the logs.
-    before = logs(r)
-    r.fault("every disk full", "logs of", [len(log) / MIB for log in before], "MiB")
+    r.fault("every disk full")
     deadline = time() + 60
     while time() < deadline:
         fill(r)
         if (put := client.ask(field(6, field(1, next(keys)) + field(2, os.urandom(4000))))) != SERVED:
             break
     r.expect(put == DISK_FULL, f"puts come to be refused ({put})")
+    before = logs(r)
+    r.say("the logs have", [len(log) / MIB for log in before], "MiB")
     deletes, deadline = 0, time() + 90
     while time() < deadline and (delete := client.ask(field(7, next(keys)))) == SERVED:
         if (deletes := deletes + 1) % 200 == 0:

@@ -19,7 +19,7 @@ import (
 )
 
 // gRPC's status codes, and two for a call that got none.
-const codeOK, codeForgotten, codeUnavailable, notSent, noStatus = "0", "10", "14", "not sent", "none"
+const codeOK, codeAborted, codeUnavailable, notSent, noStatus = "0", "10", "14", "not sent", "none"
 
 const fullPatience = 3 * time.Second // a range with no majority is refused in about two
 
@@ -127,9 +127,9 @@ func (c *client) persist(repeatable bool, attempt func(addr string, patience tim
 		}
 		if attempts++; s.code == codeOK {
 			return ok, attempts
-		} else if s.code == codeForgotten {
-			c.stamped = time.Time{} // The cluster's clock has leapt, so the next write needs a new stamp.
-			return unknown, attempts
+		} else if s.code == codeAborted && s.refused {
+			c.stamped = time.Time{} // A recovery has outdated the stamp, so the next write needs a new one.
+			return outcome, attempts
 		} else if !s.refused {
 			outcome = unknown
 		} else if s.code == codeUnavailable && patience == fullPatience {

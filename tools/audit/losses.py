@@ -34,7 +34,7 @@ def bound(r, text):
 
 def listed(output):
     """The ranges that a command listed, one a line, as pairs of texts."""
-    return re.findall(r"^  (\S.*?|)\.\.(\d+(?:/.*)?|\\x.*|)$", output, re.M)
+    return re.findall(r"^  (\S.*?|)\.\.(\d+(?:/.*)?|\\x.*|)$", output.replace("\n  all keys\n", "\n  ..\n"), re.M)
 
 
 def ranges(r, output):
@@ -76,12 +76,52 @@ def accept_loss(r, disturbance):
         r.extra += [f"loss {began} {began} ok 0 {low} {high}\n", f"unserved {began - 3_000_000} {began} ok 0 {low} {high}\n"]
 
 
-def recovery(r):
-    """A survivor that lags is left alone, so acknowledged writes really are lost. The old members return afterwards."""
+def shown_as_up(r, i):
+    return any(n["up"] and n["address"] == r.addr(i) for n in r.status().get("nodes", []))
+
+
+def old_members(r, unheard=False, pause=0):
+    """Five of seven machines are given up, and return as the documents say: each when `status` shows the last as up.
+
+    If `unheard`, the two that stayed cannot reach them at first. With a `pause` after each, this is a control."""
     load(r, r.members)
+    for _ in range(4):
+        r.settle()
+        sleep(3)
+        r.fault("majority lost", lost := random.sample(sorted(r.members), 5))
+        r.kill(*lost)
+        sleep(9)
+        accept_loss(r, None)
+        for i in lost:
+            r.fault("an old member returns", i)
+            if unheard:
+                r.deafen([i], r.members - set(lost))
+            r.start(i)
+            deadline = time.time() + 3
+            while not shown_as_up(r, i) and time.time() < deadline:
+                sleep(0.02)
+            if time.time() >= deadline:
+                r.heal()
+                r.until("status shows it as up", lambda: shown_as_up(r, i))
+            sleep(pause)
+        sleep(2)
+        r.heal()
+
+
+def recovery(r, moving=False):
+    """A survivor that lags is left alone, so acknowledged writes really are lost. The old members return afterwards.
+
+    If `moving`, a machine joins and a burst of load comes before each loss, so that the survivor misses handoffs."""
+    load(r, range(12) if moving else r.members)
     turns = [("away", None), ("wiped", "machine fails"), ("away", "command killed"), ("rolled back", None), ("most away", "machine fails")]
     for fate, disturbance in random.sample(turns, len(turns)):
         r.settle()
+        if moving:
+            r.fault("join", newcomer := max(r.members) + 1)
+            r.members.add(newcomer)
+            r.start(newcomer)
+            r.spawn(r.command("bench", "--rate=8000", "--clients=32", "--depots=20", "--duration=9s"), "bench.log")
+            sleep(random.uniform(1, 3))
         busiest = sorted(r.status()["group_details"], key=lambda g: -g["load"])[:3]
         survivor, *lost = random.sample([r.index(a) for a in random.choice(busiest)["replicas"]][:3], 3)
         if fate == "most away":  # The roster's group is lost too, and perhaps every replica of some group.
@@ -89,7 +129,7 @@ def recovery(r):
         r.fault("majority lost: " + fate, lost, "survivor", survivor)
         r.photograph(lost[0])
         r.cut(survivor)
-        sleep(1.5)
+        sleep(4 if moving else 1.5)
         r.kill(*lost)
         r.heal()
         if fate in ("wiped", "rolled back"):
@@ -107,7 +147,7 @@ def recovery(r):
         for i in lost if fate.endswith("away") else ():
             r.fault("an old member returns", i)
             r.start(i)
-            r.until("status shows it as up", lambda: any(n["up"] and n["address"] == r.addr(i) for n in r.status().get("nodes", [])))
+            r.until("status shows it as up", lambda: shown_as_up(r, i))
         r.settle()
         jolt(r)
         power_cut(r)

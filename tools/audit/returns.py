@@ -166,8 +166,8 @@ def twins(r):
         a, b, c = random.sample(sorted(r.members), 3)
         twin = a + TWIN
         r.fault(f"{plot.__name__.replace('_', ' ')}, {disk}", a, b, c)
-        r.point([b, c, None], a)
-        r.inside(twin)
+        for i in r.members:  # Earlier turns have left other twins' hosts on the network.
+            r.point([None, twin, *r.members - {i}] if i != a else [b, c, None], i)
         r.unmark(twin)
         sh(f"rm -rf n{twin} w{twin}")
         if disk == "cloned":

@@ -156,7 +156,7 @@ class Rig:
             node += [f"--watermark-dir=w{i}"] if self.watermarks else []
             node += ["--join", self.addrs(self.members - {i % TWIN})]
             own_memory = ["unshare", "-m", "sh", "-c", f'mount --bind shm{i} /dev/shm && exec "$@"', "-"]
-            self.nodes[i] = self.spawn(self.inside(i) + own_memory + self.wrapper + node, f"n{i}.log")
+            self.nodes[i] = self.spawn(self.inside(i) + own_memory + ["env", f"DISK_HANGS=hang{i}"] + self.wrapper + node, f"n{i}.log")
 
     def send(self, number, *some):
         self.disturbances.append(now())

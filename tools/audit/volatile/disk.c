@@ -45,7 +45,12 @@ ssize_t pwrite64(int fd, const void *bytes, size_t length, off64_t at) {
     uint64_t *entry = calloc(1, 16 + length);
     entry[0] = at, entry[1] = length;
     pthread_mutex_lock(&lock);
-    if (pread(fd, entry + 2, length, at) < 0) abort();
+    // The node's descriptor may be direct, or only for writing, so the old bytes are read through another.
+    char path[4096];
+    name(fd, path);
+    int reader = open(path, O_RDONLY | O_CLOEXEC);
+    if (pread(reader, entry + 2, length, at) < 0) abort();
+    close(reader);
     Head head = head_of(undo);
     put(undo, entry, 16 + length, head.end);
     head.end += 16 + length;
@@ -67,6 +72,9 @@ int fdatasync(int fd) {
     unsigned dice[3];
     if (getrandom(dice, sizeof dice, 0) < 0) abort();
     usleep(dice[0] % (dice[1] % 150 ? 8000 : 700000));
+
+    // The disk hangs for as long as the file that DISK_HANGS names exists.
+    while (getenv("DISK_HANGS") && !access(getenv("DISK_HANGS"), F_OK)) usleep(10000);
 
     pthread_mutex_lock(&lock);
     Head head = head_of(undo);
