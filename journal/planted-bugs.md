@@ -92,6 +92,52 @@ Each test was run with its bug switched on, in a scratch copy, and failed as sho
 | 34 | A split forgets the keys that have no date | `a_key_without_a_date_outlasts_...` | expiry removed the key |
 | 39 | A quiet leaf's cursor is one row too far | the script `scan-quiet-leaf-in-pages` | every third row was missing |
 
+### All 62 again, in the rewritten code
+
+Much of the code that held them has been rewritten since. We put the outside review's 62 bugs, or their equivalents, into a scratch copy of `db058a0`, and ran for each only the test that should catch it.
+No seed and no torture was run, so none of these catches is luck.
+
+| Caught by | Numbers |
+|---|---|
+| The disk's tests | 1, 3, 4, 6 to 13 |
+| `machine/races` | 22, 23, 24, 26, 27, 28, 34, 58, 63, 64, 65 |
+| Other unit tests, and the client's | 14, 33, 43, 44, 45, 57 |
+| Scripts | 25, 29, 31, 32, 36, 37, 39, 62 |
+| Staged tests in the simulator | 35, 38, 40, 41, 42 |
+| Real processes | 2, 5, 15 to 21, 48, 51 to 56 |
+| Python | 47, 49, 50 |
+| Not at first | 46, 60 |
+
+- **60**, an unproven replica that confirms reads, passed its own test. A change elsewhere had made the test [miss its race](replaced-tests.md#a-sixth-reading). It catches the bug again.
+- **46**, a scan that ends at an empty page, had fallen only to a test of rolling restarts, which we did not run. The client's own tests now give it empty pages.
+- **36** and **62** fail their scripts on a missing moment and on a stall, and not on a wrong answer.
+
+### Bugs planted in the new safety code
+
+We added 24 of our own, and ran the unit tests and the scripts of the rule that each breaks. Only nine were caught. Seeds might have found some of the rest, but each now has a direct test, which was seen to fail.
+
+| Area | Bug | Caught by |
+|---|---|---|
+| Incarnations | A claim is announced before it is synced | a script, by a stall; now also `races/incarnations` |
+| | A witness reports before it has synced the claim | **new:** `races/incarnations` |
+| | A leader that hears of a claim at second hand keeps the old acknowledgments | **new:** the same. A write on one disk was acknowledged |
+| | A replaced disk does not record that it is out of date | **new:** the same |
+| | A mark passes on an incarnation that was claimed on another computer | **new:** the same |
+| | A checkpoint leaves out a claim that is not synced yet | **new:** a unit test |
+| Tokens | A token is handed over before it is synced | `rule9-token-reboot-while-one-is-down` |
+| | A token is confirmed without a majority | a unit test |
+| | A token is confirmed twice, with the fence left in | **new:** a unit test |
+| Watermarks | A watermark is proof by itself; it is trusted without waiting for the reports | `rule9-watermark-yields-to-reports`, both |
+| | A stale watermark is kept; a watermark is not synced | the disk's tests, both |
+| Recovery | A fenced group takes a handoff from a lost group; it goes on giving nodes away | **new:** `ops/recover`, both |
+| | A superseded successor adopts a leaf; a salvaged leaf forgets its undated keys | **new:** the same, both |
+| | A roster that has not heard of the recovery lifts the fence | **new:** `races/recovery` |
+| | A new era keeps the retention | **new:** the roster's tests |
+| | Of two survivors, the one with the older log wins | `rule11-deposed-leader-survives`, which was written meanwhile |
+| | A giver's stranded copy wins over the receiver's later one | **new:** `rule11-stranded-leaf-is-older` |
+| Streams | A receiver joins the pieces of two streams; so does a handoff's log | **new:** `transfer/tests`, both |
+| | A snapshot's view does not keep a node that changes | a unit test |
+
 ## Scripts that were wrong
 
 The first runs also found two real bugs, which are in [bugs.md](bugs.md). The other failures were mistakes in the scripts.

@@ -18,6 +18,8 @@ pub struct State {
     pub records: BTreeMap<Bytes, Bytes>,
     /// Requests that begin here are unavailable.
     pub dead: Option<Fences>,
+    /// Records here take up their place in a page and are left out of it, as if their leaves were empty.
+    pub hidden: Option<Fences>,
     /// The connection closes after every so many requests, with its last replies unsent.
     pub hang_up_every: Option<usize>,
     /// Takes requests and answers none.
@@ -131,7 +133,8 @@ impl State {
         }
         let len = if scan.max_rows == 0 { PAGE_ROWS } else { PAGE_ROWS.min(scan.max_rows as usize) };
         let mut rows = RowsBuilder::default();
-        keys.iter().take(len).for_each(|&key| rows.push(key, &self.records[key]));
+        let is_shown = |key: &[u8]| !self.hidden.as_ref().is_some_and(|hidden| hidden.contains(key));
+        keys.iter().take(len).filter(|key| is_shown(key)).for_each(|&key| rows.push(key, &self.records[key]));
         let cursor = keys.get(len).map(|&next| if scan.reverse { keys[len - 1] } else { next }.clone());
         Page { rows: rows.finish(), cursor }
     }

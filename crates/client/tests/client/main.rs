@@ -78,6 +78,14 @@ async fn scans_follow_cursors_both_ways_up_to_their_limit() {
 }
 
 #[tokio::test]
+async fn a_scan_goes_on_after_a_page_that_is_empty() {
+    let (machine, client) = start(12, 100).await;
+    machine.state().hidden = Some(Fences::new(&key(2), Some(&key(10))));
+    assert_eq!(scan(&client, ScanRange::default()).await, [0, 1, 10, 11]);
+    assert_eq!(scan(&client, ScanRange::default().reversed()).await, [11, 10, 1, 0]);
+}
+
+#[tokio::test]
 async fn a_scan_that_meets_a_refused_range_says_so_and_can_carry_on() {
     let (machine, client) = start(10, 100).await;
     machine.state().dead = Some(Fences::new(&key(3), None));

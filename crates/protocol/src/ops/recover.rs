@@ -202,3 +202,76 @@ fn superseded() -> Applied {
         "another run of the recovery has taken over from this one",
     ))
 }
+
+#[cfg(test)]
+mod tests {
+    use rightlink_tree::{GroupId, Header, Record};
+
+    use super::*;
+    use crate::ops::expire::Expiry;
+    use crate::roster::Settings;
+    use crate::state::HandoffNumber;
+
+    const LOST: GroupId = GroupId(2);
+    const LIVE: GroupId = GroupId(3);
+    const OWN: GroupId = GroupId(4);
+
+    /// Returns a group that has no nodes, and that the first run of a recovery has fenced.
+    fn fenced_group() -> (GroupState, RecoveryNumber) {
+        let mut state = GroupState::empty(OWN, &Settings::default());
+        let recovery = RecoveryNumber::default().next();
+        fence_for(recovery, &mut state);
+        (state, recovery)
+    }
+
+    fn fence_for(recovery: RecoveryNumber, state: &mut GroupState) {
+        fence(&Fence { recovery, edition: 1, barred: [LOST].into(), live: vec![LIVE, OWN] }, state);
+    }
+
+    /// Adopts one leaf for all keys. Its only record has a key without a date.
+    fn adopt_a_leaf(recovery: RecoveryNumber, state: &mut GroupState) {
+        let mut records = Records::default();
+        records.insert(Record { key: b"undated", value: Some(b"") });
+        let leaf = NewNode { header: Header::root(Level::LEAF), contents: Contents::Records(records.into()) };
+        adopt(Adoption { recovery, nodes: vec![leaf] }, Index(10), state);
+    }
+
+    fn record_count(state: &GroupState) -> usize {
+        state.nodes.iter().filter_map(Node::leaf).map(|leaf| leaf.size().records).sum()
+    }
+
+    #[test]
+    fn a_fenced_group_never_again_takes_a_handoff_from_a_lost_group() {
+        let (mut state, recovery) = fenced_group();
+        let first = HandoffNumber::default().next();
+        assert!(!state.ledger.handoffs.take(LOST, first));
+        resume(recovery, &mut state);
+        assert!(!state.ledger.handoffs.take(LOST, first));
+        assert!(state.ledger.handoffs.take(LIVE, first));
+    }
+
+    #[test]
+    fn a_fenced_group_gives_nothing_away_until_the_recovery_is_over() {
+        let (mut state, recovery) = fenced_group();
+        assert!(!state.ledger.handoffs.may_give(LIVE));
+        resume(recovery, &mut state);
+        assert!(state.ledger.handoffs.may_give(LIVE) && !state.ledger.handoffs.may_give(LOST));
+    }
+
+    /// The later run has found those keys without an owner, and gives them to a successor of its own.
+    #[test]
+    fn a_successor_adopts_nothing_more_once_a_later_run_has_fenced_it() {
+        let (mut state, first_run) = fenced_group();
+        fence_for(first_run.next(), &mut state);
+        adopt_a_leaf(first_run, &mut state);
+        assert_eq!(record_count(&state), 0);
+    }
+
+    #[test]
+    fn expiry_spares_a_salvaged_key_that_has_no_date() {
+        let (mut state, recovery) = fenced_group();
+        adopt_a_leaf(recovery, &mut state);
+        Expiry::Range(Fences::all()).apply(Index(11), &mut state.nodes);
+        assert_eq!(record_count(&state), 1);
+    }
+}

@@ -321,3 +321,18 @@ impl Replica {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The checkpoint lets the log drop the claim, which the other replicas are about to be told of.
+    #[test]
+    fn a_checkpoint_saves_a_claim_that_is_not_synced_yet() {
+        let replacement = Some(Claim { number: 1, start: Start(7) });
+        let claim = IncarnationMap([(MachineId(1), Incarnation { replacement, renewal: None })].into());
+        let mut incarnations = Incarnations::new(IncarnationMap::default(), false);
+        incarnations.tenure = Tenure::Claiming(claim.clone(), LogSeq(1));
+        assert_eq!(incarnations.to_save(), claim);
+    }
+}

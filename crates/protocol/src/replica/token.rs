@@ -190,4 +190,16 @@ mod tests {
         assert!(!TOKEN.is_spent(&from_another(3)));
         assert!(TOKEN.is_spent(&from_another(4)));
     }
+
+    /// The incarnations would stop a second use too, so no script shows this safeguard by itself.
+    #[test]
+    fn a_token_is_confirmed_to_the_next_process_of_its_owner_and_to_no_later_one() {
+        let mut deposits = Deposits::default();
+        deposits.accept(OWNER, TOKEN, Box::default());
+        assert_eq!(deposits.reserved_for(OWNER), None);
+        deposits.handle_restart(OWNER);
+        assert_eq!(deposits.reserved_for(OWNER), Some(TOKEN));
+        deposits.handle_restart(OWNER);
+        assert_eq!(deposits.reserved_for(OWNER), None);
+    }
 }

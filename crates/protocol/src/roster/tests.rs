@@ -257,3 +257,12 @@ fn the_changes_of_one_log_entry_make_one_edition() {
     assert_eq!(roster.edition, before.edition + 1);
     assert!(behind.amend(roster.amendment_since(before.edition).unwrap()) && behind == roster);
 }
+
+/// An edition that was lost with the roster's group may have lifted it.
+#[test]
+fn a_new_era_begins_without_a_retention() {
+    let mut roster = cluster(3, 0);
+    let anchor = crate::ClockReading { time_of_day: crate::TimeOfDay(0), elapsed: Default::default() };
+    roster.settings.retention = Some(Retention { span: DUE, depots: "7".parse().unwrap(), anchor });
+    assert_eq!(roster.begin_era(RunId(1)).unwrap().settings.retention, None);
+}

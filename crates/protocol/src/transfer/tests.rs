@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use rightlink_tree::GroupId;
 
 use super::{Decoder, PIECES_PER_WINDOW, Piece, Pull, Receiver, Sender};
 use crate::Time;
+use crate::state::Incoming;
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 const PIECE_BYTES: usize = 128 << 10;
@@ -135,4 +137,35 @@ fn a_distant_sender_is_not_mistaken_for_a_slow_link() {
     let items = draw_items(500, 32 << 10, &mut rng);
     let link = Link { bytes_per_millisecond: 100_000, one_way: 150 * MILLISECOND, mishaps: 0.0 };
     assert_eq!(transfer(&items, PIECE_BYTES, link, &mut rng).largest_window, PIECES_PER_WINDOW * PIECE_BYTES);
+}
+
+/// Returns the first two pieces of a new stream. The pieces of all such streams begin at the same offsets.
+fn first_two_pieces(rng: &mut Rng) -> [Piece; 2] {
+    let (mut sender, mut receiver) = (Sender::new(50, Time::ZERO, rng), Receiver::new(50, Time::ZERO));
+    sender.push(&Bytes::from(vec![rng.u8(..); 1000]));
+    [(); 2].map(|()| {
+        let piece = sender.poll_pieces(Time::ZERO).remove(0);
+        receiver.accept(piece.clone(), Time::ZERO);
+        sender.handle_pull(receiver.next_pull(), Time::ZERO);
+        piece
+    })
+}
+
+#[test]
+fn a_receiver_does_not_join_the_pieces_of_two_streams() {
+    let mut rng = Rng::with_seed(1);
+    let [[first, second], [_, foreign]] = [(); 2].map(|()| first_two_pieces(&mut rng));
+    let mut receiver = Receiver::new(50, Time::ZERO);
+    let accepted = [first, foreign, second].map(|piece| receiver.accept(piece, Time::ZERO).len());
+    assert_eq!(accepted, [1, 0, 1]);
+}
+
+/// The log of a receiving group may hold pieces from two leaders of the giver, each with a stream of its own.
+#[test]
+fn a_handoff_does_not_join_the_pieces_of_two_streams() {
+    let mut rng = Rng::with_seed(1);
+    let [[first, second], [_, foreign]] = [(); 2].map(|()| first_two_pieces(&mut rng));
+    let mut incoming = Incoming::default();
+    let continues = [first, foreign, second].map(|piece| incoming.continued_by(GroupId(1), &piece).is_some());
+    assert_eq!(continues, [true, false, true]);
 }

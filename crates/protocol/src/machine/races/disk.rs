@@ -58,6 +58,11 @@ impl Disk {
         *self = Disk { watermark: self.watermark.take(), ..backup };
     }
 
+    /// Loses the mark, as a reboot does.
+    pub fn lose_mark(&mut self) {
+        self.watermark = None;
+    }
+
     /// Loses what was not synced, and returns what a new process finds.
     pub fn recover(&mut self) -> Recovered {
         self.unsynced.clear();

@@ -4,7 +4,9 @@
 //! Here three real machines are driven by hand, and each test holds back exactly the messages that its race needs.
 
 mod disk;
+mod incarnations;
 mod reads;
+mod recovery;
 mod trio;
 mod votes;
 mod writes;

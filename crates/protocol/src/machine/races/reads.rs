@@ -3,8 +3,7 @@
 use super::trio::{Packet, Trio, found, get};
 use crate::MachineId;
 use crate::consensus::{Kind, RaftMessage};
-use crate::message::Message;
-use crate::replica::ReplicaMessage::{AskCommitted, Committed, Confirm, Confirmed};
+use crate::replica::ReplicaMessage::{AskCommitted, Committed, Confirm, Confirmed, Rejoin};
 
 /// A quiet cluster in which every replica has applied the value `old`.
 fn with_old_value() -> (Trio, [MachineId; 3]) {
@@ -61,13 +60,18 @@ fn a_follower_does_not_confirm_a_deposed_leader() {
 fn a_replica_on_a_restored_disk_does_not_confirm_a_deposed_leader() {
     let (mut trio, [leader, restored, third]) = with_old_value();
     let backup = trio.disk(restored).clone();
+    // A new process is listened to only once the old one has been silent, which the leader's term must outlast.
+    trio.hold(move |packet| packet.involves(leader) && packet.involves(restored));
+    trio.run_ms(2000);
     replace_unawares(&mut trio, leader);
     // The restored replica is back in the old leader's term, and only the third machine knows better.
     trio.suspend(third);
     trio.disk(restored).restore(backup);
     trio.restart(restored);
     trio.hold(|_| false);
-    trio.run_until_sent(|packet| packet.from == leader && matches!(packet.message(), Message::Echo(..)));
+    // The leader's report shows that each of the two listens to the other's present process.
+    trio.run_until_sent(|packet| packet.from == leader && matches!(packet.replica(), Some(Rejoin(_))));
+    assert!(trio.led_term(leader).is_some(), "the race was not reached");
     assert_ne!(trio.call(leader, get()), found("old"));
     assert!(trio.sent(is_confirm).is_some());
 }

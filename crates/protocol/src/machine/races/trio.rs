@@ -8,7 +8,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{Op, Outcome, Request, Write};
 
 use super::disk::Disk;
-use crate::admin::{AdminRequest, Chore};
+use crate::admin::{AdminRequest, Chore, ProofStatus};
 use crate::consensus::{Kind, RaftMessage};
 use crate::message::Message;
 use crate::replica::ReplicaMessage;
@@ -141,6 +141,12 @@ impl Trio {
     /// The term in which the machine believes that it leads.
     pub fn led_term(&self, id: MachineId) -> Option<Term> {
         self.hosts[&id].machine.leaderships().find(|&(group, _)| group == GROUP).map(|(_, term)| term)
+    }
+
+    /// How far the machine's replica is from having proved its disk.
+    pub fn proof(&self, id: MachineId) -> ProofStatus {
+        let mut replicas = self.hosts[&id].machine.status().replicas.into_iter();
+        replicas.find(|replica| replica.group == GROUP).expect("every machine has a replica").proof
     }
 
     /// The newest leader, and then the other two.
