@@ -194,3 +194,38 @@ A second reading of `d1aeceb` and `5701198`. Three tests had become weaker, alth
 That reader also replaced two tests, which have had no second reader yet. `a_mark_that_is_ahead_of_the_disk_is_shown_once…` and its twin for the watermark demanded that a start erase such
 a mark, which was [the fault](bugs.md#faults-that-an-independent-reading-of-storage-found). They now demand that it stays until a batch replaces it. That it cannot vouch later
 is demanded of the machine, by `a_mark_that_was_ahead_of_the_disk_proves_nothing_once_the_log_has_reached_it`.
+
+## A sixth reading
+
+Of every line that was removed from a test, a script, a judge or the simulator since `77fe66f`, apart from the disk's own tests.
+
+### Weaker
+
+| Change | What was lost | Now |
+|---|---|---|
+| After seed 339951 failed, a disk that was wiped while nobody ran got the newest roster (`9de6d72`) | That roster came from the very disks that were wiped, so the run that reused a group's number no longer happened. The seed had found a [real fault](bugs.md#two-recoveries-on-different-disks-give-out-the-same-numbers-not-fixed) | Undone, so the seed reuses the number again. The fault is not fixed. The judge forgets an era once every disk that knew it is wiped, and makes all its other demands of the run. **That excuse is still less than Rule 11 asks** |
+| Seeds draw sizes (`facfc58`) | The draw shifted all later ones, so every seed that once failed got another workload and other timing of its faults | Each also runs its first cluster with the plan that it had before. All pass |
+| A restored replica must not confirm a deposed leader | Nobody touched its demand, but since `04004ff` a new process is heard only once the old one is silent. The leader had stepped down by then, and the test passed with its bug planted | It waits out that silence first, and asserts that the leader still leads |
+| `TokenUsedTwice` also takes out the fence (`04004ff`) | Either safeguard stops the harm, so the script needs both gone. That left the token's own without a test | It has a unit test |
+| An old disk is restored only under a mark that covers every group (`04004ff`) | The old condition is obsolete. After a reboot and an empty start, Rule 12 lets the real disk return, and an old copy looks the same. So this one case of an old disk was detected before and is not now. In its place the seed harmed no disk at all | It wipes the disk. With the old condition, 900 seeds still passed, so our case against it is an argument and not a run |
+| Torture sets the retention again if expiry is far behind (`1c285ce`) | Outages do delay expiry now. But the cluster was excused on its own report of the delay | Torture's own count of outages must bear that out |
+| Torture's retention covers only three depots, and the test of roles only switches retention off (`6d1fc62`) | The other workloads' records no longer met expiry, and no reader or scanner tried to switch it on | Both are back |
+
+### As strict
+
+| Change | Why nothing is lost |
+|---|---|
+| One leader a term tells twins apart; the simulator fails on an envelope that is too large (`04004ff`, `30e7b14`) | Both are stricter. The server's test of such an envelope demanded that it be dropped, which was the fault |
+| `many_sessions.rs` (`30e7b14`) | It demanded that a leaf with 520,000 sessions does not move. The same number must now go with a snapshot and with a leaf |
+| `chunk-bytes` counts all bytes; the script of crashes between pieces has four times the keys; a stream may run two windows ahead (`30e7b14`, `df76c62`) | The scripts still meet many pieces, and that one asserts that each fault fell before the last. The bound follows the design, in which a window has eight pieces |
+| `demand_split` skips a leaf whose keys would be too long (`facfc58`) | Such a put is rightly refused. No seed had such a leaf before |
+| The saved retention gets 45 s to do harm, not 10 (`6d1fc62`); the race with an expiry is staged once, not swept (`57a829c`) | Each fails with its bug planted |
+| A shown fence need not divide keys as the fence does (`6d1fc62`) | It must now read back as the same bytes, which implies that |
+| The malformed keys of the console and of `put` (`c2e01f7`, `6d1fc62`) | Text without a slash is now a key. The new examples are still malformed |
+| A connection from before the founding is closed (`27e6f9d`) | Serving it was the fault. The refusal, the close and a new connection's answer are all demanded |
+| The old `accept-loss` (`2a33a40`) | Its one script keeps every command and outcome, and gains the command's own. No other script of Rule 9 changed. `status` may now name the command when a majority is down, but only once and as the last resort |
+| A key may go back, and the tree have holes, during a recovery (`2a33a40`) | Only keys that the simulator itself finds without an owner, and only once. Two owners are never excused |
+| The simulator's operator (`c25dfdd`, `6da7349`) | It was added after the old demands, and the old vouching is still there |
+| `status` may admit trouble while a request is overdue, and not only after it failed (`db058a0`) | The old judge blamed a `status` that was right, since the trouble had ended. The operator goes on until every request succeeds |
+| One flaw of the model of incarnations is shown by a written run, not a search (`04004ff`) | The run loses a write with the flaw, and is impossible without |
+| The simulated disk keeps a mark that is ahead (`cd03a50`) | So does the real one, and the machine must now cope with it |

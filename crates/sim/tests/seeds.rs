@@ -13,10 +13,31 @@ fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) -> Batch {
     batch
 }
 
+fn failed_seeds() -> impl Iterator<Item = u64> {
+    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap())
+}
+
 #[test]
 fn every_seed_that_ever_failed_passes() {
-    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    assert_all_pass(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().unwrap()));
+    assert_all_pass(failed_seeds());
+}
+
+/// Most of them failed before seeds drew sizes, when each had another workload and other faults than it has now.
+#[test]
+fn every_seed_that_ever_failed_passes_with_its_basic_plan() {
+    let seeds: Vec<_> = failed_seeds().collect();
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| {
+        for share in seeds.chunks(seeds.len().div_ceil(threads)) {
+            scope.spawn(move || {
+                for &seed in share {
+                    let verdict = seed::run_basic(seed, Detail::Nothing).verdict;
+                    verdict.unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+                }
+            });
+        }
+    });
 }
 
 #[test]

@@ -130,16 +130,19 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     let recorder = Recorder::new(cluster.addresses(), cluster.tls.clone(), stopwatch.clone());
     let load = Load::start(&recorder, args.seed, args.rate, args.duration, args.hot)?;
 
+    let mut downtime = Duration::ZERO;
     let survived = if args.disaster {
         Disaster { cluster, network, recorder: &recorder, stopwatch }.run(args.seed)
     } else {
         let mut nemesis = Nemesis::new(cluster, network, stopwatch, args.seed, &args.faults);
         let survived = nemesis.run(|| load.is_over());
         println!("faults: {}", nemesis.counts());
+        downtime = nemesis.longest_downtime();
         survived
     };
-    let survived =
-        survived.and_then(|()| load.finish()).and_then(|()| verdict::recover(cluster, &recorder, stopwatch));
+    let survived = survived
+        .and_then(|()| load.finish())
+        .and_then(|()| verdict::recover(cluster, &recorder, downtime, stopwatch));
 
     // A wrong answer is the worse news, and may be the cause of the other, so look for one in any case.
     stopwatch.sleep(Duration::ZERO)?;

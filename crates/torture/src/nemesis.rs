@@ -130,6 +130,12 @@ impl<'a> Nemesis<'a> {
         format!("{} ({})", self.counts.values().sum::<u32>(), counts.join(", "))
     }
 
+    /// Returns a generous bound on the time for which every node was down: twice the longest outage for each such fault.
+    pub fn longest_downtime(&self) -> Duration {
+        let outages = [Fault::KillAll, Fault::RebootAll].iter().filter_map(|fault| self.counts.get(fault));
+        2 * Duration::from_millis(OUTAGE.end) * outages.sum()
+    }
+
     /// Mostly the busiest group, but the roster and the quiet ones must have their turn.
     fn aim(&self, rng: &mut Rng) -> Result<Group> {
         let (at_random, draw) = (rng.u8(..5) == 0, rng.usize(..));

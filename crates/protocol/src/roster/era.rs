@@ -30,6 +30,11 @@ impl Roster {
         GroupId(self.era() * NUMBERS_PER_ERA)
     }
 
+    /// Whether the group's number belongs to an era after this roster's.
+    pub fn is_of_later_era(&self, group: GroupId) -> bool {
+        group.0 / NUMBERS_PER_ERA > self.era()
+    }
+
     /// Whether this is the edition with which the roster's group begins.
     pub(crate) fn is_first_of_era(&self) -> bool {
         self.edition % EDITIONS_PER_ERA == FIRST_EDITION

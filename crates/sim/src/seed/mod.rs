@@ -66,6 +66,12 @@ pub fn run(seed: u64, detail: Detail) -> Run {
     run
 }
 
+/// Runs only the seed's first cluster, with the plan of [`Plan::draw_basic`].
+pub fn run_basic(seed: u64, detail: Detail) -> Run {
+    let mut rng = Rng::with_seed(seed);
+    run_cluster(Plan::draw_basic(&mut rng), detail, &mut rng)
+}
+
 fn run_cluster(mut plan: Plan, detail: Detail, rng: &mut Rng) -> Run {
     plan.setup.detail = detail;
     let mut world = World::new(plan.setup.clone());

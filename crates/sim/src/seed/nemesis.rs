@@ -301,7 +301,11 @@ impl Nemesis {
 fn lose_in_sight_of_mark(victim: MachineId, injury: Injury, world: &mut World) -> Result<(), Violation> {
     let mut faults =
         [Fault::Crash(victim, Crash::Kill), Fault::Injure(victim, injury), Fault::Restart(victim)];
-    if world.has_mark_for_every_group(victim) {
+    if world.has_mark(victim) {
+        // Where the mark says nothing of a group, only an empty disk is a loss that can be detected.
+        if !world.has_mark_for_every_group(victim) {
+            faults[1] = Fault::Injure(victim, Injury::Wipe);
+        }
         faults.iter().try_for_each(|fault| world.inject(fault.clone()))?;
     }
     if !world.run_until(Duration::from_millis(50), |world| world.has_mark(victim))? {

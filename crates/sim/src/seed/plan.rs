@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use enumset::EnumSet;
+use enumset::{EnumSet, enum_set};
 use fastrand::Rng;
 use rightlink_protocol::Limits;
 use rightlink_protocol::roster::Settings;
@@ -14,6 +14,9 @@ use super::nemesis::Mischief;
 use super::sizes::Sizes;
 use super::{Mix, millis, pick, upkeep};
 use crate::world::{Detail, Setup};
+
+/// The faults that mix up which computer or disk a machine is.
+const MIX_UPS: EnumSet<Mischief> = enum_set!(Mischief::Twin | Mischief::MissingMount);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Theme {
@@ -49,6 +52,21 @@ pub struct Plan {
 
 impl Plan {
     pub fn draw(rng: &mut Rng) -> Plan {
+        Plan::draw_with_sizes(rng, |limits, rng| {
+            let sizes = Sizes::draw(rng);
+            sizes.fit(limits, rng);
+            sizes
+        })
+    }
+
+    /// Draws a plan with tiny records, the real frame size and no mix-ups. Drawing sizes shifts every later draw, so
+    /// only this gives the older of the seeds that once failed the plans with which they did.
+    pub fn draw_basic(rng: &mut Rng) -> Plan {
+        let plan = Plan::draw_with_sizes(rng, |_, _| Sizes::default());
+        Plan { mischief: plan.mischief - MIX_UPS, ..plan }
+    }
+
+    fn draw_with_sizes(rng: &mut Rng, draw_sizes: fn(&mut Limits, &mut Rng) -> Sizes) -> Plan {
         use Theme::*;
         let theme = pick(&[Faults, Faults, Faults, Faults, Faults, Faults, Outage, BeyondPromise], rng);
         let machines = match theme {
@@ -56,19 +74,17 @@ impl Plan {
             _ => pick(&[1, 2, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6, 6, 7, 9, 12], rng),
         };
         let share = pick(&[0.15, 0.3, 0.6], rng);
-        let mix_ups = Mischief::Twin | Mischief::MissingMount;
         let mut mischief: EnumSet<Mischief> =
-            mix_ups.complement().iter().filter(|_| rng.f64() < share).collect();
+            MIX_UPS.complement().iter().filter(|_| rng.f64() < share).collect();
         if theme == BeyondPromise {
             mischief |= Mischief::LoseDisk;
         }
         let length = if rng.u8(..50) == 0 { 20_000 } else { pick(&[1500, 2500, 4000], rng) };
         let mut setup = draw_setup(machines, rng);
-        let sizes = Sizes::draw(rng);
-        sizes.fit(&mut setup.limits, rng);
+        let sizes = draw_sizes(&mut setup.limits, rng);
         // These have a generator of their own, so that they leave the rest of the plan as it is.
         let mut own_rng = Rng::with_seed(!setup.seed);
-        mischief.extend(mix_ups.iter().filter(|_| own_rng.f64() < share));
+        mischief.extend(MIX_UPS.iter().filter(|_| own_rng.f64() < share));
         // An outage is staged against groups that keep their members.
         let upkeep = theme != Outage && setup.seed.is_multiple_of(3);
         if upkeep {

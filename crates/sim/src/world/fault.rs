@@ -270,14 +270,7 @@ impl World {
 
     fn injure(&mut self, id: MachineId, injury: Injury) {
         // A machine with an empty directory asks to join, and is given the roster as it is by then.
-        // With nobody up, that must not be the roster of the founding, which no machine has any more.
-        let last_rosters = self.hosts.values().filter_map(|host| host.last_roster.as_ref());
-        let stand_ins = last_rosters.filter(|_| self.running().next().is_none());
-        let roster = stand_ins
-            .chain([self.roster()])
-            .max_by_key(|roster| roster.edition)
-            .expect("there is one")
-            .clone();
+        let roster = self.roster().clone();
         let host = self.hosts.get_mut(&id).expect("the machine was admitted");
         let image = &mut host.disk.image;
         match injury {
@@ -297,6 +290,10 @@ impl World {
                 *image = Image::blank(image.roster.clone());
                 image.damaged = true;
             }
+        }
+        if injury == Injury::Wipe && host.process.is_none() {
+            host.last_roster = None;
+            self.forget_eras_that_no_disk_knows();
         }
     }
 

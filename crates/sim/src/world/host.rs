@@ -42,7 +42,7 @@ pub struct Host {
     pub has_left: bool,
     /// What its last process would have reported, at the instant that it died.
     pub last_replicas: Vec<ReplicaStatus>,
-    /// The roster that it had then.
+    /// The roster that it had then, unless its disk has been wiped since.
     pub last_roster: Option<Roster>,
 }
 

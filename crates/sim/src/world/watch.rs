@@ -111,6 +111,28 @@ impl World {
         self.watch.check()
     }
 
+    /// Forgets the groups of any era of the roster whose every trace has been wiped. The next recovery cannot know that
+    /// there was such an era, and gives out its numbers again. While one disk remembers it, that is a violation.
+    pub(super) fn forget_eras_that_no_disk_knows(&mut self) {
+        let hosts = self.hosts.values().chain(self.twins.values());
+        let rosters = hosts.flat_map(|host| {
+            let running = host.machine().map(Machine::roster);
+            [Some(&host.disk.image.roster), host.last_roster.as_ref(), running].into_iter().flatten()
+        });
+        let newest = rosters.max_by_key(|roster| roster.edition).expect("there is a machine");
+        let is_known = |group: GroupId| !newest.is_of_later_era(group);
+        let watch = &mut self.watch;
+        if watch.leaders.keys().all(|&(group, _)| is_known(group)) {
+            return;
+        }
+        watch.leaders.retain(|&(group, _), _| is_known(group));
+        watch.furthest.retain(|&group, _| is_known(group));
+        watch.others.retain(|replica| is_known(replica.group));
+        watch.removed.retain(|&group| is_known(group));
+        // Their nodes are missing from the tree until that recovery is over.
+        watch.newest_roster = (newest.edition, true);
+    }
+
     /// The nodes of the true tree, as of the last [`World::check_tree`]. Those on their way are left out.
     pub fn nodes(&self) -> impl Iterator<Item = &NodeReport> {
         self.watch.nodes().filter(|node| !node.leaving)

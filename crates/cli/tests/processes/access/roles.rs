@@ -9,7 +9,7 @@ use rightlink_client::ScanKey;
 use rightlink_gateway::proto::{self, operation};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, Setting};
 use rightlink_protocol::roster::Applicant;
-use rightlink_protocol::{MachineId, Start, codec};
+use rightlink_protocol::{ClockReading, MachineId, Retention, Start, TimeOfDay, codec};
 use rightlink_wire::{FailureKind, Hello, Op, Outcome, PeerHello, SessionId, Write, WriteId};
 
 use super::intruder::{Intruder, failure};
@@ -98,7 +98,10 @@ async fn roles_hold_on_every_machine_whether_it_forwards_or_serves() {
     let (own, foreign) = (one_of(&records, 17), one_of(&records, 18));
     let write = |write| Op::Write { id: None, write };
     let clear = |from, to| write(Write::Clear { from, to });
+    let anchor = ClockReading { time_of_day: TimeOfDay(0), elapsed: Default::default() };
+    let retention = Retention { span: Duration::from_secs(1), depots: "17".parse().unwrap(), anchor };
     let changes = [
+        AdminRequest::Set(Setting::Retention(Some(retention))),
         AdminRequest::Set(Setting::Retention(None)),
         AdminRequest::Set(Setting::Revoke("admin".into())),
         AdminRequest::Drain(MachineId(1)),
