@@ -95,7 +95,7 @@ Each test was run with its bug switched on, in a scratch copy, and failed as sho
 ### All 62 again, in the rewritten code
 
 Much of the code that held them has been rewritten since. We put the outside review's 62 bugs, or their equivalents, into a scratch copy of `db058a0`, and ran for each only the test that should catch it.
-No seed and no torture was run, so none of these catches is luck.
+No seed and no torture was run.
 
 | Caught by | Numbers |
 |---|---|
@@ -126,7 +126,7 @@ We added 24 of our own, and ran the unit tests and the scripts of the rule that 
 | | A checkpoint leaves out a claim that is not synced yet | **new:** a unit test |
 | Tokens | A token is handed over before it is synced | `rule9-token-reboot-while-one-is-down` |
 | | A token is confirmed without a majority | a unit test |
-| | A token is confirmed twice, with the fence left in | **new:** a unit test |
+| | A token is confirmed twice, with the fence left in | **new:** a unit test. The fence stops the harm, so we tried no script |
 | Watermarks | A watermark is proof by itself; it is trusted without waiting for the reports | `rule9-watermark-yields-to-reports`, both |
 | | A stale watermark is kept; a watermark is not synced | the disk's tests, both |
 | Recovery | A fenced group takes a handoff from a lost group; it goes on giving nodes away | **new:** `ops/recover`, both |
