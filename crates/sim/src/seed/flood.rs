@@ -21,10 +21,7 @@ const ONE_SEED_IN: u8 = 4;
 const LENGTH: Duration = Duration::from_millis(1500);
 
 pub fn draw(rng: &mut Rng) -> Option<Plan> {
-    if rng.u8(..ONE_SEED_IN) > 0 {
-        return None;
-    }
-    let mut plan = std::iter::repeat_with(|| Plan::draw(rng)).find(|plan| plan.theme == Theme::Faults)?;
+    let mut plan = Plan::draw_further(ONE_SEED_IN, rng, |_| true)?;
     plan.setup.settings.leaf_records = rng.u32(2..=4);
     plan.setup.limits.flood_requests = pick(&[1, 8, 32], rng);
     Some(Plan { theme: Theme::Flood, length: LENGTH, ..plan })

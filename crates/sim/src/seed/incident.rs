@@ -45,7 +45,7 @@ const INCIDENTS: [Incident; 9] = [
 pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {
     world.hold(Chore::Moves, Duration::ZERO);
     workload.run_for(millis(&[50, 200], rng), world)?;
-    let census = world.status(|world, span| workload.run_for(span, world))?;
+    let census = workload.status(world)?;
     if let Some(anomaly) = census.anomalies().first() {
         return Err(
             Broken::Status.by(format!("a false alarm, with no fault but load and moves: {anomaly:?}"))
@@ -118,10 +118,8 @@ fn strike(
         }
         Incident::Partition => {
             let handoffs = |world: &World| world.coverage().reached.get(&Moment::LetGo).copied();
-            let (before, deadline) = (handoffs(world), world.now() + Duration::from_millis(500));
-            while handoffs(world) == before && world.now() < deadline {
-                workload.step(world)?;
-            }
+            let before = handoffs(world);
+            workload.run_until(Duration::from_millis(500), world, |world| handoffs(world) != before)?;
             let others = world.machines().into_iter().filter(|machine| !members.contains(machine));
             let others = others.map(Party::Machine).collect();
             world.inject(Fault::Cut(members.into_iter().map(Party::Machine).collect(), others))?;

@@ -38,11 +38,7 @@ const CALM_LOOKS: u32 = 12;
 /// Draws the plan of this cluster, if the seed has one. It has dice of its own, and so changes no other cluster.
 pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(!seed.rotate_left(32) ^ 1);
-    if rng.u8(..ONE_SEED_IN) > 0 {
-        return None;
-    }
-    let suits = |plan: &Plan| plan.theme == Theme::Faults && plan.setup.machines >= 3 && !plan.upkeep;
-    let plan = std::iter::repeat_with(|| Plan::draw(&mut rng)).find(suits)?;
+    let plan = Plan::draw_further(ONE_SEED_IN, &mut rng, |plan| plan.setup.machines >= 3 && !plan.upkeep)?;
     Some((Plan { theme: Theme::Loss, length: LENGTH, ..plan }, rng))
 }
 
@@ -125,7 +121,7 @@ impl Disaster<'_> {
     /// Begins what `status` advises, and lets something go wrong in the middle of it.
     fn botch_a_run(&mut self) -> Result<(), Violation> {
         self.workload.run_for(LOOK_AFTER, self.world)?;
-        let census = self.status()?;
+        let census = self.workload.status(self.world)?;
         if !self.begin_what_is_advised(&census) {
             return Ok(());
         }
@@ -144,10 +140,6 @@ impl Disaster<'_> {
         self.world.interrupt_recovery();
         self.world.call_off_ambushes();
         self.restart_the_living()
-    }
-
-    fn status(&mut self) -> Result<Census, Violation> {
-        self.world.status(|world, span| self.workload.run_for(span, world))
     }
 
     /// Returns whether `status` gives any command.
@@ -173,19 +165,15 @@ impl Disaster<'_> {
     fn follow_advice(&mut self) -> Result<(), Violation> {
         for _ in 0..CALM_LOOKS {
             self.workload.run_for(LOOK_AFTER, self.world)?;
-            let census = self.status()?;
+            let census = self.workload.status(self.world)?;
             if !self.begin_what_is_advised(&census) && census.is_serving() {
                 return Ok(());
             }
-            let deadline = self.world.now() + LONGEST_RUN;
-            while self.world.is_recovering() {
-                if self.world.now() >= deadline {
-                    return Err(Broken::Progress.by("a recovery neither ends nor gives up"));
-                }
-                self.workload.step(self.world)?;
+            if !self.workload.run_until(LONGEST_RUN, self.world, |world| !world.is_recovering())? {
+                return Err(Broken::Progress.by("a recovery neither ends nor gives up"));
             }
         }
-        let problems = problems(&self.status()?).join(" ");
+        let problems = problems(&self.workload.status(self.world)?).join(" ");
         Err(Broken::Progress.by(format!("following the advice does not help: {problems}")))
     }
 
@@ -199,12 +187,11 @@ impl Disaster<'_> {
     fn bring_back_the_dead(&mut self) -> Result<(), Violation> {
         while let Some(machine) = self.dead.pop() {
             self.world.inject(Fault::Restart(machine))?;
-            let (edition, deadline) = (self.world.roster().edition, self.world.now() + 20 * LOOK_AFTER);
-            while self.world.machine(machine).is_some_and(|up| up.roster().edition < edition) {
-                if self.world.now() >= deadline {
-                    return Err(Broken::Progress.by(format!("{machine} does not hear of the recovery")));
-                }
-                self.workload.step(self.world)?;
+            let edition = self.world.roster().edition;
+            let has_heard =
+                |world: &World| world.machine(machine).is_none_or(|up| up.roster().edition >= edition);
+            if !self.workload.run_until(20 * LOOK_AFTER, self.world, has_heard)? {
+                return Err(Broken::Progress.by(format!("{machine} does not hear of the recovery")));
             }
         }
         self.run_for(&[100, 500])

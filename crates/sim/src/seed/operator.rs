@@ -78,7 +78,7 @@ impl<'a> Operator<'a> {
     pub fn restore_service(mut self) -> Result<(), Violation> {
         let deadline = self.world.now() + TIME_LIMIT;
         loop {
-            let census = self.status()?;
+            let census = self.workload.status(self.world)?;
             let advice = diagnosis::advice(&census);
             let has_command = advice.iter().any(|advice| !matches!(advice, Advice::Restart { .. }));
             if census.is_serving()
@@ -101,10 +101,6 @@ impl<'a> Operator<'a> {
             }
             self.pass(&[20, 200, 600])?;
         }
-    }
-
-    fn status(&mut self) -> Result<Census, Violation> {
-        self.world.status(|world, span| self.workload.run_for(span, world))
     }
 
     fn pass(&mut self, milliseconds: &[u64]) -> Result<(), Violation> {
@@ -133,13 +129,13 @@ impl<'a> Operator<'a> {
     fn call_unless_admitted(&mut self, client: ClientNo, op: Op) -> Result<Option<Ended>, Violation> {
         let ticket = self.world.submit(client, op, REQUEST_TIMEOUT);
         let has_ended = self.world.run_until(OVERDUE, |world| world.has_ended(ticket))?;
-        let was_admitted = !has_ended && admits_unserved_keys(&self.status()?);
+        let was_admitted = !has_ended && admits_unserved_keys(&self.workload.status(self.world)?);
         let ended = self.world.wait(ticket)?;
         let Err(error) = &ended.result else { return Ok(Some(ended)) };
         if was_admitted {
             return Ok(None);
         }
-        let census = self.status()?;
+        let census = self.workload.status(self.world)?;
         if admits_unserved_keys(&census) {
             return Ok(None);
         }

@@ -51,6 +51,18 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// Draws the plan of a further cluster for one seed in so many. It is the first with the theme of faults that `suits`.
+    pub(super) fn draw_further(
+        one_seed_in: u8,
+        rng: &mut Rng,
+        suits: impl Fn(&Plan) -> bool,
+    ) -> Option<Plan> {
+        if rng.u8(..one_seed_in) > 0 {
+            return None;
+        }
+        std::iter::repeat_with(|| Plan::draw(rng)).find(|plan| plan.theme == Theme::Faults && suits(plan))
+    }
+
     pub fn draw(rng: &mut Rng) -> Plan {
         Plan::draw_with_sizes(rng, |limits, rng| {
             let sizes = Sizes::draw(rng);

@@ -23,11 +23,7 @@ const MOMENTS: [Moment; 4] =
 
 pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 9);
-    if rng.u8(..ONE_SEED_IN) > 0 {
-        return None;
-    }
-    let is_suitable = |plan: &Plan| plan.theme == Theme::Faults && (3..=6).contains(&plan.setup.machines);
-    let mut plan = std::iter::repeat_with(|| Plan::draw(&mut rng)).find(is_suitable)?;
+    let mut plan = Plan::draw_further(ONE_SEED_IN, &mut rng, |plan| (3..=6).contains(&plan.setup.machines))?;
     plan.setup.watermarks = rng.u8(..3) == 0;
     let (mischief, length) = (EnumSet::empty(), Duration::from_millis(100));
     Some((Plan { theme: Theme::Reboots, mischief, length, ..plan }, rng))

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use rightlink_census::Census;
 use rightlink_protocol::Time;
 use rightlink_protocol::admin::{AdminRequest, Move};
 use rightlink_protocol::roster::is_roster_group;
@@ -168,6 +169,28 @@ impl Workload {
             self.step(world)?;
         }
         Ok(())
+    }
+
+    /// Goes on until `is_done` holds, for at most `limit`. Returns whether it came to hold.
+    pub(super) fn run_until(
+        &mut self,
+        limit: Duration,
+        world: &mut World,
+        is_done: impl Fn(&World) -> bool,
+    ) -> Result<bool, Violation> {
+        let deadline = world.now() + limit;
+        while !is_done(world) {
+            if world.now() >= deadline {
+                return Ok(false);
+            }
+            self.step(world)?;
+        }
+        Ok(true)
+    }
+
+    /// Runs `rightlink status` while the workload goes on.
+    pub(super) fn status(&mut self, world: &mut World) -> Result<Census, Violation> {
+        world.status(|world, span| self.run_for(span, world))
     }
 
     /// Waits for what is in flight.
