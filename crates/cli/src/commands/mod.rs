@@ -109,7 +109,8 @@ pub enum Command {
     ///
     /// After a reboot, a replica serves only once the rest of its group has confirmed that its disk is current.
     /// If one of them will never return, your word can stand in. Vouching for a disk that was wiped or restored
-    /// can lose acknowledged writes, so do it only when `rightlink status` gives you the command.
+    /// can lose acknowledged writes, so do it only when `rightlink status` gives you the command. It exits with 3
+    /// if the disks need no word, and with 1 if groups need the word for other machines too.
     Vouch(vouch::Args),
     /// Measure the standard workload, checking every answer. Exits with 1 on a wrong one
     Bench(Box<rightlink_bench::Args>),

@@ -9,6 +9,17 @@ fn advised_command(cluster: &Cluster) -> Option<String> {
     Some(command.trim_start_matches("rightlink ").to_owned())
 }
 
+#[test]
+fn leaves_that_are_in_no_handoff_are_not_given_up() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("put hello world").succeeds();
+    cluster.run("delete --in-handoff 1").fails(2, "--yes");
+    cluster
+        .run("delete --hex --in-handoff 1 --yes")
+        .fails(2, "not whole leaves that the group has let go of");
+    assert_eq!(cluster.run("get hello").succeeds().trim(), "world");
+}
+
 /// The survivor has every write, though some are only in its log. So although the loss is accepted, nothing is lost.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn two_disks_of_three_are_lost_with_the_roster_and_the_advised_command_brings_every_key_back() {
