@@ -8,6 +8,7 @@ use std::time::Duration;
 use enumset::{EnumSet, enum_set};
 use rightlink_protocol::Moment;
 
+use crate::seed::Plan;
 use crate::world::{Coverage, Detail};
 use crate::{Violation, seed};
 
@@ -48,14 +49,25 @@ impl Batch {
     pub fn run(
         seeds: impl Iterator<Item = u64> + Send,
         threads: usize,
+        on_failure: impl FnMut(u64, &Violation),
+    ) -> Batch {
+        Batch::run_chosen(seeds, threads, |_| true, on_failure)
+    }
+
+    /// Like [`Batch::run`], but runs only the clusters whose plan is chosen.
+    pub fn run_chosen(
+        seeds: impl Iterator<Item = u64> + Send,
+        threads: usize,
+        is_chosen: impl Fn(&Plan) -> bool + Sync,
         mut on_failure: impl FnMut(u64, &Violation),
     ) -> Batch {
         let (seeds, mut batch) = (Mutex::new(seeds), Batch::default());
         let next = || seeds.lock().expect("no holder panics").next();
+        let run = |seed| (seed, seed::run_chosen(seed, Detail::Nothing, &is_chosen));
         std::thread::scope(|scope| {
             let (sender, runs) = mpsc::sync_channel(threads);
             for sender in vec![sender; threads] {
-                let runs = std::iter::from_fn(next).map(|seed| (seed, seed::run(seed, Detail::Nothing)));
+                let runs = std::iter::from_fn(next).map(run);
                 scope.spawn(move || runs.into_iter().try_for_each(|run| sender.send(run).ok()));
             }
             for (seed, run) in runs {

@@ -7,7 +7,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use rightlink_sim::batch::{Batch, ENOUGH_FOR_COVERAGE, replay_command};
-use rightlink_sim::seed;
+use rightlink_sim::seed::{self, Plan};
 use rightlink_sim::world::Detail;
 
 #[global_allocator]
@@ -29,9 +29,18 @@ struct Args {
     /// Prints every message and every request to a disk as well
     #[arg(long, requires = "trace")]
     messages: bool,
+    /// Runs only the clusters whose plan, as --trace prints it, contains this text: for example "theme: Loss" or Twin
+    #[arg(long, value_name = "TEXT")]
+    only: Option<String>,
     /// How many seeds to run at once [default: one on each core]
     #[arg(long)]
     jobs: Option<NonZeroUsize>,
+}
+
+impl Args {
+    fn chooses(&self, plan: &Plan) -> bool {
+        self.only.as_ref().is_none_or(|text| format!("{plan:?}").contains(text))
+    }
 }
 
 fn parse_range(text: &str) -> Result<Range<u64>, String> {
@@ -44,18 +53,15 @@ fn parse_range(text: &str) -> Result<Range<u64>, String> {
 fn main() -> ExitCode {
     let args = Args::parse();
     let passed = match args.seed {
-        Some(seed) if args.messages => replay(seed, Detail::Everything),
-        Some(seed) => replay(seed, if args.trace { Detail::Story } else { Detail::Nothing }),
-        None => {
-            let jobs = args.jobs.or(std::thread::available_parallelism().ok());
-            run_batch(args.seeds, jobs.map_or(1, usize::from))
-        }
+        Some(seed) if args.messages => replay(seed, Detail::Everything, &args),
+        Some(seed) => replay(seed, if args.trace { Detail::Story } else { Detail::Nothing }, &args),
+        None => run_batch(&args),
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn replay(seed: u64, detail: Detail) -> bool {
-    let run = seed::run(seed, detail);
+fn replay(seed: u64, detail: Detail, args: &Args) -> bool {
+    let run = seed::run_chosen(seed, detail, |plan| args.chooses(plan));
     let verdict = run.verdict.as_ref().map_or_else(|violation| violation.to_string(), |()| "ok".into());
     // The reader may be `head`, which goes away early.
     let _ = writeln!(std::io::stdout(), "{}seed {seed}: {verdict}", run.trace);
@@ -65,12 +71,15 @@ fn replay(seed: u64, detail: Detail) -> bool {
     run.verdict.is_ok()
 }
 
-fn run_batch(seeds: Range<u64>, jobs: usize) -> bool {
-    let batch = Batch::run(seeds, jobs, |seed, violation| {
+fn run_batch(args: &Args) -> bool {
+    let jobs = args.jobs.or(std::thread::available_parallelism().ok()).map_or(1, usize::from);
+    let is_chosen = |plan: &Plan| args.chooses(plan);
+    let batch = Batch::run_chosen(args.seeds.clone(), jobs, is_chosen, |seed, violation| {
         println!("seed {seed}: {violation}\n  replay: {}", replay_command(seed));
     });
     println!("{batch}");
-    let missed = if batch.seeds >= ENOUGH_FOR_COVERAGE { batch.missed() } else { Vec::new() };
+    let demands_coverage = args.only.is_none() && batch.seeds >= ENOUGH_FOR_COVERAGE;
+    let missed = if demands_coverage { batch.missed() } else { Vec::new() };
     if !missed.is_empty() {
         println!("never reached: {}", missed.join(", "));
     }

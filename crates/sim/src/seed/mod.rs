@@ -48,20 +48,28 @@ pub struct Run {
     pub trace: String,
 }
 
+/// Runs each of the seed's clusters in turn, until one breaks a promise.
 pub fn run(seed: u64, detail: Detail) -> Run {
-    let mut rng = Rng::with_seed(seed);
-    let mut run = run_cluster(Plan::draw(&mut rng), detail, &mut rng);
-    let mut rng = Rng::with_seed(!seed);
-    let flood = flood::draw(&mut rng).map(|plan| (plan, rng));
-    for (plan, mut rng) in flood.into_iter().chain(reboots::draw(seed)).chain(loss::draw(seed)) {
+    run_chosen(seed, detail, |_| true)
+}
+
+/// Like [`run`], but leaves out the clusters whose plan is not chosen. The others do exactly as they would have.
+pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) -> Run {
+    let (mut first_rng, mut flood_rng) = (Rng::with_seed(seed), Rng::with_seed(!seed));
+    let first = (Plan::draw(&mut first_rng), first_rng);
+    let flood = flood::draw(&mut flood_rng).map(|plan| (plan, flood_rng));
+    let clusters = [Some(first), flood, reboots::draw(seed), loss::draw(seed)].into_iter().flatten();
+    let (coverage, simulated, trace) = Default::default();
+    let mut run = Run { verdict: Ok(()), coverage, simulated, trace };
+    for (plan, mut rng) in clusters.filter(|(plan, _)| is_chosen(plan)) {
+        let next = run_cluster(plan, detail, &mut rng);
+        run.verdict = next.verdict;
+        run.coverage.add(&next.coverage);
+        run.simulated += next.simulated;
+        run.trace += &next.trace;
         if run.verdict.is_err() {
             break;
         }
-        let second = run_cluster(plan, detail, &mut rng);
-        run.verdict = second.verdict;
-        run.coverage.add(&second.coverage);
-        run.simulated += second.simulated;
-        run.trace += &second.trace;
     }
     run
 }
