@@ -67,6 +67,9 @@ Each was replaced by a check of the same promise, with the same limits.
   from its own loss (a seed with denser faults than the plan draws). Both are beyond the promise, and the group rightly refused.
 - A machine that was removed while it was down had to find that out, though its store was lost and every machine in its first roster
   had left (92302, 83138). We excused that, and were wrong to: the [system could be fixed](drain.md#a-machine-with-nobody-left-to-ask), and the demand is back.
+- A machine ran on an empty directory while its volume was missing, and a repair gave it a seat beside a disk whose log had been damaged. When the volume
+  came back, that group had two forgetful voters of four, and rightly refused (9000364 at `c001dc2`). The seed draws the same faults as before. Its lack of progress is
+  excused only if the nemesis noted that very group, and the group says that a majority forgot. Its history is still checked.
 
 ## Figures
 

@@ -31,7 +31,7 @@ use self::plot::Plot;
 use self::upkeep::Upkeep;
 pub use self::workload::{Mix, Workload};
 use crate::world::{Coverage, Crash, Detail, Fault, Injury, World};
-use crate::{Violation, catch_panic};
+use crate::{Broken, Violation, catch_panic};
 
 /// How long a cluster that has lost more than it promises to survive is given to say something wrong.
 const AFTERMATH: Duration = Duration::from_secs(3);
@@ -84,7 +84,12 @@ fn run_cluster(mut plan: Plan, detail: Detail, rng: &mut Rng) -> Run {
     plan.setup.detail = detail;
     let mut world = World::new(plan.setup.clone());
     world.remark(format_args!("{plan:?}"));
-    let verdict = catch_panic(|| play(&plan, &mut world, rng));
+    let verdict = catch_panic(|| match play(&plan, &mut world, rng) {
+        Err(stuck) if stuck.broken == Broken::Progress && world.refuses_for_double_injury() => {
+            world.check_history()
+        }
+        verdict => verdict,
+    });
     let simulated = Duration::from_micros(world.now().as_micros());
     Run { verdict, coverage: world.coverage().clone(), simulated, trace: world.trace.take() }
 }

@@ -90,8 +90,23 @@ impl Nemesis {
         if let Some(mix_up) = &mut self.mix_up {
             self.outdated.extend(mix_up.step(until, world)?);
         }
-        self.mix_up.take_if(|mix_up| mix_up.is_over());
+        if let Some(mix_up) = self.mix_up.take_if(|mix_up| mix_up.is_over()) {
+            self.note_double_losses(&mix_up.victims, world);
+        }
         Ok(())
+    }
+
+    /// A mix-up ends with the loss of its second disk. Since it began, a repair or a drain may have seated that disk
+    /// beside one that is still injured, and then their group has lost more than it promises to survive.
+    fn note_double_losses(&self, victims: &[MachineId], world: &mut World) {
+        let is_other_injured = |machine| {
+            !victims.contains(&machine) && self.injured.contains(&machine) && !world.has_recovered(machine)
+        };
+        let groups = world.roster().groups.iter().filter(|(_, entry)| {
+            entry.holders().any(|holder| victims.contains(&holder)) && entry.holders().any(is_other_injured)
+        });
+        let groups: Vec<_> = groups.map(|(&group, _)| group).collect();
+        world.doubly_injured.extend(groups);
     }
 
     /// A mix-up counts as the loss of the victim's disk, and a copy is a loss that nothing can detect.

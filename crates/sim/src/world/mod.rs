@@ -32,6 +32,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_protocol::roster::{Applicant, Roster, Settings};
 use rightlink_protocol::{ClusterId, Limits, Machine, MachineId, Start, Time};
+use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
 use self::agenda::{Agenda, Event};
@@ -93,6 +94,8 @@ impl Default for Setup {
 
 pub struct World {
     pub trace: Trace,
+    /// The groups in which two disks were made to forget at once, although that was not intended.
+    pub(crate) doubly_injured: Vec<GroupId>,
     setup: Setup,
     now: Time,
     rng: Rng,
@@ -114,6 +117,7 @@ impl World {
     pub fn new(setup: Setup) -> World {
         let mut world = World {
             trace: Trace::new(setup.detail),
+            doubly_injured: Vec::new(),
             now: Time::ZERO,
             rng: Rng::with_seed(setup.seed),
             agenda: Agenda::default(),

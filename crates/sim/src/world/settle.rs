@@ -78,6 +78,14 @@ impl World {
         of_each.flat_map(|(id, replicas)| replicas.into_iter().map(move |replica| (id, replica))).collect()
     }
 
+    /// Whether a group in which two disks forgot at once refuses for that reason, as Rule 9 says it must.
+    pub(crate) fn refuses_for_double_injury(&self) -> bool {
+        self.statuses().iter().any(|(_, status)| {
+            self.doubly_injured.contains(&status.group)
+                && matches!(status.proof, ProofStatus::MajorityForgot { .. })
+        })
+    }
+
     fn check_groups(&self) -> Result<(), Unsettled> {
         let (roster, statuses) = (self.roster(), self.statuses());
         if let Some((id, status)) = statuses.iter().find(|(_, status)| status.proof != ProofStatus::Proven) {
