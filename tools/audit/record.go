@@ -8,6 +8,7 @@ package main
 // with times in microseconds since 1970 by one monotonic clock, keys in hex, and "-" for nothing:
 //
 //	put, again  KEY VALUE   (a delete is a put of "-"; "again" is a late copy of an earlier put)
+//	put         KEY VALUE STAMPED   (one that was answered ABORTED, with the time at which its stamp was fetched)
 //	get         KEY VALUE
 //	up, down    FROM TO CURSOR [KEY VALUE]...   (one page of a scan)
 //	route       FROM TO REPLICA,...
@@ -139,7 +140,13 @@ func (w *worker) write(key string, remove bool) string {
 	if rand.Intn(10) == 0 {
 		id = nil
 	}
-	outcome := w.do("put", append(id, op...), id != nil, func(message) []string { return []string{show(key), value} })
+	stamped := w.stamped.UnixMicro()
+	outcome := w.do("put", append(id, op...), id != nil, func(message) []string {
+		if w.stamped.IsZero() {
+			return []string{show(key), value, fmt.Sprint(stamped)}
+		}
+		return []string{show(key), value}
+	})
 	if id != nil && outcome != refused && rand.Intn(8) == 0 {
 		// To the store this is an attempt that the network held up for as long as half a minute.
 		due := time.Now().Add(time.Duration(rand.Intn(30000)>>rand.Intn(8)) * time.Millisecond)
@@ -218,7 +225,9 @@ func (w *worker) step() {
 		w.call(proto{}.str(reqLocate, hot), true)
 		return
 	}
-	w.sendLateCopy()
+	if w.sendLateCopy(); w.stamped.IsZero() {
+		return
+	}
 	switch n := rand.Intn(100); {
 	case n < 28 || len(w.mine) == 0:
 		key := w.key(depot, w.now()-rand.Int63n(50000), fmt.Sprint(w.name, ".", w.number))
