@@ -229,4 +229,5 @@ Of every line that was removed from a test, a script, a judge or the simulator s
 | `status` may admit trouble while a request is overdue, and not only after it failed (`db058a0`) | The old judge blamed a `status` that was right, since the trouble had ended. The operator goes on until every request succeeds |
 | One flaw of the model of incarnations is shown by a written run, not a search (`04004ff`) | The run loses a write with the flaw, and is impossible without |
 | A group may refuse if a mix-up ended beside another injured disk (`d9c1864`) | That is two forgetful disks in one group, which is beyond the promise. The faults are the same, the nemesis must have noted that very group, and the history is still checked |
+| The audit excuses a put that is aborted for a stamp from before a recovery (`a8cbff8`) | Rule 11 refuses such a write, and the outcome is still in the history. It is a little loose: the stamp need only be older than the period being judged, and the judge does not look for the recovery |
 | The simulated disk keeps a mark that is ahead (`cd03a50`) | So does the real one, and the machine must now cope with it |
