@@ -846,6 +846,20 @@ It advised starting the node again, which cannot work while the port is taken. T
 - **Passed over.** An ordinary delete after the emptying would destroy sound records if the receiver had the run already and only its receipt was lost. Letting the receiver refuse the handoff, so that the
   giver could take the run back, would need no new command. But it changes Rule 10, on which the models and the recovery rely.
 
+## `status` showed an old member as up before it had heard of the recovery
+
+- **Symptom.** The guide says to start old members one at a time, each when the last is up. A machine was up as soon as it answered, so the next could form a majority
+  of a retired group with it. Scans missed hundreds of keys, and an acknowledged put was lost.
+- **Found by** the independent check of the promises, in 2 of 22 runs, and every time when the returning machine could not hear the others.
+- **Fix.** Each machine says which recovery it last heard of. One that is behind the roster is `RETURNING`, and `status` says to start no other (`sim/tests/recovery_reports.rs`).
+
+## A recovery named healthy ranges among those that may have lost writes
+
+- **Symptom.** Between the retirement and the fence, the balancer gave healthy leaves to the new, empty successor, and the command reports all that a successor holds.
+  An operator who restored a backup over those ranges would have revived deleted records.
+- **Found by** the independent check of the promises, in 8 of 22 runs.
+- **Fix.** A successor takes no handoff while its recovery is open (`Roster::is_open`).
+
 ## `bench` sometimes hid why a machine had refused it
 
 If the refusal and the end of the connection were read together, "the connection was closed" replaced the reason. `commands_keep_to_their_cluster` failed so on a busy box. The end of a connection that is already given up is now ignored.

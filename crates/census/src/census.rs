@@ -37,6 +37,8 @@ pub enum Presence {
     Up(Box<MachineStatus>),
     /// A process listens at the address, but is waiting to be admitted.
     Waiting,
+    /// It answers, but has yet to hear of the latest recovery, so it may still take a retired group for live.
+    Returning,
     /// A machine of this other cluster listens at the address.
     Displaced(ClusterId),
     Down,
@@ -47,7 +49,12 @@ impl Census {
     pub const PAUSE: Duration = Duration::from_millis(200);
 
     /// A census of what these machines said, each asked once.
-    pub fn new(roster: Roster, machines: BTreeMap<MachineId, Presence>) -> Census {
+    pub fn new(roster: Roster, mut machines: BTreeMap<MachineId, Presence>) -> Census {
+        for presence in machines.values_mut() {
+            if presence.status().is_some_and(|status| status.recoveries < roster.recoveries()) {
+                *presence = Presence::Returning;
+            }
+        }
         let mut census = Census {
             roster,
             machines,
@@ -77,10 +84,12 @@ impl Census {
         Ok(census)
     }
 
-    /// Whether it shows trouble that may be only a moment's: an election, a replica that seems behind, or an anomaly.
+    /// Whether it shows trouble that may be only a moment's: an election, a machine or a replica that seems behind,
+    /// or an anomaly.
     pub fn needs_another_look(&self) -> bool {
         let has_new_election = self.electing().any(|group| !self.were_electing.contains(&group));
-        (has_new_election && self.looks < MOST_LOOKS_FOR_ELECTIONS)
+        let is_changing = has_new_election || self.returning().next().is_some();
+        (is_changing && self.looks < MOST_LOOKS_FOR_ELECTIONS)
             || (self.looks == 1 && !lag::apparent(self).is_empty())
             || self.suspicion.as_ref().is_some_and(Suspicion::is_undecided)
     }
@@ -139,6 +148,14 @@ impl Census {
 
     pub fn up(&self) -> impl Iterator<Item = &MachineStatus> {
         self.machines.values().filter_map(Presence::status)
+    }
+
+    /// The machines that answer, but have yet to hear of the latest recovery.
+    pub fn returning(&self) -> impl Iterator<Item = MachineId> {
+        self.machines
+            .iter()
+            .filter(|(_, presence)| matches!(presence, Presence::Returning))
+            .map(|(&id, _)| id)
     }
 
     pub fn is_up(&self, machine: MachineId) -> bool {
@@ -280,7 +297,7 @@ impl Presence {
     pub fn status(&self) -> Option<&MachineStatus> {
         match self {
             Presence::Up(status) => Some(status),
-            Presence::Waiting | Presence::Displaced(_) | Presence::Down => None,
+            Presence::Waiting | Presence::Returning | Presence::Displaced(_) | Presence::Down => None,
         }
     }
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::consensus::Position;
 use crate::recovery::{RecoveryReply, RecoveryRequest};
-use crate::roster::{Applicant, Roster, is_roster_group};
+use crate::roster::{Applicant, RecoveryNumber, Roster, is_roster_group};
 pub use crate::state::Coverage;
 use crate::state::HandoffNumber;
 use crate::storage::WatermarkPlace;
@@ -156,6 +156,8 @@ pub struct MachineStatus {
     pub machine: MachineId,
     pub start: Start,
     pub roster_edition: u64,
+    /// The latest recovery from a lost majority of which it has heard.
+    pub recoveries: RecoveryNumber,
     pub replicas: Vec<ReplicaStatus>,
     /// The highest level of which this machine has heard.
     pub root_level: Level,

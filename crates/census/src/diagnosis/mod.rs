@@ -36,6 +36,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
     problems.extend(displaced_machines(census));
     problems.extend(empty_machines(census));
+    problems.extend(returning_machines(census));
     problems.extend(missing_voters(&serving));
     problems.extend(laggards(census));
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
@@ -82,6 +83,14 @@ fn empty_machines(census: &Census) -> Option<String> {
     let names = Some(addresses(census, waiting.map(|(&id, _)| id))).filter(|names| !names.is_empty())?;
     Some(format!(
         "Running with a lost disk, and not yet back in the cluster: {names}. If this lasts, check its --join."
+    ))
+}
+
+fn returning_machines(census: &Census) -> Option<String> {
+    let names = Some(addresses(census, census.returning())).filter(|names| !names.is_empty())?;
+    Some(format!(
+        "Running, but unaware that groups were given up while it was away: {names}. Start no other machine that was \
+         away until this has passed. If it lasts, check that it can reach the others."
     ))
 }
 

@@ -43,6 +43,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         machine,
         start: Start(0),
         roster_edition: 1,
+        recoveries: Default::default(),
         replicas: vec![replica],
         root_level: Level::LEAF,
         cache_bytes: 0,

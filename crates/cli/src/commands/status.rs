@@ -108,6 +108,7 @@ fn machine_table(census: &Census) -> String {
             Presence::Up(_) if entry.draining => "draining",
             Presence::Up(_) => "up",
             Presence::Waiting => "EMPTY",
+            Presence::Returning => "RETURNING",
             Presence::Displaced(_) => "OTHER CLUSTER",
             Presence::Down => "DOWN",
         };

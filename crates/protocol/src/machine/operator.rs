@@ -127,6 +127,7 @@ impl Machine {
             machine: self.env.me,
             start: self.env.start,
             roster_edition: self.env.roster.edition,
+            recoveries: self.env.roster.recoveries(),
             replicas: self.replicas.iter().map(|replica| replica.status(&self.env)).collect(),
             root_level: self.copies.root_level(),
             cache_bytes: self.env.cache.bytes() as u64,

@@ -225,9 +225,11 @@ impl Roster {
         self.groups.get(&group).map(|entry| entry.stage)
     }
 
-    /// Whether the group may be given nodes.
+    /// Whether the group may be given nodes. The successor in an open recovery may not, because the operator is told
+    /// that all of its keys may have lost writes.
     pub fn is_open(&self, group: GroupId) -> bool {
-        !is_roster_group(group) && self.stage_of(group) == Some(Stage::Open)
+        let is_successor = self.recovery().is_some_and(|recovery| recovery.successors.contains(&group));
+        !is_roster_group(group) && !is_successor && self.stage_of(group) == Some(Stage::Open)
     }
 
     /// False for a group that is only newer than this edition.
