@@ -872,3 +872,11 @@ If the refusal and the end of the connection were read together, "the connection
 - **Cause.** An era's number is one more than the newest that the run finds. The second run can find no trace of the first.
 - **What a fix needs.** Numbers wide enough to hold a random part, or a roster that names the runs it descends from, so that machines of another descent refuse each other.
   Until then [operations.md](../docs/operations.md) says to empty those directories.
+
+## Old members that started together served their retired group
+
+- **Symptom.** With no partition, two members that were absent from a recovery elected a leader within 40 ms of their start, and answered a lookup with a value that had since been overwritten.
+- **Found by** a second independent reading of the recovery (`rule11-old-members-return-together`, in the third of its timings), and by the audit on real processes.
+- **Cause.** An election takes a few round trips, and gossip asks one neighbour every 180 ms.
+- **Fix.** A machine that has restarted compares rosters before it campaigns or votes (`roster_check.rs`). It does not take the word of another that has only just started.
+- **Passed over.** Asking the roster's leader would not do, since the returning members may be a majority of the old roster's group too. Waiting without a limit would make a restart depend on machines outside its groups.

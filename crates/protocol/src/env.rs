@@ -19,6 +19,7 @@ use crate::persist::{Cache, Log, Pages};
 use crate::petitions::Petitions;
 use crate::query::{Answer, Ask, Asker, Errand, ErrandId, Query};
 use crate::roster::{Change, Roster};
+use crate::roster_check::RosterCheck;
 use crate::routing::{Target, Whereabouts};
 use crate::throttle::Throttle;
 use crate::twins::Twins;
@@ -34,6 +35,7 @@ pub struct Env {
     pub roster: Arc<Roster>,
     /// The edition that the roster's own leader has named since this start.
     pub confirmed_edition: Option<u64>,
+    pub roster_check: RosterCheck,
     pub limits: Limits,
     pub clock: Clock,
     /// By this machine's own clock, which is never trusted alone.

@@ -9,6 +9,7 @@ use crate::ops::handoff::HandoffMessage;
 use crate::query::{Answer, Ask, Outlook, Ticket};
 use crate::replica::{IncarnationDigest, ReplicaMessage, Standing};
 use crate::roster::{Amendment, Change, Roster};
+use crate::roster_check::Comparison;
 use crate::routing::{RelayMessage, SurveyMessage};
 use crate::transfer::{Piece, Pull};
 use crate::twins::Seniority;
@@ -73,6 +74,9 @@ pub(crate) enum Message {
     WhichEdition(Start),
     Edition(Start, u64),
     Roster(Box<Roster>),
+    /// From a machine that has restarted, and takes part in no election until it has [compared](crate::roster_check).
+    CompareRosters(Start),
+    RostersCompared(Comparison),
     /// The sender knows that it was removed.
     Farewell,
     /// A part of an envelope that is too large for a frame, and the request for the next part.

@@ -40,6 +40,7 @@ use crate::persist::recovery::Recovery;
 use crate::petitions::Petitions;
 use crate::query::Ask;
 use crate::roster::Roster;
+use crate::roster_check::RosterCheck;
 use crate::routing::{Copies, Guide, Owner, Relays, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, LogSeq, Recovered, WatermarkPlace};
 use crate::traffic::Traffic;
@@ -99,6 +100,7 @@ impl Machine {
             start,
             now,
             rng: fastrand::Rng::with_seed(start.0),
+            roster_check: RosterCheck::new(now, me, &roster, !replicas.is_empty()),
             roster: Arc::new(roster),
             confirmed_edition: None,
             limits,
@@ -253,6 +255,7 @@ impl Machine {
     }
 
     fn poll_parts(&mut self) {
+        RosterCheck::poll(&mut self.env);
         self.replicas.poll(&mut self.env, |fact| self.relays.announce(fact, &mut self.copies));
         self.replicas.report_sought_leaders(&mut self.env);
         if let Some(roster) = self.replicas.newer_roster(&self.env) {
