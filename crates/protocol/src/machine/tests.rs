@@ -9,6 +9,7 @@ use super::*;
 use crate::admin::{AdminRequest, Move};
 use crate::message::Message;
 use crate::ops::handoff::{HandoffMessage, Run};
+use crate::persist::recovery::Recovery;
 use crate::roster::{Applicant, FIRST_GROUP, Settings};
 use crate::state::HandoffNumber;
 use crate::storage::Mark;
@@ -170,5 +171,55 @@ fn a_mark_that_was_ahead_of_the_disk_proves_nothing_once_the_log_has_reached_it(
         log_first_batch(Start(2), &mut disk);
         let mark = log_first_batch(Start(3), &mut disk);
         assert_eq!(mark.proven.is_empty() && mark.provisional.is_empty(), is_ahead);
+    }
+}
+
+/// The disk is one batch behind a mark or a watermark. A start then takes it past that number, by its log or by a
+/// checkpoint alone, and leaves the mark where it was. That start may not even have seen the mark: it ran as another
+/// user, or on another computer.
+#[test]
+fn a_disk_that_fell_behind_a_mark_never_fits_it_again() {
+    let roster = Alone::new().0.roster().clone();
+    // Starts a machine, saves either its batch or its checkpoint, and returns the mark of the batch.
+    let run = |start, disk: &mut Recovered, by_checkpoint: bool| {
+        let config =
+            Config { me: ME, start, roster: roster.clone(), cache_bytes: 1 << 20, limits: Limits::default() };
+        let (mut effects, mut mark) = (Vec::new(), None);
+        Machine::new(Time::ZERO, config, disk.clone())
+            .poll(Time::ZERO + Duration::from_secs(1), &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Disk(DiskRequest::Append(batch)) => {
+                    disk.log.extend((!by_checkpoint).then_some(batch.bytes));
+                    mark = Some(batch.mark);
+                }
+                Effect::Disk(DiskRequest::Store(write)) if by_checkpoint => {
+                    disk.rows = write.rows.into_iter().filter_map(|(name, row)| Some((name, row?))).collect();
+                    (disk.covered, disk.log) = (write.covers.expect("a checkpoint"), Vec::new());
+                }
+                _ => {}
+            }
+        }
+        mark.expect("every start logs a batch")
+    };
+    for case in 0..16 {
+        let [is_behind, is_watermark, is_seen, by_checkpoint] = [1, 2, 4, 8].map(|bit| case & bit != 0);
+        let mut disk = Recovered::default();
+        let mut mark = run(Start(1), &mut disk, false);
+        mark.synced.0 += u64::from(is_behind);
+        let show_mark = |disk: &mut Recovered| match is_watermark {
+            true => disk.watermark = Some(mark.clone()),
+            false => disk.mark = Some(mark.clone()),
+        };
+        if is_seen {
+            show_mark(&mut disk);
+        }
+        run(Start(2), &mut disk, by_checkpoint);
+        assert!(disk.covered.0 + disk.log.len() as u64 >= mark.synced.0);
+        show_mark(&mut disk);
+        let recovery = Recovery::new(disk, roster.clone(), Start(3));
+        let replica = &recovery.replicas[&FIRST_GROUP];
+        assert_eq!(replica.forgetful, is_behind, "case {case}");
+        assert_eq!(replica.proven || replica.provisional, !is_behind, "case {case}");
     }
 }

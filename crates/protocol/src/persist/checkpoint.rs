@@ -13,6 +13,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
+use super::Lineage;
 use crate::consensus::Saved;
 use crate::env::Env;
 use crate::replica::{IncarnationMap, Token};
@@ -46,7 +47,7 @@ const ROSTER_INTERVAL: (Duration, Duration) = (Duration::from_secs(1), Duration:
 #[expect(clippy::large_enum_variant, reason = "a row lives only until it is encoded")]
 pub enum Row<'a> {
     Machine {
-        lineage: Vec<Start>,
+        lineage: Lineage,
         clock: Stamp,
     },
     Roster(Cow<'a, Roster>),
@@ -136,8 +137,7 @@ fn node_key(group: GroupId, (level, low): &NodeKey) -> Vec<u8> {
 
 /// Takes one checkpoint at a time.
 pub struct Checkpoints {
-    /// The latest starts that wrote to this disk, oldest first.
-    lineage: Vec<Start>,
+    lineage: Lineage,
     saved_edition: u64,
     last_at: Time,
     writing: bool,
@@ -147,7 +147,7 @@ pub struct Checkpoints {
 }
 
 impl Checkpoints {
-    pub fn new(now: Time, lineage: Vec<Start>) -> Checkpoints {
+    pub fn new(now: Time, lineage: Lineage) -> Checkpoints {
         Checkpoints {
             lineage,
             saved_edition: 0,
@@ -159,7 +159,7 @@ impl Checkpoints {
     }
 
     pub fn has_run_as(&self, start: Start) -> bool {
-        self.lineage.contains(&start)
+        self.lineage.contains(start)
     }
 
     pub fn remove_group(&mut self, nodes: Nodes) {

@@ -5,10 +5,12 @@
 
 mod cache;
 pub mod checkpoint;
+mod lineage;
 mod log;
 mod pages;
 pub mod recovery;
 
 pub use cache::Cache;
+pub use lineage::Lineage;
 pub use log::{Log, LogRecord};
 pub use pages::{Page, Pages, Unread};

@@ -6,7 +6,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::Stamp;
 
 use super::checkpoint::Row;
-use super::{Log, LogRecord, Page, Pages};
+use super::{Lineage, Log, LogRecord, Page, Pages};
 use crate::consensus::{Membership, Saved};
 use crate::replica::{IncarnationMap, Token};
 use crate::roster::{Roster, Settings};
@@ -14,12 +14,9 @@ use crate::state::{GroupState, Leaf};
 use crate::storage::{GroupMark, LogSeq, Mark, PageId, Recovered};
 use crate::{Start, codec};
 
-/// How many of the latest starts are remembered, besides those that the mark and the watermark name.
-const LINEAGE_KEPT: usize = 64;
-
 pub struct Recovery {
     pub replicas: BTreeMap<GroupId, RecoveredReplica>,
-    pub lineage: Vec<Start>,
+    pub lineage: Lineage,
     pub roster: Roster,
     pub clock: Stamp,
     pub log: Log,
@@ -77,7 +74,7 @@ impl Recovery {
         let last = LogSeq(disk.covered.0 + disk.log.len() as u64);
         let mut recovery = Recovery {
             replicas: BTreeMap::new(),
-            lineage: Vec::new(),
+            lineage: Lineage::default(),
             roster,
             clock: Stamp::default(),
             log: Log::new(last, disk.log.iter().map(|batch| batch.len()).sum()),
@@ -85,15 +82,16 @@ impl Recovery {
         };
         recovery.load_checkpoint(disk.rows, disk.pages);
         let mut misfits = BTreeSet::new();
-        for batch in &disk.log {
+        recovery.lineage.advance(disk.covered);
+        for (seq, batch) in (disk.covered.0 + 1..).zip(&disk.log) {
             recovery.replay(batch, &mut misfits);
+            recovery.lineage.advance(LogSeq(seq));
         }
         let marked: Vec<Start> = disk.mark.iter().chain(&disk.watermark).flat_map(Mark::starts).collect();
-        recovery.judge(disk.mark, disk.watermark, last, !disk.damaged && misfits.is_empty());
+        recovery.judge(disk.mark, disk.watermark, !disk.damaged && misfits.is_empty());
         recovery.lineage.push(start);
         // Any number of starts may reach a checkpoint and die before their first sync moves the mark.
-        let old = recovery.lineage.len().saturating_sub(LINEAGE_KEPT);
-        recovery.lineage.extract_if(..old, |start| !marked.contains(start)).for_each(drop);
+        recovery.lineage.trim(&marked);
         recovery.log.append(&LogRecord::Started(start));
         recovery
     }
@@ -169,16 +167,17 @@ impl Recovery {
     /// The first proof of Rule 9: the mark moved with every sync, so a disk that is not behind it has
     /// forgotten nothing. The watermark is a copy of the mark that outlives a reboot. Without either, nothing is
     /// known either way.
-    fn judge(&mut self, mark: Option<Mark>, watermark: Option<Mark>, last: LogSeq, whole: bool) {
+    fn judge(&mut self, mark: Option<Mark>, watermark: Option<Mark>, whole: bool) {
         // A watermark may have been restored with the disk, so it is never proof by itself.
         let marks: Vec<Mark> = mark.into_iter().chain(watermark.map(Mark::into_provisional)).collect();
         for (&group, replica) in &mut self.replicas {
             let marks = || marks.iter().filter_map(|mark| mark.about(group));
-            let went_back = marks().any(|mark| last < mark.synced || !self.lineage.contains(&mark.start));
+            let went_back = marks().any(|mark| !self.lineage.holds(mark.start, mark.synced));
             // A disk that has claimed an incarnation since did so on another computer, where a copy may still run.
             let has_not_claimed_since = |mark: GroupMark| {
-                starts_after(mark.start, &self.lineage)
-                    .is_some_and(|starts| !replica.incarnations.has_claim_by(starts))
+                self.lineage
+                    .starts_after(mark.start)
+                    .is_some_and(|starts| !replica.incarnations.has_claim_by(&starts))
             };
             replica.inherits =
                 !replica.forgetful && marks().filter(|mark| mark.proven).any(has_not_claimed_since);
@@ -192,9 +191,4 @@ impl Recovery {
         }
         self.log.succeed(marks);
     }
-}
-
-/// The starts that wrote to this disk after `start`. `None` if that one never wrote to it.
-fn starts_after(start: Start, lineage: &[Start]) -> Option<&[Start]> {
-    lineage.iter().position(|&earlier| earlier == start).map(|position| &lineage[position + 1..])
 }
