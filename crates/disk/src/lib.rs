@@ -61,8 +61,8 @@ pub struct Options {
     /// Where the watermark is kept, as an absolute path: see [`watermark_path`]. With `None` there is none.
     pub watermark_path: Option<PathBuf>,
     /// Small files outside the directory that a restart depends on, and that do not change while the disk is open.
-    /// The scrub restores them if they are damaged.
-    pub constant_files: Vec<PathBuf>,
+    /// Each comes with what it should hold, which the scrub restores if it is damaged.
+    pub constant_files: Vec<(PathBuf, Vec<u8>)>,
     /// Lets a test make the disk fail or hang.
     pub before_sync: Option<SyncHook>,
 }
@@ -115,7 +115,7 @@ impl Disk {
         let watermark = Watermark::open(&context, options.watermark_path.as_deref())?;
         let (log, store, recovered) = recovery::recover(&context, options.mark_path, watermark.as_ref())?;
         let notes = watermark.iter().map(Watermark::link_note).chain([log.head_note()]).collect();
-        let small_files = SmallFiles::new(&context, notes, options.constant_files)?;
+        let small_files = SmallFiles::new(&context, notes, options.constant_files);
         context.set_running(true);
         let mut disk = Disk {
             readers: store.readers(),

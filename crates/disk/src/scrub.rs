@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use crate::context::Context;
-use crate::error::{Doing, READ, Result};
+use crate::error::Result;
 use crate::fs::{read_whole, replace_durably};
 use crate::note::Note;
 
@@ -15,23 +15,18 @@ use crate::note::Note;
 pub(crate) struct SmallFiles {
     context: Arc<Context>,
     notes: Vec<Arc<Note>>,
-    /// The files that never change, each with what it held at the start.
+    /// The files that never change, each with what it should hold.
     constants: Vec<(PathBuf, Vec<u8>)>,
 }
 
 impl SmallFiles {
-    /// Reads those of the `constant_files` that exist.
+    /// The caller says what the constant files should hold, since only it can tell a sound one from a damaged one.
     pub fn new(
         context: &Arc<Context>,
         notes: Vec<Arc<Note>>,
-        constant_files: Vec<PathBuf>,
-    ) -> Result<SmallFiles> {
-        let mut constants = Vec::new();
-        for path in constant_files {
-            let contents = read_whole(&*context.fs, &path).doing(READ, &path)?;
-            constants.extend(contents.map(|contents| (path, contents)));
-        }
-        Ok(SmallFiles { context: context.clone(), notes, constants })
+        constants: Vec<(PathBuf, Vec<u8>)>,
+    ) -> SmallFiles {
+        SmallFiles { context: context.clone(), notes, constants }
     }
 
     /// Reads each file from the device, and repairs it if it is wrong or unreadable.

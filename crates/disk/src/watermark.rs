@@ -7,7 +7,8 @@
 //!
 //! A watermark that some start did not keep would vouch for an old copy of the disk. So each start that keeps it
 //! raises an epoch in the watermark, and then in a file of the data directory, the *link*. A watermark whose epoch
-//! is behind the link's is stale, and is ignored.
+//! is behind the link's is stale, and is ignored. One that the link does not name proves nothing either. But if its
+//! epoch is ahead, the directory may be a copy from before it was begun, so it is kept as evidence of that.
 
 use std::ffi::OsStr;
 use std::io::ErrorKind;
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
 use crate::error::{DiskError, Doing, Result};
-use crate::fs::{File, Lock, SECTOR_BYTES, aligned, create_dir_durably, retry_read};
+use crate::fs::{File, FileSystem, Lock, SECTOR_BYTES, aligned, create_dir_durably, retry_read};
 use crate::note::Note;
 use crate::seal::{seal, unseal};
 
@@ -78,15 +79,16 @@ impl Watermark {
         let link = link.unwrap_or(Link { path: None, epoch: 0 });
         let linked_path = link.path.as_deref().map(|bytes| Path::new(OsStr::from_bytes(bytes)));
         if let Some(old) = linked_path.filter(|&old| Some(old) != path) {
-            // Its disk may have failed, which must not prevent a start without it. The new link disowns it anyway.
-            let _ = context.fs.remove(old).and_then(|()| context.fs.sync_dir(parent(old)));
+            remove_unless_in_use(&*context.fs, old);
         }
 
         let mut watermark = path.map(|path| Watermark::read(context, path, note.clone())).transpose()?;
         let mut epoch = link.epoch;
         if let Some(watermark) = &mut watermark {
-            let is_stale = has_link && (linked_path != path || watermark.slot.epoch < link.epoch);
-            watermark.slot.mark.take_if(|_| is_stale);
+            if has_link && (linked_path != path || watermark.slot.epoch < link.epoch) {
+                let evidence = watermark.slot.mark.take().filter(|_| watermark.slot.epoch > link.epoch);
+                watermark.slot.mark = evidence.map(Mark::without_proofs);
+            }
             epoch = epoch.max(watermark.slot.epoch) + 1;
             watermark.slot.epoch = epoch;
             watermark.write_both_slots()?;
@@ -173,6 +175,15 @@ impl Watermark {
         let offset = self.slot.number % 2 * SLOT_BYTES as u64;
         self.file.write_device(offset, sectors).doing("write", &self.path)?;
         self.context.before_sync(&self.path).and_then(|()| self.file.sync()).doing("sync", &self.path)
+    }
+}
+
+/// Removes a watermark that is no longer kept, unless this directory is a copy and the original is running with it.
+fn remove_unless_in_use(fs: &dyn FileSystem, path: &Path) {
+    let lock = fs.lock(path);
+    if !lock.as_ref().is_err_and(|error| error.kind() == ErrorKind::WouldBlock) {
+        // Its disk may have failed, which must not prevent a start without it. The new link disowns it anyway.
+        let _ = fs.remove(path).and_then(|()| fs.sync_dir(parent(path)));
     }
 }
 

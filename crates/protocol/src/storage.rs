@@ -75,6 +75,15 @@ impl Mark {
         earlier.chain([self.start])
     }
 
+    /// The same mark, which can still show that a disk has gone back, but speaks for none.
+    pub fn without_proofs(mut self) -> Mark {
+        (self.proven, self.provisional) = (Vec::new(), Vec::new());
+        for earlier in self.untouched.iter_mut().filter_map(|(_, earlier)| earlier.as_mut()) {
+            (earlier.proven, earlier.provisional) = (false, false);
+        }
+        self
+    }
+
     /// The same mark, with each group that it proves listed only as provisional.
     pub fn into_provisional(mut self) -> Mark {
         self.provisional.append(&mut self.proven);
@@ -161,10 +170,11 @@ pub struct Recovered {
     pub covered: LogSeq,
     /// The batches that follow `covered`, up to the first that is missing or damaged.
     pub log: Vec<Bytes>,
-    /// It stays as it is until a batch is logged, even if it is ahead of the log. The log then uses the lost numbers
-    /// again, after which the old mark would seem to fit, so the first batch must record the loss.
+    /// It stays as it is until a batch is logged, even if it is ahead of the log. So the first batch must record
+    /// the loss.
     pub mark: Option<Mark>,
-    /// `None` unless every start of this disk since the watermark was written has kept it.
+    /// It proves nothing unless every start of this disk since it was written has kept it. If one has not, it is
+    /// `None`, or if it is newer than that start, it lists no group as proven or provisional.
     pub watermark: Option<Mark>,
     /// Where this start keeps the watermark.
     pub watermark_place: WatermarkPlace,

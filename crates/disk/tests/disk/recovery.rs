@@ -157,14 +157,60 @@ fn the_scrub_repairs_one_copy_before_the_other_is_damaged() {
 fn the_scrub_restores_a_constant_file() {
     let (fs, path) = (MemoryFs::new(64 * MIB, 0), Path::new("/identity"));
     replace_durably(&fs, path, b"machine 7").unwrap();
-    let options =
-        Options { fs: Arc::new(fs.clone()), constant_files: vec![path.into()], ..Options::default() };
+    let options = Options {
+        fs: Arc::new(fs.clone()),
+        constant_files: vec![(path.into(), b"machine 7".into())],
+        ..Options::default()
+    };
     let (disk, _) = Disk::open("/data", options, drop).unwrap();
     fs.flip_bit(path, 8, 0);
     disk.submit(DiskRequest::Store(covering(0, StoreWrite::default())));
     drop(disk);
     fs.power_cut();
     assert_eq!(read_whole(&fs, path).unwrap().unwrap(), b"machine 7");
+}
+
+#[test]
+fn the_scrub_does_not_take_a_damaged_constant_file_for_the_good_copy() {
+    let (fs, path) = (MemoryFs::new(64 * MIB, 0), Path::new("/identity"));
+    replace_durably(&fs, path, b"machine 7").unwrap();
+    // The damage comes after the caller has read and checked the file, while the disk is opening.
+    fs.flip_bit(path, 8, 0);
+    let options = Options {
+        fs: Arc::new(fs.clone()),
+        constant_files: vec![(path.into(), b"machine 7".into())],
+        ..Options::default()
+    };
+    let (disk, _) = Disk::open("/data", options, drop).unwrap();
+    disk.submit(DiskRequest::Store(covering(0, StoreWrite::default())));
+    drop(disk);
+    assert_eq!(read_whole(&fs, path).unwrap().unwrap(), b"machine 7");
+}
+
+#[test]
+fn a_block_that_is_unreadable_in_both_copies_does_not_stop_the_merging_of_later_runs() {
+    let (rig, fs) = filled(0);
+    let (open, _) = rig.open();
+    // The first block follows the header.
+    INDEX.iter().for_each(|name| fs.make_unreadable(&rig.path(name), 4096));
+    (20..620).for_each(|id| open.store(adding(id..=id)));
+    drop(open);
+    let bytes = fs.open(&rig.path("index")).unwrap().size().unwrap();
+    assert!(bytes < MIB, "the index has grown to {bytes} bytes");
+    assert!(rig.try_open().is_err(), "the block was written over");
+}
+
+/// Nothing shows that the sector is unused, since it could hold the newest frame.
+#[test]
+fn an_unreadable_sector_of_the_log_stops_each_start_and_discards_nothing() {
+    let (rig, fs) = filled(0);
+    let log = rig.path("log");
+    // It holds batch 1, which the checkpoint covers.
+    fs.make_unreadable(&log, 0);
+    (0..3).for_each(|_| assert!(rig.try_open().is_err()));
+    let file = fs.open(&log).unwrap();
+    file.write(0, &[0; 4096]).and_then(|()| file.sync()).unwrap();
+    assert_intact(&rig);
 }
 
 #[test]

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, mpsc};
 
-use rightlink_disk::fs::{Call, FileSystem, MemoryFs, read_whole};
+use rightlink_disk::fs::{Call, FileSystem, MemoryFs, read_whole, replace_durably};
 use rightlink_disk::{Disk, DiskError, Options};
-use rightlink_protocol::storage::{DiskEvent, Recovered};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, Recovered};
+use rightlink_tree::GroupId;
 
 use crate::rig::{Open, batch, mark};
 
@@ -31,6 +32,15 @@ impl Computer {
 
     fn start(&self) -> (Open, Recovered) {
         self.try_start("/data", Some(WATERMARK)).unwrap()
+    }
+
+    /// Copies the files that a start reads into a new directory.
+    fn copy_directory(&self, from: &str, to: &str) {
+        self.0.create_dir(Path::new(to)).unwrap();
+        for name in ["log", "log.head", "pages", "index", "index.mirror", "stamp", "watermark.link"] {
+            let bytes = read_whole(&self.0, &Path::new(from).join(name)).unwrap().unwrap();
+            replace_durably(&self.0, &Path::new(to).join(name), &bytes).unwrap();
+        }
     }
 
     fn read_watermark(&self) -> Option<Vec<u8>> {
@@ -180,4 +190,51 @@ fn two_processes_cannot_share_one() {
     let computer = Computer::new(0);
     let _first = computer.start();
     assert!(matches!(computer.try_start("/copy", Some(WATERMARK)), Err(DiskError::Locked { .. })));
+}
+
+#[test]
+fn a_copy_of_the_directory_does_not_remove_the_one_that_the_original_is_using() {
+    let computer = Computer::new(0);
+    let (open, _) = computer.start();
+    computer.copy_directory("/data", "/copy");
+    computer.try_start("/copy", None).unwrap();
+    open.append_all(1..=2);
+    drop(open);
+    assert_eq!(computer.start().1.watermark, Some(mark(2)));
+}
+
+/// The copy's link names no watermark or another, so it has disowned one that it never knew.
+#[test]
+fn it_shows_that_a_copy_from_before_it_was_begun_is_behind_and_proves_nothing() {
+    for earlier in [None, Some("/other/earlier.watermark")] {
+        let computer = Computer::new(0);
+        computer.start().0.append_all(1..=1);
+        computer.try_start("/data", earlier).unwrap().0.append_all(2..=2);
+        computer.copy_directory("/data", "/copy");
+        let (open, _) = computer.start();
+        let proof = Mark { proven: vec![GroupId(1)], provisional: vec![GroupId(2)], ..mark(3) };
+        open.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(3), bytes: batch(3), mark: proof }));
+        drop(open);
+        for _ in 0..2 {
+            let (_, recovered) = computer.try_start("/copy", Some(WATERMARK)).unwrap();
+            assert_eq!((recovered.log.len(), recovered.watermark), (2, Some(mark(3))), "{earlier:?}");
+        }
+    }
+}
+
+#[test]
+fn a_start_that_fails_at_any_call_does_not_hide_that_the_disk_is_behind_it() {
+    for failing in 0..120 {
+        let computer = Computer::new(0);
+        computer.start().0.append_all(1..=2);
+        let calls = AtomicUsize::new(0);
+        computer.0.set_hook(move |_, _| match calls.fetch_add(1, SeqCst) >= failing {
+            true => Err(io::Error::other("injected")),
+            false => Ok(()),
+        });
+        drop(computer.try_start("/empty", Some(WATERMARK)));
+        computer.0.restart();
+        let (_, recovered) = computer.try_start("/empty", Some(WATERMARK)).unwrap();
+        assert_eq!(recovered.watermark, Some(mark(2)), "call {failing}");
+    }
 }

@@ -11,13 +11,13 @@ use crate::space::Place;
 
 const FEWEST_RUNS: usize = 8;
 
-/// The first of the runs that are worth merging, if there is `room` for it.
+/// The first of the runs that are worth merging, if there is `room` for it. The oldest `skipped` are left out.
 ///
 /// A run is left alone until those after it have half as many entries. So there are few runs, and an entry is
 /// written again only a few times.
-pub fn choose(runs: &[Run], room: u64) -> Option<usize> {
+pub fn choose(runs: &[Run], room: u64, skipped: usize) -> Option<usize> {
     let (mut chosen, mut later_entries, mut bytes) = (None, 0, 0);
-    for (first, run) in runs.iter().enumerate().rev() {
+    for (first, run) in runs.iter().enumerate().skip(skipped).rev() {
         bytes += run.bytes();
         if runs.len() - first >= FEWEST_RUNS && 2 * later_entries >= run.entries && bytes <= room {
             chosen = Some(first);
@@ -42,6 +42,11 @@ impl Merge {
             sweep: Sweep::new(&runs[first..], file)?,
             output: RunWriter::default(),
         })
+    }
+
+    /// The position of the oldest run that it merges.
+    pub fn first_run(&self) -> usize {
+        self.inputs.start
     }
 
     /// Whether there is still room for the rest.
