@@ -722,6 +722,26 @@ that the mark lie between the last confirmed batch and the end of the log, which
 
 The disk's seeds now also run with a mark and a watermark. They found none of these by themselves.
 
+A second independent reading found six more. Each test drives the real disk or the real recovery, and failed before its fix.
+
+| Fault | What it cost | Fix | Test |
+|---|---|---|---|
+| A mark fitted any disk that knew its start and whose log had reached its number, whoever wrote those batches | A restored copy that once ran without seeing the mark, as another user or on another computer, could grow past it. Back under the mark it was *proven*, and voted without what it had acknowledged | The disk records each start's last batch, and a mark is compared with that | `a_disk_that_fell_behind_a_mark_never_fits_it_again` |
+| A watermark that the link did not name was discarded, even if it was newer than the link | A copy from before the watermark was turned on or moved was not known to have lost data, so `vouch` would have covered it | If its epoch is ahead it is kept, without its proofs | `it_shows_that_a_copy_from_before_it_was_begun_is_behind_and_proves_nothing` |
+| A start on a directory with no link created the file, and could fail before writing it | The next start took the empty link for a damaged one, and wiped the watermark that showed the loss | The same | `a_start_that_fails_at_any_call_does_not_hide_that_the_disk_is_behind_it` |
+| A copy of the directory, started without the watermark, removed the one that the running original had open | The original had no proof after the next power cut | A locked watermark is left alone | `a_copy_of_the_directory_does_not_remove_the_one_that_the_original_is_using` |
+| The scrub took its good copy of `identity` from a second, unchecked read | It could preserve damage, or write a bad read over a sound file | The server gives it the bytes | `the_scrub_does_not_take_a_damaged_constant_file_for_the_good_copy` |
+| A block that was unreadable in both copies of the index made every merge fail, in silence | The index grew with every commit, and nothing warned that the next start would fail | Merges go on without that run, and the scrub logs `index_unreadable` | `a_block_that_is_unreadable_in_both_copies_does_not_stop_the_merging_of_later_runs` |
+
+The second fix errs toward caution: a disk that was rebuilt, and is later given its predecessor's watermark, takes itself to have lost data and catches up.
+
+Two suspicions were left as they are:
+
+- **An unreadable sector of the log stops every start, even if it holds nothing that is needed.** A test now shows that, and that nothing is discarded. A watermark could say that the
+  readable frames are enough. But one that had fallen behind would then let a passing error cut off confirmed batches, which is worse than one machine being down.
+- **A mark goes stale if one start keeps its mark elsewhere.** That start claims or renews an incarnation before it promises anything, which fences an old copy that the stale mark proves.
+  By reading, a gap remains if an operator vouched for that start and the copy meets only the voter that was silent. [correctness.md](../docs/correctness.md) now says so.
+
 ## Accepting a loss broke the tree
 
 - **Symptom.** After `vouch --accept-loss`, two groups served one key or none did, new writes were lost, machines panicked at every start, and the roster used its numbers again.

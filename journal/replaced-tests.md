@@ -191,9 +191,18 @@ A second reading of `d1aeceb` and `5701198`. Three tests had become weaker, alth
 | The test of `Pages::verify` expects `Verify`, not `Read` | Stricter: the cache may not serve it |
 | The nemesis also draws `FailingReads` | It adds a fault and excuses nothing. Each of the other six is drawn a seventh less often |
 
-That reader also replaced two tests, which have had no second reader yet. `a_mark_that_is_ahead_of_the_disk_is_shown_once…` and its twin for the watermark demanded that a start erase such
+That reader also replaced two tests, in `cd03a50`. `a_mark_that_is_ahead_of_the_disk_is_shown_once…` and its twin for the watermark demanded that a start erase such
 a mark, which was [the fault](bugs.md#faults-that-an-independent-reading-of-storage-found). They now demand that it stays until a batch replaces it. That it cannot vouch later
 is demanded of the machine, by `a_mark_that_was_ahead_of_the_disk_proves_nothing_once_the_log_has_reached_it`.
+
+A reader who had no part in that change then judged it.
+
+| Change | Verdict |
+|---|---|
+| The two tests no longer demand that the second start finds no mark | The old demand was wrong. It required that the only evidence of a loss be destroyed before the loss was recorded. Their other demand, that the first start is shown the mark, is kept, and now holds at every start |
+| "Cannot fit later" moved from the disk to the machine | **Weaker.** Erasing had made it true of the mark and the watermark, however the disk then advanced. The new test tried only the mark, and only a log that grew, although a checkpoint can overtake the log. `a_disk_that_fell_behind_a_mark_never_fits_it_again` now tries both with both, each with a control. It also tries a start that never saw the mark, which neither version had tried, and [that failed](bugs.md#faults-that-an-independent-reading-of-storage-found) |
+| The simulator's `Disk::recover` no longer erases marks | Stricter. The model had been doing the machine's work for it, and now does as the real disk does |
+| `the_mark_still_fits_after_any_number_of_starts_that_never_moved_it` | As strict. Its body became a function, with the same 100 starts and the same assertions, and it passes the mark unchanged |
 
 ## A sixth reading
 
