@@ -305,3 +305,36 @@ On another machine of the kind, loaded, three runs each:
 - 200,000 from 9,000 clients: p99 7.7, 8.0 and 7.8, at 26.7 to 27.8 µs.
 - 850,000 pipelined: p99 51, 54 and 30. The generator lagged by 44 and 47 in the first two. The third had a stall of 308 that we cannot explain.
 - One client, median/p99: lookup 0.42/1.12, scan 0.44/1.75, insert 1.10/1.94. So the fourth sitting's slower figures did not last.
+
+## What the safety work cost
+
+Recovery, incarnations, streams and the changes to storage were measured alternately with `77fe66f`, with `tools/measure`, on 32-core AMD EPYC machines that
+ran nothing else. Each cell has three runs, and times are in ms. No answer was wrong.
+
+| Runs of 4 to 8 s | Figure | `77fe66f` | `7d11ddc` |
+|---|---|---|---|
+| 700,000 a second, pipelined | p99 | 7.8, 7.8, 7.7 | 6.4, 7.5, 6.7 |
+| 1,800,000 offered, pipelined | served, millions | 1.25, 1.24, 1.12 | 1.22, 1.17, 1.26 |
+| 150,000 a second, 9,000 clients | p99 | 6.1, 6.3, 11.8 | 6.6, 7.3, 7.4 |
+| 2,000 a second, 256 clients | median | 0.9, 0.9, 0.9 | **1.2, 1.2, 1.2** |
+| | p99 | 1.7, 1.5, 1.7 | **2.5, 2.4, 2.5** |
+| Six nodes at 150,000, one killed | longest stall | 50, 70, 54 | 61, 63, 70 |
+| | p99 | 6.8, 7.9, 8.6 | **12.9, 10.5, 9.4** |
+| A new cluster hit with 250,000 | longest stall | 59, 143, 124 | 120, 127, 130 |
+
+The light load had become a third slower. Our guess was the first pass over the log's file. A write to a block that was never written has metadata to sync, and
+a frame of 4 KiB meets such a block every time, where one of 512 bytes met it less often. If so, longer runs would not show it. They hardly do, although they ran on
+another machine, so they do not prove the cause. We did not repeat the run on six nodes.
+
+| Runs of 30 s | Figure | `77fe66f` | `f2e8fe0` |
+|---|---|---|---|
+| 2,000 a second | median, first 10 s | 0.84, 0.86, 0.86 | 0.94, 0.88, 0.88 |
+| | median, last 10 s | 0.86, 0.83, 0.83 | 0.88, 0.79, 0.85 |
+| | MB written by each node | 36, 34, 33 | **97, 97, 98** |
+| 150,000 a second | p99, first 10 s | 7.8, 6.5, 7.0 | 8.1, 8.8, 7.2 |
+| | p99, last 10 s | 6.2, 5.8, 5.8 | 6.0, 6.1, 5.5 |
+| | CPU for an operation, µs | 29.6, 27.8, 28.3 | 29.5, 28.8, 27.2 |
+| | MB written by each node | 450, 454, 447 | **537, 533, 538** |
+
+What lasts is the bytes written. About 175 MB were inserted in a run at 150,000, so the ratio went from 2.6 to 3.1. That is the price of never writing to a sector that holds an
+acknowledged frame ([disk-faults](disk-faults.md)).

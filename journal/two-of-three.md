@@ -52,7 +52,20 @@ second power cut within them would have lost the proof.
 
 ### What it costs
 
-Not measured yet.
+We measured `7d11ddc` with `tools/measure` on a 32-core AMD EPYC machine that ran nothing else: three nodes on 8 cores, three runs of 4 to 8 s each.
+**The machine had one disk, so the watermarks shared it with the data.** A second device may do better. Times are in ms, for the slowest kind of operation.
+
+| Load | Watermarks | Median | p99 | CPU for an operation, µs |
+|---|---|---|---|---|
+| 2,000 a second, 256 clients | no | 1.2, 1.2, 1.2 | 2.5, 2.4, 2.5 | 483, 498, 491 |
+| | yes | 1.6, 1.8, 1.3 | 3.4, 4.8, 2.2 | 545, 605, 486 |
+| 150,000 a second, 9,000 clients | no | 4.1, 4.3, 4.2 | 6.6, 7.3, 7.4 | 30.0, 31.9, 30.2 |
+| | yes | 4.9, 5.2, 4.6 | 7.9, **21.5**, 8.9 | 33.0, 34.9, 30.5 |
+| 700,000 a second, pipelined | no | 3.5, 4.1, 3.6 | 6.4, 7.5, 6.7 | 7.6, 8.0, 7.7 |
+| | yes | 5.1, 5.5, 4.9 | 9.0, 9.9, 9.0 | 8.3, 8.3, 8.1 |
+
+So a watermark adds 0.1 to 1.6 ms to the median, and up to a fifth to the CPU, less under load. It also writes about 4 MB a second more on a busy node, always to the
+same two sectors. We did not find the cause of the one run with a p99 of 21.5 ms, which had a stall of 132 ms.
 
 ## What was checked
 
