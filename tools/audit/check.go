@@ -256,7 +256,7 @@ func (j *judge) during(o *outage) {
 		// A write with no id gives up at its first "Perhaps", such as a connection that had been dead a while.
 		gaveUp := e.kind == "put" && e.outcome == unknown && e.end-e.start < 4e6
 		if o.down[0] == "none" { // Every range must serve, so no map is needed.
-			if e.kind == "put" && len(e.args) > 2 && must(strconv.ParseInt(e.args[2], 10, 64)) < o.start {
+			if j.claims.hasOutdatedStamp(e, o.start) {
 				j.counts["while every range had to serve: a stamp from before a recovery"]++
 			} else if j.counts["while every range had to serve: "+e.outcome]++; e.outcome != ok && !gaveUp {
 				j.fail("healthy range not served", e.kind, e.outcome, e.start, e.end, e.args[0])

@@ -60,6 +60,9 @@ func TestVerdicts(t *testing.T) {
 		"get 1 2 refused 1 a -;status 3 4 well 0":                       "",
 		"get 1 2 refused 1 a -;status 3 4 well 0;get 5 6 refused 1 a -": "all is well, while lookups fail",
 
+		"get 1 3000000 refused 1 a -;status 900000 900001 well 0;get 1200000 3000000 refused 1 a -":   "",
+		"get 1 3000000 refused 1 a -;status 1100000 1100001 well 0;get 1200000 3000000 refused 1 a -": "all is well, while lookups fail",
+
 		routes + served + swapped:                                             "",
 		routes + denied + swapped:                                             "",
 		routes + served + kept:                                                "served without a majority",
@@ -68,13 +71,35 @@ func TestVerdicts(t *testing.T) {
 		routes + "get 5000000 5000001 refused 1 b -" + kept:                   "healthy range not served",
 		routes + served + ";by 5000000 5000001 ok 1 follower p,q,r" + swapped: "served without a majority",
 	} {
-		j := check(func(each func(string)) {
-			for _, line := range strings.Split(record, ";") {
-				each(line)
-			}
-		}, []*outage{{start: 10, end: 9e6, down: []string{"p", "q"}}})
-		if got, _, _ := strings.Cut(strings.Join(j.violations, ""), ":"); got != want {
-			t.Errorf("%s: got %q, want %q", record, got, want)
+		expectVerdict(t, record, want, "p", "q")
+	}
+}
+
+// While every range must serve, only a recovery excuses a write that is aborted. Its last word is the time of its stamp.
+func TestAbortedWrites(t *testing.T) {
+	const aborted = "get 5000000 5000001 ok 1 a -;grpc-put 5000000 5000001 refused 1 a x"
+	const blamed = "healthy range not served"
+	for record, want := range map[string]string{
+		aborted + " 2;loss 3 6 ok 0 b c":             "",
+		aborted + " 5;loss 3 6 ok 0 b c":             "",
+		aborted + " 7;loss 3 6 ok 0 b c":             blamed,
+		aborted + " 11;loss 3 12 ok 0 b c":           blamed,
+		aborted + " 2;loss 9500000 9600000 ok 0 b c": blamed,
+		aborted + " 2":                               blamed,
+		aborted + ";loss 3 6 ok 0 b c":               blamed,
+	} {
+		expectVerdict(t, record, want, "none")
+	}
+}
+
+// expectVerdict judges a record whose lines end in semicolons, with one outage of the given machines.
+func expectVerdict(t *testing.T, record, want string, down ...string) {
+	j := check(func(each func(string)) {
+		for _, line := range strings.Split(record, ";") {
+			each(line)
 		}
+	}, []*outage{{start: 10, end: 9e6, down: down}})
+	if got, _, _ := strings.Cut(strings.Join(j.violations, ""), ":"); got != want {
+		t.Errorf("%s: got %q, want %q", record, got, want)
 	}
 }

@@ -2,7 +2,7 @@ package main
 
 // What the operator's commands said, and how it is held against the record. These lines carry it:
 //
-//	loss      T T ok 0 FROM TO         a recovery that began at T named this range as one that may have lost writes
+//	loss      START END ok 0 FROM TO   a recovery that ran in this time named this range as one that may have lost writes
 //	unserved  START END ok 0 FROM TO   a command said that this range was not being served
 //	status    START END well|unwell 0  whether `status` said "All is well"
 //
@@ -12,6 +12,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -41,6 +42,16 @@ func (c *claims) epoch(key string, at int64) (n int) {
 		}
 	}
 	return n
+}
+
+// hasOutdatedStamp says whether e is a write that was rightly answered ABORTED: a recovery had begun by then, and the
+// write's stamp was fetched before that recovery was over, and before the time from which every range had to serve.
+func (c *claims) hasOutdatedStamp(e event, servingSince int64) bool {
+	if e.kind != "put" || len(e.args) < 3 {
+		return false
+	}
+	stamped := must(strconv.ParseInt(e.args[2], 10, 64))
+	return slices.ContainsFunc(c.losses, func(loss event) bool { return loss.start <= e.end && stamped < min(loss.end, servingSince) })
 }
 
 // inEpoch names the register that holds one epoch of a key's history.

@@ -72,8 +72,9 @@ def accept_loss(r, disturbance):
         sleep(4)
     r.expect(not commands, "status asks for no further vouch")
     r.expect(named := ranges(r, said), f"the recovery names ranges: {len(named)}")
+    ended = now()
     for low, high in named:
-        r.extra += [f"loss {began} {began} ok 0 {low} {high}\n", f"unserved {began - 3_000_000} {began} ok 0 {low} {high}\n"]
+        r.extra += [f"loss {began} {ended} ok 0 {low} {high}\n", f"unserved {began - 3_000_000} {began} ok 0 {low} {high}\n"]
 
 
 def shown_as_up(r, i):
