@@ -240,3 +240,31 @@ Of every line that was removed from a test, a script, a judge or the simulator s
 | A group may refuse if a mix-up ended beside another injured disk (`d9c1864`) | That is two forgetful disks in one group, which is beyond the promise. The faults are the same, the nemesis must have noted that very group, and the history is still checked |
 | The audit excuses a put that is aborted for a stamp from before a recovery (`a8cbff8`) | Rule 11 refuses such a write, and the outcome is still in the history. It is a little loose: the stamp need only be older than the period being judged, and the judge does not look for the recovery |
 | The simulated disk keeps a mark that is ahead (`cd03a50`) | So does the real one, and the machine must now cope with it |
+
+## A seventh reading
+
+This reader wrote none of these changes, and judged them from their diffs. Only the audit's unit tests were run.
+
+### The sixth reader's own changes (`2d7a28d`, `3ee51ac`)
+
+| Change | Verdict |
+|---|---|
+| A wiped disk no longer gets the newest roster, and the judge forgets an era once no disk knows it | The first half exactly undoes `9de6d72`, which is right. The second is **weaker** than the judge that failed seed 339951. That judge was not wrong, since Rule 11 says that no number is used twice. The excuse is narrow: it follows only a wipe, and the tree may then have holes only until the roster's next edition |
+| Where the mark does not cover every group, the nemesis wipes the disk | It is stricter than `04004ff`, which harmed no disk there. It is still **weaker** than the nemesis before that, which could restore an old disk in that case |
+| Seeds that once failed also run with their first plans | It is stricter, because the old test stays beside the new one |
+| A restored replica must not confirm a deposed leader | The old test was wrong, because its leader had stepped down before the read. The new one keeps both assertions, and also asserts that the leader still leads |
+| Torture confirms the time only if its own count of outages allows a delay of 30 s | It is stricter than `1c285ce`. With at most five outages of the whole cluster it demands what it did before that commit. With more it is **weaker**, because any reported delay above 30 s is excused, even one far above that count. The count leaves out the outages that go with harming a disk, which errs on the strict side |
+| Torture's retention covers all depots, and every role tries to switch retention on | Both are stricter |
+
+### The audit (`6e36861`, `211d3b9`, `a8cbff8`)
+
+| Change | Verdict |
+|---|---|
+| "All is well" is blamed only once a lookup has failed or has waited for a second | It is **weaker**, and the old judge was not wrong by the documents as they stood. They excused a partition that no request had had to cross, and here requests were waiting to cross it. The system does need about half a second to give a group up, so [monitoring.md](../docs/monitoring.md#what-all-is-well-means) now says so. The promise was narrowed, and the system was not changed. Two forged records now pin the one second |
+| A gRPC write that is aborted for an old stamp is excused | The old judge was wrong, because grpc.md allows that answer after a recovery. But the excuse was **weaker** than it had to be, since it also held in stories that have no recovery. Now the record must show a recovery that had begun by the end of the write, and that was not over when the stamp was fetched. Three forged records in `TestAbortedWrites` fail without that |
+| An aborted write counts as refused, unless an earlier attempt was in doubt | It is stricter. It used to count as unknown, so it was allowed to take effect |
+| A key may go back once in a range that a recovery names | It is as strict for every story that existed, since none of them tells the judge of a loss. The range must also have been out of service before the recovery |
+| While every range must serve, no map of the ranges is consulted | It is stricter. A request whose group was not known used to go unjudged, and a period in which nothing is served now fails |
+| Each host has a `/dev/shm` of its own, which a reboot empties | It is stricter and more like real hosts. A mark still outlives a kill, a wipe and a restored disk, and twins no longer share one |
+| The disk shim reads the old bytes through a second descriptor | The old shim was wrong, because an unaligned read of a direct descriptor fails and it then aborted the node. The same writes are undone as before. It covers only the data directory, so it never loses or delays a write to a watermark |
+| On full disks, the logs are compared from the first refused put, and not from before the disks fill | It is stricter. Fewer blocks count as used, so more room seems to be left when a delete is refused |
