@@ -900,3 +900,17 @@ If the refusal and the end of the connection were read together, "the connection
 - **Cause.** An election takes a few round trips, and gossip asks one neighbour every 180 ms.
 - **Fix.** A machine that has restarted compares rosters before it campaigns or votes (`roster_check.rs`). It does not take the word of another that has only just started.
 - **Passed over.** Asking the roster's leader would not do, since the returning members may be a majority of the old roster's group too. Waiting without a limit would make a restart depend on machines outside its groups.
+
+## A survivor that the command did not name was given up after one unanswered question
+
+- **Symptom.** The only survivor was restarting, and the command named another machine, as its help said that it could. It gave up every record at once, and the survivor then dropped the last copy.
+  Naming the survivor did not protect it either, unless the address was spelled as in the roster.
+- **Found by** a second independent reading of the recovery (`rule11-survivor-is-left-out`).
+- **Fix.** The command warns of each silent member of a lost group, and waits five seconds for it. Every address that it is given must answer, whether or not the roster lists it.
+- **Not done.** A survivor that is away for longer, and is not named, still loses its records. Nothing tells it from a machine that is gone.
+
+## A group could be abandoned as unborn during a recovery
+
+A roster that is founded again from an old copy may list a group as unborn although it has taken records since. A run retires such a group and salvages it. But if the run was interrupted just before that, and the
+group could not report for 15 s, the roster removed it as stillborn, and its replicas were dropped. The same reading found this in the code, and only the roster's decision was reproduced, in a unit test.
+The roster now abandons no group while a recovery is open.

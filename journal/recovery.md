@@ -89,5 +89,5 @@ its command, see [bugs](bugs.md)) and, after that was mended, none, in 1.4 milli
 
 - A majority of old members that starts together serves if no machine that knows of the recovery answers within a second. Closing that would make every restart wait for the roster.
 - The salvage is one stream through the command. It has been timed once: 1.5 million records (284 MiB) took 11 s over TLS, in a development build on one busy computer.
-- A survivor that is silent and that the command does not name is taken for gone. Only the command that `status` gives is sure to name them all.
+- A survivor that is silent and that the command does not name is taken for gone after five seconds, with a warning. Only the command that `status` gives is sure to name them all.
 - While any group is neither serving nor given up, nothing is recovered, not even keys that cannot be that group's.

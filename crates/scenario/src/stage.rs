@@ -57,10 +57,12 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
         (line.option_or("machines", 3)?, line.option_or("cache", usual.cache_bytes)?);
     let settings = Settings { leaf_records, fanout, ..Settings::default() };
     let watermarks = line.option_or("watermarks", false)?;
+    let recovery_grace = Duration::from_millis(line.option_or("recovery-grace-ms", 0)?);
     line.finish().map(|()| Setup {
         seed,
         machines,
         watermarks,
+        recovery_grace,
         settings,
         limits,
         cache_bytes,

@@ -2,7 +2,7 @@
 //!
 //! Every decision is made by [`Procedure`], which the simulator runs too.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rightlink_census::Fleet;
 use rightlink_census::fleet::for_each;
@@ -16,10 +16,13 @@ use crate::failure::{Exit, Result};
 use crate::output::{count, list, note};
 use crate::wait;
 
+/// How long a silent member of a lost group is waited for. It is also the operator's time to think again.
+const GRACE: Duration = Duration::from_secs(5);
+
 /// Gives up the groups, and returns when every key is served again.
 pub async fn run(fleet: &Fleet, groups: Vec<GroupId>) -> Result {
     let mut procedure =
-        Procedure::new(RunId(rand::random()), groups, fleet.seeds().to_vec(), &Limits::default());
+        Procedure::new(RunId(rand::random()), groups, fleet.seeds().to_vec(), GRACE, &Limits::default());
     let (began, mut has_plan) = (Instant::now(), false);
     loop {
         match procedure.poll(Time::ZERO + began.elapsed()) {
@@ -37,7 +40,7 @@ pub async fn run(fleet: &Fleet, groups: Vec<GroupId>) -> Result {
             }
             Action::Wait(span) => tokio::time::sleep(span).await,
             Action::Tell(progress) => {
-                has_plan = true;
+                has_plan |= matches!(progress, Progress::Planned(_));
                 tell(&progress);
             }
             Action::Finish(Ok(())) => break,
@@ -64,6 +67,11 @@ pub async fn run(fleet: &Fleet, groups: Vec<GroupId>) -> Result {
 
 fn tell(progress: &Progress) {
     match progress {
+        Progress::Silent { machine, grace } => note(format!(
+            "{machine} does not answer. Any records that only it holds will be given up for good, even if it returns. \
+             Waiting {} s for it. Press Ctrl-C now to leave everything as it is.",
+            grace.as_secs()
+        )),
         Progress::Planned(plan) => show_plan(plan),
         Progress::Retired { successor } => {
             note(format!("Retired for good. Group {successor} takes their keys."))

@@ -25,7 +25,8 @@ pub struct Args {
     #[arg(required = true, value_name = "ADDR", value_parser = target::address)]
     machines: Vec<Address>,
     /// Retire these groups and serve what is left of their keys, although acknowledged writes may be gone. You attest
-    /// that every machine which does not answer is stopped. The addresses are then only a way to reach the cluster
+    /// that every machine which does not answer is stopped. Name every survivor: the command changes nothing unless all
+    /// the named machines answer
     #[arg(long, value_name = "GROUP,...", value_delimiter = ',')]
     accept_loss: Vec<u32>,
 }

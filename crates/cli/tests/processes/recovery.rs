@@ -43,6 +43,10 @@ async fn two_disks_of_three_are_lost_with_the_roster_and_the_advised_command_bri
     })
     .await;
 
+    // An address that the roster does not list could be the survivor's under another name.
+    let mistyped = format!("vouch --accept-loss 0,1,2,3,4,5,6 {} 127.0.0.1:1", cluster.local.address(0));
+    cluster.run(&mistyped).fails(3, "127.0.0.1:1 does not answer");
+
     let command = advised_command(&cluster).unwrap();
     let ran = cluster.run(&command);
     for said in [

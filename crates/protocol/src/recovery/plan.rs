@@ -1,11 +1,13 @@
 //! Looking at a cluster, and deciding whether the groups that an operator names may be given up.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::{GroupId, Level};
 use rightlink_wire::Address;
 
+use super::Progress;
 use super::link::{Attempt, Link};
 use crate::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, ReplicaStatus};
 use crate::roster::{Roster, Stage};
@@ -45,21 +47,38 @@ pub struct View {
 }
 
 /// Returns the view and the plan, or nothing if the named groups have been recovered already.
+///
+/// A silent member of a lost group may have the last copy of its records, and may only be paused or restarting. So the
+/// operator is warned, and it is given `grace` to answer.
 pub async fn make(
     link: &Link,
     named: &BTreeSet<GroupId>,
     seeds: &[Address],
+    grace: Duration,
 ) -> Attempt<Option<(View, Plan)>> {
     let mut view = View::take(link, seeds).await?;
-    let deadline = link.now() + TIME_TO_SETTLE;
+    let (mut deadline, mut warned_at) = (link.now() + TIME_TO_SETTLE, BTreeMap::new());
     loop {
         let roster = &view.roster;
         if roster.recovery().is_none() && named.iter().all(|&group| roster.has_removed_group(group)) {
             return Ok(None);
         }
         named.iter().try_for_each(|&group| view.check_lost(group))?;
-        match view.check_answering(seeds).and_then(|()| view.check_leaders(named)) {
-            Ok(()) => return Ok(Some(view.into_plan(named))),
+        match view.check_answering(link, seeds).await.and_then(|()| view.check_leaders(named)) {
+            Ok(()) => {
+                let silent = view.silent_holders(named);
+                for &machine in &silent {
+                    if let Entry::Vacant(unwarned) = warned_at.entry(machine) {
+                        unwarned.insert(link.now());
+                        link.tell(Progress::Silent { machine: view.address(machine), grace }).await;
+                    }
+                }
+                if silent.iter().all(|machine| link.now() - warned_at[machine] >= grace) {
+                    return Ok(Some(view.into_plan(named)));
+                }
+                link.wait().await;
+                deadline = link.now() + TIME_TO_SETTLE;
+            }
             Err(obstacle) => link.pause(deadline, obstacle).await?,
         }
         view = View::take(link, seeds).await?;
@@ -157,14 +176,31 @@ impl View {
 
     /// Fails if a machine that the operator named is silent. `status` names every survivor, and what a survivor holds is
     /// gone for good if the recovery goes on without it. That must not follow from one lost answer.
-    fn check_answering(&self, named: &[Address]) -> Attempt<()> {
-        match self.absent().map(|machine| self.address(machine)).find(|address| named.contains(address)) {
+    async fn check_answering(&self, link: &Link, named: &[Address]) -> Attempt<()> {
+        let mut silent =
+            self.absent().map(|machine| self.address(machine)).find(|address| named.contains(address));
+        // An address that the roster does not list may be another name for a survivor, so it must answer too.
+        for address in named.iter().filter(|address| self.roster.machine_at(address).is_none()) {
+            if link.ask(vec![(address.clone(), AdminRequest::Roster)]).await[0].is_err() {
+                silent = Some(address.clone());
+            }
+        }
+        match silent {
             None => Ok(()),
             Some(address) => Err(format!(
                 "{address} does not answer, and may hold records that no other machine has. Leave it out of the \
                  command only if it will not return"
             )),
         }
+    }
+
+    /// The machines that do not answer, and that are members of a named group or survivors that an earlier run found.
+    fn silent_holders(&self, named: &BTreeSet<GroupId>) -> Vec<MachineId> {
+        let is_holder = |machine: &MachineId| {
+            self.roster.recovery().is_some_and(|recovery| recovery.survivors.contains(machine))
+                || named.iter().any(|&group| self.voters(group).contains(machine))
+        };
+        self.absent().filter(is_holder).collect()
     }
 
     /// Fails unless the named groups have no leader, and all the others have one. Either may change in a moment.

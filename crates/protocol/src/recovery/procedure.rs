@@ -36,6 +36,8 @@ pub enum Action {
 /// What an operator is told as a run goes on.
 #[derive(Clone, Debug)]
 pub enum Progress {
+    /// This machine may hold records of a lost group, and does not answer. They are given up unless it does so within `grace`.
+    Silent { machine: Address, grace: Duration },
     /// The run is about to carry this out. Nothing has been changed yet.
     Planned(Plan),
     /// The lost groups are retired for good, and this group is to take their keys.
@@ -59,10 +61,17 @@ pub enum Failure {
 
 impl Procedure {
     /// Prepares to give up the `lost` groups of the cluster to which the `seeds` belong. All the seeds must answer,
-    /// and no other run may have this `id`.
-    pub fn new(id: RunId, lost: Vec<GroupId>, seeds: Vec<Address>, limits: &Limits) -> Procedure {
+    /// and no other run may have this `id`. Other members of the lost groups are waited for until `grace` has passed.
+    pub fn new(
+        id: RunId,
+        lost: Vec<GroupId>,
+        seeds: Vec<Address>,
+        grace: Duration,
+        limits: &Limits,
+    ) -> Procedure {
         let link = Link::default();
-        let steps = steps::run(link.clone(), id, lost.into_iter().collect(), seeds, limits.piece_bytes);
+        let steps =
+            steps::run(link.clone(), id, lost.into_iter().collect(), seeds, grace, limits.piece_bytes);
         Procedure { link, steps: Box::pin(steps) }
     }
 

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
+use std::time::Duration;
 
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
@@ -23,9 +24,10 @@ pub async fn run(
     id: RunId,
     named: BTreeSet<GroupId>,
     seeds: Vec<Address>,
+    grace: Duration,
     piece_bytes: usize,
 ) -> Result<(), Failure> {
-    let Some((view, plan)) = plan::make(&link, &named, &seeds).await.map_err(Failure::Refused)? else {
+    let Some((view, plan)) = plan::make(&link, &named, &seeds, grace).await.map_err(Failure::Refused)? else {
         return Ok(());
     };
     link.tell(Progress::Planned(plan.clone())).await;

@@ -98,6 +98,8 @@ impl Roster {
             }
             Change::Replace { group, member, silent_for } => repair::replace(self, group, member, silent_for),
             Change::Settled { group, edition } => self.settle(group, edition),
+            // A roster that was itself lost may call a group unborn that has taken records since. The next run salvages them.
+            Change::Abandon(_) if self.recovery().is_some() => {}
             Change::Abandon(group) => self.remove_group(group, Stage::Unborn),
             // The group says so again after the recovery, which has to hear from it first.
             Change::Retired(_) if self.recovery().is_some() => {}

@@ -207,6 +207,15 @@ fn only_an_unborn_group_can_be_abandoned_and_its_founder_gets_another() {
 }
 
 #[test]
+fn no_group_is_abandoned_while_a_recovery_is_open() {
+    let mut roster = cluster(3, 0);
+    roster.apply(Change::Join(applicant(4, 0)));
+    let mut roster = roster.begin_era(RunId(1)).unwrap().found_home((MachineId(1), Start(1)));
+    roster.apply(Change::Abandon(GroupId(7)));
+    assert_eq!(roster.stage_of(GroupId(7)), Some(Stage::Unborn));
+}
+
+#[test]
 fn amendments_bring_any_recent_edition_up_to_date() {
     let mut editions = vec![cluster(12, 3)];
     let changes = [

@@ -124,6 +124,7 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
         ..Settings::default()
     };
     Setup {
+        recovery_grace: Duration::ZERO,
         seed: rng.u64(..),
         machines,
         zones: pick(&[0, 0, 2, 3, 4], rng),

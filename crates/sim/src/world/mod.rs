@@ -71,6 +71,9 @@ pub struct Setup {
     pub clock_error: f64,
     /// Whether machines keep a watermark, until [`Fault::KeepWatermark`] says otherwise.
     pub watermarks: bool,
+    /// How long a recovery waits for silent members of the lost groups. With none, faults that are timed from its
+    /// beginning strike its steps and not its wait.
+    pub recovery_grace: Duration,
     pub detail: Detail,
 }
 
@@ -87,6 +90,7 @@ impl Default for Setup {
             sync_time: Duration::from_millis(1),
             clock_error: 1.0,
             watermarks: false,
+            recovery_grace: Duration::ZERO,
             detail: Detail::Nothing,
         }
     }

@@ -63,7 +63,13 @@ impl World {
         trace!(self, Story, "operator: accept the loss of {groups:?}");
         let seeds = through.iter().map(|machine| self.hosts[machine].address.clone()).collect();
         let number = self.recovery.latest + 1;
-        let procedure = Procedure::new(RunId(number), groups.to_vec(), seeds, &self.setup.limits);
+        let procedure = Procedure::new(
+            RunId(number),
+            groups.to_vec(),
+            seeds,
+            self.setup.recovery_grace,
+            &self.setup.limits,
+        );
         self.recovery.under_way.insert(number, Run { procedure, asked: None });
         (self.recovery.latest, self.recovery.result) = (number, None);
         self.agenda.add(self.now, Event::Recover(number));
