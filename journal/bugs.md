@@ -796,6 +796,36 @@ to gossip shifted the timing of `shipped-corruption-on-one-replica`. A machine's
 - **Cause.** The stand-in recorded the claim on its own disk, and left the real disk a mark that proved it.
 - **Fix.** Before it reports to a replacement, a stand-in takes the proof out of that mark (`rule12-stand-in-witnessed-a-replacement`).
 
+## A copy used a token, and the original returned on its mark
+
+- **Symptom.** A copy of a cleanly stopped disk had its token confirmed, lost touch with the holder, and acknowledged a write with the third member. The original then returned with the holder, and a term had two leaders.
+- **Found by** an independent reading.
+- **Cause.** The copy was trusted before the holder had recorded its claim. To the original, the holder's report meant only that the token was spent, so its mark counted again.
+- **Fix.** A confirmed token lets a process claim. It is trusted when the holder confirms the token again, after recording that claim (`rule12-copy-uses-the-token`).
+
+## A token overrode a proof that a stand-in had withdrawn
+
+- **Symptom.** A copy replaced the hung holder of a token, while the token's owner ran without its volume. The owner's real disk and the hung process then formed a second majority.
+- **Found by** an independent reading.
+- **Fix.** A token is not used where the mark or the watermark has had its proof withdrawn (`rule12-stand-in-witnessed-the-holders-replacement`).
+
+## Not fixed: a start on an empty directory spends a token
+
+With a third member down, a machine that is stopped cleanly, reboots, and starts once before its volume is mounted then needs that member or an operator. An independent reading found this.
+We built the obvious fix, in which the holder keeps the token until a process asks that could take part on its report. It cured the wait and gave a term two leaders, so we took it out.
+The stand-in can witness the replacement of the holder, and the old holder, which cannot know that, would then confirm the token to a disk that does not know it either.
+`rule9-stand-in-spends-the-token` fails with that fix.
+
+## Not fixed: three ways in which a second process does harm
+
+An independent reading proved each with a script.
+
+- **Two wrong disks in one group can lose writes.** Add `power-cut m1` after the clean stop in `rule12-stand-in-witnessed-the-holders-replacement`, and a term has two leaders. The holder hung before it heard the stand-in,
+  so it still has the token, and with no mark and no watermark there is no proof to withdraw. It takes a stand-in and a copy in one group at once, and a replaced process that wakes while the third member is away.
+- **An abandoned replacement evicts the rightful process.** With watermarks, an empty twin of m1 claims, tells only m3, and dies, as does m3. The real disk renews its incarnation and serves with m2. When m3 returns,
+  the old claim outranks the renewal, so m1 records that it has lost data and exits. It has to be started again, and counts as a lost disk until it has caught up. A claim does not say whether it was ever completed.
+- **Twins of equal seniority can both be refused.** After a reboot, m2 hears the real disk first and m3 hears a copy first, before either is proven. Each peer refuses the other's choice, and both exit. The machine is down until it is started again.
+
 ## A start on an old directory condemned the real disk
 
 - **Symptom.** Two machines started once on old directories, and took part in nothing. Back on their own disks, they declared a loss, and their groups refused for good.

@@ -448,12 +448,14 @@ impl Inquiry {
         let generation = self.reports.values().map(Report::newest_generation).max().unwrap_or_default();
         self.reports.retain(|_, report| !report.is_last || report.newest_generation() == generation);
         let trusted = self.review_trust(core, env);
-        if trusted.is_none() && self.obstacle(core, env).is_some() {
+        let is_spoken_for = trusted.is_some()
+            || (!self.forgetful && self.trust.has_confirmed_token(&self.reports, core, env));
+        if !is_spoken_for && self.obstacle(core, env).is_some() {
             return;
         }
         if !core.incarnations.is_held() {
-            let is_spoken_for = trusted.is_some() || self.trust.is_provisional();
-            let kind = if is_spoken_for { ClaimKind::Renewal } else { ClaimKind::Replacement };
+            let renews = is_spoken_for || self.trust.is_provisional();
+            let kind = if renews { ClaimKind::Renewal } else { ClaimKind::Replacement };
             return core.incarnations.claim(kind, core.state.group(), env);
         }
         let is_fenced = self.reports.keys().all(|witness| self.fenced.contains(witness));

@@ -56,13 +56,25 @@ impl Trust {
             self.majority_heard_at.get_or_insert(env.now);
         }
         let has_waited = self.majority_heard_at.is_some_and(|at| env.now - at >= TIMEOUT);
-        if self.token.is_some_and(|token| token.is_confirmed(reports, core.consensus.membership(), env.me)) {
+        // This disk may be a copy, and the holder's report would let the original return on its mark. So the holder
+        // must confirm the token once more after it has recorded this process's claim.
+        if core.incarnations.is_held() && self.has_confirmed_token(reports, core, env) {
             self.is_provisional = true;
             self.granted.get_or_insert((Ground::Token, env.now));
         } else if self.is_provisional && has_waited && self.token.is_none_or(|token| token.is_spent(reports))
         {
             self.granted.get_or_insert((Ground::Watermark, env.now));
         }
+    }
+
+    /// Whether the disk has a token that it may use, and these reports confirm it.
+    pub fn has_confirmed_token(&self, reports: &BTreeMap<MachineId, Report>, core: &Core, env: &Env) -> bool {
+        // A stand-in withdraws the mark's proof when it witnesses a replacement, which may be that of the holder.
+        let mark = env.log.found_mark(core.state.group());
+        mark.is_none_or(|mark| mark.proven || mark.provisional)
+            && self
+                .token
+                .is_some_and(|token| token.is_confirmed(reports, core.consensus.membership(), env.me))
     }
 
     /// If the disk is trusted, the moment that records why.
