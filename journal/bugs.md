@@ -910,6 +910,20 @@ It advised starting the node again, which cannot work while the port is taken. T
 - **Found by** the independent check of the promises, in 8 of 22 runs.
 - **Fix.** A successor takes no handoff while its recovery is open (`Roster::is_open`).
 
+## Four faults around leaves that no replica can read
+
+An independent reading found these. Each has a test that fails without its fix.
+
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| The `delete` that `status` had advised was run a second time, and destroyed a sound record that had been written since. Run late, it would destroy leaves that had been repaired | It was an ordinary deletion of a range | The command has `--unreadable`, and goes ahead only if a new census still shows those leaves as lost | `keys_that_no_replica_can_read_are_reported_everywhere_with_a_command_that_frees_them` |
+| A put was acknowledged after `status` had named its leaf, and the advised command then destroyed it, although every disk held it | A write needs no page, so a damaged leaf took it | The leader refuses a put into a leaf that it cannot read, unless a member that follows the log has no damaged page | `no_put_is_acknowledged_into_a_leaf_that_is_to_be_given_up` |
+| With one voter dead and the leaf damaged on the other two, `status` gave no command | It waited for every voter, though none can be replaced until a snapshot can be read | It gives the command with a warning, and `--without` names the disks that are away | `leaves_can_be_given_up_without_a_dead_voter_unless_it_has_returned` |
+| `backup --partial` left out healthy keys after a range that stopped while it ran | A gap ended where the served keys began again, and those were listed only once, at the start | They are listed again when a group turns out to have stopped | `a_partial_backup_leaves_out_no_healthy_keys_behind_a_range_that_stops_during_the_run` |
+
+**Not fixed.** A leaf is given up whole. So are the records in its other pages, which may be sound, and those of an older copy on a replica that needs a snapshot.
+A copy counts as older once any entry has touched the leaf, even a split that changed no record.
+
 ## `bench` sometimes hid why a machine had refused it
 
 If the refusal and the end of the connection were read together, "the connection was closed" replaced the reason. `commands_keep_to_their_cluster` failed so on a busy box. The end of a connection that is already given up is now ignored.

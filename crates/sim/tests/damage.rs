@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_census::diagnosis::{Advice, advice, problems};
+use rightlink_census::diagnosis::{Advice, LostLeaves, advice, problems};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ContentsReport, Move};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Limits, MachineId};
@@ -85,7 +85,9 @@ impl Stage {
     fn keys_to_give_up(&mut self) -> Result<Fences> {
         let census = self.world.status(World::run_for)?;
         match &advice(&census)[..] {
-            [Advice::Delete { keys }] => Ok(keys.clone()),
+            [Advice::Delete(LostLeaves { keys, in_handoff: None, without })] if without.is_empty() => {
+                Ok(keys.clone())
+            }
             other => panic!("{other:?} for {:?}", problems(&census)),
         }
     }
@@ -196,5 +198,50 @@ fn a_page_is_repaired_from_peers_that_are_far_away() -> Result {
     stage.world.run_for(10 * SECOND)?;
     let status = stage.world.machine(machine).expect("it is up").status();
     assert_eq!((status.counters.pages_repaired, status.damaged_pages), (1, 0));
+    Ok(())
+}
+
+/// A write needs no page, so the leaf would take it. But it could never be read, and would be given up with the leaf.
+#[test]
+fn no_put_is_acknowledged_into_a_leaf_that_is_to_be_given_up() -> Result {
+    let mut stage = Stage::new()?;
+    stage.fill("k", 1, 1)?;
+    stage.damage(&stage.world.machines(), 1.0)?;
+    stage.restart_all()?;
+    let keys = stage.keys_to_give_up()?;
+    let put = Op::Write { id: None, write: Write::Put { key: key("k", 0), value: "new".into() } };
+    let is_acknowledged = stage.succeeds(put.clone())?;
+    assert_eq!(stage.keys_to_give_up()?, keys);
+    stage.delete(&keys)?;
+    assert!(!is_acknowledged, "the advice has destroyed a write that every disk held");
+    assert!(stage.succeeds(put)?);
+    Ok(())
+}
+
+/// No replacement could get a snapshot while the leaves are unreadable, so the dead machine stays a voter.
+#[test]
+fn leaves_can_be_given_up_without_a_dead_voter_unless_it_has_returned() -> Result {
+    let mut stage = Stage::new()?;
+    stage.fill("k", 4, 1)?;
+    let mut others = stage.world.machines();
+    let dead = others.pop().expect("there are three");
+    stage.world.inject(Fault::Crash(dead, Crash::Kill))?;
+    stage.damage(&others, 1.0)?;
+    assert!(!stage.reads(key("k", 0))?);
+    stage.world.run_for(5 * SECOND)?;
+
+    let census = stage.world.status(World::run_for)?;
+    let problems = problems(&census).join("\n");
+    assert!(problems.contains(&format!("--without {dead} ")), "{problems}");
+    let Advice::Delete(leaves) = advice(&census).remove(0) else { panic!("{problems}") };
+    assert!(leaves.are_still_lost(&census));
+    // A command from before the machine went away does not speak for its disk.
+    assert!(!LostLeaves { without: Vec::new(), ..leaves.clone() }.are_still_lost(&census));
+
+    // If the machine does return, the leaves are repaired, and the command comes too late to destroy them.
+    stage.world.heal();
+    stage.world.run_for(5 * SECOND)?;
+    assert!(stage.reads(key("k", 0))?);
+    assert!(!leaves.are_still_lost(&stage.world.status(World::run_for)?));
     Ok(())
 }

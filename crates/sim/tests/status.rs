@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_census::diagnosis::{Advice, advice, problems};
+use rightlink_census::diagnosis::{Advice, LostLeaves, advice, problems};
 use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{MachineId, Moment};
@@ -97,7 +97,10 @@ fn leaves_that_become_unreadable_in_a_handoff_are_reported_and_the_command_frees
     let mut world = cluster()?;
     damage_leaves_in_a_handoff(&mut world)?;
     let advice = assert_reported(&mut world, "--in-handoff 1 --yes")?;
-    assert!(matches!(advice[..], [Advice::DeleteInHandoff { group: FIRST_GROUP, .. }]), "{advice:?}");
+    assert!(
+        matches!(advice[..], [Advice::Delete(LostLeaves { in_handoff: Some(FIRST_GROUP), .. })]),
+        "{advice:?}"
+    );
 
     let mut rng = Rng::with_seed(0);
     let mut workload = Workload::new(Mix::draw(&mut rng), &mut world, rng.fork());
@@ -150,7 +153,7 @@ fn leaves_that_no_replica_can_read_are_reported_and_the_command_frees_their_keys
     let client = world.add_client(ClientKind::Smart(world.machines()));
     assert!(world.call(client, Op::Get { key: "key 00".into() }, 3 * SECOND)?.result.is_err());
     let advice = assert_reported(&mut world, "Reads of all keys fail, since their pages are damaged")?;
-    assert!(matches!(advice[..], [Advice::Delete { .. }]), "{advice:?}");
+    assert!(matches!(advice[..], [Advice::Delete(LostLeaves { in_handoff: None, .. })]), "{advice:?}");
 
     let mut rng = Rng::with_seed(0);
     let mut workload = Workload::new(Mix::draw(&mut rng), &mut world, rng.fork());

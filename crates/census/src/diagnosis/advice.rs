@@ -7,10 +7,10 @@ use std::collections::BTreeSet;
 
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{ProofStatus, ReplicaStatus};
-use rightlink_tree::{Fences, GroupId};
+use rightlink_tree::GroupId;
 
-use super::addresses;
-use crate::{Anomaly, Census, Group, Presence};
+use super::{LostLeaves, addresses};
+use crate::{Census, Group, Presence};
 
 /// How many machines a command names when any one would do.
 const MACHINES_NAMED: usize = 3;
@@ -26,10 +26,8 @@ pub enum Advice {
     AcceptLoss { groups: Vec<GroupId>, machines: Vec<MachineId> },
     /// Start a spare machine. The group that takes over from a lost one needs two.
     AddMachine,
-    /// Give up these keys, which no replica can read, so that the range can be written and scanned again.
-    Delete { keys: Fences },
-    /// Give up these keys likewise. Their group has let go of them, so that an ordinary delete cannot reach them.
-    DeleteInHandoff { group: GroupId, keys: Fences },
+    /// Give up these leaves, so that their range can be written and scanned again.
+    Delete(LostLeaves),
     /// Start these machines again. If that can be done, it makes the other advice needless.
     Restart { machines: Vec<MachineId> },
 }
@@ -55,7 +53,8 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     let loss = accept_loss(&lost, census);
     let is_alone = census.up().count() == 1 && census.machines.len() > 1;
     let spare = (loss.is_some() && is_alone).then_some(Advice::AddMachine);
-    [vouch, loss, spare, delete(&census.groups(), census), restart].into_iter().flatten().collect()
+    let delete = LostLeaves::all(census).next().map(Advice::Delete);
+    [vouch, loss, spare, delete, restart].into_iter().flatten().collect()
 }
 
 /// The groups that take no writes: those with no leader, and those whose leader could commit only with a hung disk.
@@ -65,18 +64,6 @@ pub fn stopped_groups(census: &Census) -> Vec<Group<'_>> {
         hung > 0 && group.sound_members() - hung < group.majority()
     };
     census.groups().into_iter().filter(|group| group.is_unavailable() || needs_hung_disk(group)).collect()
-}
-
-/// A leaf is given up only when every voter has answered, since one that is away may have a sound copy.
-fn delete(groups: &[Group], census: &Census) -> Option<Advice> {
-    census.anomalies().iter().find_map(|anomaly| {
-        let Anomaly::Unreadable { group, keys } = anomaly.clone() else { return None };
-        let home = groups.iter().find(|candidate| candidate.id == group)?;
-        let is_leaving = home.leading_replica()?.unreadable.as_ref()?.is_leaving;
-        let advice =
-            if is_leaving { Advice::DeleteInHandoff { group, keys } } else { Advice::Delete { keys } };
-        home.voters().iter().all(|&voter| census.is_up(voter)).then_some(advice)
-    })
 }
 
 /// What gives a stopped group a majority again, if none of its absent machines returns.
@@ -203,33 +190,11 @@ impl Advice {
                  start `rightlink node` on a spare, with --join. It is admitted during the recovery."
                     .into()
             }
-            // The command wants one bound at least, and only the empty key comes before this one.
-            Advice::Delete { keys } if *keys == Fences::all() => describe_delete(" --from 00", census),
-            Advice::Delete { keys } => describe_delete(&range_arguments(keys), census),
-            Advice::DeleteInHandoff { group, keys } => {
-                describe_delete(&format!("{} --in-handoff {group}", range_arguments(keys)), census)
-            }
+            Advice::Delete(leaves) => leaves.describe(census),
             Advice::Restart { machines } => format!(
                 "No answer from {}. Start `rightlink node` there again, or check the network.",
                 addresses(census, machines.iter().copied())
             ),
         }
     }
-}
-
-fn describe_delete(arguments: &str, census: &Census) -> String {
-    format!(
-        "If none of those disks can be made to read again, give up these records, and then bring back what a backup has \
-         of them with restore --merge: `rightlink delete --hex{arguments} --yes --cluster {} --cluster-id {}`",
-        census.any_address(),
-        census.roster.cluster,
-    )
-}
-
-/// `--from` and `--to` in hexadecimal, which no shell can take amiss, each after a space. An open end needs none.
-fn range_arguments(keys: &Fences) -> String {
-    let hex = |key: &[u8]| key.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
-    let from = (!keys.low.is_empty()).then(|| format!(" --from {}", hex(&keys.low)));
-    let to = keys.high.key().map(|high| format!(" --to {}", hex(high)));
-    from.into_iter().chain(to).collect()
 }

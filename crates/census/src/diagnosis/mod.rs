@@ -3,6 +3,7 @@
 mod advice;
 mod anomalies;
 mod expiry;
+mod lost_leaves;
 mod notes;
 mod repairs;
 #[cfg(test)]
@@ -17,6 +18,7 @@ use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Stage, is_roster_group};
 
 pub use self::advice::{Advice, advice, stopped_groups};
+pub use self::lost_leaves::LostLeaves;
 pub use self::notes::notes;
 pub use self::repairs::{activities, obstacle};
 use crate::words::{count, list};

@@ -2,21 +2,24 @@
 
 use bytes::Bytes;
 use indicatif::ProgressBar;
+use rightlink_census::Census;
+use rightlink_census::diagnosis::LostLeaves;
 use rightlink_client::{Client, ScanKey};
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_tree::{Fences, GroupId};
+use rightlink_wire::Address;
 
 use crate::confirm::{self, Consent};
 use crate::failure::{Exit, Result};
 use crate::notation::Notation;
 use crate::output::note;
-use crate::target::Target;
+use crate::target::{self, Target};
 
 #[derive(clap::Args)]
 #[command(arg_required_else_help = true)]
 pub struct Args {
     /// DEPOT/TIME/PARCEL, such as 17/2027-01-01T08:00:00Z/1Z9, or plain text with no slash
-    #[arg(conflicts_with_all = ["from", "to"], required_unless_present_any = ["from", "to", "in_handoff"])]
+    #[arg(conflicts_with_all = ["from", "to"], required_unless_present_any = ["from", "to", "unreadable", "in_handoff"])]
     key: Option<String>,
     /// Remove a range, from this key on: DEPOT, DEPOT/TIME, DEPOT/TIME/PARCEL or plain text [default: the beginning]
     // An empty bound is most likely a script's variable that was never set.
@@ -25,6 +28,12 @@ pub struct Args {
     /// The first key to keep, written likewise [default: the end]
     #[arg(long, value_name = "K")]
     to: Option<String>,
+    /// Go ahead only if no replica can read the range. Use it as `rightlink status` gives it
+    #[arg(long, conflicts_with = "key")]
+    unreadable: bool,
+    /// Go ahead although the disk of this machine is away, and may hold a sound copy
+    #[arg(long, value_name = "ADDR", requires = "unreadable", value_parser = target::address)]
+    without: Vec<Address>,
     /// Give up only leaves that this group was handing to another when they became unreadable. Use it as `rightlink
     /// status` gives it
     #[arg(long, value_name = "GROUP", conflicts_with = "key")]
@@ -35,7 +44,8 @@ pub struct Args {
     notation: Notation,
 }
 
-pub async fn run(target: &Target, Args { key, from, to, in_handoff, consent, notation }: Args) -> Result {
+pub async fn run(target: &Target, args: Args) -> Result {
+    let Args { key, from, to, unreadable, without, in_handoff, consent, notation } = args;
     if let Some(key) = key {
         let key = notation.key(&key)?;
         return Ok(target.client().await?.delete(key).await?);
@@ -46,21 +56,44 @@ pub async fn run(target: &Target, Args { key, from, to, in_handoff, consent, not
     if range.is_empty() {
         return Err(Exit::BadInput.because("--to must come after --from. Nothing was removed."));
     }
-    if let Some(group) = in_handoff.map(GroupId) {
-        let shown = notation.show_range(&range);
-        note(format!("The records in {shown}, which group {group} cannot read, are to be given up."));
-        consent.require()?;
+    let (shown, in_handoff) = (notation.show_range(&range), in_handoff.map(GroupId));
+    if unreadable || in_handoff.is_some() {
+        note(format!("The records in {shown}, which cannot be read, are to be given up."));
+    } else {
+        let client = target.client().await?;
+        note(format!("Every record in {shown} is to be deleted."));
+        confirm::show(&client, &range).await;
+    }
+    consent.require()?;
+    if unreadable {
+        require_lost(target, &range, in_handoff, &without).await?;
+    }
+    if let Some(group) = in_handoff {
         target.fleet()?.ask_any(AdminRequest::EmptyLeaving { group, keys: range }).await?;
         note(format!("Gave up the records in {shown}, so their handoff can go on."));
+    } else {
+        clear(&target.client().await?, from, to).await?;
+        note(format!("Removed the records in {shown}."));
+    }
+    Ok(())
+}
+
+/// Fails unless `status` would still advise giving up these keys.
+async fn require_lost(
+    target: &Target,
+    keys: &Fences,
+    in_handoff: Option<GroupId>,
+    without: &[Address],
+) -> Result {
+    let census = Census::take_confirmed(&target.fleet()?).await?;
+    let named = census.machines.keys().copied().filter(|&machine| without.contains(&census.address(machine)));
+    let leaves = LostLeaves { keys: keys.clone(), in_handoff, without: named.collect() };
+    if leaves.are_still_lost(&census) {
         return Ok(());
     }
-    let client = target.client().await?;
-    note(format!("Every record in {} is to be deleted.", notation.show_range(&range)));
-    confirm::show(&client, &range).await;
-    consent.require()?;
-    clear(&client, from, to).await?;
-    note(format!("Removed the records in {}.", notation.show_range(&range)));
-    Ok(())
+    Err(Exit::Refused
+        .because("some of those records can be read now, or may be on a disk that is away.")
+        .and("Nothing was changed. Run `rightlink status` again."))
 }
 
 /// Shows how far it has got, if stderr is a terminal. Nobody counts the records, as they are not read.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{Read, Seek};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Stdio};
+use std::process::{Child, Command, Stdio};
 
 use bytes::Bytes;
 use rightlink_client::ScanKey;
@@ -196,6 +196,26 @@ async fn a_partial_backup_leaves_out_exactly_the_range_that_is_down_and_is_never
     assert!(target.run(&format!("restore {whole} --merge")).succeeds().starts_with("Restored 1 record "));
     assert_holds_exactly(&target, &records).await;
     target.run(&format!("restore {partial} --partial")).fails(2, "not empty");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_partial_backup_leaves_out_no_healthy_keys_behind_a_range_that_stops_during_the_run() {
+    let (source, scratch) = (Cluster::up(6, "--leaf-records 8"), TempDir::new().unwrap());
+    let (dir, records) = (scratch.path().join("backup"), scans(200));
+    source.run("hold balance 1h").succeeds();
+    fill(&source, &records).await;
+    let middle = records.keys().nth(100).unwrap().clone();
+    let victims = source.move_leaf_apart(&middle).await;
+    let down = source.client().await.locate(middle).await.unwrap().path.pop().unwrap().fences;
+
+    // The command makes its directory once it has asked which groups serve. It is held there for two seconds.
+    let mut backup = Command::new("strace");
+    backup.args(["-o", "/dev/null", "-e", "inject=/^mkdir:delay_exit=2000000", BINARY, "backup"]).arg(&dir);
+    backup.args(["--partial", "--timeout", "2s", "--cluster", &source.local.addresses().join(",")]);
+    let backup = tokio::task::spawn_blocking(move || run(&mut backup, ""));
+    until("it has made its directory", || dir.exists()).await;
+    source.local.kill(&victims).unwrap();
+    backup.await.unwrap().fails(1, &format!("leaves out 1 range:\n  {}\n", ScanKey::show_range(&down)));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

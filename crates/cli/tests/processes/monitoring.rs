@@ -1,5 +1,6 @@
 //! What a cluster shows of itself over HTTP and in its logs. Two tests need Prometheus and Chromium installed.
 
+use std::cell::OnceCell;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -138,16 +139,23 @@ async fn keys_that_no_replica_can_read_are_reported_everywhere_with_a_command_th
     assert_ne!(cluster.run("scan --timeout 2s").code, Some(0));
     until("the metrics say so", is_blocked).await;
     assert_eq!(json(address, "/console/picture").unwrap()["keys_blocked"], true);
+    let first_command = OnceCell::new();
     until("status has no more commands to give", || {
         let status = cluster.run("status").stdout;
         let command = status.split('`').find_map(|words| words.strip_prefix("rightlink delete"));
-        // It counts the records first, for as long as its timeout allows.
         command.inspect(|flags| _ = rightlink(&format!("delete {flags} --timeout 2s")));
+        command.inspect(|flags| _ = first_command.set(format!("delete {flags}")));
         status.contains("All is well.")
     })
     .await;
     assert_eq!(cluster.run("scan").succeeds(), "");
     until("the metrics say so too", || !is_blocked()).await;
+
+    // The same command, from the shell's history or from a second operator, must spare what has been restored since.
+    cluster.run("put hello world").succeeds();
+    let again = rightlink(first_command.get().unwrap());
+    assert_eq!(cluster.run("get hello").succeeds().trim(), "world");
+    again.fails(3, "Nothing was changed");
 }
 
 /// Returns when it serves.

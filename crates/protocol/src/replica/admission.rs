@@ -1,6 +1,7 @@
 //! What a leader takes on. Work is refused before anything is done for it, so a refusal always means that nothing
 //! changed.
 
+use rightlink_tree::{Level, Point};
 use rightlink_wire::{FailureKind, Op, Write, WriteId};
 
 use super::rounds::Rounds;
@@ -84,6 +85,11 @@ impl Admission {
             Some((FailureKind::DiskFull, "the disks of the key's group are full"))
         } else if needs_room && env.health.disk_full {
             Some((FailureKind::Busy, "the leader's disk is full, and it is handing over"))
+        } else if needs_room && may_be_lost_with_leaf(write.key(), core, env) {
+            Some((
+                FailureKind::Busy,
+                "the key's leaf is damaged, and no replica is known to have a sound copy",
+            ))
         } else if !Checkpoints::is_backlog(env) {
             None
         } else if core.mates.majority_is_well(core, env) {
@@ -102,4 +108,14 @@ impl Admission {
             && membership::is_whole(core, env)
             && self.majority_has_room
     }
+}
+
+/// Whether the key's leaf may be beyond repair. A put needs no page, so the leaf would take it. But the record could
+/// not be read back, and an operator who gave up the leaf would destroy it too.
+#[inline]
+fn may_be_lost_with_leaf(key: &[u8], core: &Core, env: &Env) -> bool {
+    let leaf = || core.state.nodes.covering(Level::LEAF, Point::At(key));
+    !env.pages.damaged().is_empty()
+        && leaf().is_some_and(|leaf| leaf.is_unreadable(&env.pages))
+        && !core.mates.has_sound_copy(core, env)
 }

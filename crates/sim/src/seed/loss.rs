@@ -151,10 +151,7 @@ impl Disaster<'_> {
                     machines.into_iter().for_each(|machine| self.world.tell(machine, &AdminRequest::Vouch));
                 }
                 Advice::AcceptLoss { groups, machines } => self.world.begin_recovery(&groups, &machines),
-                Advice::Restart { .. }
-                | Advice::AddMachine
-                | Advice::Delete { .. }
-                | Advice::DeleteInHandoff { .. } => continue,
+                Advice::Restart { .. } | Advice::AddMachine | Advice::Delete(_) => continue,
             }
             has_command = true;
         }

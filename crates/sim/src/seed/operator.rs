@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_census::diagnosis::{self, Advice};
+use rightlink_census::diagnosis::{self, Advice, LostLeaves};
 use rightlink_census::{Census, Group};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
@@ -143,6 +143,17 @@ impl<'a> Operator<'a> {
         Err(Broken::Status.by(format!("{:?} was {error}, and it lists only {problems:?}", ended.op)))
     }
 
+    /// Gives up leaves as `rightlink delete --unreadable` does.
+    fn give_up(&mut self, leaves: LostLeaves) -> Result<(), Violation> {
+        if !leaves.are_still_lost(&self.workload.status(self.world)?) {
+            return Ok(());
+        }
+        match leaves.in_handoff {
+            Some(group) => self.world.delete_in_handoff(group, leaves.keys).map(drop),
+            None => self.delete(&leaves.keys),
+        }
+    }
+
     /// Deletes a range as the command does, step by step until one fails.
     fn delete(&mut self, keys: &Fences) -> Result<(), Violation> {
         let client = self.world.add_client(ClientKind::Smart(self.world.machines()));
@@ -161,6 +172,9 @@ impl<'a> Operator<'a> {
                 machines.iter().all(|machine| self.beyond_repair.contains(machine))
             }
             Advice::AddMachine => self.world.is_joining() || !self.may_accept_loss,
+            Advice::Delete(leaves) => (leaves.without.iter()).any(|&machine| {
+                self.world.machine(machine).is_none() && !self.beyond_repair.contains(&machine)
+            }),
             _ => false,
         };
         advice.retain(|advice| !is_in_vain(advice));
@@ -224,8 +238,7 @@ impl<'a> Operator<'a> {
                 }
             }
             Advice::AddMachine => self.world.inject(Fault::Join)?,
-            Advice::Delete { keys } => self.delete(&keys)?,
-            Advice::DeleteInHandoff { group, keys } => _ = self.world.delete_in_handoff(group, keys)?,
+            Advice::Delete(leaves) => self.give_up(leaves)?,
             Advice::AcceptLoss { groups, machines } => {
                 self.world.begin_recovery(&groups, &machines);
                 if std::mem::take(&mut self.is_to_be_interrupted) {

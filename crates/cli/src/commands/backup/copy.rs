@@ -1,10 +1,14 @@
 //! Copying one range of keys from the cluster into the parts of a backup.
 
+use std::sync::{Mutex, MutexGuard};
+
+use rightlink_census::{Census, Fleet};
 use rightlink_client::{Client, Error, FailureKind, Page, Scan};
 use rightlink_tree::{Fences, High, Key, Point, RangeSet};
 
 use crate::archive::{Archive, Entry, Origin, PART_BYTES, Part};
 use crate::crew::Crew;
+use crate::divide;
 use crate::failure::Result;
 use crate::progress::Progress;
 
@@ -14,8 +18,37 @@ pub struct Copier<'a> {
     pub origin: Origin,
     pub crew: &'a Crew<'a>,
     pub progress: Progress,
-    /// The keys whose groups served when the command began. It is set only if refused keys may be left out.
-    pub served: Option<RangeSet>,
+    /// It is set only if refused keys may be left out.
+    pub served: Option<Served>,
+}
+
+/// The keys whose groups served when the cluster was last asked. A gap in the backup ends where they begin again.
+pub struct Served {
+    fleet: Fleet,
+    keys: Mutex<RangeSet>,
+}
+
+impl Served {
+    /// Asks the leaders that this census names.
+    pub async fn new(fleet: Fleet, census: &Census) -> Served {
+        Served { keys: Mutex::new(divide::served_keys(&fleet, census).await), fleet }
+    }
+
+    /// Asks the cluster again. If no machine answers, the last answer stands.
+    async fn refresh(&self) {
+        if let Ok(census) = Census::take(&self.fleet).await {
+            let keys = divide::served_keys(&self.fleet, &census).await;
+            *self.keys() = keys;
+        }
+    }
+
+    fn keys(&self) -> MutexGuard<'_, RangeSet> {
+        self.keys.lock().expect("nothing panics while it holds the lock")
+    }
+
+    fn covers(&self, key: &[u8]) -> bool {
+        self.keys().covers(Point::At(key))
+    }
 }
 
 impl Copier<'_> {
@@ -61,7 +94,7 @@ impl Copier<'_> {
         let request = async || client.scan_page(scan.clone()).await;
         let Some(served) = &self.served else { return self.crew.insist(request).await.map(Some) };
         // A group that served a moment ago is waited for. One that was down already is asked once.
-        let answer = match served.covers(Point::At(&scan.from)) {
+        let answer = match served.covers(&scan.from) {
             true => self.crew.retry(request).await,
             false => request().await,
         };
@@ -74,14 +107,18 @@ impl Copier<'_> {
     /// Returns the first key after `refused` that is worth trying.
     async fn end_of_gap(&self, client: &Client, refused: &[u8]) -> High {
         let served = self.served.as_ref().expect("keys are left out only if that was allowed");
-        // If the group answers, only this leaf is unreadable.
-        if served.covers(Point::At(refused))
-            && let Ok(location) = client.locate(refused.to_vec()).await
-            && let Some(leaf) = location.path.last().filter(|leaf| leaf.fences.contains(refused))
-        {
-            return leaf.fences.high.clone();
+        if served.covers(refused) {
+            // If the group answers, only this leaf is unreadable.
+            if let Ok(location) = client.locate(refused.to_vec()).await
+                && let Some(leaf) = location.path.last().filter(|leaf| leaf.fences.contains(refused))
+            {
+                return leaf.fences.high.clone();
+            }
+            // It has stopped since it was asked, so nothing shows yet where its keys end and another group's begin.
+            served.refresh().await;
         }
-        let mut later = served.overlapping(&Fences::new(&Key::after(refused), None));
+        let keys = served.keys();
+        let mut later = keys.overlapping(&Fences::new(&Key::after(refused), None));
         High::from_bound(later.find(|range| range.low[..] > *refused).as_ref().map(|range| &range.low[..]))
     }
 }

@@ -14,9 +14,9 @@ use std::time::SystemTime;
 use indicatif::HumanBytes;
 use rightlink_census::Census;
 use rightlink_protocol::roster::Roster;
-use rightlink_tree::{Key, RangeSet};
+use rightlink_tree::Key;
 
-use self::copy::Copier;
+use self::copy::{Copier, Served};
 use crate::archive::{Archive, Entry, Manifest, Origin, describe_gaps, gaps};
 use crate::crew::Crew;
 use crate::divide;
@@ -51,8 +51,9 @@ pub fn run(target: &Target, Args { dir, partial, parallel, verify }: Args) -> Re
     let (cuts, served, census) = block_on(async {
         let fleet = target.fleet()?;
         let census = Census::take(&fleet).await?;
-        let served = if partial { Some(divide::served_keys(&fleet, &census).await) } else { None };
-        Ok((divide::cuts(&fleet, &census).await, served, census))
+        let cuts = divide::cuts(&fleet, &census).await;
+        let served = if partial { Some(Served::new(fleet, &census).await) } else { None };
+        Ok((cuts, served, census))
     })?;
     let archive = Archive::open_to_write(&dir)?;
     let origin = begin_or_resume(&archive, &census.roster)?;
@@ -113,7 +114,7 @@ fn fill(
     archive: &Archive,
     origin: Origin,
     cuts: &BTreeSet<Key>,
-    served: Option<RangeSet>,
+    served: Option<Served>,
     crew: &Crew,
 ) -> Result<Vec<Entry>> {
     let mut parts = salvage(archive, origin, crew)?;
