@@ -928,14 +928,14 @@ A copy counts as older once any entry has touched the leaf, even a split that ch
 
 If the refusal and the end of the connection were read together, "the connection was closed" replaced the reason. `commands_keep_to_their_cluster` failed so on a busy box. The end of a connection that is already given up is now ignored.
 
-## Two recoveries on different disks give out the same numbers (not fixed)
+## Two recoveries on different disks give out the same numbers
 
 - **Symptom.** Of five real machines, two recovered from the loss of the other three, and were then stopped. Two of those three came back and recovered in their turn. Both runs founded
   group 1000001. When the first two were started again, one at a time, each pair served its own records: one key had two values, and another was missing through one pair. Left stopped, they did no harm.
 - **Found by** simulator seed 339951, which showed the number being reused, and an independent reading of the [change that silenced it](replaced-tests.md#a-sixth-reading).
 - **Cause.** An era's number is one more than the newest that the run finds. The second run can find no trace of the first.
-- **What a fix needs.** Numbers wide enough to hold a random part, or a roster that names the runs it descends from, so that machines of another descent refuse each other.
-  Until then [operations.md](../docs/operations.md) says to empty those directories.
+- **Fix.** The roster names the runs from which it descends, and a machine that returns from a rival history stands aside with its data
+  ([recovery.md](recovery.md#two-recoveries-that-share-no-disk)). `processes/rival_histories.rs` tests it.
 
 ## Old members that started together served their retired group
 

@@ -48,6 +48,22 @@ None of these was measured. They were decided by argument, and the model then ch
 - **`async` functions as the state machine.** The procedure is nested loops over levels, gaps, pages and retries. They await only a mailbox, so
   it has the usual `poll` and `handle` interface, and no runtime.
 
+## Two recoveries that share no disk
+
+The first design assumed that any two runs reach a machine in common. [Five real machines](bugs.md#two-recoveries-on-different-disks-give-out-the-same-numbers) showed what
+happens otherwise: two clusters served for good under one id. These choices too were made by argument.
+
+- **A lineage, and not wider numbers.** A random era would keep the numbers apart, but the higher era would then retire the other's groups, and so erase
+  acknowledged writes in silence. A machine has to know that the other roster does not descend from its own. Given that, the numbers can stay as they are, and so can the model.
+- **Every run counts, and not only those that found an era.** A recovery that kept the roster's group also acknowledges writes, and the minority of that group can later found an era without hearing of it.
+- **A run is recorded first, and binds later.** If its first step made rivals, a run that was interrupted before it had served anything would cost a machine its disk.
+- **The later start stands aside, and not the earlier recovery.** An order among recoveries would be the same after every restart. But one forgotten disk could then stop a cluster
+  that had served for months.
+- **Standing aside is not written to disk, and is not an exit.** A restart is then all it takes to choose the other history, with no new command. After an exit,
+  a supervisor would restart the returning machines again and again, and `status` would seldom see why.
+
+The tests use real processes, because the simulator's judges know only one true tree. No seed lets two rival histories meet, and no model covers the meeting.
+
 ## The model
 
 `crates/model/src/recovery` has one key, three groups, two runs and their successors. Any group and the roster may be lost, members may return, and any

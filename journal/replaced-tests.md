@@ -212,7 +212,7 @@ Of every line that was removed from a test, a script, a judge or the simulator s
 
 | Change | What was lost | Now |
 |---|---|---|
-| After seed 339951 failed, a disk that was wiped while nobody ran got the newest roster (`9de6d72`) | That roster came from the very disks that were wiped, so the run that reused a group's number no longer happened. The seed had found a [real fault](bugs.md#two-recoveries-on-different-disks-give-out-the-same-numbers-not-fixed) | Undone, so the seed reuses the number again. The fault is not fixed. The judge forgets an era once every disk that knew it is wiped, and makes all its other demands of the run. **That excuse is still less than Rule 11 asks** |
+| After seed 339951 failed, a disk that was wiped while nobody ran got the newest roster (`9de6d72`) | That roster came from the very disks that were wiped, so the run that reused a group's number no longer happened. The seed had found a [real fault](bugs.md#two-recoveries-on-different-disks-give-out-the-same-numbers) | Undone, so the seed reuses the number again. A lineage has since made the two uses [distinguishable](recovery.md#two-recoveries-that-share-no-disk). The judge forgets an era once every disk that knew it is wiped, and makes all its other demands of the run. **That excuse is still less than Rule 11 asks** |
 | Seeds draw sizes (`facfc58`) | The draw shifted all later ones, so every seed that once failed got another workload and other timing of its faults | Each also runs its first cluster with the plan that it had before. All pass |
 | A restored replica must not confirm a deposed leader | Nobody touched its demand, but since `04004ff` a new process is heard only once the old one is silent. The leader had stepped down by then, and the test passed with its bug planted | It waits out that silence first, and asserts that the leader still leads |
 | `TokenUsedTwice` also takes out the fence (`04004ff`) | Either safeguard stops the harm, so the script needs both gone. That left the token's own without a test | It has a unit test |

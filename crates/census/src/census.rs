@@ -41,6 +41,8 @@ pub enum Presence {
     Returning,
     /// A machine of this other cluster listens at the address.
     Displaced(ClusterId),
+    /// The machine has met a rival history of this cluster, and serves nothing.
+    StandsAside,
     Down,
 }
 
@@ -289,6 +291,7 @@ impl Presence {
         let mut connection = fleet.connect_to_probe(address);
         match connection.call(AdminRequest::Status).await {
             Ok(AdminReply::Status(status)) if status.machine == machine => Presence::Up(status),
+            Ok(AdminReply::StandsAside) => Presence::StandsAside,
             Err(Error::Refused { kind: Some(FailureKind::Busy), .. }) => Presence::Waiting,
             _ => connection.other_cluster().map_or(Presence::Down, Presence::Displaced),
         }
@@ -297,7 +300,11 @@ impl Presence {
     pub fn status(&self) -> Option<&MachineStatus> {
         match self {
             Presence::Up(status) => Some(status),
-            Presence::Waiting | Presence::Returning | Presence::Displaced(_) | Presence::Down => None,
+            Presence::Waiting
+            | Presence::Returning
+            | Presence::Displaced(_)
+            | Presence::StandsAside
+            | Presence::Down => None,
         }
     }
 }

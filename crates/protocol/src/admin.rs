@@ -123,6 +123,8 @@ pub enum AdminReply {
         next: Option<Key>,
     },
     Recovery(RecoveryReply),
+    /// In place of a status: the machine has met a rival history, and serves nothing.
+    StandsAside,
 }
 
 impl AdminRequest {

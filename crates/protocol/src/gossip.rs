@@ -12,6 +12,8 @@ use crate::{MachineId, Time};
 
 /// A little under four ticks, or two idle ones.
 const RUMOUR_EVERY: Duration = Duration::from_millis(180);
+/// A missing machine is called with one rumour in so many.
+const RUMOURS_PER_CALL: usize = 4;
 /// For each neighbour, the time between announcements. When a zone fails, the roster changes hundreds of times a second.
 const ANNOUNCEMENT: Duration = Duration::from_millis(25);
 /// In milliseconds: how long to wait for a roster that was asked for before asking another machine.
@@ -25,6 +27,15 @@ pub struct Gossip {
     /// Of the copies that every machine holds, unless relays are suspended.
     pub digest: Option<u64>,
     loads: Vec<Load>,
+}
+
+impl Gossip {
+    /// Makes it possible to answer a sender that the roster does not list.
+    pub fn keep_address(&self, from: MachineId, env: &mut Env) {
+        if let Some(address) = self.address.clone().filter(|_| env.roster.address_of(from).is_none()) {
+            env.peers.keep_address(from, address, env.now);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -55,6 +66,20 @@ impl Gossiper {
             let loads = env.loads.sample(env.me, &mut env.rng);
             let (roster_edition, address) = (env.roster.edition, env.roster.address_of(env.me).cloned());
             env.send(neighbour, Message::Gossip(Gossip { roster_edition, address, digest, loads }));
+            if self.rumours.is_multiple_of(RUMOURS_PER_CALL) {
+                Gossiper::call_missing_machine(env);
+            }
+        }
+    }
+
+    /// After a recovery, a missing machine may be running in a rival history, with no reason to call this one.
+    fn call_missing_machine(env: &mut Env) {
+        if env.roster.lineage().head().is_some() {
+            let missing = env.roster.machines.iter().filter(|&(&id, entry)| entry.missing && id != env.me);
+            let missing: Vec<_> = missing.map(|(&id, _)| id).collect();
+            if let Some(machine) = env.rng.choice(missing) {
+                Gossiper::tell_edition(machine, env);
+            }
         }
     }
 
@@ -85,11 +110,9 @@ impl Gossiper {
     }
 
     pub fn handle(&mut self, from: MachineId, gossip: Gossip, env: &mut Env) {
+        gossip.keep_address(from, env);
         gossip.loads.into_iter().filter(|load| load.leader != env.me).for_each(|load| env.loads.hear(load));
         let now = env.clock.read(env.now);
-        if let Some(address) = gossip.address.filter(|_| env.roster.address_of(from).is_none()) {
-            env.peers.keep_address(from, address, env.now);
-        }
         if gossip.roster_edition > env.roster.edition {
             if self.asked_for_roster.is_none_or(|asked| now.0 > asked.0 + ROSTER_PATIENCE) {
                 self.asked_for_roster = Some(now);

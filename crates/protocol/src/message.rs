@@ -5,10 +5,11 @@ use rightlink_wire::{Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::gossip::Gossip;
+use crate::machine::Descent;
 use crate::ops::handoff::HandoffMessage;
 use crate::query::{Answer, Ask, Outlook, Ticket};
 use crate::replica::{IncarnationDigest, ReplicaMessage, Standing};
-use crate::roster::{Amendment, Change, Roster};
+use crate::roster::{Amendment, Change, Roster, RunId};
 use crate::roster_check::Comparison;
 use crate::routing::{RelayMessage, SurveyMessage};
 use crate::transfer::{Piece, Pull};
@@ -23,6 +24,8 @@ pub struct Envelope {
     /// The start of the receiver that the sender has in mind.
     pub to_start: Option<Start>,
     pub(crate) clock: Stamp,
+    /// The recovery from which the sender's roster descends, which says whose numbers the messages use.
+    pub(crate) lineage_head: Option<RunId>,
     pub(crate) messages: Vec<Message>,
 }
 
@@ -82,6 +85,10 @@ pub(crate) enum Message {
     /// A part of an envelope that is too large for a frame, and the request for the next part.
     Piece(Piece),
     Pull(Pull),
+    /// The sender does not know the recovery from which the receiver descends, and asks it to compare lineages.
+    Descent(Box<Descent>),
+    /// The sender is of a rival history and has run for longer, so the receiver must stop serving.
+    StandAside,
 }
 
 impl Envelope {

@@ -234,7 +234,8 @@ impl Peers {
             |to| roster.address_of(to).or_else(|| self.unlisted.get(&to).map(|(address, _)| address));
         for (to, start, message) in self.for_starts.drain(..) {
             if let Some(address) = address_of(to) {
-                post(to, address, Some(start), vec![message], Fit::Fits);
+                let fit = if message.encoded_len() > most_bytes { Fit::TooLarge } else { Fit::Fits };
+                post(to, address, Some(start), vec![message], fit);
             }
         }
         while let Some((to, mut messages)) = self.outbox.pop_first() {

@@ -5,24 +5,28 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
-use rightlink_protocol::{Machine, MachineId};
-use tracing::{info, warn};
+use rightlink_protocol::{Machine, MachineId, RIVAL_HISTORIES};
+use tracing::{error, info, warn};
 
 const PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Chronicle {
     looked_at: Instant,
     before: MachineStatus,
+    stood_aside: bool,
 }
 
 impl Chronicle {
     pub fn new(now: Instant, machine: &Machine) -> Chronicle {
-        Chronicle { looked_at: now, before: machine.status() }
+        Chronicle { looked_at: now, before: machine.status(), stood_aside: machine.stands_aside() }
     }
 
     pub fn look(&mut self, now: Instant, machine: &Machine) {
         if now.saturating_duration_since(self.looked_at) < PERIOD {
             return;
+        }
+        if machine.stands_aside() && !self.stood_aside {
+            error!(event = "stood_aside", "this machine has stood aside. {RIVAL_HISTORIES}");
         }
         let before = std::mem::replace(self, Chronicle::new(now, machine)).before;
         let after = &self.before;

@@ -13,9 +13,9 @@ use std::collections::BTreeMap;
 
 use indicatif::HumanBytes;
 use rightlink_client::ScanKey;
-use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Stage, is_roster_group};
+use rightlink_protocol::{MachineId, RIVAL_HISTORIES};
 
 pub use self::advice::{Advice, advice, stopped_groups};
 pub use self::lost_leaves::LostLeaves;
@@ -32,7 +32,8 @@ const RUNS_NAMED: usize = 8;
 pub fn problems(census: &Census) -> Vec<String> {
     let groups = census.groups();
     let (stopped, serving): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.is_unavailable());
-    let mut problems: Vec<_> = stopped.iter().map(|group| outage(census, group)).collect();
+    let mut problems = Vec::from_iter(rival_histories(census));
+    problems.extend(stopped.iter().map(|group| outage(census, group)));
     problems.extend(anomalies::describe(census));
     problems.extend(missing_volumes(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
@@ -78,6 +79,12 @@ fn stranded_keys(group: &Group) -> String {
     let more = known.stranded_runs - runs.len() as u64;
     runs.extend((more > 0).then(|| count(more, "more range")));
     if runs.is_empty() { String::new() } else { format!(" Its keys: {}.", list(runs)) }
+}
+
+fn rival_histories(census: &Census) -> Option<String> {
+    let aside = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::StandsAside));
+    let names = addresses(census, aside.map(|(&id, _)| id));
+    (!names.is_empty()).then(|| format!("Standing aside: {names}. {RIVAL_HISTORIES}"))
 }
 
 fn empty_machines(census: &Census) -> Option<String> {

@@ -32,6 +32,7 @@ fn to_json(census: &Census) -> Value {
             "address": census.address(machine),
             "up": presence.status().is_some(),
             "other_cluster": if let Presence::Displaced(other) = presence { Some(other.to_string()) } else { None },
+            "stands_aside": matches!(presence, Presence::StandsAside),
             "http": census.address(machine),
             "grpc": census.address(machine),
             "records": sum(|replica| replica.records),
@@ -110,6 +111,7 @@ fn machine_table(census: &Census) -> String {
             Presence::Waiting => "EMPTY",
             Presence::Returning => "RETURNING",
             Presence::Displaced(_) => "OTHER CLUSTER",
+            Presence::StandsAside => "STANDS ASIDE",
             Presence::Down => "DOWN",
         };
         let sum = |of: fn(&ReplicaStatus) -> u64| presence.status().map(|status| total(status, of));

@@ -23,6 +23,7 @@ mod other_clusters;
 mod reboots;
 mod recovery;
 mod repair;
+mod rival_histories;
 mod settings;
 mod split_storm;
 mod support;

@@ -3,7 +3,7 @@
 use crate::support::*;
 
 /// The words of the command for accepting a loss, if `status` gives one.
-fn advised_command(cluster: &Cluster) -> Option<String> {
+pub fn advised_command(cluster: &Cluster) -> Option<String> {
     let status = cluster.run("status").stdout;
     let command = status.split('`').find(|text| text.starts_with("rightlink vouch --accept-loss"))?;
     Some(command.trim_start_matches("rightlink ").to_owned())

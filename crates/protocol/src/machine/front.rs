@@ -4,6 +4,7 @@ use rightlink_tree::{Fences, GroupId, Point};
 use rightlink_wire::{FailureKind, Op, Outcome, Page, Request, Response, Route, Write};
 
 use super::Machine;
+use super::rivals::refusal_while_aside;
 use crate::env::Env;
 use crate::message::Message;
 use crate::query::{Answer, Ask, Asker, Found, Query};
@@ -21,6 +22,9 @@ impl Machine {
         }
         if let Op::Admin(request) = op {
             return self.handle_admin(client, id, &request);
+        }
+        if self.stands_aside() {
+            return self.env.reply(client, id, refusal_while_aside());
         }
         if let Some(outcome) = answer_if_empty(&op) {
             return self.env.reply(client, id, outcome);

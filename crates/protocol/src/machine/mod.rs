@@ -14,6 +14,7 @@ mod operator;
 mod races;
 mod recovery;
 mod replicas;
+mod rivals;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -27,6 +28,9 @@ use rightlink_wire::{Address, Response};
 use self::beat::Beat;
 use self::inspection::Inspections;
 use self::replicas::Replicas;
+pub(crate) use self::rivals::Descent;
+pub use self::rivals::RIVAL_HISTORIES;
+use self::rivals::Rivals;
 use self::upkeep::Upkeep;
 use crate::admin::{Chore, NodeReport};
 use crate::clock::Clock;
@@ -80,6 +84,7 @@ pub struct Machine {
     survey: Survey,
     gossiper: Gossiper,
     upkeep: Upkeep,
+    rivals: Rivals,
     inspections: Inspections,
     large_envelopes: LargeEnvelopes,
     traffic: Traffic,
@@ -140,6 +145,7 @@ impl Machine {
             survey: Survey::default(),
             gossiper: Gossiper::default(),
             upkeep: Upkeep::default(),
+            rivals: Rivals::new(now),
             inspections: Inspections::default(),
             large_envelopes: LargeEnvelopes::default(),
             traffic: Traffic::default(),

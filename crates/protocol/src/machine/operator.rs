@@ -4,6 +4,7 @@ use rightlink_tree::{Fences, GroupId, Level, MAX_KEY_BYTES};
 use rightlink_wire::{FailureKind, MAX_PEER_FRAME, Outcome};
 
 use super::Machine;
+use super::rivals::refusal_while_aside;
 use crate::admin::{AdminReply, AdminRequest, MachineStatus, Move};
 use crate::query::Ask;
 use crate::roster::{Change, is_roster_group};
@@ -46,6 +47,8 @@ impl Machine {
         let change = |change| Sequel::Search(Ask::Roster(change));
         let done = Sequel::Reply(AdminReply::Done);
         Ok(match request {
+            AdminRequest::Status if self.stands_aside() => Sequel::Reply(AdminReply::StandsAside),
+            _ if self.stands_aside() => return Err(refusal_while_aside()),
             AdminRequest::Roster => own_roster(),
             AdminRequest::Found(founding) if founding.cluster == roster.cluster => done,
             AdminRequest::Found(_) => {

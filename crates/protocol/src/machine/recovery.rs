@@ -29,6 +29,11 @@ impl Machine {
         if roster.cluster != self.env.roster.cluster {
             return Err(invalid(format!("this machine belongs to cluster {}", self.env.roster.cluster)));
         }
+        if self.env.roster.is_rival_of(roster.edition, roster.lineage()) {
+            return Err(invalid(
+                "this machine descends from another recovery, of which this one has not heard",
+            ));
+        }
         let wanted = roster.edition;
         self.adopt_roster(roster);
         let env = &mut self.env;

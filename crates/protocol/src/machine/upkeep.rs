@@ -11,6 +11,7 @@ use super::farewell::{self, Herald};
 use super::replicas::Replicas;
 use crate::env::Env;
 use crate::message::Message;
+use crate::persist::LogRecord;
 use crate::query::Outlook;
 use crate::roster::{Amendment, Change, Roster, Stage};
 use crate::{MachineId, Moment, Start, Time};
@@ -95,7 +96,8 @@ impl Machine {
     }
 
     pub(super) fn adopt_roster(&mut self, roster: Roster) {
-        if roster.edition > self.env.roster.edition {
+        let own = &self.env.roster;
+        if roster.edition > own.edition && !own.is_rival_of(roster.edition, roster.lineage()) {
             self.edit_roster(|own| {
                 *own = roster;
                 true
@@ -112,8 +114,13 @@ impl Machine {
         let env = &mut self.env;
         let known = env.peers.known().filter_map(|peer| Some((peer, env.roster.address_of(peer)?.clone())));
         let known: Vec<_> = known.collect();
+        let head = env.roster.lineage().head();
         if !edit(Arc::make_mut(&mut env.roster)) {
             return;
+        }
+        if env.roster.lineage().head() != head {
+            // No restart may find a replica of this lineage beside an older roster, which a rival's could replace.
+            env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
         }
         for (peer, address) in known.into_iter().filter(|&(peer, _)| env.roster.has_removed_machine(peer)) {
             env.peers.keep_address(peer, address, env.now);

@@ -74,6 +74,8 @@ pub async fn make(
                     }
                 }
                 if silent.iter().all(|machine| link.now() - warned_at[machine] >= grace) {
+                    // The command may reach rivals that cannot reach each other, and so have yet to find out.
+                    newest_roster(link, &view.addresses()).await?;
                     return Ok(Some(view.into_plan(named)));
                 }
                 link.wait().await;
@@ -249,7 +251,7 @@ impl View {
     }
 }
 
-/// The newest roster that any of these machines has.
+/// The newest roster that any of these machines has. It fails if another of them has a rival one.
 pub async fn newest_roster(link: &Link, machines: &[Address]) -> Attempt<Roster> {
     let replies =
         link.ask(machines.iter().map(|machine| (machine.clone(), AdminRequest::Roster)).collect()).await;
@@ -261,5 +263,13 @@ pub async fn newest_roster(link: &Link, machines: &[Address]) -> Attempt<Roster>
             Err(reason) => obstacle = reason,
         }
     }
-    rosters.into_iter().max_by_key(|roster| roster.edition).ok_or(obstacle)
+    rosters.sort_by_key(|roster| roster.edition);
+    let newest = rosters.pop().ok_or(obstacle)?;
+    if rosters.iter().any(|roster| newest.is_rival_of(roster.edition, roster.lineage())) {
+        return Err(
+            "the machines descend from two recoveries that knew nothing of each other. Stop those of one"
+                .into(),
+        );
+    }
+    Ok(newest)
 }

@@ -55,6 +55,8 @@ impl Run {
         let successor = *recovery.successors.last().expect("each run founds a successor");
         self.link.tell(Progress::Retired { successor }).await;
         let roster = self.await_successor(successor).await?;
+        // The open successor binds the roster to this run, and no disk may take its writes and then forget that.
+        self.keep_everywhere(&roster).await?;
         let groups = self.fence(&recovery, &roster).await?;
 
         let mut sources = self.survivors(&recovery).await?;

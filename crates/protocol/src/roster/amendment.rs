@@ -63,6 +63,7 @@ impl Roster {
     /// Makes a new edition of the changes since `before`.
     pub(super) fn publish(&mut self, before: &Roster) {
         self.edition += 1;
+        self.bind_if_successor_is_open();
         let machines = differences(&before.machines, &self.machines).map(Subject::Machine);
         let groups = differences(&before.groups, &self.groups).map(Subject::Group);
         let untold = differences(&before.untold, &self.untold).map(Subject::Untold);

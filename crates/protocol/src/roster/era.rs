@@ -3,7 +3,8 @@
 //! The newest roster that survives such a loss may be older than one that some absent machine holds, and nobody
 //! knows which editions, machines and groups were numbered in between. So the roster goes on in a new *era*: a
 //! block of numbers above all that the last era could have used. A cluster that never loses the roster's group
-//! stays in era 0.
+//! stays in era 0. Two runs that reach no machine in common may found the same era, and their
+//! [lineages](super::Lineage) then keep them apart.
 
 use rightlink_tree::GroupId;
 
@@ -76,6 +77,7 @@ impl Roster {
         assert_eq!(home, self.home(), "only a claim of an era has no group");
         next.groups.entry(home).and_modify(|entry| entry.stage = Stage::Open);
         next.edition += FIRST_EDITION;
+        next.recoveries.lineage.bind();
         next.history = History::beginning_at(next.edition);
         next
     }

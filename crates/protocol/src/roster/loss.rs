@@ -10,7 +10,7 @@ use rightlink_tree::{GroupId, Version};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Roster, Stage, growth, is_roster_group, repair};
+use super::{Lineage, Roster, Stage, growth, is_roster_group, repair};
 use crate::{MachineId, Start};
 
 /// The cluster's clock leaps to a multiple of this many milliseconds, some 35 years, with each recovery.
@@ -46,6 +46,7 @@ pub struct RunId(pub u64);
 pub(super) struct Recoveries {
     latest: RecoveryNumber,
     open: Option<Recovery>,
+    pub lineage: Lineage,
 }
 
 /// A recovery that has begun and not ended. It may have been run several times.
@@ -93,6 +94,19 @@ impl Roster {
         self.recoveries.latest
     }
 
+    /// The runs from which this roster descends.
+    pub fn lineage(&self) -> &Lineage {
+        &self.recoveries.lineage
+    }
+
+    /// Binds the roster to the latest run once its successor may take writes.
+    pub(super) fn bind_if_successor_is_open(&mut self) {
+        let successor = self.recovery().and_then(|recovery| recovery.successors.last());
+        if successor.is_some_and(|&group| self.stage_of(group) == Some(Stage::Open)) {
+            self.recoveries.lineage.bind();
+        }
+    }
+
     /// Whether the group was lost, and what is left of it may still be needed.
     pub fn is_salvaging(&self, group: GroupId) -> bool {
         self.recovery().is_some_and(|recovery| recovery.lost.contains(&group))
@@ -100,6 +114,7 @@ impl Roster {
 
     /// Gives the open recovery to this run, and opens one if there is none.
     pub(super) fn open_recovery(&mut self, run: RunId) -> &mut Recovery {
+        self.recoveries.lineage.record(run);
         let recovery = self.recoveries.open.get_or_insert_default();
         recovery.run = run;
         recovery

@@ -15,12 +15,14 @@
 //! | `drain` | how a machine leaves, and which groups retire with it |
 //! | `loss` | how groups that have lost their majority are given up |
 //! | `era` | how numbers stay unique when the roster's own group is one of them |
+//! | `lineage` | whether two rosters come from recoveries that knew nothing of each other |
 
 mod amendment;
 mod change;
 mod drain;
 mod era;
 mod growth;
+mod lineage;
 mod loss;
 mod placement;
 mod repair;
@@ -39,6 +41,7 @@ pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
 pub(crate) use self::change::{Change, Draft};
 pub use self::era::is_roster_group;
+pub use self::lineage::Lineage;
 use self::loss::Recoveries;
 pub use self::loss::{Loss, Recovery, RecoveryNumber, RunId};
 pub use self::repair::{Delay, Outage};

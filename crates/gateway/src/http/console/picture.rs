@@ -55,7 +55,7 @@ fn machine(id: MachineId, presence: &Presence, census: &Census) -> Value {
         Presence::Up(_) if entry.draining => "draining",
         Presence::Up(_) => "up",
         Presence::Waiting => "empty",
-        Presence::Returning | Presence::Displaced(_) | Presence::Down => "down",
+        Presence::Returning | Presence::Displaced(_) | Presence::StandsAside | Presence::Down => "down",
     };
     let figures = presence.status().map(|status| {
         json!({

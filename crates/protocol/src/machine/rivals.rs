@@ -1,0 +1,106 @@
+//! Meeting a machine that descends from a recovery of which this one has not heard (Rule 11).
+//!
+//! Nothing that such a machine says is acted on, since its numbers may name other groups. The two compare
+//! [lineages](crate::roster::Lineage) instead. Usually one is merely behind, and is sent the roster. If they are rivals,
+//! each may hold acknowledged writes that the other lacks, and only an operator can choose. The one that started later
+//! is the one that has returned, so it *stands aside*: until it is restarted it hears no machine, speaks to none, and
+//! refuses every request. To its disk and its groups, that is no different from being cut off.
+
+use std::time::Duration;
+
+use rightlink_wire::{FailureKind, Outcome};
+use serde::{Deserialize, Serialize};
+
+use super::Machine;
+use crate::message::{Envelope, Message};
+use crate::roster::Lineage;
+use crate::{MachineId, Start, Time};
+
+/// Why a machine has stood aside, and what an operator can do. Its log, its refusals and `status` all say this.
+pub const RIVAL_HISTORIES: &str = "A loss was accepted twice, on machines that knew nothing of each other, so the \
+    cluster has two histories, and each may hold writes that the other lacks. Where they meet, the machine that started \
+    later stops serving, and keeps its data. To keep the history that is serving, stop each machine that has stood \
+    aside, move its directory away, and start it with --join. To keep the other, or to back it up first, stop the \
+    machines that are serving, and then restart those that have stood aside.";
+
+/// The least time between two requests to compare lineages.
+const COMPARE_EVERY: Duration = Duration::from_millis(50);
+
+/// What a machine says of itself to one whose lineage it does not know.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Descent {
+    edition: u64,
+    lineage: Lineage,
+    uptime: Duration,
+}
+
+/// A machine's state in these meetings.
+pub struct Rivals {
+    started_at: Time,
+    may_compare_at: Time,
+    stands_aside: bool,
+}
+
+impl Rivals {
+    pub fn new(now: Time) -> Rivals {
+        Rivals { started_at: now, may_compare_at: now, stands_aside: false }
+    }
+}
+
+/// The answer to any request. It makes a client try another machine.
+pub fn refusal_while_aside() -> Outcome {
+    Outcome::failed(FailureKind::Busy, format!("this machine has stood aside. {RIVAL_HISTORIES}"))
+}
+
+impl Machine {
+    /// Whether this machine has met a rival history, and so serves nothing until it is restarted.
+    pub fn stands_aside(&self) -> bool {
+        self.rivals.stands_aside
+    }
+
+    /// Takes from an envelope of unknown lineage only what it takes to compare rosters, and asks to compare them.
+    pub(super) fn handle_stranger(&mut self, envelope: Envelope) {
+        let Envelope { from, from_start, to_start, lineage_head, messages, .. } = envelope;
+        for message in messages {
+            match message {
+                Message::Descent(descent) => self.handle_descent(from, from_start, &descent),
+                Message::StandAside => self.handle_stand_aside(to_start),
+                Message::Gossip(gossip) => gossip.keep_address(from, &mut self.env),
+                // A roster may come in pieces. The envelope that they make up is judged in its turn.
+                Message::Roster(_) | Message::Piece(_) | Message::Pull(_) => {
+                    self.handle_message(from, message)
+                }
+                _ => {}
+            }
+        }
+        let env = &mut self.env;
+        if !env.roster.shares_numbers_with(lineage_head) && env.now >= self.rivals.may_compare_at {
+            self.rivals.may_compare_at = env.now + COMPARE_EVERY;
+            let (edition, lineage) = (env.roster.edition, env.roster.lineage().clone());
+            let descent = Descent { edition, lineage, uptime: env.now - self.rivals.started_at };
+            env.peers.send_to_start(from, from_start, Message::Descent(Box::new(descent)));
+        }
+    }
+
+    /// Brings the sender up to date, or if it is a rival, sees to it that one of the two stands aside.
+    ///
+    /// A message that was slow makes its sender look younger, so each may take itself for the elder. That is why the
+    /// elder gives an order: both then stand aside, and never neither.
+    pub(super) fn handle_descent(&mut self, from: MachineId, start: Start, theirs: &Descent) {
+        let env = &mut self.env;
+        if !env.roster.is_rival_of(theirs.edition, &theirs.lineage) {
+            if env.roster.edition > theirs.edition {
+                env.peers.send_to_start(from, start, Message::Roster(Box::new((*env.roster).clone())));
+            }
+        } else if env.now - self.rivals.started_at > theirs.uptime {
+            env.peers.send_to_start(from, start, Message::StandAside);
+        } else {
+            self.rivals.stands_aside = true;
+        }
+    }
+
+    /// An order that was meant for an earlier start is void, since the operator may have chosen this history since.
+    pub(super) fn handle_stand_aside(&mut self, to_start: Option<Start>) {
+        self.rivals.stands_aside |= to_start == Some(self.env.start);
+    }
+}
