@@ -958,3 +958,8 @@ If the refusal and the end of the connection were read together, "the connection
 A roster that is founded again from an old copy may list a group as unborn although it has taken records since. A run retires such a group and salvages it. But if the run was interrupted just before that, and the
 group could not report for 15 s, the roster removed it as stillborn, and its replicas were dropped. The same reading found this in the code, and only the roster's decision was reproduced, in a unit test.
 The roster now abandons no group while a recovery is open.
+
+## The first write after a recovery could end as unknown for no reason
+
+A client whose stamp was from before the recovery sent a second attempt while its first was slow. Both were refused as too old, so neither was applied. But the first refusal
+arrived while the other attempt was open, and the client gave up certainty at once. It now lets the last answer decide. `rule11-old-members-return-together` met this when a further step of the recovery shifted its timing.

@@ -222,11 +222,14 @@ impl<T> Router<T> {
             _ => Failure::new(FailureKind::Busy, "the machine is starting"),
         };
         if failure.kind == FailureKind::Forgotten && operation.is_outdated(response.stamp) {
-            let Some(outdated) = operation.take_own_id() else {
-                // Only the owner of the id knows whether it has sent the write before, and so may give it a new one.
-                return self.finish(slot, Err(Error::Refused(Cause::Failed(Box::new(failure)))), None);
-            };
-            self.session.settle(outdated);
+            // Another attempt that is still open may have been applied, so its answer decides. Until then the id stays.
+            if !operation.open.iter().any(|attempt| attempt.writes) {
+                let Some(outdated) = operation.take_own_id() else {
+                    // Only the owner of the id knows whether it has sent the write before, and so may give it a new one.
+                    return self.finish(slot, Err(Error::Refused(Cause::Failed(Box::new(failure)))), None);
+                };
+                self.session.settle(outdated);
+            }
             failure.kind = FailureKind::Busy;
         }
         if failure.kind == FailureKind::Overloaded && self.overload.has_lasted(now) {
