@@ -60,7 +60,7 @@ impl Machine {
 
     /// Takes from an envelope of unknown lineage only what it takes to compare rosters, and asks to compare them.
     pub(super) fn handle_stranger(&mut self, envelope: Envelope) {
-        let Envelope { from, from_start, to_start, lineage_head, messages, .. } = envelope;
+        let Envelope { from, from_start, to_start, clock, lineage_head, messages } = envelope;
         for message in messages {
             match message {
                 Message::Descent(descent) => self.handle_descent(from, from_start, &descent),
@@ -74,7 +74,10 @@ impl Machine {
             }
         }
         let env = &mut self.env;
-        if !env.roster.shares_numbers_with(lineage_head) && env.now >= self.rivals.may_compare_at {
+        if env.roster.shares_numbers_with(lineage_head) {
+            // The envelope brought the roster. The clock leapt with the recovery, and new writes need stamps from after that.
+            env.clock.hear(env.now, clock);
+        } else if env.now >= self.rivals.may_compare_at {
             self.rivals.may_compare_at = env.now + COMPARE_EVERY;
             let (edition, lineage) = (env.roster.edition, env.roster.lineage().clone());
             let descent = Descent { edition, lineage, uptime: env.now - self.rivals.started_at };
