@@ -656,7 +656,7 @@ its mark now sends nothing until its first batch is synced and marked.
 - **Symptom.** The handoff never finished, and the `delete` that `status` advised was refused, since no group served the keys.
 - **Found by** the first run of the operator against pages that were damaged on all three replicas, under a workload that asks for moves.
 - **Fix.** A leader does not let go of a run with a leaf that it knows it cannot read.
-- **Not fixed:** if the damage is on every replica and comes to light only after the let-go, `status` reports the stuck handoff but has no command for it.
+- **Not fixed until `delete --in-handoff`, below:** if the damage is on every replica and comes to light only after the let-go, `status` reports the stuck handoff but has no command for it.
 
 ## `status` gave a lone survivor a command that could not finish
 
@@ -818,7 +818,7 @@ The stand-in can witness the replacement of the holder, and the old holder, whic
 
 ## Not fixed: three ways in which a second process does harm
 
-An independent reading proved each with a script.
+An independent reading proved each with a script. Those scripts, and one for the fault above, are in [crates/scenario/known-failures](../crates/scenario/known-failures).
 
 - **Two wrong disks in one group can lose writes.** Add `power-cut m1` after the clean stop in `rule12-stand-in-witnessed-the-holders-replacement`, and a term has two leaders. The holder hung before it heard the stand-in,
   so it still has the token, and with no mark and no watermark there is no proof to withdraw. It takes a stand-in and a copy in one group at once, and a replaced process that wakes while the third member is away.
