@@ -36,6 +36,14 @@ pub fn cancel(roster: &mut Roster, machine: MachineId) {
     roster.machines.entry(machine).and_modify(|entry| entry.draining = false);
 }
 
+/// Cancels the drains of the machines that answer, if too few others are left to hold the copies. [`begin`] would
+/// have refused them, and a machine that is being drained takes no seat in the successor of a lost group.
+pub fn cancel_if_too_few_remain(roster: &mut Roster) {
+    if roster.machines.values().filter(|entry| entry.is_usable()).count() < REPLICAS {
+        roster.machines.values_mut().filter(|entry| !entry.missing).for_each(|entry| entry.draining = false);
+    }
+}
+
 /// Retires the groups that would otherwise need the most copying. The first group stays, since a machine that
 /// has yet to hear of any fact begins its searches there.
 pub fn retire_surplus(roster: &mut Roster) {
