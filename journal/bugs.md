@@ -839,6 +839,27 @@ An independent reading proved each with a script. Those scripts, and one for the
 It recorded the loss only in the groups that had fenced it, and its mark proved the rest. A fenced process now leaves a mark that makes its next start ask first in every group.
 Found by an independent reading (`rule12-fenced-once`).
 
+## One group's bursts starved two others for good
+
+- **Symptom.** With no fault left, a put was never answered. Its group had logged 11,260 entries and committed 153.
+- **Found by** seed 9010370 at `695cc68`: two machines, keys of 1,000 bytes, and a backlog limit of 40,000 bytes. In seed 9601810 at `a8cbff8`, with three machines, it stopped expiry.
+- **Cause.** A follower dropped every append while its log was over the limit, even for the 8 ms of one sync. At each tick, group 3 posted the facts that it had not yet
+  discharged, and their parent's group logged 35,000 bytes. Those appends reached the follower a fifth of a millisecond before group 3's own, which were therefore dropped.
+  So group 3 never committed the discharge, and posted again at the next tick.
+- **Fix.** A follower drops appends only once its backlog has lasted, by the same test with which a leader says `Overloaded`. Both seeds pass with that change, and
+  `a_follower_takes_appends_while_it_syncs_a_burst` fails without it.
+- **What the fix uncovered.** It changed the timing of `a_backlog_that_lasts_is_refused_as_overload`, which then failed: the leader handed over, and the only live follower
+  dropped the new leader's first entry. The group served nothing, not even reads, for as long as both stores hung. A follower now takes appends until that entry is committed.
+- **Left as it is.** A leader that cannot commit still repeats its posts at every tick, and the parent's group logs each of them.
+
+## A recovery could not finish while one of two survivors was being drained
+
+- **Symptom.** `vouch --accept-loss` ended unfinished each time, asking for a second machine although two were up, and `status` went on advising it.
+- **Found by** a scratch variant of the simulator that drains machines before a majority is lost. The seeds never combined the two. It failed 11 times in 2,000 seeds.
+- **Cause.** A machine that is being drained takes no seat, so the successor stayed at one member. Nor does a drain end while a recovery is open.
+- **Fix.** A drain is refused unless three machines remain. A recovery applies that rule again, and cancels the drains of the machines that answer if it no longer holds.
+  All 11 seeds then pass. `rule11-survivor-is-being-drained` fails without the fix.
+
 ## `status` left a lost group out of the command that it gave
 
 A new group's only voter lost its disk while the other members were fetching their first copy from it. They went on reporting that they were catching up, so `status` waited for them, and the

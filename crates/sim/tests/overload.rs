@@ -56,6 +56,7 @@ fn bursts_that_the_disk_absorbs_are_not_refused() -> Result<(), Violation> {
     Ok(())
 }
 
+/// The leader hands over as its disk falls behind, so this also demands that its successor can begin to serve.
 #[test]
 fn a_backlog_that_lasts_is_refused_as_overload() -> Result<(), Violation> {
     let (mut world, leader) = cluster_without_a_follower()?;
@@ -68,5 +69,33 @@ fn a_backlog_that_lasts_is_refused_as_overload() -> Result<(), Violation> {
         _ => false,
     };
     assert!(errors.iter().filter(is_overload).count() >= 100, "{errors:?}");
+    Ok(())
+}
+
+/// If it dropped appends in every burst, a group whose bursts always came first could keep another from ever committing.
+#[test]
+fn a_follower_takes_appends_while_it_syncs_a_burst() -> Result<(), Violation> {
+    let (mut world, leader) = cluster_without_a_follower()?;
+    let is_follower = |&machine: &MachineId| machine != leader && world.machine(machine).is_some();
+    let follower = world.machines().into_iter().find(is_follower).unwrap();
+    let client = world.add_client(ClientKind::Simple(leader));
+    let put = |key: &'static str| Op::Write {
+        id: None,
+        write: Write::Put { key: key.into(), value: Bytes::from_static(&VALUE) },
+    };
+    assert!(world.call(client, put("first"), SECOND)?.result.is_ok());
+    let last_logged = |world: &World, machine| {
+        let replicas = world.machine(machine).unwrap().status().replicas;
+        replicas.iter().find(|replica| replica.group == FIRST_GROUP).unwrap().last_logged.index.0
+    };
+    let before = last_logged(&world, leader);
+
+    world.inject(Fault::Disk(follower, DiskHealth::Slow(60)))?;
+    for key in ["a", "b", "c", "d"] {
+        world.submit(client, put(key), SECOND);
+        world.run_for(Duration::from_millis(5))?;
+    }
+    assert!(last_logged(&world, leader) >= before + 4);
+    assert_eq!(last_logged(&world, follower), last_logged(&world, leader));
     Ok(())
 }

@@ -218,6 +218,11 @@ impl Checkpoints {
             || (env.cache.is_squeezed() && env.pages.unstored_bytes() > limit / 4)
     }
 
+    /// Whether there is a backlog, and it is more than a burst that the disk is about to absorb.
+    pub fn is_lasting_backlog(env: &Env) -> bool {
+        Checkpoints::is_backlog(env) && (env.health.is_disk_slow(env.now) || env.log.is_swamped(env.now))
+    }
+
     /// `add_groups` adds each replica's changes.
     pub fn take(&mut self, env: &mut Env, add_groups: impl FnOnce(&mut Checkpoint, &mut Env)) -> DiskRequest {
         let mut checkpoint = std::mem::take(&mut self.pending);

@@ -94,7 +94,7 @@ impl Admission {
             None
         } else if core.mates.majority_is_well(core, env) {
             Some((FailureKind::Busy, "the leader's disk has fallen behind, and it is handing over"))
-        } else if !env.health.is_disk_slow(env.now) && !env.log.is_swamped(env.now) {
+        } else if !Checkpoints::is_lasting_backlog(env) {
             Some((FailureKind::Busy, "the leader's disk is writing a burst"))
         } else {
             None
