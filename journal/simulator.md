@@ -70,6 +70,8 @@ Each was replaced by a check of the same promise, with the same limits.
 - A machine ran on an empty directory while its volume was missing, and a repair gave it a seat beside a disk whose log had been damaged. When the volume
   came back, that group had two forgetful voters of four, and rightly refused (9000364 at `c001dc2`). The seed draws the same faults as before. Its lack of progress is
   excused only if the nemesis noted that very group, and the group says that a majority forgot. Its history is still checked.
+- `status` said five times to check the network, and the operator, who tossed a coin each round, never did so within the 60 s (9602642 just after `a24a394`). The operator
+  may now ignore such a complaint for only 15 s. The demand and its time limit are the same.
 
 ## Figures
 

@@ -23,6 +23,9 @@ use crate::{Broken, Violation};
 
 /// Time for dozens of commands, so that missing it means that none of them helps.
 const TIME_LIMIT: Duration = Duration::from_secs(60);
+/// The operator may ignore complaints about disks and networks for this long. Across a partition, one round of `status`
+/// and its checks can take 20 s, so chance alone might leave the fault in place until the time is up.
+const LONGEST_NEGLECT: Duration = Duration::from_secs(15);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// A request that has taken this long leaves time for a whole run of `status` before it fails.
 const OVERDUE: Duration = Duration::from_secs(1);
@@ -92,7 +95,8 @@ impl<'a> Operator<'a> {
                 let problems = diagnosis::problems(&census);
                 return Err(Broken::Status.by(format!("its advice, {advice:?}, does not mend {problems:?}")));
             }
-            if !diagnosis::problems(&census).is_empty() && self.rng.bool() {
+            let must_look = self.world.now() + TIME_LIMIT >= deadline + LONGEST_NEGLECT;
+            if !diagnosis::problems(&census).is_empty() && (self.rng.bool() || must_look) {
                 self.repairs.drain(..).try_for_each(|repair| self.world.inject(repair))?;
             }
             if let Some(advice) = self.choose(advice) {
