@@ -842,7 +842,7 @@ Found by an independent reading (`rule12-fenced-once`).
 ## One group's bursts starved two others for good
 
 - **Symptom.** With no fault left, a put was never answered. Its group had logged 11,260 entries and committed 153.
-- **Found by** seed 9010370 at `695cc68`: two machines, keys of 1,000 bytes, and a backlog limit of 40,000 bytes. In seed 9601810 at `a8cbff8`, with three machines, it stopped expiry.
+- **Found by** seed 9010370 at `a8cbff8`: two machines, keys of 1,000 bytes, and a backlog limit of 40,000 bytes. In seed 9601810 at `a8cbff8`, with three machines, it stopped expiry.
 - **Cause.** A follower dropped every append while its log was over the limit, even for the 8 ms of one sync. At each tick, group 3 posted the facts that it had not yet
   discharged, and their parent's group logged 35,000 bytes. Those appends reached the follower a fifth of a millisecond before group 3's own, which were therefore dropped.
   So group 3 never committed the discharge, and posted again at the next tick.

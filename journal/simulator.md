@@ -68,7 +68,7 @@ Each was replaced by a check of the same promise, with the same limits.
 - A machine that was removed while it was down had to find that out, though its store was lost and every machine in its first roster
   had left (92302, 83138). We excused that, and were wrong to: the [system could be fixed](drain.md#a-machine-with-nobody-left-to-ask), and the demand is back.
 - A machine ran on an empty directory while its volume was missing, and a repair gave it a seat beside a disk whose log had been damaged. When the volume
-  came back, that group had two forgetful voters of four, and rightly refused (9000364 at `c001dc2`). The seed draws the same faults as before. Its lack of progress is
+  came back, that group had two forgetful voters of four, and rightly refused (9000364 at `207d81a`). The seed draws the same faults as before. Its lack of progress is
   excused only if the nemesis noted that very group, and the group says that a majority forgot. Its history is still checked.
 - `status` said five times to check the network, and the operator, who tossed a coin each round, never did so within the 60 s (9602642 just after `a24a394`). The operator
   may now ignore such a complaint for only 15 s. The demand and its time limit are the same.
@@ -147,6 +147,35 @@ At that commit the four fuzzers also ran for three minutes each, 18.8 million in
 | MergeOutdated | 22,093 | 60 | GroupForgotten | 154,176 | 180 |
 | AdoptionAgreed | 988,693 | 268 | RunTakenBack | 194 | 3 |
 | LeavesExpired | 503,168 | 494 | RemovedGroupPassed | 201,468 | 122 |
+
+## Seeds with sizes, twins, reboots and recoveries
+
+These ran while the protocol was still being mended, so no commit had many. A "+" marks a commit with our own changes on top, before they were merged.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| `9a780c3`+ | 9000000..9003500, 9500000..9500500 | 9000364 |
+| `207d81a`+ | 9003500..9006500 | none |
+| `2a0740b`+ | 9006500..9010500 | 9010370 |
+| `a8cbff8` | 9010500..9014000, 9600000..9602500 | 9601810 |
+| `a24a394`+ | 9014000..9017000, 9602500..9605000 | 9602642 |
+| `d717b2b`+ | 9700000..9702000 | 9700825 |
+| `be020ca` | 9800000..9800500 | none |
+
+None of the five was a wrong answer, a lost write or a broken tree. 9010370 and 9601810 were [one bug](bugs.md#one-groups-bursts-starved-two-others-for-good).
+In 9000364 and 9602642 [the test was wrong](#where-the-test-was-wrong). We stopped one more batch, at `088e4ba`, before it had failed or given its count.
+
+**Seed 9700825 is not mended.** A lone machine refused a put as overloaded, two seconds after the cluster was healed. Its disk was still busy with a checkpoint that it had begun
+while it was a hundred times slower, since healing does not shorten a simulated write that is under way. So the refusal was right, and `World::heal` is at fault.
+
+With `--only`, seeds 10000000..10026000 ran just some of their clusters, at `207d81a`+ and `2a0740b`+: those with a lost majority in 15,000 seeds, with reboots in 6,000, with twins in 3,000
+and with missing volumes in 2,000. None failed. All 112 scripts passed in 60 timings at `207d81a`+.
+
+**What the seeds never combine.** Watermarks and clean stops come only in the clusters with reboots, and a majority is never lost during a drain or while messages are dropped. A scratch variant
+of `a8cbff8` combined them. Twins with watermarks and clean stops passed in 600 seeds. A lost majority failed in 11 of 2,000, all for
+[one reason](bugs.md#a-recovery-could-not-finish-while-one-of-two-survivors-was-being-drained), and in none of 4,000 more after the fix. The variant is not in the repository.
+
+**Cost.** A seed now simulates about 23 s. In a build with no link-time optimisation, about a tenth of the time went to cloning long keys, because a `SmallVec` clones byte by byte.
 
 ## What it cannot show
 
