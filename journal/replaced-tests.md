@@ -268,3 +268,18 @@ This reader wrote none of these changes, and judged them from their diffs. Only 
 | Each host has a `/dev/shm` of its own, which a reboot empties | It is stricter and more like real hosts. A mark still outlives a kill, a wipe and a restored disk, and twins no longer share one |
 | The disk shim reads the old bytes through a second descriptor | The old shim was wrong, because an unaligned read of a direct descriptor fails and it then aborted the node. The same writes are undone as before. It covers only the data directory, so it never loses or delays a write to a watermark |
 | On full disks, the logs are compared from the first refused put, and not from before the disks fill | It is stricter. Fewer blocks count as used, so more room seems to be left when a delete is refused |
+
+### Later changes, from `a8cbff8` to `be020ca`
+
+| Change | Verdict |
+|---|---|
+| The simulator's operator may ignore a complaint about a disk or the network for only 15 s (`be020ca`) | The old test was wrong. It blamed the advice of `status` when the operator had never followed it. The demand, its 60 s and the coin are the same, and nothing is repaired unless `status` complains. The faults are **a little milder**, since one that a run of tosses would have kept now ends at the first complaint after 15 s |
+| That operator checks again before it gives up leaves, and does not give them up while a missing machine can still be started (`a6fd40d`) | It is as strict. The real command now makes the same check, and there used to be no such advice while a voter was away. Every key must still be served in the end |
+| `damage.rs` and `status.rs` match the new form of that advice (`a6fd40d`) | They are as strict. Each still tells a leaf in a handoff from one that is not, and `damage.rs` also demands that no disk is missing |
+| The seeds' recoveries do not wait for a silent survivor, although the real command waits 5 s (`d717b2b`) | They are as strict, since they run as they did. But no seed tries the new wait, and only `rule11-survivor-is-left-out` does so in the simulator |
+| The process tests of unreadable keys and of a lost roster (`a6fd40d`, `d717b2b`) | They are stricter, since each only gains demands |
+| The test of the scrub passes the contents of its constant file (`6d8290e`) | It is as strict. Only the option's type changed |
+
+No seed was taken off the list of those that failed, and no existing script was changed. But two kinds of known failure lie outside CI, so its passing says nothing about them.
+[Seed 9700825](simulator.md#seeds-with-sizes-twins-reboots-and-recoveries) is not on that list, and neither the system nor the test was mended for it.
+No test runs the four scripts in [known-failures](../crates/scenario/known-failures), and one of them shows a fault that can lose writes.
