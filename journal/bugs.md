@@ -984,3 +984,23 @@ The roster now abandons no group while a recovery is open.
 
 A client whose stamp was from before the recovery sent a second attempt while its first was slow. Both were refused as too old, so neither was applied. But the first refusal
 arrived while the other attempt was open, and the client gave up certainty at once. It now lets the last answer decide. `rule11-old-members-return-together` met this when a further step of the recovery shifted its timing.
+
+## Not fixed: what the last runs and readings left
+
+All of these are at `be020ca`. There, 4 of the 12,000 seeds 9900000..9912000 failed, and none for a wrong answer or a lost write. The failing seeds are not in `failed-seeds.txt` yet, since that list must pass.
+
+| Shown by | Fault |
+|---|---|
+| The audit's story `full` | Reads stop after a restart on three full disks ([promises.md](../docs/promises.md#findings), finding 4) |
+| Seeds 9904277 and 9908940 | Two recoveries that share no disk both found group 1000000, and the judge sees two leaders in one term. Their histories are meant to be kept apart, but the number is used twice, and the judge knows only one history |
+| Seed 9900803 | With m2 down, the command that `status` gives to finish a recovery does not finish it. We have not found the cause |
+| Seed 9904623 | In a cluster with twins, a leaf that should be healthy is refused, because its group has no proven majority. We have not found the cause |
+| Seed 9700825 | The simulator does not shorten a slow write when it heals a disk ([simulator.md](simulator.md)) |
+
+These were argued by independent readers, and not proved.
+
+- A replica that needs a snapshot cannot supply a leaf that any entry has touched since, so `status` can advise giving up records which that replica still holds.
+- A stale mark can vouch for an old copy, if the disk ran under another user in between, an operator vouched for that start, and the copy meets only the voter that was silent then.
+- A machine that dies between the two confirmations of its token has spent it, so its group waits for the third member or an operator (`replica/trust.rs`).
+- A recovery keeps the drain of a machine that answers but is still flagged as missing, and may then need a second run (`roster/drain.rs`).
+- A machine that holds only an abandoned claim of an era can make serving machines stand aside as its rivals (`roster/lineage.rs`).
