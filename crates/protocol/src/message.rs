@@ -95,6 +95,10 @@ impl Envelope {
     /// The most that the fields besides the messages can take when they are encoded.
     pub(crate) const HEADER_BYTES: usize = 64;
 
+    pub fn message_count(&self) -> usize {
+        self.messages.len()
+    }
+
     /// A refusal promises that the attempt which it answers will never apply, so an attempt at a write must
     /// arrive at most once, as it does over TCP. Everything else may arrive any number of times.
     pub fn may_repeat(&self) -> bool {

@@ -134,6 +134,7 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
         latency: Duration::from_micros(pick(&[100, 300, 1000, 4000], rng)),
         sync_time: Duration::from_micros(pick(&[100, 1000, 3000, 8000], rng)),
         clock_error: pick(&[1.0, 1.01, 1.2, 1.5], rng),
+        costs: None,
         watermarks: false,
         detail: Detail::Nothing,
     }

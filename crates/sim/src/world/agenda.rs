@@ -16,6 +16,8 @@ const MOST_EVENTS_A_SECOND: u64 = 3_000_000;
 pub enum Event {
     Input(MachineId, Input),
     Poll(MachineId),
+    /// A core has become free, or a process has begun to wait for one.
+    Schedule,
     /// It is void if that start of the machine has ended.
     Disk(MachineId, Start, Job),
     Heard(ConnectionNo, News),

@@ -17,6 +17,8 @@ pub enum Fault {
     /// A pause in which the clock stands still, as in a virtual machine, so that it cannot tell it happened.
     Suspend(MachineId),
     Resume(MachineId),
+    /// The machine's work takes so many times as long, as when a neighbour takes its processor. It needs a cost model.
+    Starve(MachineId, u32),
     /// The machine hands over what it leads, as before a planned stop. A crash and a restart end that.
     PrepareToStop(MachineId),
 
@@ -112,6 +114,7 @@ impl World {
             Fault::Pause(machine) => self.pause(machine, None),
             Fault::Suspend(machine) => self.pause(machine, Some(self.now)),
             Fault::Resume(machine) => self.resume(machine),
+            Fault::Starve(machine, slowdown) => self.host(machine).slowdown = slowdown,
             Fault::PrepareToStop(machine) => self.prepare_to_stop(machine),
             Fault::CutOneWay(from, to) => self.cut(&from, &to),
             Fault::Cut(one, other) => self.cut_both_ways(&one, &other),
@@ -157,6 +160,7 @@ impl World {
         self.network.weather = Weather::default();
         for machine in self.machines() {
             self.set_disk_health(machine, DiskHealth::Sound);
+            self.host(machine).slowdown = 1;
             self.resume(machine);
             self.restart(machine);
         }

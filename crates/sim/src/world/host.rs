@@ -16,6 +16,7 @@ use super::agenda::Event;
 use super::clients::ConnectionNo;
 use super::disk::{Disk, Image, Job};
 use super::operator::OPERATOR;
+use super::processor::Thread;
 use super::{Crash, Fault, Party, World, trace};
 use crate::{Broken, Violation};
 
@@ -37,6 +38,8 @@ pub struct Host {
     pub refuses: bool,
     /// In microseconds.
     pub wall_clock_error: i64,
+    /// See [`Fault::Starve`].
+    pub slowdown: u32,
     pub process: Option<Process>,
     /// It has learned that it was drained, and has stopped for good.
     pub has_left: bool,
@@ -54,7 +57,9 @@ pub struct Process {
     backlog: Option<(Option<Time>, Vec<Input>)>,
     /// The requests that it has taken and not answered. One that came twice is owed two answers.
     owed: Vec<(ClientId, u64, Time)>,
-    poll_at: Time,
+    /// Used only with a cost model.
+    pub thread: Thread,
+    pub poll_at: Time,
     /// The timer that the machine last asked for. A poll for that time is on the agenda.
     alarm_at: Time,
 }
@@ -132,6 +137,7 @@ impl Host {
             has_claimed: false,
             refuses: true,
             wall_clock_error: 0,
+            slowdown: 1,
             process: None,
             has_left: false,
             last_replicas: Vec::new(),
@@ -175,8 +181,9 @@ impl World {
         let config = Config { me, start, roster: host.disk.image.roster.clone(), cache_bytes, limits };
         let machine = Machine::new(Time::ZERO, config, host.disk.recover());
         let (poll_at, alarm_at) = (Time::NEVER, Time::NEVER);
+        let (owed, thread) = (Vec::new(), Thread::default());
         host.process =
-            Some(Process { machine, start, clock, backlog: None, owed: Vec::new(), poll_at, alarm_at });
+            Some(Process { machine, start, clock, backlog: None, owed, thread, poll_at, alarm_at });
         let health = host.disk.health;
         self.deliver(me, Input::Disk(DiskEvent::Full(health.is_full())));
         if health == DiskHealth::LogFull {
@@ -190,6 +197,17 @@ impl World {
         if let Some((_, backlog)) = &mut process.backlog {
             return backlog.push(input);
         }
+        if self.setup.costs.is_some() {
+            process.thread.unread.push(input);
+            self.poll_soon(id);
+        } else if self.hand_over(id, input) {
+            self.poll_soon(id);
+        }
+    }
+
+    /// Has a running process deal with an input. Returns whether it reached the machine, which must then be polled.
+    pub(super) fn hand_over(&mut self, id: MachineId, input: Input) -> bool {
+        let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut()).expect("it is running");
         let (machine, now) = (&mut process.machine, process.clock.read(self.now));
         match input {
             Input::Envelope(from, bytes) => {
@@ -201,19 +219,25 @@ impl World {
                 trace!(self, Everything, "{id} lost its link to {peer}");
                 machine.handle_link_closed(now, peer, start);
             }
-            Input::Dial(connection) => return self.accept(connection),
+            Input::Dial(connection) => {
+                self.accept(connection);
+                return false;
+            }
             Input::Request(connection, request) if self.clients.is_open_to(connection, process.start) => {
                 trace!(self, Everything, "{id} from {connection:?}: {request:?}");
                 process.take_request(self.now, connection.into(), request);
             }
-            Input::Request(connection, _) => return self.hang_up(connection),
+            Input::Request(connection, _) => {
+                self.hang_up(connection);
+                return false;
+            }
             Input::FromOperator(request) => process.take_request(self.now, OPERATOR, request),
             Input::Disk(event) => {
                 trace!(self, Everything, "{id} from its disk: {event:?}");
                 machine.handle_disk(now, event);
             }
         }
-        self.poll_soon(id);
+        true
     }
 
     /// Something has arrived for a process that is down.
@@ -241,7 +265,7 @@ impl World {
         }
     }
 
-    /// Work takes no time here, so it is the caller who says how busy a machine's thread has been.
+    /// Says how busy a machine's thread has been. Without a cost model, only the caller can.
     pub fn tell_busy(&mut self, id: MachineId, share: f32) {
         if let Some(process) = &mut self.host(id).process {
             process.machine.handle_busy(share);
@@ -266,16 +290,28 @@ impl World {
 
     pub(super) fn poll_machine(&mut self, id: MachineId) -> Result<(), Violation> {
         let now = self.now;
-        let error = self.hosts.get(&id).map_or(0, |host| host.wall_clock_error);
         let process = self.hosts.get_mut(&id).and_then(|host| host.process.as_mut());
         let Some(process) = process.filter(|process| process.poll_at <= now || process.alarm_at <= now)
         else {
             return Ok(());
         };
-        process.poll_at = Time::NEVER;
         if process.backlog.is_some() {
-            return Ok(());
+            process.poll_at = Time::NEVER;
+        } else if self.setup.costs.is_some() {
+            self.ask_for_turn(id);
+        } else {
+            let effects = self.collect_effects(id)?;
+            self.carry_out_all(id, effects, Duration::ZERO)?;
         }
+        Ok(())
+    }
+
+    /// Polls a running machine, and sets its alarm.
+    pub(super) fn collect_effects(&mut self, id: MachineId) -> Result<Vec<Effect>, Violation> {
+        let host = self.hosts.get_mut(&id).expect("the machine was admitted");
+        let (now, error, process) =
+            (self.now, host.wall_clock_error, host.process.as_mut().expect("it is running"));
+        process.poll_at = Time::NEVER;
         let mut effects = Vec::new();
         process.machine.handle_time_of_day(TimeOfDay(World::time_of_day(now).0.saturating_add_signed(error)));
         let wake = process.machine.poll(process.clock.read(now), &mut effects);
@@ -285,7 +321,17 @@ impl World {
         }
         process.settle_debts(&effects)?;
         self.watch.see_leaderships(id, (process.start, self.twins.contains_key(&id)), &process.machine)?;
-        let moments = process.machine.take_moments();
+        Ok(effects)
+    }
+
+    /// Acts on a poll, and on any ambush that it has sprung. Messages and replies leave so much `later`.
+    pub(super) fn carry_out_all(
+        &mut self,
+        id: MachineId,
+        mut effects: Vec<Effect>,
+        later: Duration,
+    ) -> Result<(), Violation> {
+        let moments = self.host(id).process.as_mut().expect("it was just polled").machine.take_moments();
         for moment in moments {
             trace!(self, Story, "{id} {moment:?}");
             *self.coverage.reached.entry(moment).or_default() += 1;
@@ -295,7 +341,7 @@ impl World {
         if ambush.as_ref().is_some_and(|ambush| ambush.cuts_short) {
             effects.truncate(self.rng.usize(..=effects.len()));
         }
-        effects.into_iter().for_each(|effect| self.carry_out(id, effect));
+        effects.into_iter().for_each(|effect| self.carry_out(id, effect, later));
         self.begin_disk_jobs(id);
         if self.machine(id).is_some_and(Machine::is_removed) {
             self.host(id).has_left = true;
@@ -305,11 +351,13 @@ impl World {
         ambush.map_or(Ok(()), |ambush| self.spring(ambush, id))
     }
 
-    fn carry_out(&mut self, id: MachineId, effect: Effect) {
+    fn carry_out(&mut self, id: MachineId, effect: Effect, later: Duration) {
         match effect {
             Effect::Reply(OPERATOR, response) => self.answer_operator(response),
-            Effect::Reply(ClientId(connection), response) => self.reply(ConnectionNo(connection), response),
-            Effect::Send { to, envelope, .. } => self.send(id, to, &envelope),
+            Effect::Reply(ClientId(connection), response) => {
+                self.reply(ConnectionNo(connection), response, later)
+            }
+            Effect::Send { to, envelope, .. } => self.send(id, to, &envelope, later),
             Effect::Disk(request) => {
                 trace!(self, Everything, "{id} to its disk: {}", summarise(&request));
                 self.host(id).disk.submit(request);
@@ -317,10 +365,11 @@ impl World {
         }
     }
 
-    fn send(&mut self, from: MachineId, to: MachineId, envelope: &Envelope) {
+    fn send(&mut self, from: MachineId, to: MachineId, envelope: &Envelope, later: Duration) {
         let delay = self.network.carry(Party::Machine(from), Party::Machine(to), &mut self.rng);
         // The roster may list a machine that has not yet heard that it was admitted.
         let Some(delay) = delay.filter(|_| self.hosts.contains_key(&to)) else { return };
+        let delay = later + delay;
         let bytes = Bytes::from(codec::encode(envelope));
         assert!(
             bytes.len() <= self.setup.limits.frame_bytes,

@@ -18,6 +18,7 @@ mod fault;
 mod host;
 mod network;
 mod operator;
+mod processor;
 mod recovery;
 mod settle;
 mod status;
@@ -46,6 +47,8 @@ use self::host::Host;
 use self::network::Network;
 pub use self::network::{Party, Weather};
 use self::operator::Operator;
+pub use self::processor::Costs;
+use self::processor::Scheduler;
 use self::trace::trace;
 pub use self::trace::{Detail, Trace};
 pub use self::twin::TwinDisk;
@@ -69,6 +72,8 @@ pub struct Setup {
     pub sync_time: Duration,
     /// Each machine's clock runs up to so many times too fast or too slow.
     pub clock_error: f64,
+    /// Without a cost model, work takes no time.
+    pub costs: Option<Costs>,
     /// Whether machines keep a watermark, until [`Fault::KeepWatermark`] says otherwise.
     pub watermarks: bool,
     /// How long a recovery waits for silent members of the lost groups. With none, faults that are timed from its
@@ -89,6 +94,7 @@ impl Default for Setup {
             latency: Duration::from_micros(200),
             sync_time: Duration::from_millis(1),
             clock_error: 1.0,
+            costs: None,
             watermarks: false,
             recovery_grace: Duration::ZERO,
             detail: Detail::Nothing,
@@ -105,6 +111,7 @@ pub struct World {
     rng: Rng,
     agenda: Agenda,
     network: Network,
+    scheduler: Scheduler,
     hosts: BTreeMap<MachineId, Host>,
     /// Second computers, which run as a machine and do not have its address.
     twins: BTreeMap<MachineId, Host>,
@@ -126,6 +133,7 @@ impl World {
             rng: Rng::with_seed(setup.seed),
             agenda: Agenda::default(),
             network: Network::new(setup.latency),
+            scheduler: Scheduler::default(),
             hosts: BTreeMap::new(),
             twins: BTreeMap::new(),
             clients: Clients::default(),
@@ -223,6 +231,7 @@ impl World {
         match event {
             Event::Input(machine, input) => self.deliver(machine, input),
             Event::Poll(machine) => self.poll_machine(machine)?,
+            Event::Schedule => self.schedule()?,
             Event::Disk(machine, start, job) => self.finish_disk_job(machine, start, job)?,
             Event::Heard(connection, news) => self.hear(connection, news),
             Event::Wake(client) => self.wake_client(client),

@@ -82,26 +82,27 @@ impl World {
         }
     }
 
-    fn send_to_client(&mut self, connection: ConnectionNo, news: News) {
+    fn send_to_client(&mut self, connection: ConnectionNo, news: News, later: Duration) {
         let Connection { client, machine, .. } = self.clients.connections[connection.0 as usize];
         if let Some(delay) = self.network.carry(Party::Machine(machine), Party::Client(client), &mut self.rng)
         {
-            self.agenda.add(self.now + delay, Event::Heard(connection, news));
+            self.agenda.add(self.now + delay + later, Event::Heard(connection, news));
         }
     }
 
     pub(in crate::world) fn accept(&mut self, connection: ConnectionNo) {
         let open = &mut self.clients.connections[connection.0 as usize];
         open.start = self.hosts[&open.machine].start();
-        self.send_to_client(connection, News::Connected);
+        self.send_to_client(connection, News::Connected, Duration::ZERO);
     }
 
     pub(in crate::world) fn hang_up(&mut self, connection: ConnectionNo) {
-        self.send_to_client(connection, News::Closed);
+        self.send_to_client(connection, News::Closed, Duration::ZERO);
     }
 
-    pub(in crate::world) fn reply(&mut self, connection: ConnectionNo, response: Response) {
+    /// Sends a response, which leaves so much `later`.
+    pub(in crate::world) fn reply(&mut self, connection: ConnectionNo, response: Response, later: Duration) {
         trace!(self, Everything, "to {connection:?}: {response:?}");
-        self.send_to_client(connection, News::Response(response));
+        self.send_to_client(connection, News::Response(response), later);
     }
 }

@@ -105,6 +105,11 @@ impl World {
         self.clients.ended.remove(&ticket)
     }
 
+    /// Takes every operation that has ended and has not been told yet.
+    pub fn take_all_ended(&mut self) -> Vec<Ended> {
+        std::mem::take(&mut self.clients.ended).into_values().collect()
+    }
+
     /// Whether the operation has ended, whether or not that has been told.
     pub fn has_ended(&self, ticket: Ticket) -> bool {
         !self.clients.pending.contains_key(&ticket)
