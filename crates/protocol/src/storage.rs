@@ -47,10 +47,10 @@ pub struct Mark {
 }
 
 /// How far the last disk that may have promised anything in one group had got.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupMark {
-    pub start: Start,
-    pub synced: LogSeq,
+    /// `None` if no mark had spoken of that disk, and this one exists only to say that it has missed a replacement.
+    pub reached: Option<(Start, LogSeq)>,
     pub proven: bool,
     pub provisional: bool,
 }
@@ -61,8 +61,7 @@ impl Mark {
         match self.untouched.iter().find(|(untouched, _)| *untouched == group) {
             Some(&(_, earlier)) => earlier,
             None => Some(GroupMark {
-                start: self.start,
-                synced: self.synced,
+                reached: Some((self.start, self.synced)),
                 proven: self.proven.contains(&group),
                 provisional: self.provisional.contains(&group),
             }),
@@ -71,7 +70,7 @@ impl Mark {
 
     /// Every start that the mark names. A disk must remember these to be recognised.
     pub fn starts(&self) -> impl Iterator<Item = Start> {
-        let earlier = self.untouched.iter().filter_map(|(_, earlier)| Some(earlier.as_ref()?.start));
+        let earlier = self.untouched.iter().filter_map(|(_, earlier)| Some(earlier.as_ref()?.reached?.0));
         earlier.chain([self.start])
     }
 

@@ -121,17 +121,26 @@ impl Log {
         self.untouched.push((group, self.found_mark(group)));
     }
 
-    /// Whether new marks speak of another disk for `group`.
-    pub fn is_standing_in(&self, group: GroupId) -> bool {
-        self.untouched.iter().any(|(untouched, earlier)| *untouched == group && earlier.is_some())
+    /// Whether new marks repeat what was found of `group`, even if that was nothing.
+    pub fn is_untouched(&self, group: GroupId) -> bool {
+        self.untouched.iter().any(|(untouched, _)| *untouched == group)
     }
 
-    /// Makes new marks stop proving that other disk, without making it seem to have lost data. Returns whether they
-    /// did prove it.
+    /// Whether new marks speak of another disk for `group`.
+    pub fn is_standing_in(&self, group: GroupId) -> bool {
+        self.untouched.iter().any(|(untouched, earlier)| {
+            *untouched == group && earlier.is_some_and(|mark| mark.reached.is_some())
+        })
+    }
+
+    /// Makes new marks say that the disk for which this one may be standing in needs every voter's word, without
+    /// making it seem to have lost data. Returns whether that is news.
     pub fn withdraw_proof(&mut self, group: GroupId) -> bool {
         let entry = self.untouched.iter_mut().find(|(untouched, _)| *untouched == group);
-        let Some((_, Some(earlier))) = entry else { return false };
-        std::mem::take(&mut earlier.proven) | std::mem::take(&mut earlier.provisional)
+        let Some((_, earlier)) = entry else { return false };
+        // Where there was no mark, one is made, because that disk could otherwise return on a token.
+        let withdrawn = GroupMark { reached: earlier.and_then(|mark| mark.reached), ..GroupMark::default() };
+        earlier.replace(withdrawn) != Some(withdrawn)
     }
 
     /// Makes the mark of the open batch, and all later ones, speak of this disk for `group`.

@@ -172,11 +172,12 @@ impl Recovery {
         let marks: Vec<Mark> = mark.into_iter().chain(watermark.map(Mark::into_provisional)).collect();
         for (&group, replica) in &mut self.replicas {
             let marks = || marks.iter().filter_map(|mark| mark.about(group));
-            let went_back = marks().any(|mark| !self.lineage.holds(mark.start, mark.synced));
+            let went_back =
+                marks().filter_map(|mark| mark.reached).any(|(start, seq)| !self.lineage.holds(start, seq));
             // A disk that has claimed an incarnation since did so on another computer, where a copy may still run.
             let has_not_claimed_since = |mark: GroupMark| {
-                self.lineage
-                    .starts_after(mark.start)
+                mark.reached
+                    .and_then(|(start, _)| self.lineage.starts_after(start))
                     .is_some_and(|starts| !replica.incarnations.has_claim_by(&starts))
             };
             replica.inherits =

@@ -200,7 +200,7 @@ impl Incarnations {
 
     /// Call this before reporting to `asker`. If that is replacing another process, the report promises that this
     /// machine will never count on the old one. A disk for which this one stands in has not recorded that, so it must
-    /// not return on its mark alone.
+    /// not return on its mark or its token.
     pub fn prepare_report(&mut self, asker: MachineId, group: GroupId, env: &mut Env) {
         let replacer = self.map.of(asker).replacement.map(|claim| claim.start);
         if replacer.is_some() && replacer == env.peers.start_of(asker) && env.log.withdraw_proof(group) {
@@ -316,7 +316,8 @@ impl Replica {
     /// incarnation or, having inherited one, begins to catch up.
     pub fn spare_mark(&self, env: &mut Env) {
         let group = self.core.state.group();
-        if self.is_forgetful() || (!self.is_proven() && env.log.found_mark(group).is_none()) {
+        let is_marked = env.log.found_mark(group).is_some_and(|mark| mark.reached.is_some());
+        if self.is_forgetful() || (!self.is_proven() && !is_marked) {
             env.log.leave_untouched(group);
         }
     }

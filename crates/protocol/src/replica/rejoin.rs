@@ -207,6 +207,7 @@ impl Proof {
         let may_return_alone = core.incarnations.is_held()
             || self.is_provisional()
             || self.token().is_some()
+            || (self.is_forgetful() && env.log.is_untouched(group))
             || env.log.is_standing_in(group);
         match (message, &mut self.inquiry) {
             // Rule 12: a report also promises that this replica will never count on an older incarnation. One that would
