@@ -809,22 +809,34 @@ to gossip shifted the timing of `shipped-corruption-on-one-replica`. A machine's
 - **Found by** an independent reading.
 - **Fix.** A token is not used where the mark or the watermark has had its proof withdrawn (`rule12-stand-in-witnessed-the-holders-replacement`).
 
-## Not fixed: a start on an empty directory spends a token
+## Left on purpose: a start on an empty directory spends a token
 
 With a third member down, a machine that is stopped cleanly, reboots, and starts once before its volume is mounted then needs that member or an operator. An independent reading found this.
 We built the obvious fix, in which the holder keeps the token until a process asks that could take part on its report. It cured the wait and gave a term two leaders, so we took it out.
 The stand-in can witness the replacement of the holder, and the old holder, which cannot know that, would then confirm the token to a disk that does not know it either.
-`rule9-stand-in-spends-the-token` fails with that fix.
+`rule9-stand-in-spends-the-token` fails with that fix. The mark that a stand-in now writes (see below) would cover that script, but not one more reboot, and a reboot is how a missing mount is often cured.
+So the wait stays, since it costs only time. `rule9-token-spent-by-a-late-mount` shows that `vouch` ends it with nothing lost. A machine with a watermark does not need its token.
 
-## Not fixed: three ways in which a second process does harm
+## Three ways in which a second process did harm
 
-An independent reading proved each with a script. Those scripts, and one for the fault above, are in [crates/scenario/known-failures](../crates/scenario/known-failures).
+An independent reading proved each with a script.
 
-- **Two wrong disks in one group can lose writes.** Add `power-cut m1` after the clean stop in `rule12-stand-in-witnessed-the-holders-replacement`, and a term has two leaders. The holder hung before it heard the stand-in,
-  so it still has the token, and with no mark and no watermark there is no proof to withdraw. It takes a stand-in and a copy in one group at once, and a replaced process that wakes while the third member is away.
-- **An abandoned replacement evicts the rightful process.** With watermarks, an empty twin of m1 claims, tells only m3, and dies, as does m3. The real disk renews its incarnation and serves with m2. When m3 returns,
-  the old claim outranks the renewal, so m1 records that it has lost data and exits. It has to be started again, and counts as a lost disk until it has caught up. A claim does not say whether it was ever completed.
-- **Twins of equal seniority can both be refused.** After a reboot, m2 hears the real disk first and m3 hears a copy first, before either is proven. Each peer refuses the other's choice, and both exit. The machine is down until it is started again.
+- **Two wrong disks in one group lost writes.** A machine left a token, rebooted, and ran without its volume while a copy replaced the hung holder of that token. The real disk and the hung process then gave a term a second leader.
+  A stand-in withdraws the mark's proof when it witnesses a replacement, but after a reboot it found no mark, and so withdrew nothing. It now writes one (`rule12-stand-in-after-a-reboot-witnessed-the-holders-replacement`).
+  One more reboot erases that mark too. We weighed having the holder log each deposit, so that its copy would refuse a stand-in as a witness. We did not build it, because the same loss needs no token at all:
+  two hung members that are both replaced by copies are a majority when they wake, and the third member cannot tell two copies from two reboots. [docs/correctness.md](../docs/correctness.md#only-one-process-counts-for-a-machine) states that limit.
+- **Twins of equal seniority were both refused.** After a reboot, m2 heard the real disk first and m3 heard a copy first. Each peer kept the one that it had heard first, so both exited.
+  Seniority now ends with the time at which a process started, and every peer makes the same choice (`rule12-equal-twins`).
+- **An abandoned replacement still evicts the rightful process.** With watermarks, an empty twin of m1 claims, tells only m3, and dies, as does m3. The real disk renews its incarnation and serves with m2. When m3 returns,
+  the old claim outranks the renewal, so m1 records that it has lost data and exits. A claim does not say whether it was completed, and giving way is the safe guess. We left it: the other two go on serving,
+  and m1 catches up at its next start (`rule12-abandoned-claim`).
+
+## A copy and its original both founded a new group
+
+- **Symptom.** Two processes of one machine led a group in the same term. The group had one voter and no keys yet.
+- **Found by** seed 244574, after an unrelated change had reshuffled it.
+- **Cause.** The roster names the start that is to found a group, and any later start of that disk could do it too. A copy is such a later start, and the original was only suspended.
+- **Fix.** Only the start that was named founds a group that is being added. If it dies first, the roster abandons that group and adds another.
 
 ## A start on an old directory condemned the real disk
 
@@ -994,8 +1006,7 @@ All of these are at `be020ca`. There, 4 of the 12,000 seeds 9900000..9912000 fai
 | The audit's story `full` | Reads stop after a restart on three full disks ([promises.md](../docs/promises.md#findings), finding 4) |
 | Seeds 9904277 and 9908940 | Two recoveries that share no disk both found group 1000000, and the judge sees two leaders in one term. Their histories are meant to be kept apart, but the number is used twice, and the judge knows only one history |
 | Seed 9900803 | With m2 down, the command that `status` gives to finish a recovery does not finish it. We have not found the cause |
-| Seed 9904623 | In a cluster with twins, a leaf that should be healthy is refused, because its group has no proven majority. We have not found the cause |
-| Seed 9700825 | The simulator does not shorten a slow write when it heals a disk ([simulator.md](simulator.md)) |
+| Seeds 9700825 and 9904623 | The simulator does not shorten a slow write when it heals a disk ([simulator.md](simulator.md)). In the second, that kept a witness from reporting until the next fault had struck |
 
 These were argued by independent readers, and not proved.
 

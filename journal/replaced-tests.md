@@ -282,4 +282,4 @@ This reader wrote none of these changes, and judged them from their diffs. Only 
 
 No seed was taken off the list of those that failed, and no existing script was changed. But two kinds of known failure lie outside CI, so its passing says nothing about them.
 [Seed 9700825](simulator.md#seeds-with-sizes-twins-reboots-and-recoveries) is not on that list, and neither the system nor the test was mended for it.
-No test runs the four scripts in [known-failures](../crates/scenario/known-failures), and one of them shows a fault that can lose writes.
+At that time no test ran four scripts that showed known faults. [bugs.md](bugs.md#three-ways-in-which-a-second-process-did-harm) says what became of each.

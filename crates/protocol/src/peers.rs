@@ -162,7 +162,7 @@ impl Peers {
     }
 
     /// Decides which start of a machine is the present one. A new start is accepted once the old one is silent. If the
-    /// old one still answers, the two are twins: the senior stays, or else the old one, and the other must stop.
+    /// old one still answers, the two are twins: the senior stays, and the other must stop.
     pub fn handle_echo(
         &mut self,
         now: Time,

@@ -3,6 +3,7 @@
 //! Incarnations keep both from counting (Rule 12, `replica/incarnation.rs`). What is here only decides which of the
 //! two a peer listens to, and makes the other stop, so that an operator's slip disturbs nothing and is noticed.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -11,18 +12,21 @@ use serde::{Deserialize, Serialize};
 
 use crate::replica::Incarnation;
 use crate::storage::LogSeq;
-use crate::{MachineId, Time};
+use crate::{MachineId, Start, Time, TimeOfDay};
 
 /// For this long after a second process was seen, `status` says so.
 const REPORTED_FOR: Duration = Duration::from_secs(60);
 
 /// How good a process's title to its machine is. Of two twins, the one that compares higher stays.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Seniority {
     /// Its highest incarnation in any group. An empty disk has none.
     pub incarnation: Option<Incarnation>,
     /// Whether it is proven in any group, which a copy of a running machine's disk is not.
     pub is_proven: bool,
+    /// When it started, and which process it is. This makes every peer choose the same one of two that are otherwise
+    /// equal, which is the older if their clocks are right.
+    pub age: Reverse<(TimeOfDay, Start)>,
 }
 
 /// Why a process must stop: another one speaks for its machine.

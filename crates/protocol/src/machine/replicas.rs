@@ -1,5 +1,6 @@
 //! The machine's replicas: how they come and go, and the pulse, log and checkpoint that they share.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_tree::{Fact, GroupId, Level, Point};
@@ -13,7 +14,7 @@ use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::RecoveredReplica;
 use crate::query::Outlook;
 use crate::replica::{Replica, Standing};
-use crate::roster::{Roster, is_roster_group};
+use crate::roster::{Roster, Stage, is_roster_group};
 use crate::state::GroupState;
 use crate::storage::DiskRequest;
 use crate::twins::Seniority;
@@ -24,6 +25,7 @@ pub struct Replicas {
     /// Dropped during this start. If one of these is wanted again, it is no longer new.
     dropped: BTreeSet<GroupId>,
     checkpoints: Checkpoints,
+    started_at: Time,
 }
 
 impl Replicas {
@@ -35,15 +37,17 @@ impl Replicas {
         let by_group: BTreeMap<_, _> =
             recovered.into_iter().map(|(group, replica)| (group, Replica::new(replica, env))).collect();
         by_group.values().for_each(|replica| replica.spare_mark(env));
-        let mut replicas = Replicas { by_group, dropped: BTreeSet::new(), checkpoints };
+        let mut replicas = Replicas { by_group, dropped: BTreeSet::new(), checkpoints, started_at: env.now };
         replicas.follow_roster(env);
         replicas
     }
 
     /// How good this process's title to the machine is, should a peer meet another.
-    pub fn seniority(&self, me: MachineId) -> Seniority {
-        let incarnation = self.iter().filter_map(|replica| replica.incarnation(me)).max();
-        Seniority { incarnation, is_proven: self.iter().any(Replica::is_proven) }
+    pub fn seniority(&self, env: &Env) -> Seniority {
+        let incarnation = self.iter().filter_map(|replica| replica.incarnation(env.me)).max();
+        let started = env.time_of_day.earlier_by(env.now - self.started_at);
+        let is_proven = self.iter().any(Replica::is_proven);
+        Seniority { incarnation, is_proven, age: Reverse((started, env.start)) }
     }
 
     pub fn get(&self, group: GroupId) -> Option<&Replica> {
@@ -157,7 +161,11 @@ impl Replicas {
         let founded_as = founders.iter().find(|(founder, _)| *founder == env.me).map(|&(_, start)| start);
         // The roster group begins with the first roster, so only a machine that still has that can found it.
         let has_first_state = !is_roster_group(group) || env.roster.is_first_of_era();
-        if founded_as.is_some_and(|start| self.checkpoints.has_run_as(start))
+        // A later start may be on a copy of the disk, and a lone founder has no other voter to keep the two from both
+        // leading. A group that is being added can be given up instead, and another made.
+        let is_optional = env.roster.groups.get(&group).is_some_and(|entry| entry.stage == Stage::Unborn);
+        if founded_as
+            .is_some_and(|start| start == env.start || (!is_optional && self.checkpoints.has_run_as(start)))
             && has_first_state
             && !self.dropped.contains(&group)
         {
