@@ -100,6 +100,9 @@ pub struct Traffic {
     /// All scanners hold their requests back, and fire together this often
     #[arg(long, value_name = "TIME", value_parser = period)]
     pub burst_every: Option<Duration>,
+    /// After --duration, go on at a lower rate for a while, such as 50000/3s, to see how the store recovers
+    #[arg(long, value_name = "RATE/TIME")]
+    pub cool_down: Option<CoolDown>,
     /// All clients lose their connections at once, this often
     #[arg(long, value_name = "TIME", value_parser = period)]
     pub reconnect_every: Option<Duration>,
@@ -140,6 +143,13 @@ pub struct Mix {
     pub scans: f64,
 }
 
+/// A second phase of a run, in which the same clients offer another rate.
+#[derive(Clone, Copy, Debug)]
+pub struct CoolDown {
+    pub rate: u64,
+    pub duration: Duration,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Shard {
     pub index: u32,
@@ -159,6 +169,11 @@ impl Args {
         self.large.preloaded.unwrap_or(self.preload)
     }
 
+    /// How long load is offered, the cool-down included.
+    pub(crate) fn total_duration(&self) -> Duration {
+        self.duration + self.traffic.cool_down.map_or(Duration::ZERO, |cool_down| cool_down.duration)
+    }
+
     /// Finds the options that contradict each other.
     pub(crate) fn validate(&self) -> Result<(), &'static str> {
         let traffic = &self.traffic;
@@ -170,6 +185,9 @@ impl Args {
         }
         if traffic.stuck_clocks + traffic.ahead_clocks + traffic.backward_clocks > 1.0 {
             return Err("the shares of stuck, ahead and backward clocks add up to more than 1");
+        }
+        if traffic.cool_down.is_some_and(|cool_down| cool_down.rate > self.rate || self.retention.is_some()) {
+            return Err("--cool-down must not be faster than --rate, and does not go with --retention");
         }
         let needs_past = traffic.hot_keys > 0.0 || traffic.overwrites == 1.0 || traffic.mix.inserts == 0.0;
         if needs_past && self.past_records() == 0 {
@@ -204,6 +222,16 @@ impl FromStr for Mix {
             }
             _ => Err("write three numbers that add up to 100, such as 30/50/20"),
         }
+    }
+}
+
+impl FromStr for CoolDown {
+    type Err = &'static str;
+    fn from_str(text: &str) -> Result<CoolDown, Self::Err> {
+        let parsed = text.split_once('/').and_then(|(rate, time)| {
+            Some(CoolDown { rate: rate.parse().ok().filter(|&rate| rate > 0)?, duration: period(time).ok()? })
+        });
+        parsed.ok_or("write a rate and a time, such as 50000/3s")
     }
 }
 

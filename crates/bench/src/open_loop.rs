@@ -151,6 +151,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
                     &mut self.tally.error_examples,
                     "not sent: it waited for the whole timeout behind others",
                 );
+                self.tally.refusal_micros.record((now - due).as_micros() as u64);
                 self.record(seat, kind, due, now, true);
                 continue;
             }
@@ -191,8 +192,11 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             Ok(Err(wrong)) => self.tally.record_wrong(&wrong),
             Err(failure) => {
                 failed = true;
-                if let Failed::Unknown(_) = failure {
-                    request.check.leave_in_doubt(self.workload);
+                match failure {
+                    Failed::Unknown(_) => request.check.leave_in_doubt(self.workload),
+                    Failed::Refused(_) => {
+                        self.tally.refusal_micros.record((now - request.due).as_micros() as u64)
+                    }
                 }
                 keep_example(&mut self.tally.error_examples, failure);
             }

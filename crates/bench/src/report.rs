@@ -10,6 +10,9 @@ use serde::Serialize;
 pub use crate::tally::ReadBack;
 use crate::tally::{ByKind, Histogram, Latencies, TICK, Tally, WINDOW};
 
+/// A refusal that comes within this time is counted as early.
+const EARLY_MICROS: u64 = 250_000;
+
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     /// Operations that were answered, a second.
@@ -24,6 +27,7 @@ pub struct Report {
     pub root_restarts: u64,
     /// Part of every latency. If it is not small, the generator needs more cores.
     pub generator_lag_p99_ms: f64,
+    pub refusals: Refusals,
     pub busiest_depot: Breakdown,
     pub windows: Vec<Window>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
@@ -63,6 +67,18 @@ pub struct Figures {
     pub p99_ms: f64,
     pub p999_ms: f64,
     pub max_ms: f64,
+    /// The 99th percentile of the operations that did not fail.
+    pub served_p99_ms: f64,
+}
+
+/// The failed operations that certainly changed nothing, and how long after they were due that was known.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Refusals {
+    pub count: u64,
+    /// Those that took at most 250 ms.
+    pub early: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -110,6 +126,12 @@ impl Report {
             hops_p99: tally.hops.0.value_at_quantile(0.99),
             root_restarts: tally.root_restarts,
             generator_lag_p99_ms: quantile_ms(&tally.lag_micros, 0.99),
+            refusals: Refusals {
+                count: tally.refusal_micros.0.len(),
+                early: tally.refusal_micros.0.count_between(0, EARLY_MICROS),
+                p50_ms: quantile_ms(&tally.refusal_micros, 0.5),
+                p99_ms: quantile_ms(&tally.refusal_micros, 0.99),
+            },
             busiest_depot: Breakdown::of(&tally.busiest_depot),
             windows: windows
                 .map(|(index, window)| Window {
@@ -140,13 +162,17 @@ impl Figures {
     fn of(latencies: &Latencies) -> Figures {
         let [p50_ms, p99_ms, p999_ms, max_ms] =
             [0.5, 0.99, 0.999, 1.0].map(|q| quantile_ms(&latencies.micros, q));
+        let (operations, errors) = (latencies.micros.0.len(), latencies.errors);
+        // Failures count as the timeout or more, so the operations that were served are the quickest.
+        let served = (operations - errors) as f64 / operations.max(1) as f64;
         Figures {
-            operations: latencies.micros.0.len(),
-            errors: latencies.errors,
+            operations,
+            errors,
             p50_ms,
             p99_ms,
             p999_ms,
             max_ms,
+            served_p99_ms: if served > 0.0 { quantile_ms(&latencies.micros, 0.99 * served) } else { 0.0 },
         }
     }
 
@@ -158,6 +184,7 @@ impl Figures {
             p99_ms: self.p99_ms.max(other.p99_ms),
             p999_ms: self.p999_ms.max(other.p999_ms),
             max_ms: self.max_ms.max(other.max_ms),
+            served_p99_ms: self.served_p99_ms.max(other.served_p99_ms),
         }
     }
 }
@@ -172,7 +199,7 @@ fn millis(span: Duration) -> f64 {
 
 impl fmt::Display for Figures {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Figures { operations, errors, p50_ms, p99_ms, p999_ms, max_ms } = self;
+        let Figures { operations, errors, p50_ms, p99_ms, p999_ms, max_ms, .. } = self;
         write!(f, "{operations:>12}{errors:>9}{p50_ms:>10.2}{p99_ms:>10.2}{p999_ms:>10.2}{max_ms:>10.2}")
     }
 }
@@ -209,6 +236,10 @@ impl fmt::Display for Report {
             "longest stall {:.1} ms, generator's own lag {:.2} ms (p99)",
             self.max_stall_ms, self.generator_lag_p99_ms
         )?;
+        if let Refusals { count: count @ 1.., early, .. } = self.refusals {
+            let p99 = self.overall.worst.served_p99_ms;
+            writeln!(f, "{count} refused, {early} of them early; p99 of those served {p99:.2} ms")?;
+        }
         write!(
             f,
             "{:.3} hops (p99 {}), {} restarts from the root",

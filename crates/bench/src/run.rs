@@ -174,7 +174,7 @@ fn measure<D: Driver>(
     let pace = Pace {
         // The threads must be running before the first request is due.
         start: Instant::now() + Duration::from_millis(20),
-        duration: args.duration,
+        duration: args.total_duration(),
         timeout,
         depth: if args.connections.is_some() { PIPELINE_DEPTH } else { 1 },
         grain: if args.connections.is_some() || on_the_beat { COARSE_GRAIN } else { GRAIN },

@@ -26,6 +26,9 @@ pub struct Tally {
     pub hops: Histogram,
     /// How late the generator itself was, for requests that had nothing to wait for.
     pub lag_micros: Histogram,
+    /// How long after it was due each refused operation was known to be refused.
+    #[serde(default)]
+    pub refusal_micros: Histogram,
     pub root_restarts: u64,
     pub wrong_answers: u64,
     pub max_stall: Duration,
@@ -125,6 +128,7 @@ impl Tally {
         self.busiest_depot.add(&other.busiest_depot);
         self.hops.add(&other.hops);
         self.lag_micros.add(&other.lag_micros);
+        self.refusal_micros.add(&other.refusal_micros);
         self.root_restarts += other.root_restarts;
         self.wrong_answers += other.wrong_answers;
         self.max_stall = self.max_stall.max(other.max_stall);

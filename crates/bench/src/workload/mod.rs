@@ -19,7 +19,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_wire::{Op, Scan, Write};
 
-use crate::args::{Args, Traffic};
+use crate::args::{Args, CoolDown, Traffic};
 pub use check::{Check, Progress};
 use check::{Expected, Fate, Known};
 use depot::{Depot, Era, Slot, fraction};
@@ -54,6 +54,8 @@ pub struct Workload {
     depots: Vec<Depot>,
     traffic: Traffic,
     retention: Option<Retention>,
+    /// When the cool-down begins, in nanoseconds, and how many times further apart operations are from then on.
+    cool_down: Option<(f64, f64)>,
     /// Marks this run's overwrites. Unlike all else it is random even with a seed.
     signature: u32,
     /// The depots and slots of the inserts whose outcome is unknown.
@@ -95,7 +97,14 @@ impl Workload {
         let records = layout::apportion(args.past_records(), &shares);
         shares.rotate_right(args.traffic.busiest as usize - 1);
         let scanners = layout::scanners(shard.part_of(args.clients), &shares);
-        let operations = layout::apportion((rate * args.duration.as_secs_f64()) as u64, &shares);
+        // A cool-down lengthens the time line by a little, and that part of it is then played slowly.
+        let (mut span, mut cool_down) = (args.duration, None);
+        if let Some(CoolDown { rate, duration }) = args.traffic.cool_down {
+            let slowdown = args.rate as f64 / rate as f64;
+            span += duration.div_f64(slowdown);
+            cool_down = Some((args.duration.as_nanos() as f64, slowdown));
+        }
+        let operations = layout::apportion((rate * span.as_secs_f64()) as u64, &shares);
         let depot = |number: u32| {
             let index = number as usize - 1;
             let past = Era {
@@ -110,7 +119,7 @@ impl Workload {
                 seed: mix(past.seed, shard.index.into()),
                 slots: operations[index],
                 origin_nanos: (origin + args.large.later_by).as_nanos() as u64,
-                gap_nanos: args.duration.as_nanos() as f64 / operations[index].max(1) as f64,
+                gap_nanos: span.as_nanos() as f64 / operations[index].max(1) as f64,
             };
             Depot::new(number, scanners[index], past, present, retention)
         };
@@ -118,6 +127,7 @@ impl Workload {
             depots: (1..=args.depots).map(depot).collect(),
             traffic: args.traffic.clone(),
             retention,
+            cool_down,
             signature: fastrand::u32(1..),
             doubts: Mutex::default(),
         }
@@ -141,7 +151,11 @@ impl Workload {
         let depot = &self.depots[scanner.depot];
         // Without a phase of its own, each depot would fire its first slot at the start.
         let turn = (scanner.next.0 - Slot::NOW.0) as f64 + fraction(depot.present.seed);
-        let nanos = (turn * depot.present.gap_nanos) as u64 + scanner.clock_behind_nanos;
+        let nanos = match (turn * depot.present.gap_nanos, self.cool_down) {
+            (nanos, Some((from, slowdown))) if nanos > from => from + (nanos - from) * slowdown,
+            (nanos, _) => nanos,
+        };
+        let nanos = nanos as u64 + scanner.clock_behind_nanos;
         let burst = self.traffic.burst_every.map_or(1, |period| period.as_nanos() as u64);
         (scanner.next < depot.slots().end).then(|| Duration::from_nanos(nanos - nanos % burst))
     }

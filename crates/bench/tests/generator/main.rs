@@ -123,6 +123,22 @@ fn a_failure_counts_as_a_miss() {
 }
 
 #[test]
+fn what_is_served_and_what_is_refused_are_reported_apart() {
+    let report = Store::with(Bug::Refuse).bench(RUN);
+    assert_eq!(report.refusals.count, report.overall.worst.errors, "{report}");
+    assert!(report.overall.worst.served_p99_ms < TIMEOUT.as_millis() as f64, "{report}");
+    assert!(report.refusals.p50_ms < TIMEOUT.as_millis() as f64, "{report}");
+}
+
+#[test]
+fn a_cool_down_adds_its_own_operations_after_the_others() {
+    let began = std::time::Instant::now();
+    let report = Store::default().bench(&format!("{RUN} --cool-down 4000/500ms"));
+    assert_eq!((report.overall.worst.operations, report.wrong_answers), (22_000, 0), "{report}");
+    assert!(began.elapsed() >= Duration::from_millis(950));
+}
+
+#[test]
 fn a_stall_delays_every_request_that_falls_due_in_it() {
     let report = Store::with(Bug::Freeze(Duration::from_millis(200))).bench(RUN);
     // Timed from when they were sent, only one request in 10,000 would be slow.
