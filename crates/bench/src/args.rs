@@ -117,6 +117,10 @@ pub struct LargeRuns {
     /// Be generator I (from 0) of N, and take that part of the rate, the clients and the preload
     #[arg(long, value_name = "I/N", default_value = "0/1")]
     pub shard: Shard,
+    /// Keep each depot's scanners together: in as few shards as equal loads allow, and at first on as few of the
+    /// addresses in --cluster, which then stand for the depots' proxies
+    #[arg(long, conflicts_with_all = ["connections", "no_routes"])]
+    pub by_depot: bool,
     /// Read and check the N records that were preloaded earlier, with the same seed and depots
     #[arg(long, value_name = "N", requires = "seed", conflicts_with = "preload")]
     pub preloaded: Option<u64>,
@@ -192,6 +196,9 @@ impl Args {
         let needs_past = traffic.hot_keys > 0.0 || traffic.overwrites == 1.0 || traffic.mix.inserts == 0.0;
         if needs_past && self.past_records() == 0 {
             return Err("this workload has no keys to work on: add --preload");
+        }
+        if self.large.by_depot && self.clients < self.large.shard.count {
+            return Err("--by-depot needs at least as many clients as shards");
         }
         if self.large.shard.count > 1 && self.preload > 0 && (self.seed.is_none() || !self.duration.is_zero())
         {

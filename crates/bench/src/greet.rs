@@ -12,6 +12,15 @@ const AT_ONCE: usize = 32;
 /// Clients that have not had their turn by then connect when they first need to.
 const PATIENCE: Duration = Duration::from_secs(30);
 
+/// Leaves each client connected to the machine that it will use, with a route and a stamp. Its first lookup may go
+/// to any machine and teaches it the route, and only its second makes it dial the leader.
+pub fn warm_up(driver: &mut impl Driver, greetings: &[(usize, Op)]) -> Result<(), BenchError> {
+    greet(driver, greetings.iter().cloned())?;
+    // The cluster has answered, so a failure from here on is a matter for the measurement.
+    let _ = greet(driver, greetings.iter().cloned());
+    Ok(())
+}
+
 /// Sends each client its greeting. Some may fail, as they will if a range is down, but not all.
 pub fn greet(
     driver: &mut impl Driver,

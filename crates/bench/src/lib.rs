@@ -41,7 +41,11 @@ pub fn run(
     if !args.large.merge.is_empty() {
         return run::merge(&args);
     }
-    let connect = if args.traffic.no_routes { ClusterDriver::without_routes } else { ClusterDriver::new };
+    let connect = match (args.traffic.no_routes, args.large.by_depot) {
+        (true, _) => ClusterDriver::without_routes,
+        (_, true) => ClusterDriver::by_depot,
+        _ => ClusterDriver::new,
+    };
     run_with(|share| Ok(connect(cluster, timeout, tls, share)?.bound_by(binding)), timeout, &args)
 }
 

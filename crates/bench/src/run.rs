@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{fs, io, thread};
 
 use crate::driver::{Driver, Failed};
-use crate::greet::greet;
+use crate::greet::{greet, warm_up};
 use crate::open_loop::{OpenLoop, Pace, Seat};
 use crate::report::Preloaded;
 use crate::sweep::{self, Sweep};
@@ -159,7 +159,7 @@ fn measure<D: Driver>(
         let mut greetings: Vec<_> =
             seats.iter().map(|seat| (seat.client, workload.greeting(&seat.scanner))).collect();
         fastrand::shuffle(&mut greetings);
-        greet(&mut driver, greetings).map(|()| (driver, seats))
+        warm_up(&mut driver, &greetings).map(|()| (driver, seats))
     });
     let greeted = greeted.into_iter().collect::<Result<Vec<_>, _>>()?;
 

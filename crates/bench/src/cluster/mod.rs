@@ -26,6 +26,8 @@ pub struct ClusterDriver {
     epoch: Instant,
     timeout: Duration,
     learns_routes: bool,
+    /// The addresses that a client is told of only once its first dial has ended.
+    fallbacks: Vec<Address>,
     clients: Vec<Client>,
     /// Clients to which something has happened since they were last polled.
     stirred: Vec<usize>,
@@ -61,6 +63,7 @@ impl ClusterDriver {
             epoch: Instant::now(),
             timeout,
             learns_routes: true,
+            fallbacks: Vec::new(),
             clients: (0..share.clients).map(client).collect(),
             stirred: Vec::new(),
             alarms: BinaryHeap::new(),
@@ -85,6 +88,22 @@ impl ClusterDriver {
             client.router = Router::new(fastrand::u64(..), &[machine.as_str().into()]);
         }
         Ok(driver)
+    }
+
+    /// Starts neighbouring clients on the same address, and leaves the others for when that one fails. Clients are
+    /// in the order of their depots, so with proxies each depot uses one, or a few if it is busy.
+    pub fn by_depot(
+        cluster: &[String],
+        timeout: Duration,
+        tls: Option<&Credentials>,
+        share: Share,
+    ) -> io::Result<ClusterDriver> {
+        let fallbacks: Vec<Address> = cluster.iter().map(|address| address.as_str().into()).collect();
+        let mut driver = ClusterDriver::new(&[], timeout, tls, share)?;
+        for (index, client) in driver.clients.iter_mut().enumerate() {
+            client.router.introduce(&fallbacks[index * fallbacks.len() / share.clients]);
+        }
+        Ok(ClusterDriver { fallbacks, ..driver })
     }
 
     /// Keeps to the same cluster as the other threads' drivers. Otherwise it keeps to the first that it meets.
@@ -158,7 +177,10 @@ impl ClusterDriver {
 
     fn receive(&mut self, now: Time, owner: Owner, frame: Bytes) -> io::Result<()> {
         match self.links.receive(owner, frame)? {
-            Some(News::Connected) => self.stir(owner.client).router.handle_connected(now, owner.connection),
+            Some(News::Connected) => {
+                self.stir(owner.client).router.handle_connected(now, owner.connection);
+                self.introduce_fallbacks(owner.client);
+            }
             Some(News::Response(mut response)) => {
                 response.route.take_if(|_| !self.learns_routes);
                 self.stir(owner.client).router.handle_response(now, owner.connection, response);
@@ -173,7 +195,12 @@ impl ClusterDriver {
         self.drop_link(now, owner);
     }
 
+    fn introduce_fallbacks(&mut self, client: usize) {
+        self.fallbacks.iter().for_each(|address| self.clients[client].router.introduce(address));
+    }
+
     fn drop_link(&mut self, now: Time, owner: Owner) {
+        self.introduce_fallbacks(owner.client);
         self.stir(owner.client).router.handle_closed(now, owner.connection);
         self.links.close(owner);
     }

@@ -91,12 +91,10 @@ impl Workload {
             Some(seed) => SEEDED_EPOCH + Duration::from_secs(mix(seed, 0) % (365 * 86_400)),
             None => SystemTime::UNIX_EPOCH.elapsed().unwrap_or(SEEDED_EPOCH),
         };
-        let rate = args.rate as f64 / f64::from(shard.count);
         let mut shares = layout::zipf_shares(args.depots, args.traffic.zipf);
         // The past is the same whichever depot is busy now, so that later runs can read one preload.
         let records = layout::apportion(args.past_records(), &shares);
         shares.rotate_right(args.traffic.busiest as usize - 1);
-        let scanners = layout::scanners(shard.part_of(args.clients), &shares);
         // A cool-down lengthens the time line by a little, and that part of it is then played slowly.
         let (mut span, mut cool_down) = (args.duration, None);
         if let Some(CoolDown { rate, duration }) = args.traffic.cool_down {
@@ -104,9 +102,11 @@ impl Workload {
             span += duration.div_f64(slowdown);
             cool_down = Some((args.duration.as_nanos() as f64, slowdown));
         }
-        let operations = layout::apportion((rate * span.as_secs_f64()) as u64, &shares);
+        let deal = if args.large.by_depot { layout::deal_by_depot } else { layout::deal_evenly };
+        let assignments = deal(args.clients, args.rate as f64 * span.as_secs_f64(), &shares, shard);
         let depot = |number: u32| {
             let index = number as usize - 1;
+            let layout::Assignment { scanners, operations } = assignments[index];
             let past = Era {
                 seed: mix(seed, number.into()),
                 slots: records[index],
@@ -117,11 +117,11 @@ impl Workload {
             };
             let present = Era {
                 seed: mix(past.seed, shard.index.into()),
-                slots: operations[index],
+                slots: operations,
                 origin_nanos: (origin + args.large.later_by).as_nanos() as u64,
-                gap_nanos: span.as_nanos() as f64 / operations[index].max(1) as f64,
+                gap_nanos: span.as_nanos() as f64 / operations.max(1) as f64,
             };
-            Depot::new(number, scanners[index], past, present, retention)
+            Depot::new(number, scanners, past, present, retention)
         };
         Workload {
             depots: (1..=args.depots).map(depot).collect(),

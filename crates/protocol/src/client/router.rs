@@ -64,6 +64,17 @@ impl<T> Router<T> {
         }
     }
 
+    /// Adds a machine that may be asked if those that the router knows fail it.
+    pub fn introduce(&mut self, address: &Address) {
+        self.connections.introduce(address);
+    }
+
+    /// Connects to each leader that a request is for, however seldom. That saves a hop, and suits a proxy, since a
+    /// cluster has few of those. Thousands of scanners that did so would hold millions of connections.
+    pub fn dial_every_leader(&mut self) {
+        self.connections.free_connections = usize::MAX;
+    }
+
     pub fn in_flight(&self) -> usize {
         self.operations.len()
     }

@@ -5,8 +5,8 @@ use crate::Time;
 use crate::client::Effect;
 use crate::client::routes::Members;
 
-/// Beyond this many connections, only a machine that is in demand gets one.
-const FREE_CONNECTIONS: usize = 2;
+/// The usual value of [`Connections::free_connections`].
+pub const FREE_CONNECTIONS: usize = 2;
 /// A leader is relieved of reads if it is wanted for this many of the client's last 32 requests,
 const HOT_SHARE: u32 = 24;
 /// and its group owes the client this many answers. Otherwise a follower would only be slower.
@@ -34,7 +34,7 @@ impl Connections {
             return None;
         }
         let open = self.peers().filter(|(_, m)| m.is_open() && now >= m.shunned_until);
-        if open.clone().count() < FREE_CONNECTIONS {
+        if open.clone().count() < self.free_connections {
             return None;
         }
         if !self.machine(leader).demand.is_high(now, request) {

@@ -127,12 +127,20 @@ pub struct Connections {
     by_address: BTreeMap<Address, Peer>,
     /// No machine is due before this. It is allowed to be early, so that an answer need not move it.
     next_check: Time,
+    /// Beyond this many connections, only a machine that is in demand gets one.
+    pub free_connections: usize,
     rng: Rng,
 }
 
 impl Connections {
     pub fn new(rng: Rng) -> Connections {
-        Connections { machines: Vec::new(), by_address: BTreeMap::new(), next_check: Time::NEVER, rng }
+        Connections {
+            machines: Vec::new(),
+            by_address: BTreeMap::new(),
+            next_check: Time::NEVER,
+            free_connections: choice::FREE_CONNECTIONS,
+            rng,
+        }
     }
 
     pub fn introduce(&mut self, address: &Address) -> Peer {
