@@ -17,7 +17,7 @@ use time::OffsetDateTime;
 
 use crate::certificate::{ROLE_SCHEME, check_name};
 use crate::credentials::{CERTIFICATE_FILE, KEY_FILE, TRUSTED_FILE, read};
-use crate::{AccessError, Identity, Role};
+use crate::{AccessError, Identity};
 
 const AUTHORITY_KEY_FILE: &str = "ca-key.pem";
 const AUTHORITY_LIFE: Duration = Duration::from_secs(20 * 365 * 24 * 60 * 60);
@@ -65,7 +65,7 @@ impl Authority {
         Authority::open(&self.dir)?.spread_trust()
     }
 
-    /// Writes the identity's directory, or renews it, and returns it. Only a machine has `hosts`.
+    /// Writes the identity's directory, or renews it, and returns it. Only a machine or a proxy has `hosts`.
     pub fn issue(
         &self,
         identity: &Identity,
@@ -74,9 +74,9 @@ impl Authority {
     ) -> Result<PathBuf, AccessError> {
         let Identity { name, role } = identity;
         check_name(name).map_err(AccessError::BadRequest)?;
-        if (*role == Role::Machine) == hosts.is_empty() {
+        if role.serves_clients() == hosts.is_empty() {
             return Err(AccessError::BadRequest(
-                "a machine needs --host, and no other role may have it".into(),
+                "a proxy or a machine needs --host, and no other role may have it".into(),
             ));
         }
         let bad = |error: rcgen::Error| AccessError::BadRequest(format!("no certificate was made: {error}"));
@@ -86,7 +86,7 @@ impl Authority {
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
-        if *role == Role::Machine {
+        if role.serves_clients() {
             params.extended_key_usages.push(ExtendedKeyUsagePurpose::ServerAuth);
         }
         let key = new_key();

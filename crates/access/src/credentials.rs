@@ -29,10 +29,16 @@ pub struct Credentials(Arc<Shared>);
 
 struct Shared {
     dir: PathBuf,
-    /// For a machine, the address that its certificate must cover.
-    address: Option<String>,
+    listener: Option<Listener>,
     current: Mutex<Arc<Edition>>,
     read_at: Mutex<Instant>,
+}
+
+/// A holder that serves clients, and whose certificate must be fit for that.
+struct Listener {
+    /// The address that the certificate must cover.
+    address: String,
+    is_proxy: bool,
 }
 
 /// The three files as they were at one moment.
@@ -53,26 +59,31 @@ impl Credentials {
 
     /// Takes only a certificate that others would accept from the machine at this address.
     pub fn load_for_machine(dir: &Path, address: &str) -> Result<Credentials, AccessError> {
-        Credentials::new(dir, Some(address))
+        Credentials::new(dir, Some(Listener { address: address.into(), is_proxy: false }))
     }
 
-    fn new(dir: &Path, address: Option<&str>) -> Result<Credentials, AccessError> {
-        let current = Mutex::new(Arc::new(Edition::parse(0, read_all(dir)?, dir, address)?));
-        let (dir, address, read_at) = (dir.into(), address.map(Into::into), Mutex::new(Instant::now()));
-        Ok(Credentials(Arc::new(Shared { dir, address, current, read_at })))
+    /// Takes only a certificate that others would accept from a proxy at this address. A machine's will do.
+    pub fn load_for_proxy(dir: &Path, address: &str) -> Result<Credentials, AccessError> {
+        Credentials::new(dir, Some(Listener { address: address.into(), is_proxy: true }))
+    }
+
+    fn new(dir: &Path, listener: Option<Listener>) -> Result<Credentials, AccessError> {
+        let current = Mutex::new(Arc::new(Edition::parse(0, read_all(dir)?, dir, listener.as_ref())?));
+        let (dir, read_at) = (dir.into(), Mutex::new(Instant::now()));
+        Ok(Credentials(Arc::new(Shared { dir, listener, current, read_at })))
     }
 
     /// Reads the files again, unless that was just done. If they do not fit together, as happens while they
     /// are replaced one by one, the earlier ones stay in use.
     pub fn refresh(&self) -> Result<(), AccessError> {
-        let Shared { dir, address, current, read_at } = &*self.0;
+        let Shared { dir, listener, current, read_at } = &*self.0;
         let Some(mut read_at) = read_at.try_lock().ok().filter(|at| at.elapsed() >= REREAD_AFTER) else {
             return Ok(());
         };
         *read_at = Instant::now();
         let (texts, old) = (read_all(dir)?, self.current());
         if texts != old.texts {
-            let new = Edition::parse(old.number + 1, texts, dir, address.as_deref())?;
+            let new = Edition::parse(old.number + 1, texts, dir, listener.as_ref())?;
             *lock(current) = Arc::new(new);
         }
         Ok(())
@@ -90,7 +101,7 @@ impl Credentials {
     /// Begins a session with the machine at `address`, in the native protocol.
     pub fn dial(&self, address: &str) -> io::Result<Session> {
         // A machine has a thread for this, and reports what is wrong. A client makes do with the earlier files.
-        if self.0.address.is_none() {
+        if self.0.listener.is_none() {
             let _ = self.refresh();
         }
         let edition = self.current();
@@ -125,7 +136,7 @@ impl Edition {
         number: u64,
         texts: [String; 3],
         dir: &Path,
-        address: Option<&str>,
+        listener: Option<&Listener>,
     ) -> Result<Edition, AccessError> {
         let bad = |file, reason: &dyn ToString| AccessError::bad_file(&dir.join(file), reason.to_string());
         let [trusted, chain, key] = &texts;
@@ -142,7 +153,7 @@ impl Edition {
         let of_servers = Arc::new(ShortChains(of_servers.build().map_err(|e| bad(TRUSTED_FILE, &e))?));
 
         let chain = certificates(chain).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
-        let certificate = check_own(&chain, &*verifier, address).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
+        let certificate = check_own(&chain, &*verifier, listener).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(|e| bad(KEY_FILE, &e))?;
 
         let mut client = (ClientConfig::builder_with_provider(provider.clone()))
@@ -182,13 +193,18 @@ fn provider() -> CryptoProvider {
 fn check_own(
     chain: &[CertificateDer<'_>],
     verifier: &dyn ClientCertVerifier,
-    address: Option<&str>,
+    listener: Option<&Listener>,
 ) -> Result<Certificate, String> {
     verify(chain, verifier).map_err(|error| format!("it is not valid under {TRUSTED_FILE} ({error})"))?;
     let certificate = Certificate::parse(&chain[0])?;
-    if let Some(address) = address {
-        if certificate.identity.role != Role::Machine {
-            return Err(format!("it is of {}, and a node needs a machine's", certificate.identity));
+    if let Some(Listener { address, is_proxy }) = listener {
+        let identity = &certificate.identity;
+        match (&identity.role, is_proxy) {
+            (Role::Machine, _) | (Role::Proxy(_), true) => {}
+            (_, true) => {
+                return Err(format!("it is of {identity}, and a proxy needs the role proxy or proxy:DEPOTS"));
+            }
+            (_, false) => return Err(format!("it is of {identity}, and a node needs a machine's")),
         }
         let host = host_of(address).map_err(|error| error.to_string())?;
         ParsedCertificate::try_from(&chain[0])

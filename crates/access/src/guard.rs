@@ -67,7 +67,7 @@ impl Guard {
         if list.revoked.contains(&identity.name) {
             return Err(revoked(identity));
         }
-        if identity.role != Role::Machine && !self.is_open() {
+        if session.is_answered() && identity.role != Role::Machine && !self.is_open() {
             return Ok(None);
         }
         let (edition, void, hang_up) = (session.edition.into(), OnceLock::new(), Mutex::default());

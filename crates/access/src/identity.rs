@@ -31,9 +31,10 @@ impl Identity {
             return Ok(());
         }
         self.role.permits(op).map_err(|limit| Denied(format!("{self} {limit}")))?;
-        // A machine passes on the writes of its gateway's callers, which have been through here already.
+        // A machine or a proxy passes on writes that have been through here already. Moving their ids again would
+        // make a retry that takes another way look like a second write.
         if let Op::Write { id: Some(id), .. } = op
-            && self.role != Role::Machine
+            && !self.role.serves_clients()
         {
             id.session = self.own_session(id.session);
         }

@@ -17,9 +17,18 @@ pub enum Role {
     Reader,
     /// Reads and writes the keys of these depots.
     Scanner(Depots),
+    /// Passes on others' requests for the keys of these depots, or for any key if none are named. It also reads the
+    /// roster, which lists the revoked names.
+    Proxy(Option<Depots>),
 }
 
 impl Role {
+    /// Whether its holder serves clients. Its certificate then names its host, and it has checked the requests that
+    /// it passes on.
+    pub fn serves_clients(&self) -> bool {
+        matches!(self, Role::Machine | Role::Proxy(_))
+    }
+
     /// The error says where the role ends, as the rest of a sentence about the caller.
     pub fn permits(&self, op: &Op) -> Result<(), &'static str> {
         let require = |allowed: bool, limit| if allowed { Ok(()) } else { Err(limit) };
@@ -38,15 +47,27 @@ impl Role {
             ),
             (Role::Reader, Op::Write { .. }) => Err("may not write"),
 
+            (Role::Proxy(depots), Op::Admin(request)) => match codec::decode(request) {
+                Ok(AdminRequest::Roster | AdminRequest::Revocations { .. }) => Ok(()),
+                Ok(AdminRequest::Scatter(keys)) => require(
+                    depots
+                        .as_ref()
+                        .is_none_or(|depots| depots.cover(&keys.low, keys.high.key().map(|high| &high[..]))),
+                    "may not use a range that leaves its depots",
+                ),
+                _ => Err("may not operate the cluster"),
+            },
+            (Role::Proxy(None), _) => Ok(()),
+
             (Role::Scanner(_), Op::Admin(_)) => Err("may not inspect or operate the cluster"),
             (
-                Role::Scanner(depots),
+                Role::Scanner(depots) | Role::Proxy(Some(depots)),
                 Op::Get { key }
                 | Op::Locate { key }
                 | Op::Write { write: Write::Put { key, .. } | Write::Delete { key }, .. },
             ) => require(depots.run_around(key).is_some(), "may not use a key outside its depots"),
             (
-                Role::Scanner(depots),
+                Role::Scanner(depots) | Role::Proxy(Some(depots)),
                 Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. },
             ) => require(depots.cover(from, to.as_deref()), "may not use a range that leaves its depots"),
         }
@@ -60,6 +81,8 @@ impl fmt::Display for Role {
             Role::Admin => f.write_str("admin"),
             Role::Reader => f.write_str("reader"),
             Role::Scanner(depots) => write!(f, "scanner:{depots}"),
+            Role::Proxy(None) => f.write_str("proxy"),
+            Role::Proxy(Some(depots)) => write!(f, "proxy:{depots}"),
         }
     }
 }
@@ -68,12 +91,16 @@ impl FromStr for Role {
     type Err = String;
 
     fn from_str(text: &str) -> Result<Role, String> {
-        match (text, text.strip_prefix("scanner:")) {
+        match (text, text.split_once(':')) {
             ("machine", _) => Ok(Role::Machine),
             ("admin", _) => Ok(Role::Admin),
             ("reader", _) => Ok(Role::Reader),
-            (_, Some(depots)) => depots.parse().map(Role::Scanner),
-            _ => Err(format!("`{text}` is not a role: write machine, admin, reader or scanner:DEPOTS")),
+            ("proxy", _) => Ok(Role::Proxy(None)),
+            (_, Some(("scanner", depots))) => depots.parse().map(Role::Scanner),
+            (_, Some(("proxy", depots))) => depots.parse().map(Some).map(Role::Proxy),
+            _ => Err(format!(
+                "`{text}` is not a role: write machine, admin, reader, scanner:DEPOTS, proxy or proxy:DEPOTS"
+            )),
         }
     }
 }

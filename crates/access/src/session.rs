@@ -93,6 +93,11 @@ impl Session {
         self.connection.alpn_protocol() == Some(NATIVE_PROTOCOL)
     }
 
+    /// Whether the other side is the one that dialled.
+    pub(crate) fn is_answered(&self) -> bool {
+        matches!(self.connection, Connection::Server(_))
+    }
+
     /// For a library that does its own reading and writing from here on. `None` on the side that dialled.
     pub fn into_answered(self) -> Option<ServerConnection> {
         match self.connection {

@@ -179,6 +179,9 @@ impl Client {
             Answer { outcome: Outcome::Located { path }, route: Some(route), .. } => {
                 Ok(Location { path, route: *route })
             }
+            Answer { outcome: Outcome::Located { .. }, route: None, .. } => Err(Error::Invalid {
+                reason: "a proxy does not say which machines hold a key, so ask a machine (`rightlink status` lists them)".into(),
+            }),
             _ => Err(mismatch(false)),
         }
     }

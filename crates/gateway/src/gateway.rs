@@ -7,7 +7,7 @@ use axum::Router;
 use axum::middleware::from_fn_with_state;
 use rightlink_access::Credentials;
 use rightlink_client::{Binding, Client};
-use rightlink_server::WebCaller;
+use rightlink_server::{ProxyMonitor, WebCaller};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::browsers::{self, Hosts};
@@ -24,6 +24,8 @@ pub struct Options {
     pub threads: usize,
     /// The machine's own. The store lets it do anything, so every route must check its caller's role.
     pub tls: Option<Credentials>,
+    /// Present if the port is a proxy's. Calls then go through that proxy, and HTTP shows only its own figures.
+    pub proxy: Option<ProxyMonitor>,
 }
 
 pub struct Gateway {
@@ -45,6 +47,8 @@ pub(crate) struct Store {
     /// This machine's.
     pub address: String,
     pub inquiry: Inquiry,
+    /// See [`Options::proxy`].
+    pub proxy: Option<ProxyMonitor>,
 }
 
 impl Gateway {
@@ -69,7 +73,7 @@ impl Gateway {
 
 impl Running {
     fn start(options: &Options, cluster: Binding) -> Result<Running, Box<dyn Error>> {
-        let Options { address, hosts, threads, tls } = options.clone();
+        let Options { address, hosts, threads, tls, proxy } = options.clone();
         let hosts = if tls.is_some() { Hosts::Certified } else { Hosts::Listed(hosts.into()) };
         let runtime = Builder::new_multi_thread()
             .worker_threads(threads)
@@ -81,7 +85,7 @@ impl Running {
             &[&address],
             rightlink_client::Options { tls, cluster: cluster.clone(), ..Default::default() },
         ))?;
-        let store = Store { client, address, inquiry: Default::default() };
+        let store = Store { client, address, inquiry: Default::default(), proxy };
         let router = runtime.block_on(async { grpc::routes(&store).merge(http::routes(&store)) });
         let router = router
             .layer(from_fn_with_state(cluster, cluster::enforce))

@@ -1,4 +1,4 @@
-//! Serves gRPC and HTTP on a machine's one port.
+//! Serves gRPC and HTTP on the one port of a machine or a proxy.
 //!
 //! ```text
 //!        web connections  ┌────────────────────┐                    native protocol

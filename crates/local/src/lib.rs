@@ -16,10 +16,12 @@ mod cluster;
 mod error;
 mod ports;
 mod process;
+mod proxy;
 mod settings;
 
 pub use cluster::{Host, LocalCluster};
 pub use error::LocalError;
 pub use ports::{PortLease, lease_ports};
 pub use process::Signal;
+pub use proxy::LocalProxy;
 pub use settings::Settings;

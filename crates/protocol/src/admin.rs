@@ -3,6 +3,7 @@
 //! Most requests concern only the machine that receives them. Tools such as `status` and `check` ask every
 //! machine themselves, so that what they report does not depend on any one.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Link};
@@ -66,6 +67,10 @@ pub enum AdminRequest {
         group: GroupId,
         keys: Fences,
     },
+    /// The revoked names, for a proxy that has those of the roster's edition `known`. Any machine will do.
+    Revocations {
+        known: Option<u64>,
+    },
 }
 
 /// A wish that some nodes live in another group, whatever the loads.
@@ -125,12 +130,17 @@ pub enum AdminReply {
     Recovery(RecoveryReply),
     /// In place of a status: the machine has met a rival history, and serves nothing.
     StandsAside,
+    /// The edition of this machine's roster. The names are left out unless it is newer than the one that was known.
+    Revocations {
+        edition: u64,
+        names: Option<BTreeSet<String>>,
+    },
 }
 
 impl AdminRequest {
     pub fn only_reads(&self) -> bool {
-        use AdminRequest::{Copies, Extents, Nodes, Roster, Status};
-        matches!(self, Roster | Status | Nodes { .. } | Copies { .. } | Extents { .. })
+        use AdminRequest::{Copies, Extents, Nodes, Revocations, Roster, Status};
+        matches!(self, Roster | Status | Nodes { .. } | Copies { .. } | Extents { .. } | Revocations { .. })
     }
 }
 

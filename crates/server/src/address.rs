@@ -1,9 +1,12 @@
 //! Addresses as people write them, and as sockets need them.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, ToSocketAddrs};
 
-use crate::ServerError;
+use mio::net::TcpListener;
+use rightlink_wire::Address;
+
+use crate::{ServerError, door};
 
 /// May block on a name server, so no event loop calls it.
 ///
@@ -20,6 +23,34 @@ pub fn check(flag: &'static str, address: &str) -> Result<(), ServerError> {
         Some((host, port)) if !host.is_empty() && port.parse::<u16>().is_ok_and(|port| port != 0) => Ok(()),
         _ => Err(bad(flag, address, "write it as HOST:PORT, with a port from 1 to 65535")),
     }
+}
+
+/// Returns where to listen, and the address by which others know this process.
+pub fn own(listen: &str, advertise: Option<&str>) -> Result<(SocketAddr, Address), ServerError> {
+    check("--listen", listen)?;
+    let socket = resolve(listen).map_err(|error| bad("--listen", listen, error))?;
+    match advertise {
+        None if socket.ip().is_unspecified() => Err(ServerError::NeedsAdvertise(listen.to_owned())),
+        None => Ok((socket, listen.into())),
+        Some(advertise) if advertise.parse().is_ok_and(|a: SocketAddr| a.ip().is_unspecified()) => {
+            Err(bad("--advertise", advertise, "other machines cannot connect to it"))
+        }
+        Some(advertise) => check("--advertise", advertise).map(|()| (socket, advertise.into())),
+    }
+}
+
+/// Fails if `socket`, which the user wrote as `listen`, is beyond loopback and that is not allowed.
+pub fn check_exposure(socket: SocketAddr, listen: &str, is_allowed: bool) -> Result<(), ServerError> {
+    let is_safe = is_allowed || socket.ip().to_canonical().is_loopback();
+    if is_safe { Ok(()) } else { Err(ServerError::Exposed(listen.to_owned())) }
+}
+
+/// Listens on `socket`, which the user wrote as `listen`.
+pub fn bind(socket: SocketAddr, listen: &str) -> Result<TcpListener, ServerError> {
+    door::listen(socket).map_err(|error| match error.kind() {
+        ErrorKind::AddrInUse => ServerError::PortInUse(listen.to_owned()),
+        _ => bad("--listen", listen, error),
+    })
 }
 
 pub fn bad(flag: &'static str, address: &str, reason: impl ToString) -> ServerError {

@@ -5,12 +5,13 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use rightlink_access::{Credentials, Session};
+use rightlink_access::{Credentials, Guard, Session};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::{ClusterId, codec};
 use rightlink_wire::{Hello, MAX_PEER_FRAME, Op, Outcome, Request, Response, frame};
 
 use crate::address;
+use crate::stream::Stream;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -51,6 +52,16 @@ impl Call {
             Outcome::Failed(failure) => Err(io::Error::other(failure.message)),
             _ => Err(io::Error::other("the answer does not fit the question")),
         }
+    }
+
+    /// Turns the call into a connection that an event loop can serve. With TLS, `guard` judges the other side.
+    pub fn into_stream(self, guard: Option<&Guard>) -> io::Result<Stream> {
+        self.socket.set_nodelay(true)?;
+        self.socket.set_nonblocking(true)?;
+        let socket = mio::net::TcpStream::from_std(self.socket);
+        let Some((session, guard)) = self.session.zip(guard) else { return Ok(Stream::new(socket)) };
+        let pass = guard.issue_pass(&session).map_err(io::Error::other)?;
+        Ok(Stream::secure(socket, session, pass.expect("only a caller is kept waiting")))
     }
 
     fn exchange(&mut self, encode: impl FnOnce(&mut Vec<u8>)) -> io::Result<Bytes> {

@@ -11,7 +11,8 @@
 //! batches through a `mailbox`, and wake each other only from sleep. A small machine has no I/O threads,
 //! and serves its clients from the driver's thread with the same code.
 //!
-//! Read `server` for how a machine starts, then `driver` for one turn of its loop.
+//! Read `server` for how a machine starts, then `driver` for one turn of its loop. A `proxy` has the same listener
+//! and I/O threads, with connections to the cluster in place of the machine and its disk.
 
 mod address;
 mod busy;
@@ -32,6 +33,7 @@ mod notice;
 mod pacer;
 mod peers;
 mod process;
+mod proxy;
 mod ration;
 mod sentry;
 mod server;
@@ -41,6 +43,7 @@ mod web;
 
 pub use door::{Party, Share};
 pub use error::ServerError;
-pub use process::{LogFormat, run};
+pub use process::{LogFormat, run, run_proxy};
+pub use proxy::{ProxyMonitor, ProxyOptions, ProxyServer, ProxyStatus, UpstreamCounts};
 pub use server::{Options, Server, Stopper};
 pub use web::{Web, WebCaller};

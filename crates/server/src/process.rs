@@ -1,4 +1,4 @@
-//! Running a machine as a whole process: its logs, signals and panics.
+//! Running a machine or a proxy as a whole process: its logs, signals and panics.
 
 use std::io::{self, Write};
 use std::{env, mem, panic, thread};
@@ -8,7 +8,7 @@ use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
-use crate::{Options, Server, ServerError};
+use crate::{Options, ProxyOptions, ProxyServer, Server, ServerError, Stopper};
 
 /// Lines beyond these are dropped.
 const UNWRITTEN_LINES: usize = 1024;
@@ -25,26 +25,44 @@ pub enum LogFormat {
 ///
 /// `RIGHTLINK_LOG` sets the level of the log, and `RIGHTLINK_IO_THREADS` how many threads serve clients.
 pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
-    let _flush_on_return = log_to_stderr(log);
-    exit_on_panic();
-    let cannot_listen = ServerError::while_trying_to("listen for signals");
-    let mut signals = Signals::new([SIGTERM, SIGINT]).map_err(&cannot_listen)?;
-
-    let io_threads = setting("RIGHTLINK_IO_THREADS").unwrap_or_else(|| default_io_threads(&options));
+    let (_flush_on_return, signals) = take_over_process(log)?;
+    let io_threads = io_threads(options.is_small());
     let server = Server::open(options, io_threads)?;
-    let stopper = server.stopper();
-    let stop_on_signal = move || signals.forever().for_each(|_| stopper.stop());
-    thread::Builder::new().name("signals".to_owned()).spawn(stop_on_signal).map_err(cannot_listen)?;
+    stop_on_signal(signals, server.stopper())?;
     // Closing the disk would wait for it, and it may be hung. It is made to be left at any moment.
     server.serve_then(mem::forget)
+}
+
+/// Runs a proxy until SIGTERM or SIGINT, with the same variables as [`run`].
+pub fn run_proxy(options: ProxyOptions, log: LogFormat) -> Result<(), ServerError> {
+    let (_flush_on_return, signals) = take_over_process(log)?;
+    let proxy = ProxyServer::open(options, io_threads(false))?;
+    stop_on_signal(signals, proxy.stopper())?;
+    proxy.serve();
+    Ok(())
+}
+
+/// Sets up the log and the handling of panics, and begins to hold back the signals that mean "stop".
+fn take_over_process(log: LogFormat) -> Result<(WorkerGuard, Signals), ServerError> {
+    let flush_on_drop = log_to_stderr(log);
+    exit_on_panic();
+    let signals =
+        Signals::new([SIGTERM, SIGINT]).map_err(ServerError::while_trying_to("listen for signals"))?;
+    Ok((flush_on_drop, signals))
+}
+
+fn stop_on_signal(mut signals: Signals, stopper: Stopper) -> Result<(), ServerError> {
+    let stop = move || signals.forever().for_each(|_| stopper.stop());
+    let thread = thread::Builder::new().name("signals".to_owned()).spawn(stop);
+    thread.map(drop).map_err(ServerError::while_trying_to("listen for signals"))
 }
 
 /// Four can bring the machine's thread as many unpipelined requests as it can serve.
 const MAX_IO_THREADS: usize = 4;
 
-fn default_io_threads(options: &Options) -> usize {
+fn io_threads(is_small: bool) -> usize {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    if options.is_small() { 0 } else { (cores / 2).min(MAX_IO_THREADS) }
+    setting("RIGHTLINK_IO_THREADS").unwrap_or(if is_small { 0 } else { (cores / 2).min(MAX_IO_THREADS) })
 }
 
 fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {

@@ -1,7 +1,6 @@
 //! Starting a machine. Everything that can be wrong with its options is found before anything is written.
 
-use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::io;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
@@ -13,7 +12,7 @@ use rightlink_wire::Address;
 
 use crate::clients::{Clients, MAX_ROOMS};
 use crate::directory::{self, Contents, Directory};
-use crate::door::{self, Door, Rooms};
+use crate::door::{Door, Rooms};
 use crate::driver::{Driver, Host, Phase};
 use crate::join::{self, Joiner};
 use crate::mailbox::{EventLoop, Mailbox, Worker};
@@ -66,9 +65,9 @@ pub struct Server {
     door: Worker,
 }
 
-/// Asks a [`Server`] to hand over its groups and stop.
+/// Asks a [`Server`] to hand over its groups and stop, or a [`ProxyServer`](crate::ProxyServer) to stop.
 #[derive(Clone)]
-pub struct Stopper(Mailbox<Notice>);
+pub struct Stopper(pub(crate) Mailbox<Notice>);
 
 impl Stopper {
     pub fn stop(&self) {
@@ -79,18 +78,13 @@ impl Stopper {
 impl Server {
     /// With no `io_threads`, the thread that calls [`Server::serve`] serves the clients' sockets too.
     pub fn open(mut options: Options, io_threads: usize) -> Result<Server, ServerError> {
-        let (listen, address) = own_addresses(&options)?;
-        if !listen.ip().to_canonical().is_loopback() && options.tls.is_none() && !options.insecure {
-            return Err(ServerError::Exposed(options.listen));
-        }
+        let (listen, address) = address::own(&options.listen, options.advertise.as_deref())?;
+        address::check_exposure(listen, &options.listen, options.tls.is_some() || options.insecure)?;
         options.join.iter().try_for_each(|seed| address::check("--join", seed))?;
         let seeds: Vec<_> =
             options.join.iter().map(|s| Address::from(&**s)).filter(|s| *s != address).collect();
 
-        let listener = door::listen(listen).map_err(|error| match error.kind() {
-            ErrorKind::AddrInUse => ServerError::PortInUse(options.listen.clone()),
-            _ => address::bad("--listen", &options.listen, error),
-        })?;
+        let listener = address::bind(listen, &options.listen)?;
         if let Some(watermark_dir) = &mut options.watermark_dir {
             *watermark_dir = directory::resolve_watermark_dir(watermark_dir, &options.dir)?;
         }
@@ -157,23 +151,6 @@ fn cluster_of(contents: &Contents) -> Option<ClusterId> {
         Contents::Member(identity) => Some(identity.roster.cluster),
         Contents::Orphaned(owner) => Some(owner.cluster),
         Contents::Empty => None,
-    }
-}
-
-/// Where to listen, and the address by which others know the machine.
-fn own_addresses(options: &Options) -> Result<(SocketAddr, Address), ServerError> {
-    let Options { listen, advertise, .. } = options;
-    address::check("--listen", listen)?;
-    let socket = address::resolve(listen).map_err(|error| address::bad("--listen", listen, error))?;
-    match advertise {
-        None if socket.ip().is_unspecified() => Err(ServerError::NeedsAdvertise(listen.clone())),
-        None => Ok((socket, listen.as_str().into())),
-        Some(advertise) if advertise.parse().is_ok_and(|a: SocketAddr| a.ip().is_unspecified()) => {
-            Err(address::bad("--advertise", advertise, "other machines cannot connect to it"))
-        }
-        Some(advertise) => {
-            address::check("--advertise", advertise).map(|()| (socket, advertise.as_str().into()))
-        }
     }
 }
 

@@ -40,10 +40,10 @@ enum Action {
         /// Who it is. Give each holder its own, since this is what gets revoked
         #[arg(value_parser = name)]
         name: String,
-        /// machine, admin, reader, or scanner:DEPOTS such as scanner:17,40-49
+        /// machine, admin, reader, scanner:DEPOTS such as scanner:17,40-49, proxy:DEPOTS, or proxy for any key
         #[arg(long)]
         role: Role,
-        /// For a machine: the host of its address, and any other by which it is called
+        /// For a machine or a proxy: the host of its address, and any other by which it is called
         #[arg(long, value_name = "HOST,...", value_delimiter = ',')]
         host: Vec<String>,
         /// Such as 90d [default: 365d]

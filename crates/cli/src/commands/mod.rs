@@ -17,6 +17,7 @@ mod init;
 mod local;
 mod locate;
 mod node;
+mod proxy;
 mod put;
 mod restore;
 mod scan;
@@ -42,6 +43,11 @@ pub enum Command {
     /// With an empty directory it waits until `rightlink init` founds a cluster on it, or a machine named by
     /// --join admits it. SIGTERM hands over its groups and stops it.
     Node(node::Args),
+    /// Serve a depot's scanners, and pipeline their requests to the cluster
+    ///
+    /// A proxy holds no data. Clients reach it as they would a machine, and their requests share its packets. Give
+    /// each depot two, and name both in its scanners' --cluster: losing one then costs a reconnection.
+    Proxy(proxy::Args),
     /// Found a cluster on waiting machines, once
     ///
     /// The founders are the machines named by --cluster, and those that are asking to join them. Returns when
@@ -128,6 +134,7 @@ impl Command {
             Command::Demo(args) => block_on(demo::run(args)),
             Command::Local(args) => block_on(local::run(target, args)),
             Command::Node(args) => node::run(target, args),
+            Command::Proxy(args) => proxy::run(target, args),
             Command::Cert(args) => block_on(cert::run(target, args)),
             Command::Init(args) => block_on(init::run(target, args)),
             Command::Put(args) => block_on(put::run(target, args)),

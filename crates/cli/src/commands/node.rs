@@ -84,6 +84,6 @@ fn gateway(options: &Options, mut hosts: Vec<String>) -> Web {
     let (address, tls) = (address(options).into(), options.tls.clone());
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = if options.is_small() { 1 } else { cores.div_ceil(2) };
-    let gateway = Gateway::new(rightlink_gateway::Options { address, hosts, threads, tls });
+    let gateway = Gateway::new(rightlink_gateway::Options { address, hosts, threads, tls, proxy: None });
     Web::new(move |caller| gateway.serve(caller))
 }

@@ -20,6 +20,7 @@ mod growth;
 mod keys;
 mod monitoring;
 mod other_clusters;
+mod proxies;
 mod reboots;
 mod recovery;
 mod repair;

@@ -19,10 +19,11 @@ async fn status(store: &Store, service: &str) -> ServingStatus {
     if !["", SERVICE_NAME].contains(&service) {
         return ServingStatus::ServiceUnknown;
     }
-    match Member::ask(store).await {
-        Ok(Some(_)) => ServingStatus::Serving,
-        _ => ServingStatus::NotServing,
-    }
+    let is_serving = match &store.proxy {
+        Some(proxy) => proxy.status().is_ready,
+        None => matches!(Member::ask(store).await, Ok(Some(_))),
+    };
+    if is_serving { ServingStatus::Serving } else { ServingStatus::NotServing }
 }
 
 #[tonic::async_trait]

@@ -9,7 +9,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use axum::Extension;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
@@ -47,11 +47,16 @@ pub async fn serve(
     let certificate_expires = store.client.credentials().map(|own| own.certificate().expires);
     let member = Member::ask(&store).await?;
     let census = member.as_ref().filter(|member| member.leads_roster()).and_then(|_| lookout.latest());
+    Ok(render(Scrape { member, census, certificate_expires }))
+}
+
+/// Returns the response that carries these metrics.
+pub fn render(scrape: impl Collector) -> Response {
     let mut registry = Registry::with_prefix("rightlink");
-    registry.register_collector(Box::new(Scrape { member, census, certificate_expires }));
+    registry.register_collector(Box::new(scrape));
     let mut page = String::new();
     text::encode(&mut page, &registry).expect("a string takes any text");
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], page))
+    ([(CONTENT_TYPE, OPEN_METRICS)], page).into_response()
 }
 
 #[derive(Debug)]
@@ -66,10 +71,7 @@ impl Collector for Scrape {
         let mut page = Page(encoder);
         let is_ready = self.member.as_ref().is_some_and(|member| member.unreadiness().is_none());
         page.gauge("ready", "Whether /readyz succeeds", is_ready.into())?;
-        if let Some(expires) = self.certificate_expires {
-            let seconds = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
-            page.gauge("certificate_expiry_seconds", "When its certificate expires, since 1970", seconds)?;
-        }
+        page.certificate(self.certificate_expires)?;
         let Some(member) = &self.member else { return Ok(()) };
         if let Some(census) = &self.census {
             page.gauge("cluster_problems", "Problems that `rightlink status` lists", census.problems as f64)?;
@@ -81,18 +83,29 @@ impl Collector for Scrape {
         page.traffic(&member.status.traffic)?;
         counters_by_name(&member.status.counters).try_for_each(|(name, count)| {
             let help = format!("This machine's count of {}", name.replace('_', " "));
-            page.0
-                .encode_descriptor(&name, &help, None, MetricType::Counter)?
-                .encode_counter::<NoLabelSet, _, u64>(&count, None)
+            page.counter(&name, &help, count)
         })
     }
 }
 
-struct Page<'a>(DescriptorEncoder<'a>);
+/// Writes metrics, one family after another.
+pub struct Page<'a>(pub DescriptorEncoder<'a>);
 
 impl Page<'_> {
-    fn gauge(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
+    pub fn gauge(&mut self, name: &str, help: &str, value: f64) -> fmt::Result {
         self.0.encode_descriptor(name, help, None, MetricType::Gauge)?.encode_gauge(&value)
+    }
+
+    pub fn counter(&mut self, name: &str, help: &str, count: u64) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        family.encode_counter::<NoLabelSet, _, u64>(&count, None)
+    }
+
+    /// Writes when this process's certificate expires, if it has one.
+    pub fn certificate(&mut self, expires: Option<SystemTime>) -> fmt::Result {
+        let Some(expires) = expires else { return Ok(()) };
+        let seconds = expires.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64();
+        self.gauge("certificate_expiry_seconds", "When its certificate expires, since 1970", seconds)
     }
 
     fn machine(&mut self, Member { status, roster }: &Member) -> fmt::Result {
@@ -164,7 +177,7 @@ impl Page<'_> {
         gauge("damaged_pages", "Pages that await repair from a peer", &|r| r.damaged_pages)
     }
 
-    fn traffic(&mut self, traffic: &Traffic) -> fmt::Result {
+    pub fn traffic(&mut self, traffic: &Traffic) -> fmt::Result {
         let help = "From reading a request to queueing its reply, estimated from a sample";
         let mut family =
             self.0.encode_descriptor("request_duration_seconds", help, None, MetricType::Histogram)?;

@@ -7,6 +7,7 @@ mod console;
 mod health;
 mod metrics;
 mod problem;
+mod proxy;
 mod targets;
 
 use std::sync::Arc;
@@ -26,6 +27,9 @@ use crate::gateway::Store;
 use crate::member::Member;
 
 pub(crate) fn routes(store: &Store) -> Router {
+    if let Some(monitor) = &store.proxy {
+        return proxy::routes(monitor, store.client.credentials());
+    }
     let lookout = Lookout::start(store);
     Router::new()
         .route("/metrics", get(metrics::serve).layer(Extension(lookout.clone())))

@@ -1,7 +1,7 @@
 //! The machine's answers to operators' tools.
 
 use rightlink_tree::{Fences, GroupId, Level, MAX_KEY_BYTES};
-use rightlink_wire::{FailureKind, MAX_PEER_FRAME, Outcome};
+use rightlink_wire::{Failure, FailureKind, MAX_PEER_FRAME, Outcome};
 
 use super::Machine;
 use super::rivals::refusal_while_aside;
@@ -87,7 +87,18 @@ impl Machine {
                 done
             }
             AdminRequest::Recover(request) => self.recover(request)?,
+            AdminRequest::Revocations { known } => Sequel::Reply(self.revocations(known)?),
         })
+    }
+
+    /// Answers a proxy's poll. A machine that is cut off refuses, since it would not have heard of a revocation.
+    fn revocations(&self, known: Option<u64>) -> Result<AdminReply, Outcome> {
+        if self.replicas.has_no_majority(&self.env) {
+            let failure = Failure::new(FailureKind::Unavailable, "this machine is cut off from its groups");
+            return Err(Outcome::Failed(Failure { may_be_cut_off: true, ..failure }));
+        }
+        let (edition, names) = (self.env.roster.edition, &self.env.roster.settings.revoked);
+        Ok(AdminReply::Revocations { edition, names: (known < Some(edition)).then(|| names.clone()) })
     }
 
     fn begin_inspection(

@@ -45,6 +45,11 @@ impl Intruder {
         Intruder { address: cluster.local.address(node).parse().unwrap(), config }
     }
 
+    /// Calls this address instead of the node's.
+    pub fn calling(self, address: &str) -> Intruder {
+        Intruder { address: address.parse().unwrap(), ..self }
+    }
+
     /// From another address than honest callers have.
     pub fn socket(&self) -> io::Result<TcpStream> {
         let socket = Socket::new(Domain::IPV4, Type::STREAM, None)?;

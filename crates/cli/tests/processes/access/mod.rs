@@ -2,6 +2,7 @@
 
 mod floods;
 mod intruder;
+mod proxies;
 mod renewal;
 mod revocation;
 mod roles;

@@ -7,7 +7,7 @@ use std::sync::{Condvar, Mutex, PoisonError};
 
 use bytes::Bytes;
 use rightlink_client::{Client, Credentials, Options};
-use rightlink_local::{LocalCluster, PortLease, Settings, lease_ports};
+use rightlink_local::{LocalCluster, LocalProxy, PortLease, Settings, lease_ports};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Move};
 use rightlink_tree::Level;
@@ -81,10 +81,28 @@ impl Cluster {
         run(&mut self.command(words), "")
     }
 
+    /// Starts a proxy on one of the last ports of the cluster's lease, and waits until it serves.
+    pub async fn proxy(&self, number: u16, tls: Option<&Path>) -> LocalProxy {
+        let Settings { base_port, nodes, .. } = *self.local.settings();
+        let port = base_port + nodes as u16 + SPARE_PORTS - 1 - number;
+        let proxy = LocalProxy::start(&self.local, Path::new(BINARY), port, tls).unwrap();
+        let client = self.client_of(&[proxy.address().to_owned()]).await;
+        eventually("the proxy serves", async || {
+            client.admin(proxy.address(), AdminRequest::Roster).await.ok()
+        })
+        .await;
+        proxy
+    }
+
     pub async fn client(&self) -> Client {
+        self.client_of(&self.local.addresses()).await
+    }
+
+    /// Returns a client that is given these addresses in place of the nodes'.
+    pub async fn client_of(&self, addresses: &[String]) -> Client {
         let tls = self.local.admin_dir().map(|dir| Credentials::load(&dir).unwrap());
         let options = Options { timeout: PATIENCE, tls, ..Options::default() };
-        Client::connect(&self.local.addresses(), options).await.unwrap()
+        Client::connect(addresses, options).await.unwrap()
     }
 
     pub fn status(&self) -> Value {

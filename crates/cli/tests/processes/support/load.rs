@@ -44,8 +44,13 @@ struct Progress {
 impl Load {
     /// Scanner `i` works at depot `1 + i % depots`.
     pub async fn start(cluster: &Cluster, scanners: u32, depots: u32) -> Load {
+        Load::through(cluster, &cluster.local.addresses(), scanners, depots).await
+    }
+
+    /// Like [`Load::start`], with clients that are given these addresses in place of the nodes'.
+    pub async fn through(cluster: &Cluster, addresses: &[String], scanners: u32, depots: u32) -> Load {
         let progress = Arc::<Progress>::default();
-        let clients = futures::future::join_all((0..CLIENTS).map(|_| cluster.client())).await;
+        let clients = futures::future::join_all((0..CLIENTS).map(|_| cluster.client_of(addresses))).await;
         let start = |(i, client): (u32, &Client)| {
             tokio::spawn(scanner(client.clone(), 1 + i % depots, progress.clone()))
         };

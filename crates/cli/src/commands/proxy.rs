@@ -1,0 +1,60 @@
+//! `rightlink proxy`
+
+use std::time::Duration;
+
+use rightlink_access::Credentials;
+use rightlink_gateway::Gateway;
+use rightlink_server::{LogFormat, ProxyMonitor, ProxyOptions, Web};
+
+use crate::failure::{Exit, Result};
+use crate::runtime::block_on;
+use crate::target::Target;
+
+/// A longer wait would make clients take the proxy for a silent one.
+const MAX_GATHER: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Where to listen for clients, as HOST:PORT
+    #[arg(long, value_name = "ADDR")]
+    listen: String,
+    /// Where clients reach this proxy, if not at --listen. Its certificate must name that host
+    #[arg(long, value_name = "ADDR")]
+    advertise: Option<String>,
+    /// The longest that a request waits for others, to share a packet. It waits only while its machine owes answers
+    #[arg(long, value_name = "DURATION", default_value = "1ms", value_parser = gather)]
+    gather: Duration,
+    /// Listen beyond loopback without TLS. Whoever can reach the port may then read or change any key
+    #[arg(long)]
+    insecure: bool,
+    /// Write the log as one JSON object a line
+    #[arg(long)]
+    log_json: bool,
+}
+
+fn gather(text: &str) -> std::result::Result<Duration, &'static str> {
+    let gather = humantime::parse_duration(text).ok();
+    gather.filter(|gather| *gather <= MAX_GATHER).ok_or("write a time from 0s to 50ms")
+}
+
+pub fn run(target: &Target, Args { listen, advertise, gather, insecure, log_json }: Args) -> Result {
+    let address = advertise.clone().unwrap_or_else(|| listen.clone());
+    let tls = target.tls_dir().map(|dir| Credentials::load_for_proxy(dir, &address)).transpose()?;
+    let (machines, binding) = (target.addresses()?, target.binding()?);
+    block_on(async { Ok(binding.compare(&machines, target.timeout, tls.as_ref()).await?) })?;
+
+    let monitor = ProxyMonitor::default();
+    let gateway = Gateway::new(rightlink_gateway::Options {
+        hosts: vec![listen.clone(), address.clone()],
+        address,
+        threads: std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2),
+        tls: tls.clone(),
+        proxy: Some(monitor.clone()),
+    });
+    let web = Some(Web::new(move |caller| gateway.serve(caller)));
+    let cluster = binding.cluster();
+    let options = ProxyOptions { listen, advertise, machines, cluster, gather, tls, insecure, web, monitor };
+    crate::memory::keep_warm();
+    rightlink_server::run_proxy(options, if log_json { LogFormat::Json } else { LogFormat::Text })
+        .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
+}

@@ -1,0 +1,211 @@
+//! A proxy, as a state machine: it takes the requests of many clients, and sends them on through one [`Router`].
+//!
+//! ```text
+//! scanner ─┐                    ┌─► machine
+//! scanner ─┼─► Proxy ─► Router ─┼─► machine
+//! scanner ─┘                    └─► machine
+//! ```
+//!
+//! To its clients a proxy is a machine that forwards everything and teaches no routes, so they stay with it. It
+//! keeps nothing that an answer depends on. A write carries its author's id, so it applies at most once (Rule 8)
+//! through however many proxies it is retried. A failure speaks for all the attempts that the proxy made on behalf
+//! of one request, so it promises that nothing was changed only if each of them did.
+//!
+//! The driver checks each client's role before it calls [`Proxy::handle_request`]. For that it needs the
+//! cluster's list of revoked names, which the proxy keeps fetching.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rightlink_wire::{Address, Failure, FailureKind, Op, Outcome, Request, Response};
+
+use crate::admin::{AdminReply, AdminRequest};
+use crate::client::{self, Cause, Completion, ConnectionId, Error, Router};
+use crate::{ClientId, Time, codec};
+
+/// The longest that the proxy works on one request. That is enough to refuse a range that has no majority, and
+/// it ends before a client closes a silent connection. A client that has more time asks again.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// Requests beyond this many are refused at once, which bounds the proxy's memory while the cluster is stalled.
+const MAX_IN_FLIGHT: usize = 64 * 1024;
+/// How often the proxy asks which names are revoked.
+const REVOCATION_POLL_PERIOD: Duration = Duration::from_millis(250);
+/// With a list of revoked names that is older than this, the proxy passes nothing on.
+const REVOCATION_MAX_AGE: Duration = Duration::from_secs(5);
+
+/// What the driver must do. The first three concern the connections to machines, as in [`client::Effect`].
+#[derive(Debug)]
+pub enum Effect {
+    Connect(ConnectionId, Address),
+    Send(ConnectionId, Request),
+    Close(ConnectionId),
+    /// Every request gets exactly one.
+    Reply(ClientId, Response),
+    /// These names, and no others, are revoked from now on. No request is passed on before the first of these.
+    Revoked(BTreeSet<String>),
+}
+
+/// Whom an operation in the router is for.
+enum Origin {
+    /// A client's request, with the id that the client gave it.
+    Client(ClientId, u64),
+    /// The proxy's own request for the revoked names, and when it was begun.
+    RevocationPoll(Time),
+}
+
+/// See the [module](self).
+pub struct Proxy {
+    router: Router<Origin>,
+    /// The edition of the roster that the revoked names came from.
+    revocations_edition: Option<u64>,
+    /// When those names become too old to go by.
+    revocations_expire: Time,
+    /// [`Time::NEVER`] while a poll is under way.
+    next_poll: Time,
+    routed: Vec<client::Effect<Origin>>,
+    refusals: Vec<Effect>,
+}
+
+impl Proxy {
+    /// The arguments are those of [`Router::new`].
+    pub fn new(seed: u64, machines: &[Address]) -> Proxy {
+        let mut router = Router::new(seed, machines);
+        router.dial_every_leader();
+        Proxy {
+            router,
+            revocations_edition: None,
+            revocations_expire: Time::ZERO,
+            next_poll: Time::ZERO,
+            routed: Vec::new(),
+            refusals: Vec::new(),
+        }
+    }
+
+    /// Whether the proxy has heard from the cluster lately, and so passes requests on.
+    pub fn is_ready(&self, now: Time) -> bool {
+        now < self.revocations_expire
+    }
+
+    /// Counts the operations that wait for the cluster.
+    pub fn in_flight(&self) -> usize {
+        self.router.in_flight()
+    }
+
+    /// Takes a request that the client's role allows.
+    pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
+        match self.refusal(now, &request.op) {
+            Some(refusal) => self.refusals.push(Effect::Reply(client, Response::plain(request.id, refusal))),
+            None => {
+                self.router.submit(now, request.op, now + REQUEST_TIMEOUT, Origin::Client(client, request.id))
+            }
+        }
+    }
+
+    /// See [`Router::handle_connected`].
+    pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
+        self.router.handle_connected(now, connection);
+    }
+
+    /// See [`Router::handle_closed`].
+    pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
+        self.router.handle_closed(now, connection);
+    }
+
+    /// See [`Router::handle_response`].
+    pub fn handle_response(&mut self, now: Time, connection: ConnectionId, response: Response) {
+        self.router.handle_response(now, connection, response);
+    }
+
+    /// Does the work that is due, appends the effects, and returns when it next wants to be polled.
+    pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
+        if now >= self.next_poll {
+            self.next_poll = Time::NEVER;
+            let poll = Op::from(&AdminRequest::Revocations { known: self.revocations_edition });
+            self.router.submit(now, poll, now + REVOCATION_MAX_AGE, Origin::RevocationPoll(now));
+        }
+        effects.append(&mut self.refusals);
+        let mut routed = std::mem::take(&mut self.routed);
+        let router_due = self.router.poll(now, &mut routed);
+        for effect in routed.drain(..) {
+            effects.extend(match effect {
+                client::Effect::Connect(connection, address) => Some(Effect::Connect(connection, address)),
+                client::Effect::Send(connection, request) => Some(Effect::Send(connection, request)),
+                client::Effect::Close(connection) => Some(Effect::Close(connection)),
+                client::Effect::Done(Origin::Client(client, id), completion) => {
+                    Some(Effect::Reply(client, self.response(now, id, completion)))
+                }
+                client::Effect::Done(Origin::RevocationPoll(began), completion) => {
+                    self.finish_poll(began, completion).map(Effect::Revoked)
+                }
+            });
+        }
+        self.routed = routed;
+        router_due.min(self.next_poll)
+    }
+
+    /// Returns the answer to a request that is not to be passed on.
+    fn refusal(&self, now: Time, op: &Op) -> Option<Outcome> {
+        let (kind, reason) = if matches!(op, Op::Admin(request) if !suits_any_machine(request)) {
+            let reason = "this is a proxy, which passes on no such request. Give --cluster the address of a \
+                          machine, from `rightlink status`";
+            (FailureKind::Invalid, reason)
+        } else if !self.is_ready(now) {
+            (FailureKind::Busy, "this proxy has not heard from the cluster lately")
+        } else if self.in_flight() >= MAX_IN_FLIGHT {
+            (FailureKind::Overloaded, "this proxy has too many requests under way")
+        } else {
+            return None;
+        };
+        Some(Outcome::failed(kind, format!("{reason}. Nothing was changed.")))
+    }
+
+    /// Turns the end of an operation into the response to the request that began it.
+    fn response(&self, now: Time, id: u64, completion: Completion) -> Response {
+        let Completion { result, hops, root_restarts, .. } = completion;
+        let outcome = result.unwrap_or_else(|error| Outcome::Failed(failure(error, hops)));
+        // After any other failure the proxy's stamp may be a minute old, and the client would keep it for another.
+        let is_stamp_new = match &outcome {
+            Outcome::Failed(failure) => failure.kind == FailureKind::Forgotten,
+            _ => true,
+        };
+        Response {
+            stamp: self.router.stamp(now).filter(|_| is_stamp_new),
+            // The client counts its own request as one hop, so its total is the number of machines that were asked.
+            forwards: hops.saturating_sub(1),
+            root_restarts,
+            ..Response::plain(id, outcome)
+        }
+    }
+
+    /// Takes the end of a poll, and returns the revoked names if they are newer than the last.
+    fn finish_poll(&mut self, began: Time, completion: Completion) -> Option<BTreeSet<String>> {
+        self.next_poll = began + REVOCATION_POLL_PERIOD;
+        let Ok(Outcome::Admin(reply)) = completion.result else { return None };
+        let Ok(AdminReply::Revocations { edition, names }) = codec::decode(&reply) else { return None };
+        self.revocations_expire = began + REVOCATION_MAX_AGE;
+        self.revocations_edition = self.revocations_edition.max(Some(edition));
+        names
+    }
+}
+
+/// Whether an operator's request means the same to every machine, and does no harm if several receive it.
+fn suits_any_machine(request: &[u8]) -> bool {
+    use AdminRequest::{Revocations, Roster, Scatter};
+    matches!(codec::decode(request), Ok(Roster | Revocations { .. } | Scatter(_)))
+}
+
+/// Sums up an operation's attempts as the failure of one, which is what the client takes its request for.
+fn failure(error: Error, hops: u32) -> Failure {
+    match error {
+        Error::Invalid(reason) => Failure::new(FailureKind::Invalid, reason),
+        Error::Refused(Cause::Failed(failure)) => *failure,
+        // The cluster may be restarting, or another proxy may reach it. The client decides how long to go on.
+        Error::Refused(cause) => Failure::new(FailureKind::Busy, format!("behind this proxy, {cause}")),
+        // A client that is told "forgotten" about its only attempt may send the write again under a new id. That is
+        // safe only if the proxy made no other attempt either.
+        Error::Unknown(Cause::Failed(failure)) if failure.kind == FailureKind::Forgotten && hops == 1 => {
+            *failure
+        }
+        Error::Unknown(cause) => Failure::new(FailureKind::Unknown, format!("behind this proxy, {cause}")),
+    }
+}

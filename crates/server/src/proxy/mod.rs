@@ -1,0 +1,221 @@
+//! Drives one [`Proxy`] with real sockets. Its clients are served by the same code as a machine's.
+//!
+//! ```text
+//!              ┌──────┐ clients ┌─────────────┐ requests ┌────────────────────┐
+//! listener ──► │ door │ ──────► │ I/O threads │ ◄──────► │ the proxy's thread │ ◄──► machines
+//!              └──────┘         └─────────────┘  replies └────────────────────┘
+//! ```
+
+mod monitor;
+mod upstream;
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use mio::net::TcpListener;
+use rightlink_access::Credentials;
+use rightlink_protocol::proxy::{Effect, Proxy};
+use rightlink_protocol::{ClientId, ClusterId, Time};
+use rightlink_wire::{Address, Request};
+
+pub use self::monitor::{ProxyMonitor, ProxyStatus};
+use self::upstream::Upstream;
+pub use self::upstream::UpstreamCounts;
+use crate::clients::{Clients, MAX_ROOMS, is_bound};
+use crate::door::{self, Door, Rooms};
+use crate::mailbox::{EventLoop, Mailbox, Worker};
+use crate::notice::Notice;
+use crate::sentry::Sentry;
+use crate::{ServerError, Stopper, Web, address, waiting};
+
+/// How long a proxy that was told to stop goes on for the requests that are under way.
+const DRAIN: Duration = Duration::from_millis(100);
+
+/// How a proxy is started.
+#[derive(Clone, Debug)]
+pub struct ProxyOptions {
+    /// As `host:port`, like the other addresses.
+    pub listen: String,
+    /// Where clients reach this proxy, if not at `listen`.
+    pub advertise: Option<String>,
+    /// The first machines to ask. Routes bring the others.
+    pub machines: Vec<Address>,
+    /// The only cluster that it may serve. Without this, it keeps to the first that a machine names.
+    pub cluster: Option<ClusterId>,
+    /// The longest that a request waits for others to the same machine, so that they share a packet.
+    pub gather: Duration,
+    /// With these, everyone who calls or is called must show a certificate.
+    pub tls: Option<Credentials>,
+    /// Allows it to listen beyond loopback without TLS.
+    pub insecure: bool,
+    /// Without it, the port serves only the native protocol.
+    pub web: Option<Web>,
+    /// Where it publishes its figures.
+    pub monitor: ProxyMonitor,
+}
+
+/// A proxy that has its port.
+pub struct ProxyServer {
+    // First, so that no connection is accepted while the rest is dropped.
+    door: Option<Worker>,
+    proxy: Proxy,
+    clients: Clients,
+    upstream: Upstream,
+    /// Only with TLS.
+    sentry: Option<Sentry>,
+    monitor: ProxyMonitor,
+    events: EventLoop,
+    notices: Mailbox<Notice>,
+    /// The instant that the proxy knows as [`Time::ZERO`].
+    epoch: Instant,
+    /// When the next turn must begin even if nothing arrives.
+    due: Instant,
+    /// Set once the proxy has been told to stop.
+    stop_at: Option<Instant>,
+    was_ready: bool,
+    requests: VecDeque<(ClientId, Request)>,
+    effects: Vec<Effect>,
+}
+
+impl ProxyServer {
+    /// With no `io_threads`, the thread that calls [`ProxyServer::serve`] serves the clients' sockets too.
+    pub fn open(mut options: ProxyOptions, io_threads: usize) -> Result<ProxyServer, ServerError> {
+        let (listen, own) = address::own(&options.listen, options.advertise.as_deref())?;
+        address::check_exposure(listen, &options.listen, options.tls.is_some() || options.insecure)?;
+        options.machines.retain(|machine| *machine != own);
+        if options.machines.is_empty() {
+            return Err(address::bad("--cluster", &own, "it is this proxy's own address"));
+        }
+        let listener = address::bind(listen, &options.listen)?;
+        tracing::info!(event = "running", address = %own, "running as a proxy");
+        ProxyServer::start(options, listener, io_threads)
+            .map_err(ServerError::while_trying_to("start the proxy's threads"))
+    }
+
+    fn start(options: ProxyOptions, listener: TcpListener, io_threads: usize) -> io::Result<ProxyServer> {
+        let ProxyOptions { machines, cluster, gather, tls, web, monitor, .. } = options;
+        let seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
+        let cluster = Arc::new(cluster.map_or_else(OnceLock::new, OnceLock::from));
+        let events = EventLoop::new()?;
+        let notices = events.mailbox();
+        let clients = Clients::new(io_threads.min(MAX_ROOMS), &events, monitor.readings())?;
+        let sentry = tls.map(Sentry::start).transpose()?;
+        let guard = sentry.as_ref().map(|sentry| &sentry.guard);
+        let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web };
+        let door =
+            Door::open(listener, cluster.clone(), guard.map(|guard| (guard, io_threads.max(1))), rooms)?;
+        let epoch = Instant::now();
+        Ok(ProxyServer {
+            door: Some(door),
+            proxy: Proxy::new(seed, &machines),
+            clients,
+            upstream: Upstream::new(&events, cluster, guard.cloned(), gather)?,
+            sentry,
+            monitor,
+            events,
+            notices,
+            epoch,
+            due: epoch,
+            stop_at: None,
+            was_ready: false,
+            requests: VecDeque::new(),
+            effects: Vec::new(),
+        })
+    }
+
+    pub fn stopper(&self) -> Stopper {
+        Stopper(self.notices.clone())
+    }
+
+    /// Runs the proxy on this thread until it is stopped.
+    pub fn serve(mut self) {
+        while self.stop_at.is_none_or(|at| self.proxy.in_flight() > 0 && Instant::now() < at) {
+            self.wait();
+            self.turn(Instant::now());
+        }
+    }
+
+    fn wait(&mut self) {
+        let due = self.stop_at.map_or(self.due, |at| at.min(self.due));
+        let is_busy = self.clients.is_busy() || self.upstream.is_busy();
+        let timeout = if is_busy { Duration::ZERO } else { due.saturating_duration_since(Instant::now()) };
+        for event in self.events.wait(Some(timeout)) {
+            if event.token().0 < upstream::FIRST_TOKEN {
+                self.clients.handle_event(event);
+            } else {
+                self.upstream.handle_event(event);
+            }
+        }
+    }
+
+    /// Hands the proxy whatever has arrived, and then carries out what it wants done.
+    fn turn(&mut self, now: Instant) {
+        let time = Time::ZERO + (now - self.epoch);
+        self.handle_notices(now);
+        self.upstream.receive(time, &mut self.proxy);
+        self.clients.receive(&mut self.requests);
+        for (client, request) in self.requests.drain(..) {
+            if is_bound(client) {
+                self.proxy.handle_request(time, client, request);
+            } else {
+                self.clients.reply(client, waiting::greet_again(&request));
+            }
+        }
+
+        let proxy_due = self.epoch + (self.proxy.poll(time, &mut self.effects) - Time::ZERO);
+        for effect in self.effects.drain(..) {
+            match effect {
+                Effect::Connect(connection, address) => self.upstream.connect(connection, address),
+                Effect::Send(connection, request) => self.upstream.send(connection, &request),
+                Effect::Close(connection) => self.upstream.close(connection),
+                Effect::Reply(client, response) => self.clients.reply(client, response),
+                Effect::Revoked(names) => {
+                    if let Some(Sentry { guard, .. }) = &self.sentry {
+                        guard.set_revoked(&names);
+                        guard.open();
+                    }
+                }
+            }
+        }
+        self.due = self.upstream.flush(now).map_or(proxy_due, |due| due.min(proxy_due));
+        self.clients.flush();
+        self.report(time);
+    }
+
+    fn handle_notices(&mut self, now: Instant) {
+        let mut notices = VecDeque::new();
+        self.notices.take_all(&mut notices);
+        for notice in notices {
+            match notice {
+                Notice::Stop => {
+                    self.door = None;
+                    self.stop_at.get_or_insert(now + DRAIN);
+                }
+                Notice::Caller(caller) => {
+                    door::refuse(caller.stream, "this is a proxy, not a machine".to_owned())
+                }
+                _ => unreachable!("a proxy has no disk and no peers"),
+            }
+        }
+    }
+
+    /// Publishes the proxy's figures, and logs when it begins or ceases to serve.
+    fn report(&mut self, time: Time) {
+        let is_ready = self.proxy.is_ready(time);
+        match (std::mem::replace(&mut self.was_ready, is_ready), is_ready) {
+            (false, true) => tracing::info!(event = "serving", "reached the cluster, and is serving"),
+            (true, false) => {
+                tracing::warn!(event = "cut_off", "cannot reach the cluster, and refuses requests")
+            }
+            _ => {}
+        }
+        self.monitor.publish(ProxyStatus {
+            is_ready,
+            in_flight: self.proxy.in_flight(),
+            client_connections: self.clients.connections(),
+            upstream: self.upstream.counts(),
+        });
+    }
+}

@@ -1,0 +1,267 @@
+//! A proxy's connections to the machines, on which its clients' requests share packets.
+//!
+//! Requests are gathered as in Nagle's algorithm, but for a bounded time. A request leaves at once if its machine owes
+//! no answer, so a lone caller never waits. Otherwise the connection is written to once in each `gather` period.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+use std::{io, mem, thread};
+
+use mio::event::Event;
+use mio::{Registry, Token};
+use rightlink_access::Guard;
+use rightlink_protocol::client::ConnectionId;
+use rightlink_protocol::proxy::Proxy;
+use rightlink_protocol::{ClusterId, Time};
+use rightlink_wire::{Address, MAX_PEER_FRAME, Request, Response};
+
+use crate::call::Call;
+use crate::clients::MAX_SLOTS;
+use crate::mailbox::{EventLoop, Mailbox};
+use crate::stream::{Input, Stream};
+
+/// The tokens below this are those of clients.
+pub const FIRST_TOKEN: usize = MAX_SLOTS;
+const READ_BYTES: usize = 256 * 1024;
+/// This much fills a TLS record and a dozen packets, so waiting for more would save nothing.
+const FULL_BATCH_BYTES: usize = 16 * 1024;
+/// A machine that leaves this much unread loses its connection.
+const MAX_UNSENT_BYTES: usize = 64 << 20;
+/// Failed dials are logged at most this often.
+const WARNING_PERIOD: Duration = Duration::from_secs(10);
+
+/// What a proxy has sent to the machines. Requests over batches is how many requests share a write.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct UpstreamCounts {
+    /// Connections that are open now.
+    pub connections: usize,
+    pub requests: u64,
+    pub batches: u64,
+}
+
+/// See the [module](self).
+pub struct Upstream {
+    /// By [`ConnectionId::index`].
+    links: Vec<Option<Link>>,
+    /// The links that have something to read. Like `to_write`, it spares each turn a look at hundreds of idle ones.
+    to_read: Vec<usize>,
+    /// The links that have something to send.
+    to_write: Vec<usize>,
+    /// The links that have failed since the proxy was last told.
+    failed: Vec<ConnectionId>,
+    dialled: Mailbox<Dialled>,
+    cluster: Arc<OnceLock<ClusterId>>,
+    guard: Option<Arc<Guard>>,
+    registry: Registry,
+    gather: Duration,
+    counts: UpstreamCounts,
+    next_warning: Instant,
+    scratch: Vec<u8>,
+}
+
+/// One connection to one machine.
+struct Link {
+    id: ConnectionId,
+    /// `None` while it is being dialled.
+    stream: Option<Stream>,
+    /// Requests that are in the stream's buffer, and have not been written yet.
+    gathered: usize,
+    /// Requests that have been written, and have no answer yet.
+    unanswered: usize,
+    /// Until when further requests are gathered.
+    gather_until: Instant,
+}
+
+/// The end of a dial.
+struct Dialled {
+    id: ConnectionId,
+    address: Address,
+    result: io::Result<Stream>,
+}
+
+impl Upstream {
+    /// Only machines of `cluster` are used. If it is empty, the first machine that answers fills it.
+    pub fn new(
+        events: &EventLoop,
+        cluster: Arc<OnceLock<ClusterId>>,
+        guard: Option<Arc<Guard>>,
+        gather: Duration,
+    ) -> io::Result<Upstream> {
+        Ok(Upstream {
+            links: Vec::new(),
+            to_read: Vec::new(),
+            to_write: Vec::new(),
+            failed: Vec::new(),
+            dialled: events.mailbox(),
+            cluster,
+            guard,
+            registry: events.registry()?,
+            gather,
+            counts: UpstreamCounts::default(),
+            next_warning: Instant::now(),
+            scratch: vec![0; READ_BYTES],
+        })
+    }
+
+    pub fn counts(&self) -> UpstreamCounts {
+        self.counts
+    }
+
+    /// Whether there is more for [`Upstream::receive`] that no event will announce.
+    pub fn is_busy(&self) -> bool {
+        !self.to_read.is_empty() || !self.failed.is_empty()
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        let index = event.token().0 - FIRST_TOKEN;
+        if let Some(Link { stream: Some(stream), .. }) = &mut self.links[index] {
+            let was_listed = stream.is_readable();
+            stream.handle_event(event);
+            if stream.is_readable() && !was_listed {
+                self.to_read.push(index);
+            }
+        }
+    }
+
+    /// Dials on a thread of its own, since looking up a name blocks and a handshake is slow. The router dials each
+    /// machine only once at a time and backs off, which bounds the threads.
+    pub fn connect(&mut self, id: ConnectionId, address: Address) {
+        if self.links.len() <= id.index() {
+            self.links.resize_with(id.index() + 1, || None);
+        }
+        self.remove(id.index());
+        let link = Link { id, stream: None, gathered: 0, unanswered: 0, gather_until: Instant::now() };
+        self.links[id.index()] = Some(link);
+        let (dialled, cluster, guard) = (self.dialled.clone(), self.cluster.clone(), self.guard.clone());
+        let dial = move || {
+            let result = dial(&address, &cluster, guard.as_deref());
+            dialled.post(Dialled { id, address, result });
+        };
+        if thread::Builder::new().name("dial".to_owned()).spawn(dial).is_err() {
+            self.fail(id.index());
+        }
+    }
+
+    /// Only buffers the request. [`Upstream::flush`] decides when it leaves.
+    pub fn send(&mut self, id: ConnectionId, request: &Request) {
+        let Some(link) = self.links[id.index()].as_mut().filter(|link| link.id == id) else { return };
+        let stream = link.stream.as_mut().expect("the router sends only on a connection that was made");
+        if stream.unsent_bytes() == 0 {
+            self.to_write.push(id.index());
+        }
+        request.encode_frame(stream.output());
+        link.gathered += 1;
+    }
+
+    pub fn close(&mut self, id: ConnectionId) {
+        if self.links[id.index()].as_ref().is_some_and(|link| link.id == id) {
+            self.remove(id.index());
+        }
+    }
+
+    /// Tells the proxy of the responses that have arrived, and of the connections that were made or lost.
+    pub fn receive(&mut self, now: Time, proxy: &mut Proxy) {
+        let mut dials = VecDeque::new();
+        self.dialled.take_all(&mut dials);
+        dials.into_iter().for_each(|dialled| self.finish_dial(now, dialled, proxy));
+        for index in mem::take(&mut self.to_read) {
+            let Some(link) = &mut self.links[index] else { continue };
+            match link.read(now, &mut self.scratch, proxy) {
+                Ok(true) => self.to_read.push(index),
+                Ok(false) => {}
+                Err(_) => self.fail(index),
+            }
+        }
+        self.failed.drain(..).for_each(|id| proxy.handle_closed(now, id));
+    }
+
+    /// Writes the batches that are due, and returns when the next one will be.
+    pub fn flush(&mut self, now: Instant) -> Option<Instant> {
+        let mut due = None;
+        for index in mem::take(&mut self.to_write) {
+            let Some(link) = &mut self.links[index] else { continue };
+            let Some(stream) = &mut link.stream else { continue };
+            if link.unanswered > 0 && now < link.gather_until && stream.unsent_bytes() < FULL_BATCH_BYTES {
+                due = Some(link.gather_until.min(due.unwrap_or(link.gather_until)));
+                self.to_write.push(index);
+                continue;
+            }
+            self.counts.batches += u64::from(link.gathered > 0);
+            self.counts.requests += link.gathered as u64;
+            link.unanswered += mem::take(&mut link.gathered);
+            link.gather_until = now + self.gather;
+            match stream.flush().map(|()| stream.unsent_bytes()) {
+                Ok(0) => {}
+                // The socket is full, and an event will begin the turn in which it has room again.
+                Ok(..=MAX_UNSENT_BYTES) => self.to_write.push(index),
+                _ => self.fail(index),
+            }
+        }
+        due
+    }
+
+    fn finish_dial(&mut self, now: Time, Dialled { id, address, result }: Dialled, proxy: &mut Proxy) {
+        let token = Token(FIRST_TOKEN + id.index());
+        let link = self.links[id.index()].as_mut().filter(|link| link.id == id);
+        match (result.and_then(|mut stream| stream.watch(&self.registry, token).map(|()| stream)), link) {
+            (Ok(stream), Some(link)) => {
+                self.to_read.extend(stream.is_readable().then_some(id.index()));
+                link.stream = Some(stream);
+                self.counts.connections += 1;
+                proxy.handle_connected(now, id);
+            }
+            // The router has given up on this dial.
+            (Ok(_), None) => {}
+            (Err(error), link) => {
+                if link.is_some() {
+                    self.fail(id.index());
+                }
+                if Instant::now() >= self.next_warning {
+                    self.next_warning = Instant::now() + WARNING_PERIOD;
+                    tracing::warn!("cannot connect to {address}: {error}");
+                }
+            }
+        }
+    }
+
+    fn fail(&mut self, index: usize) {
+        let id = self.remove(index);
+        self.failed.extend(id);
+    }
+
+    /// Drops the link at `index`, and returns its id if there was one.
+    fn remove(&mut self, index: usize) -> Option<ConnectionId> {
+        let link = self.links[index].take()?;
+        self.counts.connections -= usize::from(link.stream.is_some());
+        self.to_read.retain(|&listed| listed != index);
+        self.to_write.retain(|&listed| listed != index);
+        Some(link.id)
+    }
+}
+
+impl Link {
+    /// Reads once, and hands the responses to the proxy. Returns whether the socket may hold more.
+    fn read(&mut self, now: Time, scratch: &mut [u8], proxy: &mut Proxy) -> io::Result<bool> {
+        let Some(stream) = &mut self.stream else { return Ok(false) };
+        if stream.fill(scratch)? == Input::Ended {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        while let Some(frame) = stream.next_frame(MAX_PEER_FRAME).map_err(io::Error::other)? {
+            self.unanswered = self.unanswered.saturating_sub(1);
+            proxy.handle_response(now, self.id, Response::decode(frame).map_err(io::Error::other)?);
+        }
+        Ok(stream.is_readable())
+    }
+}
+
+/// Connects to a machine and greets it. Fails unless it is in `cluster`, which it fills if it is the first to answer.
+fn dial(address: &str, cluster: &OnceLock<ClusterId>, guard: Option<&Guard>) -> io::Result<Stream> {
+    let call = Call::open(address, guard.map(Guard::credentials))?;
+    let theirs = call.cluster.ok_or_else(|| io::Error::other("it is in no cluster yet"))?;
+    let ours = *cluster.get_or_init(|| theirs);
+    if theirs != ours {
+        return Err(io::Error::other(format!("it is in cluster {theirs}, not {ours}")));
+    }
+    call.into_stream(guard)
+}
