@@ -8,7 +8,7 @@ use std::{env, fs};
 
 use anyhow::{Context, Result, bail, ensure};
 use rightlink_client::Credentials;
-use rightlink_local::{Host, LocalCluster, PortLease, Settings, lease_ports};
+use rightlink_local::{Host, LocalCluster, LocalProxy, PortLease, Settings, lease_ports};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
 use tempfile::TempDir;
@@ -104,14 +104,37 @@ impl Cluster {
     }
 
     pub fn ask(&self, node: usize, request: AdminRequest) -> Result<AdminReply> {
-        let address = self.local.address(node);
-        let reply = self.runtime.block_on(rightlink_client::admin(
-            &address,
+        self.ask_at(&self.local.address(node), request).with_context(|| format!("node {node}"))
+    }
+
+    pub fn ask_at(&self, address: &str, request: AdminRequest) -> Result<AdminReply> {
+        Ok(self.runtime.block_on(rightlink_client::admin(
+            address,
             request,
             ADMIN_TIMEOUT,
             self.tls.as_ref(),
-        ));
-        reply.with_context(|| format!("node {node}"))
+        ))?)
+    }
+
+    /// Starts a proxy, with a certificate of its own if the cluster has TLS.
+    pub fn start_proxy(&self, port: u16) -> Result<LocalProxy> {
+        let (name, authority) = (format!("proxy-{port}"), self.local.authority_dir());
+        if self.tls.is_some() {
+            let dir = authority.to_string_lossy();
+            self.rightlink(&[
+                "cert",
+                "issue",
+                &name,
+                "--role",
+                "proxy",
+                "--host",
+                "127.0.0.1",
+                "--dir",
+                &dir,
+            ])?;
+        }
+        let tls = self.tls.is_some().then(|| authority.join(name));
+        Ok(LocalProxy::start(&self.local, &self.binary, port, tls.as_deref())?)
     }
 
     pub fn roster(&self, node: usize) -> Result<Roster> {

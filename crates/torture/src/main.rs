@@ -1,7 +1,8 @@
 //! `rightlink-torture`: faults on real processes under load, with every answer recorded and checked.
 //!
 //! `load` keeps the clients busy while `nemesis` breaks things: processes through `cluster`, links through
-//! `network`, and files through `disk`. A large cluster meets one `disaster` instead.
+//! `network`, and files through `disk`. A large cluster meets one `disaster` instead. If the
+//! clients go through `proxies`, those are harmed at the same time.
 //! Then all is healed, and `verdict` decides whether the promises held.
 
 mod census;
@@ -13,6 +14,7 @@ mod disk;
 mod load;
 mod nemesis;
 mod network;
+mod proxies;
 mod recorder;
 mod stopwatch;
 mod toll;
@@ -31,6 +33,7 @@ use crate::disaster::Disaster;
 use crate::load::Load;
 use crate::nemesis::{Fault, Nemesis};
 use crate::network::Network;
+use crate::proxies::Proxies;
 use crate::recorder::Recorder;
 use crate::stopwatch::{Interrupted, Stopwatch};
 
@@ -60,6 +63,9 @@ struct Args {
     /// Give each node a watermark, which outlives its reboots and the harm to its disk
     #[arg(long)]
     watermarks: bool,
+    /// Send the load through this many proxies, and kill and freeze those too
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=30))]
+    proxies: Option<u16>,
     /// Only these faults [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Vec<Fault>,
@@ -128,18 +134,27 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     cluster.found(stopwatch)?;
     turnover::switch_on(cluster)?;
     let recorder = Recorder::new(cluster.addresses(), cluster.tls.clone(), stopwatch.clone());
-    let load = Load::start(&recorder, args.seed, args.rate, args.duration, args.hot)?;
+    let mut proxies = args.proxies.map(|count| Proxies::start(cluster, count, stopwatch)).transpose()?;
+    let addresses = proxies.as_ref().map_or_else(|| cluster.addresses(), Proxies::addresses);
+    let load = Load::start(&recorder.knowing(addresses), args.seed, args.rate, args.duration, args.hot)?;
 
     let mut downtime = Duration::ZERO;
-    let survived = if args.disaster {
-        Disaster { cluster, network, recorder: &recorder, stopwatch }.run(args.seed)
-    } else {
-        let mut nemesis = Nemesis::new(cluster, network, stopwatch, args.seed, &args.faults);
-        let survived = nemesis.run(|| load.is_over());
-        println!("faults: {}", nemesis.counts());
-        downtime = nemesis.longest_downtime();
+    let survived = std::thread::scope(|scope| {
+        let proxy_faults = proxies
+            .as_mut()
+            .map(|proxies| scope.spawn(|| proxies.harm(args.seed, stopwatch, || load.is_over())));
+        let survived = if args.disaster {
+            Disaster { cluster, network, recorder: &recorder, stopwatch }.run(args.seed)
+        } else {
+            let mut nemesis = Nemesis::new(cluster, network, stopwatch, args.seed, &args.faults);
+            let survived = nemesis.run(|| load.is_over());
+            println!("faults: {}", nemesis.counts());
+            downtime = nemesis.longest_downtime();
+            survived
+        };
         survived
-    };
+            .and(proxy_faults.map_or(Ok(()), |thread| thread.join().expect("harming proxies does not panic")))
+    });
     let survived = survived
         .and_then(|()| load.finish())
         .and_then(|()| verdict::recover(cluster, &recorder, downtime, stopwatch));
@@ -161,15 +176,16 @@ impl Args {
         let secure = if self.secure { " --secure" } else { "" };
         let hot = if self.hot { " --hot" } else { "" };
         let watermarks = if self.watermarks { " --watermarks" } else { "" };
+        let proxies = self.proxies.map_or(String::new(), |count| format!(" --proxies {count}"));
         format!(
-            "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}{hot}{watermarks}"
+            "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}{hot}{watermarks}{proxies}"
         )
     }
 }
 
 #[test]
 fn the_command_that_replays_a_run_has_all_that_shaped_it() {
-    for flags in ["--faults kill --faults wipe --secure --hot", "--disaster"] {
+    for flags in ["--faults kill --faults wipe --secure --hot", "--disaster", "--proxies 2"] {
         let command = format!("rightlink-torture --duration 1m30s --seed 7 --nodes 21 --rate 100 {flags}");
         assert_eq!(Args::parse_from(command.split(' ')).replay(), command);
     }
