@@ -47,6 +47,8 @@ pub(crate) struct Suspicion {
     imbalance: Vec<u32>,
     /// Whether each bucket under suspicion has been off by the same amount all along.
     is_steady: bool,
+    /// A recovery is open. Keys without an owner are then expected, so it takes no further look to believe in them.
+    expects_gaps: bool,
     looks: u32,
 }
 
@@ -66,7 +68,8 @@ impl Suspicion {
         let unbalanced = (0..imbalance.len()).filter(|&bucket| imbalance[bucket] != 0);
         anomalies.extend(unbalanced.map(|bucket| Anomaly::Coverage { bucket }));
         anomalies.extend(census.up().flat_map(|status| of_machine(status, census)));
-        Some(Suspicion { anomalies, imbalance, is_steady: true, looks: 1 })
+        let expects_gaps = census.roster.recovery().is_some();
+        Some(Suspicion { anomalies, imbalance, is_steady: true, expects_gaps, looks: 1 })
     }
 
     /// Keeps only the anomalies that the earlier censuses showed too.
@@ -79,7 +82,10 @@ impl Suspicion {
 
     /// Whether it takes another census to tell whether the anomalies last.
     pub fn is_undecided(&self) -> bool {
-        !self.anomalies.is_empty() && self.looks < if self.is_steady { LOOKS } else { LOOKS_IF_UNSTEADY }
+        let is_expected =
+            |anomaly: &Anomaly| self.expects_gaps && matches!(anomaly, Anomaly::Coverage { .. });
+        let looks = if self.is_steady || self.expects_gaps { LOOKS } else { LOOKS_IF_UNSTEADY };
+        !self.anomalies.iter().all(is_expected) && self.looks < looks
     }
 
     /// The anomalies, once they are believed.
