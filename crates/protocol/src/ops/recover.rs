@@ -36,8 +36,8 @@ pub fn fence(fence: &Fence, state: &mut GroupState) -> Applied {
     if !handoffs.pause(fence.recovery, fence.edition) {
         return superseded();
     }
-    // A group that is newer than every listed one is the successor of a later run.
-    let is_unlisted = |group: &_| Some(group) < fence.live.last() && fence.live.binary_search(group).is_err();
+    // A group that is newer than that roster is the successor of a later run.
+    let is_unlisted = |group: &_| fence.spent.contains(*group) && fence.live.binary_search(group).is_err();
     for lost in handoffs.partners().filter(is_unlisted).chain(fence.barred.clone()).collect::<Vec<_>>() {
         handoffs.bar(lost);
     }
@@ -209,7 +209,7 @@ mod tests {
 
     use super::*;
     use crate::ops::expire::Expiry;
-    use crate::roster::Settings;
+    use crate::roster::{Settings, SpentGroups};
     use crate::state::HandoffNumber;
 
     const LOST: GroupId = GroupId(2);
@@ -225,7 +225,8 @@ mod tests {
     }
 
     fn fence_for(recovery: RecoveryNumber, state: &mut GroupState) {
-        fence(&Fence { recovery, edition: 1, barred: [LOST].into(), live: vec![LIVE, OWN] }, state);
+        let spent = SpentGroups::below(GroupId(OWN.0 + 1));
+        fence(&Fence { recovery, edition: 1, barred: [LOST].into(), live: vec![LIVE, OWN], spent }, state);
     }
 
     /// Adopts one leaf for all keys. Its only record has a key without a date.

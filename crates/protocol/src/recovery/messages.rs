@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level, Records, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::roster::{Loss, RecoveryNumber, Roster, RunId};
+use crate::roster::{Loss, RecoveryNumber, Roster, RunId, SpentGroups};
 
 /// A request of a recovery to one machine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +42,8 @@ pub struct Fence {
     pub barred: BTreeSet<GroupId>,
     /// Every group that is still listed, in ascending order. A roster that was itself lost cannot name all the others.
     pub live: Vec<GroupId>,
+    /// Tells the groups that were removed from those that have been founded since.
+    pub spent: SpentGroups,
 }
 
 /// A group's answer to a [`Fence`].

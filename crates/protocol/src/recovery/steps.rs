@@ -134,8 +134,8 @@ impl Run {
     /// Fences every live group, and waits until the handoffs among them have ended. No key changes its owner after that.
     async fn fence(&self, recovery: &Recovery, roster: &Roster) -> Attempt<BTreeMap<GroupId, Fenced>> {
         let live: Vec<_> = roster.groups.keys().copied().filter(|&group| group != roster.home()).collect();
-        let (barred, edition) = (recovery.lost.clone(), roster.edition);
-        let mut fence = Fence { recovery: recovery.number, edition, barred, live: live.clone() };
+        let (barred, edition, spent) = (recovery.lost.clone(), roster.edition, roster.spent_groups());
+        let mut fence = Fence { recovery: recovery.number, edition, barred, live: live.clone(), spent };
         let (deadline, mut was_still) = (self.link.now() + PATIENCE, false);
         loop {
             let call = |&group| Call::to_group(&self.machines, group, GroupRequest::Fence(fence.clone()));

@@ -1,12 +1,16 @@
 //! Numbers that stay unique when the roster's own group is lost.
 //!
 //! The newest roster that survives such a loss may be older than one that some absent machine holds, and nobody
-//! knows which editions, machines and groups were numbered in between. So the roster goes on in a new *era*: a
-//! block of numbers above all that the last era could have used. A cluster that never loses the roster's group
-//! stays in era 0. Two runs that reach no machine in common may found the same era, and their
-//! [lineages](super::Lineage) then keep them apart.
+//! knows which editions, machines and groups were numbered in between. So the roster goes on in a new *era*. Its
+//! editions are above all that the last era could have used, and its machines and groups are numbered from a *block*
+//! of their own. A cluster that never loses the roster's group stays in era 0, which has block 0.
+//!
+//! Two runs that reach no disk in common cannot know of each other, so each chooses its block by its random
+//! [`RunId`]. They choose the same one with a chance of 1 in 4,293. Safety does not rest on that chance, since their
+//! [lineages](super::Lineage) keep the two histories apart in any case.
 
 use rightlink_tree::GroupId;
+use serde::{Deserialize, Serialize};
 
 use super::amendment::History;
 use super::{FIRST_EDITION, Roster, RunId, Stage, growth};
@@ -15,25 +19,74 @@ use crate::{MachineId, Start};
 const EDITIONS_PER_ERA: u64 = 1 << 40;
 /// How many machines, and how many groups, one era can number.
 const NUMBERS_PER_ERA: u32 = 1_000_000;
+/// How many whole blocks of that size there are.
+const BLOCKS: u32 = u32::MAX / NUMBERS_PER_ERA;
 
 /// Whether the group holds the roster, or did in an earlier era. Such a group holds no part of the tree.
 pub fn is_roster_group(group: GroupId) -> bool {
     group.0.is_multiple_of(NUMBERS_PER_ERA)
 }
 
+/// The blocks of a roster's eras after the first, oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Blocks(Vec<u32>);
+
+impl Blocks {
+    fn current(&self) -> u32 {
+        self.0.last().copied().unwrap_or(0)
+    }
+
+    fn contains(&self, block: u32) -> bool {
+        block == 0 || self.0.contains(&block)
+    }
+
+    /// Whether `number` can no longer be given out, if `next` is the next of the current block.
+    pub(super) fn is_spent(&self, number: u32, next: u32) -> bool {
+        let block = number / NUMBERS_PER_ERA;
+        if block == self.current() { number < next } else { self.contains(block) }
+    }
+
+    /// Returns the block that the run's id points to, or the next one that no era has had.
+    fn choose(&self, run: RunId) -> Option<u32> {
+        let first = (run.0 % u64::from(BLOCKS)) as u32;
+        (first..BLOCKS).chain(0..first).find(|&block| !self.contains(block))
+    }
+}
+
+/// The group numbers that one edition of the roster had given out or passed over.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SpentGroups {
+    blocks: Blocks,
+    next: GroupId,
+}
+
+impl SpentGroups {
+    /// False for a group that was founded after that edition.
+    pub fn contains(&self, group: GroupId) -> bool {
+        self.blocks.is_spent(group.0, self.next.0)
+    }
+
+    /// The numbers of a cluster in its first era, which would give `next` to its next group.
+    #[cfg(test)]
+    pub(crate) fn below(next: GroupId) -> SpentGroups {
+        SpentGroups { blocks: Blocks::default(), next }
+    }
+}
+
 impl Roster {
-    fn era(&self) -> u32 {
-        (self.edition / EDITIONS_PER_ERA) as u32
-    }
-
-    /// The group whose log holds the roster. It has the first number of the era.
+    /// The group whose log holds the roster. It has the first number of the era's block.
     pub fn home(&self) -> GroupId {
-        GroupId(self.era() * NUMBERS_PER_ERA)
+        GroupId(self.recoveries.blocks.current() * NUMBERS_PER_ERA)
     }
 
-    /// Whether the group's number belongs to an era after this roster's.
-    pub fn is_of_later_era(&self, group: GroupId) -> bool {
-        group.0 / NUMBERS_PER_ERA > self.era()
+    /// Whether the group's number belongs to this roster's era, or to one from which it descends.
+    pub fn knows_era_of(&self, group: GroupId) -> bool {
+        self.recoveries.blocks.contains(group.0 / NUMBERS_PER_ERA)
+    }
+
+    /// The numbers that no later edition gives to a new group.
+    pub(crate) fn spent_groups(&self) -> SpentGroups {
+        SpentGroups { blocks: self.recoveries.blocks.clone(), next: self.next_group }
     }
 
     /// Whether this is the edition with which the roster's group begins.
@@ -55,13 +108,11 @@ impl Roster {
     /// Every group and machine that is not listed here counts as removed from now on. Such a group may own keys, so
     /// the roster opens a recovery.
     pub(crate) fn begin_era(&self, run: RunId) -> Result<Roster, String> {
-        let era = self.era() + 1;
-        if era >= u32::MAX / NUMBERS_PER_ERA {
-            return Err("the roster has used up its numbers".into());
-        }
+        let block = self.recoveries.blocks.choose(run).ok_or("the roster has used up its numbers")?;
         let mut next = self.clone();
         next.groups.remove(&self.home());
-        next.edition = u64::from(era) * EDITIONS_PER_ERA;
+        next.edition = (self.edition / EDITIONS_PER_ERA + 1) * EDITIONS_PER_ERA;
+        next.recoveries.blocks.0.push(block);
         (next.next_group, next.next_machine) = (next.home(), MachineId(next.home().0 + 1));
         next.history = History::beginning_at(next.edition);
         // A lost edition may have lifted retention, and a record that has expired cannot be brought back.

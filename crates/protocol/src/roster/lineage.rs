@@ -1,8 +1,8 @@
 //! Which recoveries a roster descends from.
 //!
-//! Two recoveries that reach no disk in common know nothing of each other. Each goes on from the same old roster, so
-//! both may give out the same numbers, and both may acknowledge writes. Their rosters are then *rivals*: neither may
-//! take the place of the other, however their editions compare. A number means something only within one lineage.
+//! Two recoveries that reach no disk in common know nothing of each other. Each goes on from the same old roster, and
+//! both may acknowledge writes. Their rosters are then *rivals*: neither may take the place of the other, however their
+//! editions compare. An edition means something only within one lineage.
 //!
 //! A run is *recorded* with its first change to the roster, and *binds* the roster once it has founded a group that can
 //! hold state. In between, every machine that it reached syncs the record. So a later run that reaches even one of
@@ -24,7 +24,12 @@ pub struct Lineage {
 impl Lineage {
     /// The latest run that binds the roster. Every envelope names its sender's.
     pub fn head(&self) -> Option<RunId> {
-        self.runs[..self.bound].last().copied()
+        self.binding().last().copied()
+    }
+
+    /// The runs up to the head, oldest first.
+    pub fn binding(&self) -> &[RunId] {
+        &self.runs[..self.bound]
     }
 
     pub(super) fn record(&mut self, run: RunId) {
@@ -44,7 +49,7 @@ impl Lineage {
 
 impl Roster {
     /// Whether the newer of this roster and another lacks a run that binds the older.
-    pub(crate) fn is_rival_of(&self, edition: u64, lineage: &Lineage) -> bool {
+    pub fn is_rival_of(&self, edition: u64, lineage: &Lineage) -> bool {
         (self.edition >= edition && !self.lineage().descends_from(lineage))
             || (edition >= self.edition && !lineage.descends_from(self.lineage()))
     }
@@ -96,6 +101,32 @@ mod tests {
         assert!(are_rivals(&first, &second) && are_rivals(&first_again, &second));
         assert!(are_rivals(&first_again, &refound(&second, 4)));
         assert!(!are_rivals(&first_again, &first) && !are_rivals(&first_again, &original()));
+        assert!(!second.shares_numbers_with(first.lineage().head()));
+    }
+
+    #[test]
+    fn recoveries_that_never_heard_of_each_other_number_their_groups_and_machines_apart() {
+        let (first, second) = (refound(&original(), 1), refound(&original(), 2));
+        assert!(first.home() != second.home() && first.next_machine != second.next_machine);
+        assert!(!first.has_removed_group(second.home()) && !second.has_removed_group(first.home()));
+    }
+
+    #[test]
+    fn an_era_retires_the_numbers_of_all_before_it_wherever_their_blocks_lie() {
+        let high = refound(&original(), 4000);
+        let low = refound(&high, 7);
+        assert!(low.home() < high.home() && low.edition > high.edition);
+        assert!(low.has_removed_group(high.next_group) && low.has_removed_machine(high.next_machine));
+        assert!(low.spent_groups().contains(high.next_group) && !high.spent_groups().contains(low.home()));
+        // The id of this run points to a block that has been used.
+        let third = refound(&low, 4000 + 4294);
+        assert!(![original(), high, low].iter().any(|earlier| earlier.knows_era_of(third.home())));
+    }
+
+    #[test]
+    fn recoveries_that_happen_to_choose_the_same_block_are_rivals_all_the_same() {
+        let (first, second) = (refound(&original(), 1), refound(&original(), 1 + 4294));
+        assert!(first.home() == second.home() && are_rivals(&first, &second));
         assert!(!second.shares_numbers_with(first.lineage().head()));
     }
 

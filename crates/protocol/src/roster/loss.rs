@@ -10,6 +10,7 @@ use rightlink_tree::{GroupId, Version};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
+use super::era::Blocks;
 use super::{Lineage, Roster, Stage, drain, growth, is_roster_group, repair};
 use crate::{MachineId, Start};
 
@@ -47,6 +48,7 @@ pub(super) struct Recoveries {
     latest: RecoveryNumber,
     open: Option<Recovery>,
     pub lineage: Lineage,
+    pub blocks: Blocks,
 }
 
 /// A recovery that has begun and not ended. It may have been run several times.

@@ -40,7 +40,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
 pub(crate) use self::change::{Change, Draft};
-pub use self::era::is_roster_group;
+pub use self::era::{SpentGroups, is_roster_group};
 pub use self::lineage::Lineage;
 use self::loss::Recoveries;
 pub use self::loss::{Loss, Recovery, RecoveryNumber, RunId};
@@ -63,7 +63,7 @@ pub struct Roster {
     pub settings: Settings,
     pub machines: BTreeMap<MachineId, MachineEntry>,
     pub groups: BTreeMap<GroupId, GroupEntry>,
-    /// No number is used twice, so a lower one that is not listed has been removed for good.
+    /// No number is used twice, so one that is spent and not listed has been removed for good.
     next_machine: MachineId,
     next_group: GroupId,
     /// How the last few machines to be removed had joined, so that a late copy of that request admits nobody.
@@ -237,11 +237,12 @@ impl Roster {
 
     /// False for a group that is only newer than this edition.
     pub fn has_removed_group(&self, group: GroupId) -> bool {
-        group < self.next_group && !self.groups.contains_key(&group)
+        self.recoveries.blocks.is_spent(group.0, self.next_group.0) && !self.groups.contains_key(&group)
     }
 
     pub fn has_removed_machine(&self, machine: MachineId) -> bool {
-        machine < self.next_machine && !self.machines.contains_key(&machine)
+        self.recoveries.blocks.is_spent(machine.0, self.next_machine.0)
+            && !self.machines.contains_key(&machine)
     }
 
     pub fn is_missing(&self, machine: MachineId) -> bool {

@@ -11,7 +11,7 @@ use fastrand::Rng;
 use rightlink_census::Census;
 use rightlink_census::diagnosis::{Advice, advice, problems};
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::{MachineId, Moment};
+use rightlink_protocol::{Machine, MachineId, Moment};
 use rightlink_tree::Level;
 
 use super::{CRASHES, Plan, Theme, Workload, millis, pick};
@@ -184,11 +184,24 @@ impl Disaster<'_> {
     fn bring_back_the_dead(&mut self) -> Result<(), Violation> {
         while let Some(machine) = self.dead.pop() {
             self.world.inject(Fault::Restart(machine))?;
-            let edition = self.world.roster().edition;
-            let has_heard =
-                |world: &World| world.machine(machine).is_none_or(|up| up.roster().edition >= edition);
+            let roster = self.world.roster().clone();
+            let has_heard = |world: &World| {
+                world.machine(machine).is_none_or(Machine::stands_aside)
+                    || world.has_caught_up_with(machine, &roster)
+            };
             if !self.workload.run_until(20 * LOOK_AFTER, self.world, has_heard)? {
                 return Err(Broken::Progress.by(format!("{machine} does not hear of the recovery")));
+            }
+            if self.world.machine(machine).is_some_and(Machine::stands_aside) {
+                if self
+                    .world
+                    .machine(machine)
+                    .is_some_and(|up| !up.roster().is_rival_of(roster.edition, roster.lineage()))
+                {
+                    return Err(Broken::Progress.by(format!("{machine} stands aside, and is no rival")));
+                }
+                self.world.discard_rival_history(machine)?;
+                self.run_for(&[1000])?;
             }
         }
         self.run_for(&[100, 500])

@@ -51,6 +51,17 @@ impl Agenda {
         self.order.push(Reverse((at, self.added, slot)));
     }
 
+    /// Moves the chosen events that would come after `at` to that time.
+    pub fn bring_forward(&mut self, at: Time, is_chosen: impl Fn(&Event) -> bool) {
+        let mut order = std::mem::take(&mut self.order).into_vec();
+        for Reverse((due, _, slot)) in &mut order {
+            if *due > at && self.events[*slot].as_ref().is_some_and(&is_chosen) {
+                *due = at;
+            }
+        }
+        self.order = order.into();
+    }
+
     pub fn take_due(&mut self, by: Time) -> Option<(Time, Event)> {
         let &Reverse((at, _, slot)) = self.order.peek().filter(|next| next.0.0 <= by)?;
         self.order.pop();

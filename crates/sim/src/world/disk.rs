@@ -187,6 +187,11 @@ impl Disk {
         }
     }
 
+    /// Returns a time within which a sound disk finishes any job.
+    pub fn longest_job(&self) -> Duration {
+        6 * self.sync_time
+    }
+
     /// The next job that can begin, and how long it takes.
     pub fn begin(&mut self, rng: &mut Rng) -> Option<(Duration, Job)> {
         let (factor, logs, stores) = match self.health {

@@ -3,6 +3,7 @@
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{MachineId, Moment, Moments, Start, Time};
 
+use super::agenda::Event;
 use super::disk::Image;
 use super::host::{Host, Input};
 use super::{DiskHealth, Party, TwinDisk, Weather, World, trace};
@@ -205,8 +206,8 @@ impl World {
         let host = self.hosts.get_mut(&id).expect("the machine was admitted");
         if let Some(machine) = host.machine() {
             self.watch.see_states(id, machine.inspect());
-            (host.last_replicas, host.last_roster) =
-                (machine.status().replicas, Some(machine.roster().clone()));
+            self.watch.see_roster(machine.roster());
+            host.last_replicas = machine.status().replicas;
         }
         let start = host.process.take().map(|process| process.start);
         host.refuses = crash == Crash::Kill;
@@ -269,6 +270,12 @@ impl World {
         if [before, health].contains(&DiskHealth::LogFull) {
             self.deliver(id, Input::Disk(DiskEvent::LogFull(health == DiskHealth::LogFull)));
         }
+        if health == DiskHealth::Sound && before != DiskHealth::Sound {
+            // Work that began while the disk was slow goes on at the usual pace.
+            let (start, done_by) = (self.hosts[&id].start(), self.now + self.hosts[&id].disk.longest_job());
+            self.agenda
+                .bring_forward(done_by, |event| matches!(event, Event::Disk(_, of, _) if Some(*of) == start));
+        }
         self.begin_disk_jobs(id);
     }
 
@@ -294,10 +301,6 @@ impl World {
                 *image = Image::blank(image.roster.clone());
                 image.damaged = true;
             }
-        }
-        if injury == Injury::Wipe && host.process.is_none() {
-            host.last_roster = None;
-            self.forget_eras_that_no_disk_knows();
         }
     }
 

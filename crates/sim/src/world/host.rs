@@ -45,8 +45,6 @@ pub struct Host {
     pub has_left: bool,
     /// What its last process would have reported, at the instant that it died.
     pub last_replicas: Vec<ReplicaStatus>,
-    /// The roster that it had then, unless its disk has been wiped since.
-    pub last_roster: Option<Roster>,
 }
 
 pub struct Process {
@@ -141,7 +139,6 @@ impl Host {
             process: None,
             has_left: false,
             last_replicas: Vec::new(),
-            last_roster: None,
         }
     }
 

@@ -11,6 +11,7 @@ use rightlink_wire::{Op, Outcome, Request, Response};
 
 use super::agenda::Event;
 use super::host::Input;
+use super::watch::recency;
 use super::{World, trace};
 use crate::Violation;
 
@@ -77,7 +78,7 @@ impl World {
     pub fn roster(&self) -> &Roster {
         let admitted = self.hosts.values().map(|host| &host.disk.image.roster);
         let rosters = admitted.chain(self.running().map(|(_, machine)| machine.roster()));
-        rosters.max_by_key(|roster| roster.edition).expect("there is a machine")
+        rosters.max_by_key(|roster| recency(roster)).expect("there is a machine")
     }
 
     /// Of the machines that believe they lead the group, the one with the latest term.

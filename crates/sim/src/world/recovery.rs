@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use rightlink_protocol::admin::AdminReply;
 use rightlink_protocol::recovery::{Action, Failure, Procedure, Progress, RunId};
+use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{MachineId, Time};
 use rightlink_tree::{Fences, GroupId, Level, RangeSet};
 use rightlink_wire::Outcome;
 
 use super::agenda::Event;
 use super::operator::decode;
-use super::{World, trace};
+use super::watch::recency;
+use super::{Crash, Fault, Injury, World, trace};
 use crate::{Broken, Violation};
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -81,6 +83,20 @@ impl World {
             self.take_replies(&mut run);
         }
         self.recovery.result = None;
+    }
+
+    /// Whether the machine is up, and has heard of this roster or a newer one of the same history.
+    pub fn has_caught_up_with(&self, machine: MachineId, roster: &Roster) -> bool {
+        self.machine(machine).is_some_and(|up| recency(up.roster()) >= recency(roster))
+    }
+
+    /// Does what `status` advises for a machine that has stood aside: stops it, and starts it on an empty directory.
+    /// One that only the other history had admitted stays stopped.
+    pub fn discard_rival_history(&mut self, machine: MachineId) -> Result<(), Violation> {
+        self.inject(Fault::Crash(machine, Crash::Kill))?;
+        self.inject(Fault::Injure(machine, Injury::Wipe))?;
+        self.host(machine).has_left = !self.roster().machines.contains_key(&machine);
+        self.inject(Fault::Restart(machine))
     }
 
     pub fn is_recovering(&self) -> bool {

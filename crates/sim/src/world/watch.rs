@@ -4,10 +4,11 @@
 //! furthest state that any replica of each group has ever applied, even one that then crashed. A group acts
 //! only on what another has applied, so those states together are the true tree at this instant.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use rightlink_check::{Evidence, Finding, Flaw, Replica, verify};
 use rightlink_protocol::admin::NodeReport;
+use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{Index, Machine, MachineId, Start, Term};
 use rightlink_tree::{GroupId, Level, RangeSet};
 
@@ -20,13 +21,23 @@ pub struct Watch {
     furthest: BTreeMap<GroupId, Replica>,
     /// States seen since the last check that were not, or are no longer, the furthest.
     others: Vec<Replica>,
-    /// An old disk may bring one of these back, while no machine is up whose roster shows that it is gone.
-    removed: BTreeSet<GroupId>,
-    /// The newest edition of the roster ever seen, and whether a recovery is open in it. Its holders may all be down.
-    newest_roster: (u64, bool),
+    /// The [newest](recency) roster ever seen. Its holders may all be down.
+    newest_roster: Option<Roster>,
+}
+
+/// Orders rosters. Editions do so only within one history. Of two rival histories, the true one is that which the
+/// operator chose last, and the simulator numbers the runs of recoveries in order.
+pub fn recency(roster: &Roster) -> (Option<u64>, u64) {
+    (roster.lineage().binding().iter().map(|run| run.0).max(), roster.edition)
 }
 
 impl Watch {
+    pub fn see_roster(&mut self, roster: &Roster) {
+        if self.newest_roster.as_ref().is_none_or(|newest| recency(newest) < recency(roster)) {
+            self.newest_roster = Some(roster.clone());
+        }
+    }
+
     pub fn see_leaderships(
         &mut self,
         id: MachineId,
@@ -60,9 +71,13 @@ impl Watch {
     }
 
     fn check(&mut self) -> Result<(), Violation> {
-        // If one was removed while it still had a node, that now shows as a gap.
-        self.furthest.retain(|group, _| !self.removed.contains(group));
-        self.others.retain(|replica| !self.removed.contains(&replica.group));
+        // If a group was removed while it still had a node, that now shows as a gap. The groups of a rival history
+        // were given up with all the others that its successor did not find.
+        let roster = self.newest_roster.as_ref().expect("a roster has been seen");
+        let is_live = |group: GroupId| roster.knows_era_of(group) && !roster.has_removed_group(group);
+        self.furthest.retain(|&group, _| is_live(group));
+        self.others.retain(|replica| is_live(replica.group));
+        let is_recovering = roster.recovery().is_some();
         let mut replicas = std::mem::take(&mut self.others);
         let others = replicas.len();
         replicas.extend(std::mem::take(&mut self.furthest).into_values());
@@ -70,7 +85,6 @@ impl Watch {
         let report = verify(&evidence);
         self.furthest = evidence.replicas.drain(others..).map(|replica| (replica.group, replica)).collect();
         // Until a recovery is over the tree lacks the lost groups' nodes, but no key may have two owners.
-        let (_, is_recovering) = self.newest_roster;
         let is_excused = |finding: &Finding| {
             self.is_in_transit(finding) || (is_recovering && finding.flaw != Flaw::Overlap)
         };
@@ -103,34 +117,10 @@ impl World {
         for (&id, host) in self.hosts.iter().chain(&self.twins) {
             host.machine().into_iter().for_each(|machine| self.watch.see_states(id, machine.inspect()));
         }
-        let (roster, seen) = (self.roster(), self.watch.furthest.keys().copied());
-        let removed: Vec<_> = seen.filter(|&group| roster.has_removed_group(group)).collect();
-        self.watch.newest_roster =
-            self.watch.newest_roster.max((roster.edition, roster.recovery().is_some()));
-        self.watch.removed.extend(removed);
+        let mut watch = std::mem::take(&mut self.watch);
+        watch.see_roster(self.roster());
+        self.watch = watch;
         self.watch.check()
-    }
-
-    /// Forgets the groups of any era of the roster whose every trace has been wiped. The next recovery cannot know that
-    /// there was such an era, and gives out its numbers again. While one disk remembers it, that is a violation.
-    pub(super) fn forget_eras_that_no_disk_knows(&mut self) {
-        let hosts = self.hosts.values().chain(self.twins.values());
-        let rosters = hosts.flat_map(|host| {
-            let running = host.machine().map(Machine::roster);
-            [Some(&host.disk.image.roster), host.last_roster.as_ref(), running].into_iter().flatten()
-        });
-        let newest = rosters.max_by_key(|roster| roster.edition).expect("there is a machine");
-        let is_known = |group: GroupId| !newest.is_of_later_era(group);
-        let watch = &mut self.watch;
-        if watch.leaders.keys().all(|&(group, _)| is_known(group)) {
-            return;
-        }
-        watch.leaders.retain(|&(group, _), _| is_known(group));
-        watch.furthest.retain(|&group, _| is_known(group));
-        watch.others.retain(|replica| is_known(replica.group));
-        watch.removed.retain(|&group| is_known(group));
-        // Their nodes are missing from the tree until that recovery is over.
-        watch.newest_roster = (newest.edition, true);
     }
 
     /// The nodes of the true tree, as of the last [`World::check_tree`]. Those on their way are left out.
