@@ -123,6 +123,9 @@ impl Roster {
     /// Begins whatever moves have become possible, the most pressing first. Each move ends in a report, and so
     /// in another call: the roster needs no clock.
     fn plan(&mut self) {
+        if self.recovery().is_some() {
+            drain::cancel_if_too_few_remain(self);
+        }
         repair::replace_missing_arrivals(self);
         growth::resize_groups(self);
         if self.recovery().is_some() {

@@ -37,9 +37,10 @@ pub fn cancel(roster: &mut Roster, machine: MachineId) {
 }
 
 /// Cancels the drains of the machines that answer, if too few others are left to hold the copies. [`begin`] would
-/// have refused them, and a machine that is being drained takes no seat in the successor of a lost group.
+/// have refused them, and a machine that is being drained takes no seat in the successor of a lost group. It is
+/// called at every change while a recovery is open, since machines go missing and return meanwhile.
 pub fn cancel_if_too_few_remain(roster: &mut Roster) {
-    if roster.machines.values().filter(|entry| entry.is_usable()).count() < REPLICAS {
+    if Seating::of(roster).usable().count() < REPLICAS {
         roster.machines.values_mut().filter(|entry| !entry.missing).for_each(|entry| entry.draining = false);
     }
 }

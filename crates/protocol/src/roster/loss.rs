@@ -11,7 +11,7 @@ use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::era::Blocks;
-use super::{Lineage, Roster, Stage, drain, growth, is_roster_group, repair};
+use super::{Lineage, Roster, Stage, growth, is_roster_group, repair};
 use crate::{MachineId, Start};
 
 /// The cluster's clock leaps to a multiple of this many milliseconds, some 35 years, with each recovery.
@@ -138,7 +138,6 @@ pub fn begin(roster: &mut Roster, loss: Loss) -> Result<(), String> {
     let lost: Vec<_> = groups.into_iter().chain(unborn).filter(|&group| !is_roster_group(group)).collect();
     roster.groups.retain(|group, _| !lost.contains(group));
     absent.into_iter().for_each(|machine| repair::note_missing(roster, machine));
-    drain::cancel_if_too_few_remain(roster);
     let successor = growth::found_group(roster, founder);
 
     roster.recoveries.latest = number;

@@ -275,3 +275,21 @@ fn a_new_era_begins_without_a_retention() {
     roster.settings.retention = Some(Retention { span: DUE, depots: "7".parse().unwrap(), anchor });
     assert_eq!(roster.begin_era(RunId(1)).unwrap().settings.retention, None);
 }
+
+#[test]
+fn a_recovery_cancels_the_drain_of_a_survivor_that_was_still_taken_for_missing() {
+    let (mut roster, founder, drained) = (cluster(4, 0), MachineId(3), MachineId(4));
+    roster.apply(Change::Drain(drained));
+    roster.apply(Change::Missing(drained));
+    roster.apply(Change::BeginRecovery(Loss {
+        number: roster.recoveries().next(),
+        run: RunId(1),
+        groups: vec![FIRST_GROUP],
+        survivors: BTreeSet::new(),
+        absent: vec![MachineId(1), MachineId(2)],
+        full: BTreeSet::new(),
+        founder: (founder, Start(3)),
+    }));
+    roster.apply(Change::Present(drained, Start(4)));
+    assert_eq!(roster.members_of(roster.recovery().unwrap().successors[0]), [founder, drained]);
+}
