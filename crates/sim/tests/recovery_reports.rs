@@ -84,3 +84,25 @@ fn an_old_member_is_not_up_until_it_has_heard_of_the_recovery() -> Result {
     assert!(world.status(World::run_for)?.is_up(first));
     Ok(())
 }
+
+/// Each further look asks every machine, and an operator who is in the middle of a recovery is waiting for it.
+#[test]
+fn status_takes_no_further_looks_at_a_gap_that_an_open_recovery_explains() -> Result {
+    let mut world = World::new(Setup { machines: 9, ..Setup::default() });
+    world.await_groups()?;
+    for machine in [MachineId(1), MachineId(2)] {
+        world.inject(Fault::Crash(machine, Crash::Kill))?;
+    }
+    world.run_for(2 * SECOND)?;
+    let groups = world.roster().groups.keys().copied();
+    let lost: Vec<_> = groups.filter(|&group| world.leader_of(group).is_none()).collect();
+    world.begin_recovery(&lost, &[MachineId(3)]);
+    assert!(world.run_until(30 * SECOND, |world| world.roster().recovery().is_some())?);
+    world.interrupt_recovery();
+    world.run_for(3 * SECOND)?;
+
+    let census = world.status(World::run_for)?;
+    assert!(census.has_blocked_keys() && problems(&census).join(" ").contains("--accept-loss"));
+    assert_eq!(census.looks(), 1);
+    Ok(())
+}

@@ -5,6 +5,9 @@
 //! each may hold acknowledged writes that the other lacks, and only an operator can choose. The one that started later
 //! is the one that has returned, so it *stands aside*: until it is restarted it hears no machine, speaks to none, and
 //! refuses every request. To its disk and its groups, that is no different from being cut off.
+//!
+//! A machine may hold only the claim of an era, from a run that was abandoned before it founded anything. Its edition
+//! keeps it from following a later recovery, but it has no history of its own. So it stands aside whenever it started.
 
 use std::time::Duration;
 
@@ -95,7 +98,15 @@ impl Machine {
             if env.roster.edition > theirs.edition {
                 env.peers.send_to_start(from, start, Message::Roster(Box::new((*env.roster).clone())));
             }
-        } else if env.now - self.rivals.started_at > theirs.uptime {
+            return;
+        }
+        let own = env.roster.lineage();
+        let prevails = match (own.descends_from(&theirs.lineage), theirs.lineage.descends_from(own)) {
+            (true, _) => true,
+            (_, true) => false,
+            _ => env.now - self.rivals.started_at > theirs.uptime,
+        };
+        if prevails {
             env.peers.send_to_start(from, start, Message::StandAside);
         } else {
             self.rivals.stands_aside = true;

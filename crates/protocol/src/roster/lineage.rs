@@ -42,7 +42,8 @@ impl Lineage {
         self.bound = self.runs.len();
     }
 
-    fn descends_from(&self, other: &Lineage) -> bool {
+    /// Whether this lineage has recorded every run that binds the other.
+    pub(crate) fn descends_from(&self, other: &Lineage) -> bool {
         other.head().is_none_or(|head| self.runs.contains(&head))
     }
 }
