@@ -42,10 +42,22 @@ pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
     Some((Plan { theme: Theme::Loss, length: LENGTH, ..plan }, rng))
 }
 
+/// Draws the plan of one more such cluster, in which machines also join, are drained and are replaced.
+pub fn draw_with_upkeep(seed: u64) -> Option<(Plan, Rng)> {
+    let mut rng = Rng::with_seed(!seed.rotate_left(16) ^ 2);
+    let plan = Plan::draw_further(2 * ONE_SEED_IN, &mut rng, |plan| plan.setup.machines >= 4 && plan.upkeep)?;
+    Some((Plan { theme: Theme::Loss, length: LENGTH, ..plan }, rng))
+}
+
 /// Destroys a majority, has the operator recover from that, and brings back the machines that were only stopped.
-pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Result<(), Violation> {
+pub fn stage(
+    plan: &Plan,
+    world: &mut World,
+    workload: &mut Workload,
+    rng: &mut Rng,
+) -> Result<(), Violation> {
     world.await_groups()?;
-    let mut disaster = Disaster { world, workload, rng, dead: Vec::new() };
+    let mut disaster = Disaster { world, workload, rng, dead: Vec::new(), has_drains: plan.upkeep };
     disaster.run_for(&[100, 500])?;
     disaster.strike()?;
     for _ in 0..pick(&[0, 0, 1, 2], disaster.rng) {
@@ -62,6 +74,8 @@ struct Disaster<'a> {
     rng: &'a mut Rng,
     /// The machines that are stopped, and stay so until the recovery is over.
     dead: Vec<MachineId>,
+    /// Whether a drain is begun just before each loss.
+    has_drains: bool,
 }
 
 impl Disaster<'_> {
@@ -76,6 +90,12 @@ impl Disaster<'_> {
     /// Takes a majority, or every member, from the home of some node or of the roster. Often the member that is
     /// spared has been away for a while, and so has missed handoffs.
     fn strike(&mut self) -> Result<(), Violation> {
+        if self.has_drains {
+            let [via, subject] =
+                [self.living(), self.world.machines()].map(|machines| pick(&machines, self.rng));
+            self.world.tell(via, &AdminRequest::Drain(subject));
+            self.run_for(&[10, 40, 150])?;
+        }
         self.world.check_tree()?;
         let role = self.rng.u8(..6);
         let homes = self.world.nodes().filter(|node| match role {

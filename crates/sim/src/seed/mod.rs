@@ -58,10 +58,10 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
     let (mut first_rng, mut flood_rng) = (Rng::with_seed(seed), Rng::with_seed(!seed));
     let first = (Plan::draw(&mut first_rng), first_rng);
     let flood = flood::draw(&mut flood_rng).map(|plan| (plan, flood_rng));
-    let clusters = [Some(first), flood, reboots::draw(seed), loss::draw(seed)].into_iter().flatten();
+    let clusters = [Some(first), flood, reboots::draw(seed), loss::draw(seed), loss::draw_with_upkeep(seed)];
     let (coverage, simulated, trace) = Default::default();
     let mut run = Run { verdict: Ok(()), coverage, simulated, trace };
-    for (plan, mut rng) in clusters.filter(|(plan, _)| is_chosen(plan)) {
+    for (plan, mut rng) in clusters.into_iter().flatten().filter(|(plan, _)| is_chosen(plan)) {
         let next = run_cluster(plan, detail, &mut rng);
         run.verdict = next.verdict;
         run.coverage.add(&next.coverage);
@@ -116,7 +116,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         }
         Theme::Reboots => reboots::stage(plan, world, &mut workload, rng)?,
         Theme::Outage => outage::stage(world, &mut workload, rng)?,
-        Theme::Loss => loss::stage(world, &mut workload, rng)?,
+        Theme::Loss => loss::stage(plan, world, &mut workload, rng)?,
         Theme::BeyondPromise => {
             workload.run_for(AFTERMATH, world)?;
             return world.check_history();
