@@ -4,14 +4,16 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use fastrand::Rng;
 use rightlink_census::diagnosis::{Advice, LostLeaves, advice, problems};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ContentsReport, Move};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Limits, MachineId};
 use rightlink_sim::Violation;
+use rightlink_sim::seed::{Mix, Operator, Workload};
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Injury, Setup, World};
 use rightlink_tree::{Fences, GroupId, Key, Level, MAX_VALUE_BYTES};
-use rightlink_wire::{Op, Scan, Write};
+use rightlink_wire::{Op, Outcome, Scan, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
@@ -29,7 +31,11 @@ impl Stage {
     }
 
     fn with_latency(latency: Duration) -> Result<Stage> {
-        let settings = Settings { leaf_records: 1, ..Settings::default() };
+        Stage::with_leaves_of(1, latency)
+    }
+
+    fn with_leaves_of(leaf_records: u32, latency: Duration) -> Result<Stage> {
+        let settings = Settings { leaf_records, ..Settings::default() };
         let limits = Limits { tail_bytes: 0, checkpoint_interval: SECOND, ..Limits::default() };
         let mut world = World::new(Setup { settings, limits, latency, cache_bytes: 0, ..Setup::default() });
         world.await_groups()?;
@@ -244,4 +250,32 @@ fn leaves_can_be_given_up_without_a_dead_voter_unless_it_has_returned() -> Resul
     assert!(stage.reads(key("k", 0))?);
     assert!(!leaves.are_still_lost(&stage.world.status(World::run_for)?));
     Ok(())
+}
+
+/// One leaf has taken many records and split since the replica fell behind, so that replica can repair none of its parts.
+#[test]
+fn leaves_that_are_given_up_keep_the_records_of_which_a_replica_that_is_behind_has_the_last_copy() -> Result {
+    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    stage.fill("m", 5, 1)?;
+    let mut others = stage.world.machines();
+    let behind = others.pop().expect("there are three");
+    stage.world.inject(Fault::Crash(behind, Crash::Kill))?;
+    for number in 0..5 {
+        stage.fill(&format!("m{number:05}/"), 6, 1)?;
+    }
+    stage.damage(&others, 1.0)?;
+    stage.restart_all()?;
+
+    let keys = stage.keys_to_give_up()?;
+    assert!((0..5).all(|number| keys.contains(&key("m", number))), "{keys:?}");
+    let mut rng = Rng::with_seed(0);
+    let mut workload = Workload::new(Mix::draw(&mut rng), &mut stage.world, rng.fork());
+    Operator::new(&mut stage.world, &mut workload, rng).restore_service()?;
+    stage.world.settle()?;
+    for number in 0..5 {
+        let read = stage.world.call(stage.client, Op::Get { key: key("m", number) }, SECOND)?.result;
+        assert!(matches!(read, Ok(Outcome::Value(Some(_)))), "record {number}: {read:?}");
+    }
+    stage.world.demand_all_is_well()?;
+    stage.world.check_history()
 }

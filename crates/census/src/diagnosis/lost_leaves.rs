@@ -3,6 +3,8 @@
 //! That command destroys records, and it may be run late or twice: after a disk has begun to read again, or after a
 //! backup has been restored. So it carries what `status` saw, and goes ahead only if a new census still shows that.
 
+use std::cmp::Reverse;
+
 use rightlink_protocol::MachineId;
 use rightlink_tree::{Fences, GroupId};
 
@@ -50,6 +52,21 @@ impl LostLeaves {
         })
     }
 
+    /// Returns the leaves' group and its replicas that may hold an older copy of them, the newest first, if it has any.
+    /// Such a replica needs a snapshot, which would erase that copy, so the leaves are reverted to it and not emptied.
+    pub fn older_copies(&self, census: &Census) -> Option<(GroupId, Vec<MachineId>)> {
+        let id = census.anomalies().iter().find_map(|anomaly| match anomaly {
+            Anomaly::Unreadable { group, keys } if keys.encloses(&self.keys) => Some(*group),
+            _ => None,
+        })?;
+        let group = census.groups().into_iter().find(|group| group.id == id)?;
+        let holders = &group.leading_replica()?.unreadable.as_ref()?.holders;
+        let mut laggards = group.replicas;
+        laggards.retain(|(machine, replica)| !holders.contains(machine) && replica.may_hold_nodes());
+        laggards.sort_by_key(|(_, replica)| Reverse(replica.applied));
+        (!laggards.is_empty()).then(|| (id, laggards.into_iter().map(|(machine, _)| machine).collect()))
+    }
+
     /// The advice to give them up, which ends with its command.
     pub(super) fn describe(&self, census: &Census) -> String {
         let condition = if self.without.is_empty() {
@@ -63,8 +80,11 @@ impl LostLeaves {
         };
         let without: String =
             self.without.iter().map(|&machine| format!(" --without {}", census.address(machine))).collect();
+        let kept = self.older_copies(census).map_or(String::new(), |(_, laggards)| {
+            format!(" (they go back to the older copy on {}, where it has them)", addresses(census, laggards))
+        });
         format!(
-            "{condition}, give up these records, and then bring back what a backup has of them with restore --merge: \
+            "{condition}, give up these records{kept}, and then bring back what a backup has of them with restore --merge: \
              `rightlink delete --hex{} --unreadable{without}{} --yes --cluster {} --cluster-id {}`",
             range_arguments(&self.keys),
             self.in_handoff.map_or(String::new(), |group| format!(" --in-handoff {group}")),

@@ -21,9 +21,22 @@ const GRACE: Duration = Duration::from_secs(5);
 
 /// Gives up the groups, and returns when every key is served again.
 pub async fn run(fleet: &Fleet, groups: Vec<GroupId>) -> Result {
-    let mut procedure =
+    let procedure =
         Procedure::new(RunId(rand::random()), groups, fleet.seeds().to_vec(), GRACE, &Limits::default());
-    let (began, mut has_plan) = (Instant::now(), false);
+    let has_plan = drive(fleet, procedure, false).await?;
+    wait::let_good_news_spread().await;
+    note(if has_plan {
+        "The recovery is over, and every key is served."
+    } else {
+        "Those groups are retired already."
+    });
+    Ok(())
+}
+
+/// Carries out the procedure's actions until it ends, and returns whether it had a plan by then. One that begins with a
+/// plan expects every machine that it asks to answer.
+pub async fn drive(fleet: &Fleet, mut procedure: Procedure, mut has_plan: bool) -> Result<bool> {
+    let began = Instant::now();
     loop {
         match procedure.poll(Time::ZERO + began.elapsed()) {
             Action::Ask(requests) => {
@@ -43,7 +56,7 @@ pub async fn run(fleet: &Fleet, groups: Vec<GroupId>) -> Result {
                 has_plan |= matches!(progress, Progress::Planned(_));
                 tell(&progress);
             }
-            Action::Finish(Ok(())) => break,
+            Action::Finish(Ok(())) => return Ok(has_plan),
             Action::Finish(Err(Failure::Refused(reason))) => {
                 return Err(
                     Exit::Refused.because(format!("{reason}.\nNothing was changed. See `rightlink status`."))
@@ -56,13 +69,6 @@ pub async fn run(fleet: &Fleet, groups: Vec<GroupId>) -> Result {
             }
         }
     }
-    wait::let_good_news_spread().await;
-    note(if has_plan {
-        "The recovery is over, and every key is served."
-    } else {
-        "Those groups are retired already."
-    });
-    Ok(())
 }
 
 fn tell(progress: &Progress) {

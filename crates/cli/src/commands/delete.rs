@@ -6,13 +6,15 @@ use rightlink_census::Census;
 use rightlink_census::diagnosis::LostLeaves;
 use rightlink_client::{Client, ScanKey};
 use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::recovery::Procedure;
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::Address;
 
+use super::accept_loss;
 use crate::confirm::{self, Consent};
 use crate::failure::{Exit, Result};
 use crate::notation::Notation;
-use crate::output::note;
+use crate::output::{list, note};
 use crate::target::{self, Target};
 
 #[derive(clap::Args)]
@@ -28,7 +30,7 @@ pub struct Args {
     /// The first key to keep, written likewise [default: the end]
     #[arg(long, value_name = "K")]
     to: Option<String>,
-    /// Go ahead only if no replica can read the range. Use it as `rightlink status` gives it
+    /// Go ahead only if no replica can read the range, and keep any older copy that one still has. Use it as `rightlink status` gives it
     #[arg(long, conflicts_with = "key")]
     unreadable: bool,
     /// Go ahead although the disk of this machine is away, and may hold a sound copy
@@ -66,7 +68,16 @@ pub async fn run(target: &Target, args: Args) -> Result {
     }
     consent.require()?;
     if unreadable {
-        require_lost(target, &range, in_handoff, &without).await?;
+        let (census, leaves) = require_lost(target, &range, in_handoff, &without).await?;
+        if let Some((group, laggards)) = leaves.older_copies(&census) {
+            let laggards: Vec<_> = laggards.into_iter().map(|machine| census.address(machine)).collect();
+            note(format!(
+                "They go back to the older copy on {}, which lacks the latest writes.",
+                list(&laggards)
+            ));
+            let procedure = Procedure::revert_leaves(group, range, laggards);
+            return accept_loss::drive(&target.fleet()?, procedure, true).await.map(drop);
+        }
     }
     if let Some(group) = in_handoff {
         target.fleet()?.ask_any(AdminRequest::EmptyLeaving { group, keys: range }).await?;
@@ -84,12 +95,12 @@ async fn require_lost(
     keys: &Fences,
     in_handoff: Option<GroupId>,
     without: &[Address],
-) -> Result {
+) -> Result<(Census, LostLeaves)> {
     let census = Census::take_confirmed(&target.fleet()?).await?;
     let named = census.machines.keys().copied().filter(|&machine| without.contains(&census.address(machine)));
     let leaves = LostLeaves { keys: keys.clone(), in_handoff, without: named.collect() };
     if leaves.are_still_lost(&census) {
-        return Ok(());
+        return Ok((census, leaves));
     }
     Err(Exit::Refused
         .because("some of those records can be read now, or may be on a disk that is away.")

@@ -6,9 +6,10 @@ use rightlink_wire::{FailureKind, Outcome};
 use super::Machine;
 use super::operator::{Sequel, invalid};
 use crate::admin::AdminReply;
+use crate::ops::recover;
 use crate::persist::LogRecord;
 use crate::query::Ask;
-use crate::recovery::RecoveryRequest;
+use crate::recovery::{Listing, RecoveryRequest};
 use crate::roster::{Change, Roster};
 
 impl Machine {
@@ -20,6 +21,7 @@ impl Machine {
             RecoveryRequest::Conclude(run) => Sequel::Search(Ask::Roster(Change::ConcludeRecovery(run))),
             RecoveryRequest::Live(group, request) => Sequel::Search(Ask::Recover(group, Box::new(request))),
             RecoveryRequest::Remains(group, keys) => self.read_remains(group, keys)?,
+            RecoveryRequest::OlderCopy(group, keys) => self.read_older_copy(group, keys)?,
         })
     }
 
@@ -45,6 +47,15 @@ impl Machine {
             return Err(Outcome::failed(FailureKind::Busy, "the machine has not synced the roster yet"));
         }
         Ok(Sequel::Reply(AdminReply::Done))
+    }
+
+    fn read_older_copy(&mut self, group: GroupId, keys: Fences) -> Result<Sequel, Outcome> {
+        let replica = self.replicas.get_mut(group);
+        let replica =
+            replica.ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
+        let page = recover::list(&Listing::Leaves(keys), &mut replica.state_mut().nodes, &mut self.env);
+        page.map(Sequel::Answer)
+            .map_err(|_| Outcome::failed(FailureKind::Busy, "the machine is still reading its copy"))
     }
 
     fn read_remains(&mut self, group: GroupId, keys: Fences) -> Result<Sequel, Outcome> {

@@ -18,7 +18,9 @@ pub mod write;
 
 use std::collections::BTreeMap;
 
-use rightlink_tree::{Fact, Fences, GroupId, Key, Record, Visit};
+use std::sync::Arc;
+
+use rightlink_tree::{Fact, Fences, GroupId, Key, Record, Records, Visit};
 use rightlink_wire::{Outcome, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
@@ -76,6 +78,8 @@ pub enum Command<'a> {
     Resume(RecoveryNumber),
     /// Gives up the records of the leaves in this range that are in an open handoff.
     EmptyLeaving(Fences),
+    /// Replaces the records of the leaf that has these fences with an older copy.
+    Revert(Fences, Arc<Records>),
 }
 
 /// Readies the processor's cache for a few dozen commands.
@@ -125,6 +129,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::ForgetGroup { gone, edition } => retire::forget(gone, edition, at, state),
         Command::Fence(fence) => recover::fence(&fence, state),
         Command::Adopt(adoption) => recover::adopt(adoption, at, state),
+        Command::Revert(leaf, records) => recover::revert(&leaf, records, at, &mut state.nodes),
         Command::Resume(recovery) => recover::resume(recovery, state),
         Command::Roster(change) => match &mut state.ledger.roster {
             Some(roster) => Applied::Done(state.draft.apply(change, roster)),

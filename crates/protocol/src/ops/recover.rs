@@ -13,10 +13,10 @@ use super::{Applied, Command, Proposals, handoff};
 use crate::admin::AdminReply;
 use crate::dated::TimeOfDay;
 use crate::env::Env;
-use crate::persist::Unread;
+use crate::persist::{Pages, Unread};
 use crate::planted::planted;
 use crate::recovery::{
-    Adoption, Contents, Fence, Fenced, Listing, NewNode, RecoveryReply, Remnant, overhead,
+    Adoption, Contents, Fence, Fenced, GroupRequest, Listing, NewNode, RecoveryReply, Remnant, overhead,
 };
 use crate::roster::RecoveryNumber;
 use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes};
@@ -100,6 +100,25 @@ fn build(header: rightlink_tree::Header, contents: Contents, at: Index) -> Node 
             leaf
         }
     }
+}
+
+/// Whether `request` is to revert a leaf that has been repaired, reverted or reshaped since the operator saw it.
+pub fn is_needless_revert(request: &GroupRequest, nodes: &Nodes, pages: &Pages) -> bool {
+    let GroupRequest::Revert(fences, _) = request else { return false };
+    leaf_with(fences, nodes).is_none_or(|leaf| !leaf.is_unreadable(pages))
+}
+
+/// Gives a leaf other records. It keeps its fences and version, and stays in its handoff if it is in one.
+pub fn revert(fences: &Fences, records: Arc<Records>, at: Index, nodes: &mut Nodes) -> Applied {
+    if let Some(key) = leaf_with(fences, nodes).map(Node::key) {
+        let Node { header, duties, leaving, .. } = nodes.remove(&key);
+        nodes.insert(Node { duties, leaving, ..build(header, Contents::Records(records), at) });
+    }
+    Applied::Done(AdminReply::Done.into())
+}
+
+fn leaf_with<'a>(fences: &Fences, nodes: &'a Nodes) -> Option<&'a Node> {
+    nodes.covering(Level::LEAF, Point::At(&fences.low)).filter(|leaf| leaf.fences() == fences)
 }
 
 /// The leader's half of resuming. A roster that has not heard of the recovery cannot say that it is over.

@@ -21,6 +21,8 @@ pub enum RecoveryRequest {
     Live(GroupId, GroupRequest),
     /// Reads a page of the leaves in this machine's own replica of a lost group.
     Remains(GroupId, Fences),
+    /// Reads a page of the leaves in this machine's own replica of a live group, however far behind it is.
+    OlderCopy(GroupId, Fences),
 }
 
 /// A request of a recovery to a live group.
@@ -30,6 +32,8 @@ pub enum GroupRequest {
     Adopt(Adoption),
     /// This is a linearizable read, since a deposed leader might leave out keys that its group has since taken.
     List(Listing),
+    /// Replaces the records of the leaf that has these fences, if the leader cannot read it.
+    Revert(Fences, Arc<Records>),
 }
 
 /// A log entry after which a group takes nothing from a lost group, and gives nothing to any group.

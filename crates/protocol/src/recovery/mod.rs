@@ -18,13 +18,15 @@
 //! interrupted at any point: the next one finds fewer keys without an owner. Of two runs that begin together, at most
 //! one goes on, since the roster records the [`RunId`] of the one that came first.
 //!
-//! The machines' side is in `roster::loss`, `roster::era` and `ops::recover`.
+//! The machines' side is in `roster::loss`, `roster::era` and `ops::recover`. A smaller loss, of leaves that no current
+//! replica can read, uses the same means: see `revert`.
 
 mod link;
 mod messages;
 mod plan;
 mod procedure;
 mod rebuild;
+mod revert;
 mod salvage;
 mod steps;
 

@@ -11,7 +11,7 @@ use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::Address;
 
 use super::link::Link;
-use super::{Plan, RunId, steps};
+use super::{Plan, RunId, revert, steps};
 use crate::admin::{AdminReply, AdminRequest};
 use crate::{Limits, Time};
 
@@ -73,6 +73,14 @@ impl Procedure {
         let steps =
             steps::run(link.clone(), id, lost.into_iter().collect(), seeds, grace, limits.piece_bytes);
         Procedure { link, steps: Box::pin(steps) }
+    }
+
+    /// Prepares to give up the leaves of `group` within `keys` that it cannot read, and to keep what the `laggards` hold
+    /// of them. Those are replicas that have fallen behind, the newest first, and there must be one at least.
+    pub fn revert_leaves(group: GroupId, keys: Fences, laggards: Vec<Address>) -> Procedure {
+        let link = Link::default();
+        let steps = revert::run(link.clone(), group, keys, laggards);
+        Procedure { link, steps: Box::pin(async { steps.await.map_err(Failure::Unfinished) }) }
     }
 
     /// Takes the results of the last [`Action::Ask`]. An error says why a request failed, for the operator.

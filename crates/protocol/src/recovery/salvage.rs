@@ -29,6 +29,8 @@ pub enum Source {
     Survivor(Address, GroupId),
     /// A live group that let go of leaves, and never heard that the lost group had taken them.
     Giver(GroupId),
+    /// This machine's replica of a live group, which has fallen behind.
+    Laggard(Address, GroupId),
 }
 
 /// Reads one range from left to right.
@@ -126,7 +128,7 @@ impl<'a> Salvage<'a> {
 impl Source {
     /// The group whose leaves it holds.
     fn group(&self) -> GroupId {
-        let (Source::Survivor(_, group) | Source::Giver(group)) = self;
+        let (Source::Survivor(_, group) | Source::Giver(group) | Source::Laggard(_, group)) = self;
         *group
     }
 
@@ -135,6 +137,9 @@ impl Source {
         match *self {
             Source::Survivor(ref machine, group) => {
                 Call::new(slice::from_ref(machine), RecoveryRequest::Remains(group, keys))
+            }
+            Source::Laggard(ref machine, group) => {
+                Call::new(slice::from_ref(machine), RecoveryRequest::OlderCopy(group, keys))
             }
             Source::Giver(group) => {
                 Call::to_group(machines, group, GroupRequest::List(Listing::Leaves(keys)))

@@ -149,8 +149,12 @@ impl<'a> Operator<'a> {
 
     /// Gives up leaves as `rightlink delete --unreadable` does.
     fn give_up(&mut self, leaves: LostLeaves) -> Result<(), Violation> {
-        if !leaves.are_still_lost(&self.workload.status(self.world)?) {
+        let census = self.workload.status(self.world)?;
+        if !leaves.are_still_lost(&census) {
             return Ok(());
+        }
+        if let Some((group, laggards)) = leaves.older_copies(&census) {
+            return self.world.revert_leaves(group, leaves.keys, &laggards).map(drop);
         }
         match leaves.in_handoff {
             Some(group) => self.world.delete_in_handoff(group, leaves.keys).map(drop),

@@ -48,6 +48,29 @@ impl World {
         through: &[MachineId],
     ) -> Result<Result<(), Failure>, Violation> {
         self.begin_recovery(groups, through);
+        self.finish_run()
+    }
+
+    /// Reverts unreadable leaves to the laggards' older copy, as `rightlink delete --unreadable` does, and runs until
+    /// that has ended. The history then allows exactly these keys to go back.
+    pub fn revert_leaves(
+        &mut self,
+        group: GroupId,
+        keys: Fences,
+        laggards: &[MachineId],
+    ) -> Result<Result<(), Failure>, Violation> {
+        trace!(self, Story, "operator: revert {keys:?} to the copy on {laggards:?}");
+        self.clients.history.allow_loss(
+            &keys.low,
+            keys.high.key().map(|high| &high[..]),
+            self.now.as_micros(),
+        );
+        let laggards = laggards.iter().map(|machine| self.hosts[machine].address.clone()).collect();
+        self.begin_run(Procedure::revert_leaves(group, keys, laggards));
+        self.finish_run()
+    }
+
+    fn finish_run(&mut self) -> Result<Result<(), Failure>, Violation> {
         self.run_until(PATIENCE, |world| world.recovery_result().is_some())?;
         self.recovery_result()
             .cloned()
@@ -64,14 +87,18 @@ impl World {
     pub fn begin_rival_recovery(&mut self, groups: &[GroupId], through: &[MachineId]) {
         trace!(self, Story, "operator: accept the loss of {groups:?}");
         let seeds = through.iter().map(|machine| self.hosts[machine].address.clone()).collect();
-        let number = self.recovery.latest + 1;
         let procedure = Procedure::new(
-            RunId(number),
+            RunId(self.recovery.latest + 1),
             groups.to_vec(),
             seeds,
             self.setup.recovery_grace,
             &self.setup.limits,
         );
+        self.begin_run(procedure);
+    }
+
+    fn begin_run(&mut self, procedure: Procedure) {
+        let number = self.recovery.latest + 1;
         self.recovery.under_way.insert(number, Run { procedure, asked: None });
         (self.recovery.latest, self.recovery.result) = (number, None);
         self.agenda.add(self.now, Event::Recover(number));
