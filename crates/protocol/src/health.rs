@@ -23,7 +23,6 @@ const PROBATION: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Health {
     pub disk_full: bool,
-    pub log_full: bool,
     pub free_bytes: Option<u64>,
     pub watermark: WatermarkPlace,
     /// The machine is about to be stopped.

@@ -16,6 +16,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::Start;
 
+/// The log is written in units of this size.
+pub const LOG_SECTOR_BYTES: u64 = 4096;
+/// A disk keeps this much room for the log, even when it is otherwise full. With less, clients' writes are refused.
+pub const LOG_RESERVE_BYTES: u64 = 1 << 20;
+
 /// The number of a log batch. The first is 1, and there are no gaps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct LogSeq(pub u64);
@@ -155,8 +160,11 @@ pub enum DiskEvent {
     Read(PageId, Option<Records>),
     /// The disk is nearly full, or has room again. While it is full, writes may wait, but they do not fail.
     Full(bool),
-    /// Besides, the log is down to the room that it keeps for elections, or has more again.
-    LogFull(bool),
+    /// The log cannot get more blocks, and had room for only so many bytes when it had written the batch `after`. This
+    /// is reported before any later batch is. Each batch takes at most [`LOG_SECTOR_BYTES`] more than its length.
+    LogRoom { after: LogSeq, bytes: u64 },
+    /// The log can grow again.
+    LogUnlimited,
 }
 
 /// What the disk holds when the machine starts. The next batch follows the last of `log`, or else `covered`.

@@ -99,3 +99,45 @@ fn a_follower_takes_appends_while_it_syncs_a_burst() -> Result<(), Violation> {
     assert_eq!(last_logged(&world, follower), last_logged(&world, leader));
     Ok(())
 }
+
+/// A follower that took its leader's whole log after each election would fill its memory all the same.
+#[test]
+fn a_follower_whose_store_has_hung_takes_nothing_from_a_new_leader_that_can_do_without_it()
+-> Result<(), Violation> {
+    let (mut world, leader) = cluster_without_a_follower()?;
+    world.heal();
+    world.await_groups()?;
+    let hung = world.machines().into_iter().rfind(|&machine| machine != leader).unwrap();
+    world.inject(Fault::Disk(hung, DiskHealth::StoreHung))?;
+    send_bursts(&mut world, leader)?;
+    let records = |world: &World, machine| -> u64 {
+        world.machine(machine).unwrap().status().replicas.iter().map(|replica| replica.records).sum()
+    };
+    let (before, old_leader) = (records(&world, hung), world.leader_of(FIRST_GROUP).unwrap());
+    assert!(before + 50 < records(&world, old_leader), "it has been dropping appends");
+
+    let heir = world.machines().into_iter().find(|machine| ![hung, old_leader].contains(machine)).unwrap();
+    world.inject(Fault::CloseLink(heir, old_leader))?;
+    world.inject(Fault::CloseLink(hung, old_leader))?;
+    world.inject(Fault::Pause(old_leader))?;
+    assert!(world.run_until(SECOND, |world| world.leader_of(FIRST_GROUP) == Some(heir))?);
+    world.inject(Fault::Resume(old_leader))?;
+    world.run_for(2 * SECOND)?;
+    assert_eq!(records(&world, hung), before);
+    Ok(())
+}
+
+#[test]
+fn a_write_that_began_on_a_slow_disk_ends_soon_after_the_disk_is_healed() -> Result<(), Violation> {
+    let mut world = World::new(Setup { machines: 1, ..Setup::default() });
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Simple(MachineId(1)));
+    world.inject(Fault::Disk(MachineId(1), DiskHealth::Slow(100_000)))?;
+    let put = Op::Write { id: None, write: Write::Put { key: "k".into(), value: "v".into() } };
+    let ticket = world.submit(client, put, SECOND);
+    world.run_for(SECOND / 10)?;
+    assert!(!world.has_ended(ticket));
+    world.heal();
+    assert!(world.wait(ticket)?.result.is_ok());
+    Ok(())
+}

@@ -41,7 +41,9 @@ impl Progress {
             }
             DiskEvent::Stored => self.storing = false,
             DiskEvent::Read(_, records) => self.reads_done += records.map(|_| 1).expect("a stored page"),
-            DiskEvent::Full(_) | DiskEvent::LogFull(_) => panic!("the disk is full"),
+            DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited => {
+                panic!("the disk is full")
+            }
         }
     }
 }

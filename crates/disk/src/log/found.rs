@@ -77,7 +77,7 @@ impl FoundLog {
         let file = LogFile::resume(file, note, head)?;
         let space = Space::around(0, prefix.frames.iter().map(|frame| frame.extent));
         let live = prefix.frames.iter().map(|frame| (prefix.last, frame.extent)).collect();
-        let mut log = Log { context, file, mark, run, last: prefix.last, live, space, is_full: false };
+        let mut log = Log { context, file, mark, run, last: prefix.last, live, space, room: None };
         if runs.len() > MAX_RUNS {
             merge_two_runs(&mut log, runs, &prefix.batches)?;
         }

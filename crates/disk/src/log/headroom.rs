@@ -2,13 +2,14 @@
 //!
 //! A machine on a full disk must still log: deletes for as long as it can, and votes after that, or a restart would
 //! leave its groups with no leader even for reads. So blocks are held beyond the end of the log's file.
+//! When no more can be had, the machine is told how many are left, and it rations them.
+
+use rightlink_protocol::storage::LOG_RESERVE_BYTES;
 
 use crate::context::Context;
 use crate::error::is_out_of_room;
 use crate::file::DataFile;
 
-/// With less than this, the log calls itself full, and what is left is for elections.
-const LAST_BYTES: u64 = 1 << 20;
 const STEP_BYTES: u64 = 256 << 10;
 /// Puts go on for a moment after the disk has filled, so a busier log holds more.
 const MOST_BYTES: u64 = 16 << 20;
@@ -34,17 +35,19 @@ impl Headroom {
         self.held = len;
     }
 
-    /// Tops it up, for a log of which `live` bytes are in use. Returns whether there is more than the last of it.
-    pub fn keep(&mut self, live: u64, file: &DataFile, context: &Context) -> bool {
-        let wanted = live + (LAST_BYTES + 2 * STEP_BYTES + live / 4).min(MOST_BYTES);
+    /// Tops it up, for a log of which `live` bytes are in use. If the disk is too full for that, returns the room
+    /// that is left.
+    pub fn keep(&mut self, live: u64, file: &DataFile, context: &Context) -> Option<u64> {
+        let wanted = live + (LOG_RESERVE_BYTES + 2 * STEP_BYTES + live / 4).min(MOST_BYTES);
         if self.held >= wanted || self.take(wanted + STEP_BYTES + live / 16, file) {
-            return true;
+            return None;
         }
         context.check_room();
-        self.held >= live + LAST_BYTES || {
+        if self.held < live + LOG_RESERVE_BYTES {
             context.room.drop_ballast();
-            self.take(live + LAST_BYTES + STEP_BYTES, file)
+            self.take(live + LOG_RESERVE_BYTES + STEP_BYTES, file);
         }
+        Some(self.held.saturating_sub(live))
     }
 
     /// A file system that cannot set blocks aside is taken at its word that it has room.

@@ -40,7 +40,10 @@ impl Drop for SmallDisk {
 
 fn await_full(open: &Open, full: bool) {
     while open.full.get() != full {
-        assert!(matches!(open.any_event(), Ok(DiskEvent::Full(_) | DiskEvent::LogFull(_))));
+        assert!(matches!(
+            open.any_event(),
+            Ok(DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited)
+        ));
     }
 }
 

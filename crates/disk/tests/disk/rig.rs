@@ -132,15 +132,17 @@ impl Open {
         if let Ok(DiskEvent::Full(full)) = event {
             assert_ne!(self.full.replace(full), full, "only changes are reported");
         }
-        if let Ok(DiskEvent::LogFull(full)) = event {
-            assert_ne!(self.log_full.replace(full), full, "only changes are reported");
+        match event {
+            Ok(DiskEvent::LogRoom { bytes, .. }) => self.log_full.set(bytes < LOG_RESERVE_BYTES),
+            Ok(DiskEvent::LogUnlimited) => self.log_full.set(false),
+            _ => {}
         }
         event
     }
 
     pub fn event(&self) -> DiskEvent {
         std::iter::repeat_with(|| self.any_event().unwrap())
-            .find(|e| !matches!(e, DiskEvent::Full(_) | DiskEvent::LogFull(_)))
+            .find(|e| !matches!(e, DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited))
             .unwrap()
     }
 

@@ -75,6 +75,17 @@ pub struct RaftMessage {
     pub rejected: Option<Index>,
 }
 
+impl RaftMessage {
+    /// Returns the size of the commands in its entries. A new leader's first entry and a change of membership have none.
+    pub fn command_bytes(&self) -> usize {
+        let bytes = |entry: &Entry| match &entry.payload {
+            Payload::Commands(commands) => commands.len(),
+            Payload::Membership(_) => 0,
+        };
+        self.entries.iter().map(bytes).sum()
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
     Append,

@@ -174,12 +174,15 @@ impl Machine {
                 env.counters.pages_damaged += u64::from(env.pages.handle_read(now, page, records));
             }
             DiskEvent::Full(full) => env.health.disk_full = full,
-            DiskEvent::LogFull(full) => {
-                env.health.log_full = full;
-                if full {
+            DiskEvent::LogRoom { after, bytes } => {
+                env.log.handle_room(after, bytes);
+                if env.log.room.is_low() {
+                    // The sooner that leaders refuse writes, the fewer are left waiting for this disk.
+                    env.pulse_now = true;
                     env.moments |= Moment::LogFull;
                 }
             }
+            DiskEvent::LogUnlimited => env.log.room.lift_limit(),
         }
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::Command;
 use crate::consensus::{Consensus, Payload};
+use crate::persist::{Log, Purpose};
 use crate::query::Query;
 use crate::{Index, Limits, codec};
 
@@ -60,14 +61,20 @@ impl Proposals {
         &mut batch.waiters
     }
 
+    /// Returns the size of the commands that are not applied yet.
+    pub fn pending_bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn is_backlog(&self) -> bool {
         self.bytes > self.queue_bytes
     }
 
-    pub fn flush(&mut self, consensus: &mut Consensus) {
+    pub fn flush(&mut self, consensus: &mut Consensus, log: &mut Log) {
         while !consensus.is_handing_over()
             && self.unsent.front().is_some_and(|next| {
-                self.sent.len() < ENTRIES_IN_FLIGHT || next.commands.len() >= self.entry_bytes
+                (self.sent.len() < ENTRIES_IN_FLIGHT || next.commands.len() >= self.entry_bytes)
+                    && log.room.claim(next.commands.len(), Purpose::Writes)
             })
         {
             let Batch { commands, waiters } = self.unsent.pop_front().expect("just seen");

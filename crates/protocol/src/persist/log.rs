@@ -7,6 +7,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
+use super::log_room::LogRoom;
 use crate::consensus::{Ballot, Entry, Membership};
 use crate::replica::{IncarnationMap, Token};
 use crate::roster::Roster;
@@ -73,6 +74,7 @@ const SWAMPED: Duration = Duration::from_millis(100);
 const LATELY: Duration = Duration::from_secs(2);
 
 pub struct Log {
+    pub room: LogRoom,
     /// The records of the batch after `sealed`.
     open: Vec<u8>,
     sealed: LogSeq,
@@ -93,6 +95,7 @@ pub struct Log {
 impl Log {
     pub fn new(last: LogSeq, bytes_since_checkpoint: usize) -> Log {
         Log {
+            room: LogRoom::default(),
             open: Vec::new(),
             sealed: last,
             synced: last,
@@ -167,6 +170,7 @@ impl Log {
         self.sealed = self.sealed.next();
         self.unsynced.push_back((now, self.open.len()));
         self.unsynced_bytes += self.open.len();
+        self.room.spend(self.open.len());
         self.bytes_since_checkpoint += self.open.len();
         let mark = Mark {
             start,
@@ -186,6 +190,12 @@ impl Log {
             self.synced = self.synced.next();
             self.unsynced_bytes -= self.unsynced.pop_front().expect("the batch was submitted").1;
         }
+    }
+
+    /// Takes the disk's word that so many bytes were left when it had written the batch `after`.
+    pub fn handle_room(&mut self, after: LogSeq, bytes: u64) {
+        let written = after.0.saturating_sub(self.synced.0) as usize;
+        self.room.limit(bytes, self.unsynced.iter().skip(written).map(|&(_, size)| size));
     }
 
     pub fn synced(&self) -> LogSeq {

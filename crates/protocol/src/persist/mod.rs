@@ -7,10 +7,12 @@ mod cache;
 pub mod checkpoint;
 mod lineage;
 mod log;
+mod log_room;
 mod pages;
 pub mod recovery;
 
 pub use cache::Cache;
 pub use lineage::Lineage;
 pub use log::{Log, LogRecord};
+pub use log_room::Purpose;
 pub use pages::{Page, Pages, Unread};

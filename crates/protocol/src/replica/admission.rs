@@ -1,5 +1,5 @@
-//! What a leader takes on. Work is refused before anything is done for it, so a refusal always means that nothing
-//! changed.
+//! What a leader takes on, and which of its entries a follower takes. Work is refused before anything is done for it,
+//! so a refusal always means that nothing changed.
 
 use rightlink_tree::{Level, Point};
 use rightlink_wire::{FailureKind, Op, Write, WriteId};
@@ -7,14 +7,19 @@ use rightlink_wire::{FailureKind, Op, Write, WriteId};
 use super::rounds::Rounds;
 use super::{Core, membership};
 use crate::admin::Chore;
+use crate::consensus::RaftMessage;
 use crate::env::Env;
 use crate::ops::Proposals;
+use crate::persist::Purpose;
 use crate::persist::checkpoint::Checkpoints;
 use crate::query::{Answer, Ask};
 use crate::recovery::GroupRequest;
 
 /// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
 const STAMP_LEAD: u64 = 60_000;
+/// Bounds a leader's uncommitted deletes while its group's disks are full. If the followers stop logging, the next
+/// leader must still fit all of them into the room that those keep for elections.
+const PENDING_BYTES_WHEN_FULL: usize = 32 << 10;
 
 pub struct Admission {
     /// As of the last tick.
@@ -48,6 +53,12 @@ impl Admission {
                 if let Some((kind, reason)) = self.obstacle_to_write(*id, write, core, env) {
                     return Some(Answer::failed(kind, reason));
                 }
+                if !self.majority_has_room && proposals.pending_bytes() > PENDING_BYTES_WHEN_FULL {
+                    return Some(Answer::failed(
+                        FailureKind::Busy,
+                        "the group's disks are full, and take few deletes at once",
+                    ));
+                }
                 proposals.is_backlog() || Checkpoints::is_backlog(env)
             }
             // A recovery's new nodes are records like any others, and come faster than any client sends them.
@@ -78,12 +89,12 @@ impl Admission {
         core: &Core,
         env: &Env,
     ) -> Option<(FailureKind, &'static str)> {
-        let needs_room = matches!(write, Write::Put { .. });
+        let (needs_room, is_log_full) = (matches!(write, Write::Put { .. }), env.log.room.is_low());
         if id.is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
             Some((FailureKind::Busy, "the write's stamp is ahead of the cluster's clock"))
-        } else if !self.majority_can_log || (needs_room && !self.majority_has_room) {
+        } else if !self.majority_can_log || ((needs_room || is_log_full) && !self.majority_has_room) {
             Some((FailureKind::DiskFull, "the disks of the key's group are full"))
-        } else if needs_room && env.health.disk_full {
+        } else if is_log_full || (needs_room && env.health.disk_full) {
             Some((FailureKind::Busy, "the leader's disk is full, and it is handing over"))
         } else if needs_room && may_be_lost_with_leaf(write.key(), core, env) {
             Some((
@@ -108,6 +119,22 @@ impl Admission {
             && membership::is_whole(core, env)
             && self.majority_has_room
     }
+}
+
+/// Whether a follower takes an append. One that it drops is sent again, like one that the network lost.
+///
+/// A follower whose disk has fallen far behind would only fill its memory, and one whose disk is full would use up the
+/// room that it keeps for elections. But a new leader serves nothing, not even reads, until its first entry is
+/// committed. So the follower takes what that needs, unless the other members can commit it without this one.
+pub fn follower_takes(append: &RaftMessage, core: &Core, env: &mut Env) -> bool {
+    let is_needed =
+        core.consensus.last_committed().term < append.term && !core.mates.majority_can_commit(core, env);
+    if is_needed {
+        return env.log.room.claim(append.command_bytes(), Purpose::Election);
+    }
+    // A mere burst is no reason to drop anything: one group's bursts could come just before each of another's appends,
+    // and starve it.
+    !Checkpoints::is_lasting_backlog(env) && env.log.room.claim(append.command_bytes(), Purpose::Writes)
 }
 
 /// Whether the key's leaf may be beyond repair. A put needs no page, so the leaf would take it. But the record could

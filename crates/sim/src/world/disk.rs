@@ -7,7 +7,8 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::{
-    DiskEvent, DiskRequest, LogBatch, LogSeq, Mark, PageId, Recovered, StoreWrite, WatermarkPlace,
+    DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LogBatch, LogSeq, Mark, PageId, Recovered,
+    StoreWrite, WatermarkPlace,
 };
 use rightlink_tree::Records;
 
@@ -27,7 +28,7 @@ pub enum DiskHealth {
     FailingReads,
     /// It says so, and still has room for what it is given.
     NearlyFull,
-    /// It says so, the store waits, and the log is down to the room that it keeps for elections.
+    /// It says so, the store waits, and the log has only its reserve left. Once that is spent, the log waits too.
     LogFull,
     /// It says so, and writes wait.
     Full,
@@ -132,6 +133,8 @@ pub struct Disk {
     /// The watermark as it was when the last backup of the image was made.
     pub old_watermark: Option<Mark>,
     pub health: DiskHealth,
+    /// What is left of the log's reserve, while that is all that it has.
+    log_room_bytes: u64,
     sync_time: Duration,
     appends: VecDeque<LogBatch>,
     stores: VecDeque<StoreWrite>,
@@ -151,6 +154,7 @@ impl Disk {
             watermark,
             old_watermark,
             health,
+            log_room_bytes: 0,
             sync_time,
             appends,
             stores,
@@ -179,6 +183,20 @@ impl Disk {
         }
     }
 
+    /// Changes how the disk behaves, and returns how it did.
+    pub fn set_health(&mut self, health: DiskHealth) -> DiskHealth {
+        if self.health != DiskHealth::LogFull {
+            self.log_room_bytes = LOG_RESERVE_BYTES - LOG_SECTOR_BYTES;
+        }
+        std::mem::replace(&mut self.health, health)
+    }
+
+    /// Returns the report of the log's room, if that is limited.
+    pub fn log_room(&self) -> Option<DiskEvent> {
+        let (after, bytes) = (self.image.last(), self.log_room_bytes);
+        (self.health == DiskHealth::LogFull).then_some(DiskEvent::LogRoom { after, bytes })
+    }
+
     pub fn submit(&mut self, request: DiskRequest) {
         match request {
             DiskRequest::Append(batch) => self.appends.push_back(batch),
@@ -198,7 +216,8 @@ impl Disk {
             DiskHealth::Hung => return None,
             DiskHealth::Sound | DiskHealth::FailingReads | DiskHealth::NearlyFull => (1, true, true),
             DiskHealth::Slow(factor) => (factor, true, true),
-            DiskHealth::StoreHung | DiskHealth::LogFull => (1, true, false),
+            DiskHealth::StoreHung => (1, true, false),
+            DiskHealth::LogFull => (1, frame_bytes(&self.appends) <= self.log_room_bytes, false),
             DiskHealth::Full => (1, false, false),
         };
         let usual = self.sync_time * factor;
@@ -218,6 +237,8 @@ impl Disk {
     pub fn finish(&mut self, job: Job) -> Result<DiskEvent, Violation> {
         match job {
             Job::Sync(batches) => {
+                let written = frame_bytes(self.appends.iter().take(batches));
+                self.log_room_bytes = self.log_room_bytes.saturating_sub(written);
                 for batch in self.appends.drain(..batches) {
                     self.image.append(&batch)?;
                     self.mark = Some(batch.mark);
@@ -246,7 +267,16 @@ impl Disk {
         let (appends, stores) = (std::mem::take(&mut self.appends), std::mem::take(&mut self.stores));
         (self.reads, self.syncing, self.storing) = Default::default();
         let landed = (rng.usize(..=appends.len()), rng.usize(..=stores.len()));
-        appends.iter().take(landed.0).try_for_each(|batch| self.image.append(batch))?;
+        let fits = self.health != DiskHealth::LogFull || frame_bytes(&appends) <= self.log_room_bytes;
+        appends
+            .iter()
+            .take(if fits { landed.0 } else { 0 })
+            .try_for_each(|batch| self.image.append(batch))?;
         stores.into_iter().take(landed.1).try_for_each(|write| self.image.store(write))
     }
+}
+
+/// Returns the room that these batches take in the log, if they share a sync.
+fn frame_bytes<'a>(batches: impl IntoIterator<Item = &'a LogBatch>) -> u64 {
+    batches.into_iter().map(|batch| batch.bytes.len() as u64).sum::<u64>().next_multiple_of(LOG_SECTOR_BYTES)
 }

@@ -263,12 +263,13 @@ impl World {
     }
 
     fn set_disk_health(&mut self, id: MachineId, health: DiskHealth) {
-        let before = std::mem::replace(&mut self.host(id).disk.health, health);
+        let before = self.host(id).disk.set_health(health);
         if before.is_full() != health.is_full() {
             self.deliver(id, Input::Disk(DiskEvent::Full(health.is_full())));
         }
         if [before, health].contains(&DiskHealth::LogFull) {
-            self.deliver(id, Input::Disk(DiskEvent::LogFull(health == DiskHealth::LogFull)));
+            let room = self.hosts[&id].disk.log_room().unwrap_or(DiskEvent::LogUnlimited);
+            self.deliver(id, Input::Disk(room));
         }
         if health == DiskHealth::Sound && before != DiskHealth::Sound {
             // Work that began while the disk was slow goes on at the usual pace.

@@ -11,7 +11,6 @@ use rightlink_protocol::{
 };
 use rightlink_wire::{Address, Request};
 
-use super::DiskHealth;
 use super::agenda::Event;
 use super::clients::ConnectionNo;
 use super::disk::{Disk, Image, Job};
@@ -183,8 +182,12 @@ impl World {
             Some(Process { machine, start, clock, backlog: None, owed, thread, poll_at, alarm_at });
         let health = host.disk.health;
         self.deliver(me, Input::Disk(DiskEvent::Full(health.is_full())));
-        if health == DiskHealth::LogFull {
-            self.deliver(me, Input::Disk(DiskEvent::LogFull(true)));
+        self.report_log_room(me);
+    }
+
+    fn report_log_room(&mut self, id: MachineId) {
+        if let Some(room) = self.hosts[&id].disk.log_room() {
+            self.deliver(id, Input::Disk(room));
         }
     }
 
@@ -391,6 +394,9 @@ impl World {
             let event = self.host(id).disk.finish(job)?;
             self.begin_disk_jobs(id);
             self.deliver(id, Input::Disk(event));
+            if matches!(job, Job::Sync(_)) {
+                self.report_log_room(id);
+            }
         }
         Ok(())
     }

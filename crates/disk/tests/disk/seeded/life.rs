@@ -218,7 +218,7 @@ impl Life<'_> {
                     None => self.world.note_lost_page(id),
                 }
             }
-            Notice::Disk(Ok(DiskEvent::Full(_) | DiskEvent::LogFull(_))) => {}
+            Notice::Disk(Ok(DiskEvent::Full(_) | DiskEvent::LogRoom { .. } | DiskEvent::LogUnlimited)) => {}
         }
         Ok(())
     }

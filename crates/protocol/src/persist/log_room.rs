@@ -1,0 +1,78 @@
+//! Rationing the last of the log's room.
+//!
+//! A new leader serves nothing, not even reads, until it has logged a vote and an entry. So a machine on a full disk
+//! must keep room for those, whatever its leaders have heard of its state. The disk says how much room is left, this
+//! machine deducts what it has submitted since, and every entry must [claim](LogRoom::claim) its bytes first.
+//!
+//! | Room left | What is still logged |
+//! |---|---|
+//! | Under 1 MiB | Writes that were on their way. Leaders refuse new ones |
+//! | Under 512 KiB | The entries without which a new leader cannot commit |
+//! | Under 128 KiB | Votes, a new leader's empty first entry, and the records of a start |
+
+use crate::storage::{LOG_RESERVE_BYTES, LOG_SECTOR_BYTES};
+
+/// Why some entries are to be logged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// They are the ordinary work of a group.
+    Writes,
+    /// A new leader needs them on this disk before it can serve.
+    Election,
+}
+
+impl Purpose {
+    /// Returns the room that such entries must leave.
+    fn floor_bytes(self) -> u64 {
+        match self {
+            Purpose::Writes => LOG_RESERVE_BYTES / 2,
+            Purpose::Election => LOG_RESERVE_BYTES / 8,
+        }
+    }
+}
+
+/// A lower bound on the room that the log has left.
+#[derive(Default)]
+pub struct LogRoom {
+    /// What is left once every sealed batch is written, or `None` while the log can grow.
+    bytes: Option<u64>,
+    /// What has been claimed for the open batch.
+    claimed_bytes: u64,
+}
+
+impl LogRoom {
+    /// Takes the disk's figure, and the sizes of the batches that it had not written then.
+    pub fn limit(&mut self, bytes: u64, unwritten: impl Iterator<Item = usize>) {
+        self.bytes = Some(bytes.saturating_sub(unwritten.map(cost).sum()));
+    }
+
+    /// Notes that the log can grow again.
+    pub fn lift_limit(&mut self) {
+        self.bytes = None;
+    }
+
+    /// Whether the log is down to its reserve.
+    pub fn is_low(&self) -> bool {
+        self.bytes.is_some_and(|bytes| bytes < LOG_RESERVE_BYTES)
+    }
+
+    /// Sets room aside in the open batch for entries of this size, or returns false if they may not be logged.
+    #[inline]
+    pub fn claim(&mut self, entry_bytes: usize, purpose: Purpose) -> bool {
+        let Some(room) = self.bytes.filter(|_| entry_bytes > 0) else { return true };
+        let fits = self.claimed_bytes + cost(entry_bytes) + purpose.floor_bytes() <= room;
+        self.claimed_bytes += if fits { entry_bytes as u64 } else { 0 };
+        fits
+    }
+
+    /// Deducts a batch that has just been sealed.
+    pub fn spend(&mut self, batch_bytes: usize) {
+        self.bytes = self.bytes.map(|bytes| bytes.saturating_sub(cost(batch_bytes)));
+        self.claimed_bytes = 0;
+    }
+}
+
+/// Returns the most room that a batch of this size takes.
+fn cost(batch_bytes: usize) -> u64 {
+    batch_bytes as u64 + LOG_SECTOR_BYTES
+}
