@@ -16,7 +16,7 @@ use crate::{Fact, Fences, Key, KeyMap, Point};
 #[serde(from = "Vec<Fact>")]
 pub struct FactMap {
     by_low: KeyMap<Fact>,
-    /// Of all the facts. It is asked for several times a second, and a level can have 40,000.
+    /// Of all the facts.
     digest: Wrapping<u64>,
 }
 
@@ -85,6 +85,16 @@ impl FactMap {
         self.by_low.is_empty()
     }
 
+    /// The run around `point`, as far as it goes in this map.
+    pub fn run_around(&self, point: Point<'_>) -> Option<Fact> {
+        let mut run = self.covering(point)?.as_run();
+        let (left, right) = (Fences::new(&[], Some(&run.fences.low)), run.fences.high.clone());
+        let right = right.key().into_iter().flat_map(|low| self.overlapping(&Fences::new(low, None)));
+        self.overlapping(&left).rev().take_while(|fact| run.extend_run(fact)).for_each(drop);
+        right.take_while(|fact| run.extend_run(fact)).for_each(drop);
+        Some(run)
+    }
+
     /// The one fact of which all that is here are pieces, if there is one. The map must have no gaps.
     pub fn as_one(&self) -> Option<Fact> {
         let (first, last) = (self.iter().next()?, self.iter().next_back()?);
@@ -105,7 +115,7 @@ impl FactMap {
 }
 
 /// The difference between hashes of the fact's two ends. In a sum, the cuts between its pieces cancel out.
-fn digest_of(fact: &Fact) -> Wrapping<u64> {
+pub(crate) fn digest_of(fact: &Fact) -> Wrapping<u64> {
     let link = mix(mix(0, fact.version.0), fact.group.0.into());
     let hash = |key: &Key| {
         let word = |bytes: &[u8]| bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte));

@@ -2,7 +2,7 @@
 //!
 //! Every node covers the keys between its [`Fences`]. A leaf holds [`Records`]; an interior node holds
 //! [`Fact`]s about its children, in a [`FactMap`], which gives the same result in whatever order the facts
-//! arrive. Keys are plain bytes.
+//! arrive. A machine's copy of a whole level is a [`RunMap`]. Keys are plain bytes.
 
 mod cut;
 mod fact;
@@ -16,6 +16,7 @@ mod prefetch;
 mod ranges;
 mod records;
 mod rows;
+mod run_map;
 
 pub use cut::{LeafLimits, interior_cuts, leaf_cuts};
 pub use fact::{Fact, GroupId, Level, Link, Version};
@@ -28,6 +29,7 @@ pub use prefetch::{VISITS, Visit, prefetch, prefetch_bytes, prefetch_visits};
 pub use ranges::RangeSet;
 pub use records::Records;
 pub use rows::{Record, Rows, RowsBuilder};
+pub use run_map::RunMap;
 
 /// The longest key that the store takes.
 pub const MAX_KEY_BYTES: usize = 1024;
