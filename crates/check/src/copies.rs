@@ -1,18 +1,18 @@
 //! Machines' copies of interior nodes. They may be stale, but they may not say what was never true.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use rightlink_protocol::admin::NodeReport;
-use rightlink_tree::{Fact, Fences, Key, Level};
+use rightlink_tree::{Fact, Fences, Level};
 
 use crate::evidence::{overlapping, tiles};
 use crate::report::placing;
 use crate::{Copies, Flaw, Report};
 
 pub(crate) fn check(machines: &[Copies], levels: &[Vec<&NodeReport>], slice: &Fences, report: &mut Report) {
-    let truth: Vec<Vec<&Fact>> =
-        levels.iter().map(|nodes| nodes.iter().map(|node| &node.fact).collect()).collect();
-    let mut holders: BTreeMap<&Key, u64> = BTreeMap::new();
+    let truth: Vec<Vec<Fact>> = levels.iter().map(|nodes| runs_of(nodes)).collect();
+    let truth: Vec<Vec<&Fact>> = truth.iter().map(|runs| runs.iter().collect()).collect();
+    let mut holders = BTreeSet::new();
     for Copies { machine, copies } in machines {
         for copy in copies {
             let mut stale = !tiles(copy.children.iter().map(|child| &child.fences), &copy.fences);
@@ -20,9 +20,9 @@ pub(crate) fn check(machines: &[Copies], levels: &[Vec<&NodeReport>], slice: &Fe
                 let nodes =
                     truth.get(entry.level.index()).map_or(Vec::new(), |t| overlapping(t, &entry.fences));
                 stale |= nodes.is_empty();
-                for node in nodes.iter().filter(|node| node.link() != entry.link()) {
+                for node in nodes.iter().filter(|node| node.link() != entry.link().of_run()) {
                     stale = true;
-                    if node.version == entry.version {
+                    if node.version.moves() == entry.version.moves() && node.group != entry.group {
                         let (said, is) = (placing(entry), placing(node));
                         let detail = format!("a copy on {machine} has {said}, but the node is {is}");
                         report.violation(Flaw::Contradiction.at(node, detail));
@@ -31,12 +31,23 @@ pub(crate) fn check(machines: &[Copies], levels: &[Vec<&NodeReport>], slice: &Fe
             }
             let level = copy.children.first().map(|child| child.level);
             if level == Some(Level::LEAF) {
-                *holders.entry(&copy.fences.low).or_default() += 1;
+                holders.insert(machine);
             }
             if stale {
                 report.stale.insert((*machine, level, copy.fences.low.clone()));
             }
         }
     }
-    report.most_copies = holders.into_values().max().unwrap_or(0);
+    report.most_copies = holders.len() as u64;
+}
+
+/// Joins the nodes of one level into runs, so that the work for each machine does not grow with the number of leaves.
+fn runs_of(nodes: &[&NodeReport]) -> Vec<Fact> {
+    let mut runs: Vec<Fact> = Vec::new();
+    for NodeReport { fact, .. } in nodes {
+        if !runs.last_mut().is_some_and(|run| run.extend_run(fact)) {
+            runs.push(fact.as_run());
+        }
+    }
+    runs
 }

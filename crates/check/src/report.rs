@@ -33,7 +33,7 @@ pub struct Report {
     pub unposted_splits: u64,
     /// Nodes whose left neighbour is still to be told where they moved.
     pub unlinked_moves: u64,
-    /// The copies of the most widely copied parent of leaves.
+    /// How many machines have a copy of the parents of leaves.
     pub most_copies: u64,
     /// Each by the level of its children and its low key, since a wide copy is met in many slices.
     pub(crate) stale: BTreeSet<(MachineId, Option<Level>, Key)>,
@@ -142,5 +142,5 @@ impl fmt::Display for Finding {
 
 /// Where a fact places its keys, in words.
 pub(crate) fn placing(fact: &Fact) -> String {
-    format!("version {} in group {}", fact.version.0, fact.group)
+    format!("version {} in group {}", fact.version, fact.group)
 }

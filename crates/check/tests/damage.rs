@@ -291,7 +291,12 @@ fn copies_that_differ_from_the_nodes_are_stale() {
         verify(&evidence)
     };
     assert!(with_copy(|_| {}).is_converged());
-    for report in [with_copy(|facts| facts[1].version = Version(4)), with_copy(|facts| facts.truncate(2))] {
+    assert!(
+        with_copy(|facts| facts[1].version = Version(4)).is_converged(),
+        "a copy need not hear of splits"
+    );
+    let of_another_move = with_copy(|facts| facts[1].version = Version(5).after_move());
+    for report in [of_another_move, with_copy(|facts| facts.truncate(2))] {
         assert!(report.is_whole());
         assert_eq!(report.stale_copies(), 1);
     }

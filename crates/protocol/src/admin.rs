@@ -93,7 +93,7 @@ pub enum Setting {
     Reinstate(String),
 }
 
-/// Background work that no answer depends on.
+/// What an operator can suspend: work that no answer depends on, though the number of hops may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Chore {
     /// Sending and taking relays, and anti-entropy.
@@ -103,6 +103,10 @@ pub enum Chore {
     Moves,
     /// Only the handoffs that leaders begin for the sake of balance. An operator's still go ahead.
     Balance,
+    /// Answering a misled search with a right link that leaves the group.
+    RightLinks,
+    /// Answering a misled search with the forwarding fact of a handoff.
+    Forwarding,
 }
 
 /// A request that fails is answered with [`Outcome::Failed`](rightlink_wire::Outcome::Failed) instead.
@@ -120,7 +124,7 @@ pub enum AdminReply {
         next: Option<Key>,
     },
     Copies {
-        copies: Vec<CopyReport>,
+        copy: CopyReport,
         next: Option<Key>,
     },
     Extents {
@@ -173,6 +177,8 @@ pub struct MachineStatus {
     pub replicas: Vec<ReplicaStatus>,
     /// The highest level of which this machine has heard.
     pub root_level: Level,
+    /// How many runs its copies consist of.
+    pub runs: u64,
     pub cache_bytes: u64,
     pub disk_full: bool,
     /// Its disk does not keep up with its log, its checkpoints or its reads.
@@ -300,12 +306,19 @@ pub struct Counters {
     /// Searches that this machine made for its clients.
     pub searches: u64,
     pub forwards: u64,
-    /// Searches that found their key to the right of the node that they were sent to.
+    /// The steps of those searches. Each is counted once, by the machine that searches. First, the right links that
+    /// were followed from one group to another.
     pub moves_right: u64,
-    /// Searches that followed the forwarding fact of a handoff.
+    /// Searches for which the last group crossed leaves of its own, since the key was not in the first leaf of the run.
+    pub moves_inside: u64,
+    /// Forwarding facts that a group answered with.
     pub moves_followed: u64,
-    /// Searches that found no lead on their level and asked the one above.
+    /// Groups that had no lead to give, so that the search went up a level.
     pub moves_up: u64,
+    /// Steps down from the primary copy of an interior node.
+    pub moves_down: u64,
+    /// Pauses for a node that had left one group and not yet reached the next.
+    pub waits_for_arrival: u64,
     pub root_restarts: u64,
     /// Last-resort queries that this machine made for the others, each of which asks every group.
     pub surveys: u64,
@@ -369,7 +382,7 @@ pub enum ContentsReport {
     Unreadable,
 }
 
-/// One machine's copy of an interior node.
+/// One machine's copy of the interior nodes of one level, inside some fences. Their children are given as runs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CopyReport {
     pub fences: Fences,

@@ -1,6 +1,6 @@
 //! Everything that machines say to each other.
 
-use rightlink_tree::{Fact, GroupId, Level};
+use rightlink_tree::{Fact, GroupId};
 use rightlink_wire::{Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
@@ -112,22 +112,17 @@ impl Envelope {
 }
 
 impl Message {
-    /// Whether it leaves an idle machine idle. In a large cluster, some interior node is always being spoken of.
+    /// Whether it leaves an idle machine idle. In a large cluster, some move is always being relayed.
     pub fn is_routine(&self) -> bool {
-        match self {
-            Message::Relay(RelayMessage::Facts { facts, .. }) => {
-                facts.iter().all(|fact| fact.level > Level::LEAF)
-            }
-            _ => matches!(
-                self,
-                Message::Pulse(_)
-                    | Message::Gossip(_)
-                    | Message::Relay(_)
-                    | Message::Hail
-                    | Message::Here
-                    | Message::Survey(_)
-            ),
-        }
+        matches!(
+            self,
+            Message::Pulse(_)
+                | Message::Gossip(_)
+                | Message::Relay(_)
+                | Message::Hail
+                | Message::Here
+                | Message::Survey(_)
+        )
     }
 
     /// Returns the encoded size, or for a page of rows a little more.

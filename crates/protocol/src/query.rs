@@ -70,7 +70,7 @@ pub enum Answer {
     },
     /// The facts of a post that are still to be delivered.
     Rest(Vec<Fact>),
-    /// The interior node's own fact, and its child's.
+    /// The run of the child that covers the point, and the interior node's own fact.
     Child(Vec<Fact>),
     /// The forwarding fact of a handoff.
     Moved(Fact),

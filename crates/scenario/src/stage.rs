@@ -51,6 +51,7 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
         tail_bytes: line.option_or("tail-bytes", usual.limits.tail_bytes)?,
         stage_bytes: line.option_or("stage-bytes", usual.limits.stage_bytes)?,
         piece_bytes: line.option_or("chunk-bytes", usual.limits.piece_bytes)?,
+        forwarding_facts_kept: line.option_or("forwarding-facts", usual.limits.forwarding_facts_kept)?,
         ..usual.limits
     };
     let (machines, cache_bytes) =
@@ -166,6 +167,8 @@ impl Stage {
             "posts" => Chore::Posts,
             "relays" => Chore::Relays,
             "moves" => Chore::Moves,
+            "right-links" => Chore::RightLinks,
+            "forwarding" => Chore::Forwarding,
             _ => return Err(malformed(format!("`{word}` is no chore"))),
         };
         self.holds.retain(|held| *held != chore);

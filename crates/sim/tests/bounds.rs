@@ -179,13 +179,19 @@ fn an_operator_gets_nodes_and_copies_with_long_keys_in_small_pages() -> Result<(
     let limits = Limits { frame_bytes: 64 << 10, piece_bytes: 32 << 10, ..Limits::default() };
     let (mut world, leader, _) = cluster(Setup { settings, limits, ..Setup::default() })?;
     perform(&mut world, leader, 10, (0..800).map(|n| put(long_key(n), 1)))?;
+    // Copies consist of runs, so only moves make them large.
+    for key in (400..800).step_by(10).map(|n| Key::from(long_key(n).as_bytes())) {
+        let wish = Move { level: Level::LEAF, key, neighbours: 0, to: OTHER_GROUP };
+        world.ask(leader, &AdminRequest::Move(wish))?;
+        world.run_for(SECOND / 20)?;
+    }
     world.settle()?;
 
     let (group, parents, keys) = (FIRST_GROUP, Level::LEAF.above(), Fences::all());
     for request in [
         AdminRequest::Nodes { group, level: Level::LEAF, keys: keys.clone() },
         AdminRequest::Nodes { group, level: parents, keys: keys.clone() },
-        AdminRequest::Copies { level: parents.above(), keys },
+        AdminRequest::Copies { level: parents, keys },
     ] {
         let reply = world.ask(leader, &request)?.expect("the machine answers");
         assert!(codec::encoded_len(&reply) < 2 * limits.frame_bytes, "{request:?}");

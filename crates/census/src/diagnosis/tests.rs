@@ -46,6 +46,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         recoveries: Default::default(),
         replicas: vec![replica],
         root_level: Level::LEAF,
+        runs: 0,
         cache_bytes: 0,
         twins: Vec::new(),
         disk_full: false,

@@ -22,12 +22,16 @@ pub struct Args {
 enum Work {
     /// Spreading news to the copies of interior nodes
     Relays,
-    /// Telling parents of splits
+    /// Telling parents of splits and moves
     Posts,
     /// Handoffs between groups, merges and retention
     Moves,
     /// Only the handoffs that even out the load
     Balance,
+    /// Sending a misled search along a right link to another group
+    RightLinks,
+    /// Sending a misled search after a leaf that has moved
+    Forwarding,
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
@@ -36,6 +40,8 @@ pub async fn run(target: &Target, args: Args) -> Result {
         Work::Posts => Chore::Posts,
         Work::Moves => Chore::Moves,
         Work::Balance => Chore::Balance,
+        Work::RightLinks => Chore::RightLinks,
+        Work::Forwarding => Chore::Forwarding,
     };
     let fleet = target.fleet()?;
     let roster = Census::take(&fleet).await?.roster;

@@ -29,7 +29,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
 fn to_text(Location { path, route }: &Location, notation: Notation) -> String {
     let mut rows = vec![["LEVEL", "GROUP", "VERSION", "KEYS"].map(String::from)];
     rows.extend(path.iter().map(|Fact { level, fences, version, group }| {
-        [level.0.to_string(), group.to_string(), version.0.to_string(), notation.show_range(fences)]
+        [level.0.to_string(), group.to_string(), version.to_string(), notation.show_range(fences)]
     }));
     let (group, leader, replicas) = (route.group, &route.leader, list(&route.replicas));
     format!(

@@ -78,10 +78,14 @@ async fn metrics_count_what_a_client_did() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn copies_are_found_stale_while_leaves_split_and_none_once_they_rest() {
-    let cluster = Cluster::up(5, "--leaf-records 8 --cache-mb 32");
+async fn copies_are_found_stale_while_leaves_move_and_none_once_they_rest() {
+    let cluster = Cluster::up(6, "--leaf-records 8 --cache-mb 32");
     let load = Load::start(&cluster, 8, 4).await;
-    until("a copy is stale", || metric(&cluster, "rightlink_copies_stale_total") > 0.0).await;
+    eventually("a copy is stale", async || {
+        cluster.move_leaf_apart(&key(1)).await;
+        (metric(&cluster, "rightlink_copies_stale_total") > 0.0).then_some(())
+    })
+    .await;
     load.finish().await;
     let picture = || json(&cluster.local.address(0), "/console/picture").unwrap_or_default();
     until("copies are compared, and agree", || {

@@ -54,10 +54,13 @@ async fn storm_while_holding(work: &[&str], evidence: &str) {
     let before = cluster.status()["counters"].clone();
 
     work.iter().for_each(|work| drop(cluster.run(&format!("hold {work} 1h")).succeeds()));
+    // A split is no news to copies, so it takes a move to make them stale.
+    cluster.move_leaf_apart(&key(1)).await;
     acknowledged.extend(storm(&cluster));
     let after = cluster.status()["counters"].clone();
     let rise = |counter: &str| after[counter].as_u64().unwrap() - before[counter].as_u64().unwrap();
-    assert!(rise("leaf_splits") > 500 && rise("moves_right") > 0, "from {before} to {after}");
+    let recovered = rise("moves_inside") > 0 && rise("moves_followed") > 0;
+    assert!(rise("leaf_splits") > 500 && recovered, "from {before} to {after}");
     assert!(after["root_restarts"] == 0 && after["surveys"] == 0, "{after}");
     assert_ne!(cluster.check()[evidence], 0);
     assert_holds_exactly(&cluster, &acknowledged).await;

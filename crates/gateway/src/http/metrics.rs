@@ -145,6 +145,7 @@ impl Page<'_> {
             "Whether a group that it leads expires nothing, because the time of day has jumped",
             status.expiry_stopped.into(),
         )?;
+        self.gauge("copied_runs", "Runs of nodes in its copies of the tree", status.runs as f64)?;
         self.gauge(
             "tree_depth",
             "Levels of the tree, as far as it has heard",

@@ -91,7 +91,7 @@ impl Machine {
         self.env.counters.forwards += u64::from(forwards);
         if let (Outcome::Located { path }, Some((found, _))) = (&mut outcome, &found) {
             let above = self.copies.descend(Point::At(&found.leaf.fences.low));
-            *path = above.chain([&found.leaf]).cloned().collect();
+            *path = above.chain([found.leaf.clone()]).collect();
         }
         if let Outcome::Failed(failure) = &mut outcome {
             failure.may_be_cut_off = self.replicas.has_no_majority(&self.env);

@@ -259,13 +259,13 @@ impl Machine {
         Petitions::tick(env);
         self.relays.tick(&mut self.copies, env);
         self.survey.tick(&self.replicas.current_states(env), env);
-        let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.wide_digest());
+        let digest = (!env.is_held(Chore::Relays)).then(|| self.copies.digest());
         self.gossiper.tick(digest, self.replicas.has_no_majority(env), env);
     }
 
     fn poll_parts(&mut self) {
         RosterCheck::poll(&mut self.env);
-        self.replicas.poll(&mut self.env, |fact| self.relays.announce(fact, &mut self.copies));
+        self.replicas.poll(&mut self.env, |fact| self.relays.learn(&fact, &mut self.copies));
         self.replicas.report_sought_leaders(&mut self.env);
         if let Some(roster) = self.replicas.newer_roster(&self.env) {
             self.adopt_roster(roster);

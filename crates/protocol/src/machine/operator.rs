@@ -1,18 +1,16 @@
 //! The machine's answers to operators' tools.
 
-use rightlink_tree::{Fences, GroupId, Level, MAX_KEY_BYTES};
-use rightlink_wire::{Failure, FailureKind, MAX_PEER_FRAME, Outcome};
+use rightlink_tree::{Fences, GroupId, High, Level, MAX_KEY_BYTES};
+use rightlink_wire::{Failure, FailureKind, Outcome};
 
 use super::Machine;
 use super::rivals::refusal_while_aside;
-use crate::admin::{AdminReply, AdminRequest, MachineStatus, Move};
+use crate::admin::{AdminReply, AdminRequest, CopyReport, MachineStatus, Move};
 use crate::query::Ask;
 use crate::roster::{Change, is_roster_group};
 use crate::routing::Owner;
 use crate::{ClientId, codec};
 
-/// Bounds the pause that one page of a `check` causes.
-const COPIES_A_PAGE: usize = 32;
 /// With the longest keys as fences, a page of extents takes about 64 KiB.
 const EXTENTS_PER_PAGE: usize = 32;
 /// A machine that is cut off from more groups than this is reported all the same.
@@ -70,7 +68,7 @@ impl Machine {
             AdminRequest::Nodes { group, level, keys } => {
                 self.begin_inspection(asker, group, level, &keys)?
             }
-            AdminRequest::Copies { level, keys } => Sequel::Reply(self.copies_over(level, &keys)),
+            AdminRequest::Copies { level, keys } => Sequel::Reply(self.copies_over(level, &keys)?),
             AdminRequest::Extents { group, from } => Sequel::Reply(self.extents_from(group, &from)?),
             AdminRequest::Move(wish) => self.check_move(wish)?,
             AdminRequest::Scatter(keys) => {
@@ -144,6 +142,7 @@ impl Machine {
             recoveries: self.env.roster.recoveries(),
             replicas: self.replicas.iter().map(|replica| replica.status(&self.env)).collect(),
             root_level: self.copies.root_level(),
+            runs: self.copies.runs() as u64,
             cache_bytes: self.env.cache.bytes() as u64,
             disk_full: self.env.health.disk_full,
             disk_slow: self.env.health.is_disk_slow(self.env.now),
@@ -170,20 +169,13 @@ impl Machine {
         Ok(AdminReply::Extents { extents, next: all.next().map(|extent| extent.low) })
     }
 
-    fn copies_over(&self, level: Level, keys: &Fences) -> AdminReply {
-        let mut all = self.copies.fences_on(level).filter(|fences| fences.overlaps(keys));
-        let (mut copies, mut bytes) = (Vec::new(), 0);
-        while copies.len() < COPIES_A_PAGE
-            && bytes < self.env.limits.frame_bytes
-            && let Some(fences) = all.next()
-        {
-            let mut copy = self.copies.copy_of(level, fences);
-            // Only a copy that has missed many splits can be this large, and `check` finds it stale either way.
-            codec::truncate_to(&mut copy.children, MAX_PEER_FRAME / 2);
-            bytes += codec::encoded_len(&copy);
-            copies.push(copy);
-        }
-        AdminReply::Copies { copies, next: all.next().map(|fences| fences.low.clone()) }
+    fn copies_over(&self, level: Level, keys: &Fences) -> Result<AdminReply, Outcome> {
+        let below = level.below().ok_or_else(|| invalid("leaves have no copies"))?;
+        let (children, rest) = self.copies.page(below, keys, self.env.limits.frame_bytes);
+        let next = rest.map(|rest| rest.low);
+        let fences =
+            Fences { low: keys.low.clone(), high: next.clone().map_or(keys.high.clone(), High::Key) };
+        Ok(AdminReply::Copies { copy: CopyReport { fences, children }, next })
     }
 }
 

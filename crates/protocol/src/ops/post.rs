@@ -50,7 +50,7 @@ pub fn take(facts: Vec<Fact>, at: Index, nodes: &mut Nodes) -> Applied {
                     nodes.note(if open.is_some() { Moment::PostPassedRight } else { Moment::PostTaken });
                     open.take_if(|_| planted!(DropRestOfFact));
                     if news {
-                        nodes.announce(part);
+                        nodes.announce(&part);
                     }
                 }
                 None => rest.push(fact),

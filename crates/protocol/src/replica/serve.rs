@@ -4,6 +4,7 @@ use rightlink_tree::{Fact, Fences, Level, Point, VISITS, Version, Visit};
 use rightlink_wire::{Op, Outcome, Write};
 
 use super::Core;
+use crate::admin::Chore;
 use crate::env::Env;
 use crate::ops::read::{Miss, Reader};
 use crate::ops::{Command, recover};
@@ -80,20 +81,14 @@ pub fn finish(query: Query, outcome: Outcome, state: &GroupState, env: &mut Env)
         let leaf = state.nodes.serving(level, point)?.header.fact(state.group());
         Some(Box::new(Found { leaf, extent: state.nodes.extent(level, point)? }))
     });
-    // The group found the leaf by its index, which is the same as following its right links to the end.
-    let moved_right = query
-        .followed()
-        .zip(found.as_ref())
-        .is_some_and(|(sent_to, found)| sent_to.fences.low < found.leaf.fences.low);
-    env.counters.moves_right += u64::from(moved_right);
     env.answer(query, Answer::Done { outcome, found });
 }
 
 /// One step down the tree, from an interior node that this group serves.
 pub fn descend(level: Level, point: Point<'_>, state: &GroupState) -> Answer {
     let Some(node) = state.nodes.serving(level, point) else { return Answer::NotHere };
-    let child = node.children().and_then(|children| children.covering(point));
-    Answer::Child(child.cloned().into_iter().chain([node.header.fact(state.group())]).collect())
+    let child = node.children().and_then(|children| children.run_around(point));
+    Answer::Child(child.into_iter().chain([node.header.fact(state.group())]).collect())
 }
 
 /// Rule 4: where a search should go for a point that this group does not serve.
@@ -103,8 +98,9 @@ pub fn redirect(
     followed: Option<&Fact>,
     expected: bool,
     state: &GroupState,
+    env: &Env,
 ) -> Answer {
-    match state.ledger.handoffs.forwarding(level, point) {
+    match state.ledger.handoffs.forwarding(level, point).filter(|_| !env.is_held(Chore::Forwarding)) {
         Some(fact) if followed.is_none_or(|followed| followed.version < fact.version) => {
             Answer::Moved(fact.clone())
         }
@@ -112,12 +108,13 @@ pub fn redirect(
         Some(_) => Answer::NotYet,
         None if expected => Answer::NotYet,
         None => followed
+            .filter(|_| !env.is_held(Chore::RightLinks))
             .and_then(|followed| right_link(point, followed, state))
             .map_or(Answer::NotHere, Answer::Right),
     }
 }
 
-/// The link out of the rightmost part of the followed node that is still here.
+/// The link out of the rightmost node of the followed run that is still here.
 fn right_link(point: Point<'_>, followed: &Fact, state: &GroupState) -> Option<Fact> {
     let part = state
         .nodes

@@ -1,6 +1,7 @@
 //! Finding the group that holds a key, on behalf of a client or a leader. All that is kept here is a hint
 //! (Rule 1): wrong or missing, it costs hops and never an answer.
 
+mod anti_entropy;
 mod copies;
 mod detour;
 mod relay;

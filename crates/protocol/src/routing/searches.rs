@@ -10,8 +10,8 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 use rightlink_wire::{FailureKind, Op, Outcome, SessionId, WriteId};
 
+use super::Guide;
 use super::search::{Next, Search};
-use super::{Guide, Relays};
 use crate::env::Env;
 use crate::query::{Answer, Ask, ErrandId, Found, SearchId, Ticket};
 use crate::{ClientId, MachineId, Time};
@@ -90,11 +90,6 @@ impl Searches {
                 forwards: 0,
                 root_restarts: 0,
             });
-        }
-        if let Ask::Op(op) = &ask
-            && let Some(parent) = op.point().and_then(|point| guide.copies.note_use(point, guide.env.now))
-        {
-            Relays::subscribe(&parent, guide.copies, guide.env);
         }
         let mut search = Search::new(owner, ask, guide.env.now);
         let next = search.advance(id, guide);

@@ -15,6 +15,9 @@ use crate::{Index, Moment, Moments};
 /// An interior node is sparse when it is down to this part of the fan-out, or to one child.
 const SPARSE_DIVISOR: usize = 16;
 
+/// Bounds the work of one poll after a restart or a snapshot, when all of a group's runs are announced at once.
+const NEWS_PER_POLL: usize = 256;
+
 /// A node's level and low key. A low key never changes.
 pub type NodeKey = (Level, Key);
 
@@ -27,7 +30,7 @@ pub struct Nodes {
     coverage: Coverage,
     index: Indexes,
     views: Views,
-    /// Facts that copies should hear of: about interior nodes, and posted to them.
+    /// Runs that copies should hear of: of interior nodes, and of their children.
     news: Vec<Fact>,
     moments: Moments,
 }
@@ -216,8 +219,8 @@ impl Nodes {
             self.coverage.insert(node.fences());
         }
         if let Body::Interior(children) = &node.body {
-            self.news.push(node.header.fact(self.group));
-            self.news.extend(children.iter().filter(|_| node.header.is_root).cloned());
+            self.announce(&node.header.fact(self.group));
+            children.iter().for_each(|child| self.announce(child));
         }
         self.index.update(&node, Entry::default(), self.index.entry(&node));
         self.index.edited_at = self.index.edited_at.max(node.changed_at);
@@ -357,8 +360,12 @@ impl Nodes {
         self.index.unsaved.len()
     }
 
-    pub fn announce(&mut self, fact: Fact) {
-        self.news.push(fact);
+    /// Keeps a fact for this machine's copies. A group announces its own interior nodes too, so they become known even
+    /// while the home of their parent is down (Rule 5).
+    pub fn announce(&mut self, fact: &Fact) {
+        if !self.news.last_mut().is_some_and(|run| run.extend_run(fact)) {
+            self.news.push(fact.as_run());
+        }
     }
 
     pub fn note(&mut self, moment: Moment) {
@@ -369,8 +376,11 @@ impl Nodes {
         std::mem::take(&mut self.moments)
     }
 
+    /// Takes some of the announced runs. The order does not matter to copies.
     pub fn take_news(&mut self) -> Vec<Fact> {
-        std::mem::take(&mut self.news)
+        let taken = self.news.split_off(self.news.len().saturating_sub(NEWS_PER_POLL));
+        self.news.shrink_to(2 * self.news.len());
+        taken
     }
 }
 

@@ -199,8 +199,8 @@ impl World {
             while let Some(from) = cursor {
                 let reply =
                     self.ask(machine, &AdminRequest::Copies { level, keys: Fences::new(&from, None) })?;
-                let Some(AdminReply::Copies { copies, next }) = reply else { return Ok(None) };
-                all.extend(copies);
+                let Some(AdminReply::Copies { copy, next }) = reply else { return Ok(None) };
+                all.push(copy);
                 cursor = next;
             }
         }

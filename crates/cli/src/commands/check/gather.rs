@@ -119,10 +119,10 @@ impl Reader<'_> {
             let mut rest = Some(self.reach.clone());
             while let Some(keys) = rest {
                 let request = AdminRequest::Copies { level, keys: keys.clone() };
-                let AdminReply::Copies { copies, next } = connection.call(request).await? else {
+                let AdminReply::Copies { copy, next } = connection.call(request).await? else {
                     return Err(unexpected(connection.address()));
                 };
-                all.extend(copies);
+                all.push(copy);
                 rest = next.map(|low| Fences { low, ..keys });
             }
         }

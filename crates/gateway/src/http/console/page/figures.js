@@ -51,7 +51,7 @@ const TILES = [
     read: ({ rates }) =>
       rates && [
         ratio(sum(rates.hops.map((requests, hops) => requests * hops)), sum(rates.hops)),
-        `${count(rates.counters.moves_right, "move")} right a second`,
+        `${count(rates.counters.moves_right + rates.counters.moves_followed, "misled search", "misled searches")} a second`,
       ],
   },
   {

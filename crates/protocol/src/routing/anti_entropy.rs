@@ -1,0 +1,152 @@
+//! Anti-entropy: how a machine fetches the runs that it has missed, be they one or all.
+//!
+//! Gossip carries a digest of the sender's copies. A machine whose own digest differs *pulls* from that sender:
+//!
+//! ```text
+//! puller                          source
+//!   ── WantDigests ──────────────►
+//!   ◄─────────────────── Digests ──  one for each page of about a thousand runs, up to 128 pages at a time
+//!   ── WantRuns ─────────────────►   for each page that differs
+//!   ◄────────────────────── Runs ──
+//! ```
+//!
+//! It goes from the root's level down, so a machine that has just started can descend the tree after a few round trips,
+//! however many runs of leaves are still to come. One request is open at a time and the source keeps no state, so every
+//! message and every step on either side is bounded.
+
+use std::time::Duration;
+
+use rightlink_tree::{Fences, Key, Level};
+use serde::{Deserialize, Serialize};
+
+use super::Copies;
+use super::relay::{RelayMessage, send};
+use crate::env::Env;
+use crate::{MachineId, Time, codec};
+
+/// While news is on its way, digests always differ. After this long without any, a difference means a loss.
+const QUIET_PERIOD: Duration = Duration::from_secs(1);
+/// How often a machine pulls if the news never pauses.
+const PULL_INTERVAL: Duration = Duration::from_secs(10);
+/// A pull whose request has had no answer for this long is given up. The next skips the pages that this one brought.
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The size of a page that has one digest, in blocks of the run map.
+const BLOCKS_PER_PAGE: usize = 16;
+const DIGESTS_PER_MESSAGE: usize = 128;
+
+/// Ties an answer to its request. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Exchange(u64);
+
+/// Decides when to pull, and keeps the place of the pull that is under way.
+#[derive(Default)]
+pub struct AntiEntropy {
+    /// From then on the copies have been quiet, unless more news comes.
+    quiet_at: Time,
+    /// From then on a difference starts a pull even if they are not quiet.
+    due_at: Time,
+    pull: Option<Pull>,
+}
+
+struct Pull {
+    source: MachineId,
+    /// The request that is open, and when it is given up.
+    exchange: Exchange,
+    deadline: Time,
+    /// The level that is being fetched, and its pages that are known to differ. The next one is last.
+    level: Level,
+    differing: Vec<Fences>,
+    /// Where the pages of that level begin that have not been compared yet.
+    uncompared: Option<Key>,
+}
+
+impl AntiEntropy {
+    /// Notes that the flood has just brought something.
+    pub fn note_news(&mut self, now: Time) {
+        self.quiet_at = now + QUIET_PERIOD;
+    }
+
+    /// Compares a neighbour's digest with this machine's, and begins a pull if one is called for.
+    pub fn compare(&mut self, source: MachineId, digest: u64, copies: &Copies, env: &mut Env) {
+        let differs = digest != copies.digest();
+        env.counters.copies_compared += 1;
+        env.counters.copies_stale += u64::from(differs);
+        self.pull.take_if(|pull| env.now >= pull.deadline);
+        // A gap cannot be explained by news that is on its way.
+        let is_due = !copies.is_complete() || env.now >= self.quiet_at.min(self.due_at);
+        if !differs {
+            self.due_at = env.now + PULL_INTERVAL;
+        } else if is_due && self.pull.is_none() {
+            let (exchange, deadline) = open_exchange(env);
+            let (level, differing, uncompared) = (Level::LEAF, Vec::new(), None);
+            self.pull = Some(Pull { source, exchange, deadline, level, differing, uncompared });
+            send(source, RelayMessage::WantDigests(exchange, None, Key::first()), env);
+        }
+    }
+
+    /// At the source: answers with the digests of the first pages from `low` on.
+    pub fn send_digests(
+        to: MachineId,
+        exchange: Exchange,
+        level: Level,
+        low: &Key,
+        copies: &Copies,
+        env: &mut Env,
+    ) {
+        let pages = copies.level(level).into_iter().flat_map(|runs| {
+            runs.pages(low, BLOCKS_PER_PAGE).map(|page| {
+                let digest = runs.digest(&page);
+                (page, digest)
+            })
+        });
+        let mut pages = pages.take(DIGESTS_PER_MESSAGE).collect();
+        codec::truncate_to(&mut pages, env.limits.frame_bytes / 2);
+        send(to, RelayMessage::Digests(exchange, level, pages), env);
+    }
+
+    pub fn handle_digests(
+        &mut self,
+        exchange: Exchange,
+        level: Level,
+        pages: Vec<(Fences, u64)>,
+        copies: &Copies,
+        env: &mut Env,
+    ) {
+        let Some(pull) = self.pull.as_mut().filter(|pull| pull.exchange == exchange) else { return };
+        let differs = |(page, digest): &(Fences, u64)| {
+            copies.level(level).is_none_or(|runs| runs.digest(page) != *digest)
+        };
+        pull.level = level;
+        pull.uncompared = pages.last().and_then(|(page, _)| page.high.key().cloned());
+        pull.differing = pages.into_iter().rev().filter(differs).map(|(page, _)| page).collect();
+        self.ask_next(env);
+    }
+
+    /// The runs that were asked for have been merged, except for those inside `rest`.
+    pub fn handle_runs(&mut self, exchange: Exchange, rest: Option<Fences>, env: &mut Env) {
+        let Some(pull) = self.pull.as_mut().filter(|pull| pull.exchange == exchange) else { return };
+        pull.differing.extend(rest);
+        self.ask_next(env);
+    }
+
+    fn ask_next(&mut self, env: &mut Env) {
+        let pull = self.pull.as_mut().expect("a pull is under way");
+        (pull.exchange, pull.deadline) = open_exchange(env);
+        let request = if let Some(page) = pull.differing.pop() {
+            RelayMessage::WantRuns(pull.exchange, pull.level, page)
+        } else if let Some(low) = pull.uncompared.take() {
+            RelayMessage::WantDigests(pull.exchange, Some(pull.level), low)
+        } else if let Some(below) = pull.level.below() {
+            RelayMessage::WantDigests(pull.exchange, Some(below), Key::first())
+        } else {
+            (self.pull, self.due_at) = (None, env.now + PULL_INTERVAL);
+            return;
+        };
+        send(pull.source, request, env);
+    }
+}
+
+/// Returns the number of a new request, and its deadline.
+fn open_exchange(env: &mut Env) -> (Exchange, Time) {
+    (Exchange(env.rng.u64(..)), env.now + ANSWER_TIMEOUT + env.peers.lenience())
+}
