@@ -48,6 +48,15 @@ impl Script {
         fs::write(&self.path, format!("{}{DIVIDER}{record}", self.story))
     }
 
+    /// The same story, with one more command after the line that sets up its cluster.
+    pub fn beginning_with(mut self, command: &str) -> Script {
+        let is_setup = |line: &str| line.starts_with("cluster");
+        let lines =
+            self.story.lines().flat_map(|line| [line].into_iter().chain(is_setup(line).then_some(command)));
+        self.story = lines.map(|line| format!("{line}\n")).collect();
+        self
+    }
+
     /// The seed decides delays and timers, and must make no difference to the record.
     pub fn play(&self, seed: u64, detail: Detail) -> Performance {
         let lines = (1..).zip(self.story.lines().map(str::trim));
