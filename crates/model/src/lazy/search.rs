@@ -7,7 +7,7 @@ use super::{Flaw, Tree, key_of};
 /// No search of so small a tree needs half as many.
 const MAX_HOPS: usize = 32;
 
-/// One machine's facts, level by level.
+/// One machine's runs, level by level.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Copies(Vec<FactMap>);
 
@@ -18,11 +18,11 @@ impl Copies {
         if flaw == Some(Flaw::LastRelayWins) {
             level.forget(&fact.fences);
         }
-        level.merge(fact);
+        level.merge(&fact.as_run());
     }
 
     pub fn agree_with(&self, fact: &Fact) -> bool {
-        let truth = FactMap::from_iter([fact.clone()]).digest(&fact.fences);
+        let truth = FactMap::from_iter([fact.as_run()]).digest(&fact.fences);
         self.0.get(fact.level.index()).is_some_and(|level| level.digest(&fact.fences) == truth)
     }
 }
@@ -34,6 +34,9 @@ pub struct Search {
     spent: [Version; 4],
     right_link: Option<Fact>,
     furthest_right: Key,
+    has_followed_link: bool,
+    /// For each level, whether a node has named its child.
+    has_answered: [bool; 4],
     pub ways: Ways,
 }
 
@@ -86,7 +89,10 @@ impl Search {
                 return Some(Ending::Found);
             }
             Answer::NotYet => return Some(Ending::Waits),
-            Answer::Child(facts) => facts.iter().for_each(|fact| copies.learn(fact, None)),
+            Answer::Child(facts) => {
+                self.has_answered[lead.level.index()] = true;
+                facts.iter().for_each(|fact| copies.learn(fact, None));
+            }
             Answer::Moved(fact) => {
                 self.ways.forwarded = true;
                 copies.learn(&fact, None);
@@ -100,19 +106,26 @@ impl Search {
         None
     }
 
-    /// The lowest fact about the key that has not led nowhere, or else a right link on that level.
+    /// The lowest fact about the key that has not led nowhere, or else a right link on that level. Before a second link, it
+    /// asks the parent.
     fn lead(&self, key: &[u8], copies: &Copies, flaw: Option<Flaw>) -> Option<Fact> {
         let levels = if flaw == Some(Flaw::NeverGoesUp) { 1 } else { copies.0.len() };
-        (0..levels).find_map(|level| {
-            let unspent =
-                copies.0[level].covering(Point::At(key)).filter(|fact| fact.version > self.spent[level]);
-            unspent.or(self.right_link.as_ref().filter(|link| link.level.index() == level)).cloned()
-        })
+        let unspent = |level: usize| {
+            copies.0[level].covering(Point::At(key)).filter(|fact| fact.version > self.spent[level])
+        };
+        let by_link = |level| {
+            let link = self.right_link.as_ref().filter(|link| link.level.index() == level)?;
+            let above =
+                (level + 1..levels).take_while(|&level| self.has_followed_link && !self.has_answered[level]);
+            above.filter_map(unspent).next().or(Some(link))
+        };
+        (0..levels).find_map(|level| unspent(level).or_else(|| by_link(level))).cloned()
     }
 
     fn spend(&mut self, lead: &Fact) {
-        if self.right_link.take_if(|link| link == lead).is_none() {
-            self.spent[lead.level.index()] = lead.version;
+        match self.right_link.take_if(|link| link == lead) {
+            Some(_) => self.has_followed_link = true,
+            None => self.spent[lead.level.index()] = lead.version,
         }
     }
 }

@@ -150,13 +150,13 @@ impl Tree {
         let node = Arc::make_mut(&mut self.nodes[node]);
         node.bound_for = Some(to);
         self.forwarding
-            .push((node.home, Fact { version: node.header.version.next(), group: to, ..node.fact() }));
+            .push((node.home, Fact { version: node.header.version.after_move(), group: to, ..node.fact() }));
     }
 
     fn take_over(&mut self, node: usize) -> Option<()> {
         let mut node = Arc::unwrap_or_clone(self.nodes.remove(node));
         node.home = node.bound_for.take()?;
-        node.header.version = node.header.version.next().next();
+        node.header.version = node.header.version.after_move().next();
         (node.unposted, node.unlinked) = (!node.header.is_root, !node.header.fences.low.is_empty());
         self.insert(node);
         Some(())
@@ -165,16 +165,14 @@ impl Tree {
     fn insert(&mut self, node: Node) {
         if node.header.level > Level::LEAF || node.header.is_root {
             self.announce(node.fact());
-            node.children
-                .iter()
-                .filter(|_| node.header.is_root)
-                .for_each(|child| self.announce(child.clone()));
+            node.children.iter().for_each(|child| self.announce(child.clone()));
         }
         let at = self.nodes.partition_point(|other| order(&other.fact()) < order(&node.fact()));
         self.nodes.insert(at, node.into());
     }
 
     fn announce(&mut self, fact: Fact) {
+        let fact = fact.as_run();
         if self.keeps_news && !self.news.contains(&fact) {
             self.news.push(fact);
             self.news.sort_by_key(order);
