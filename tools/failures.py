@@ -17,18 +17,20 @@ def run(*command, **how):
     subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL, text=True, **how)
 
 
+def isolate(namespaces):
+    """Starts the program again in new namespaces, which are named by their options for `unshare`."""
+    if namespaces and os.environ.get(ISOLATED) != str(os.getpid()):
+        os.environ[ISOLATED] = str(os.getpid())
+        os.execvp("unshare", ["unshare", *namespaces, sys.executable, *sys.argv])
+    if "--net" in namespaces:
+        run("ip", "link", "set", "lo", "up")
+
+
 class Failure:
     namespace = None
 
     def __init__(self, cluster):
         self.cluster = cluster
-
-    @classmethod
-    def isolate(cls):
-        """Starts the program again in a new namespace, if this failure needs one."""
-        if cls.namespace and os.environ.get(ISOLATED) != str(os.getpid()):
-            os.environ[ISOLATED] = str(os.getpid())
-            os.execvp("unshare", ["unshare", cls.namespace, sys.executable, *sys.argv])
 
     def found(self, start_cluster):
         start_cluster()
@@ -62,7 +64,6 @@ class Cut(Failure):
     FIRST_GID = 60_000
 
     def found(self, start_cluster):
-        run("ip", "link", "set", "lo", "up")
         start_cluster()
         self.cluster.local("down")
         for node in range(len(self.cluster.addresses)):
