@@ -8,8 +8,8 @@
 //! ```
 //!
 //! Every thread is an event loop that sleeps when it has nothing to do. Threads pass each other whole
-//! batches through a `mailbox`, and wake each other only from sleep. A small machine has no I/O threads,
-//! and serves its clients from the driver's thread with the same code.
+//! batches through a `mailbox`, and wake each other only from sleep. The I/O threads work only while the
+//! machine is busy. At other times the driver's thread serves the clients itself, with the same code.
 //!
 //! Read `server` for how a machine starts, then `driver` for one turn of its loop. A `proxy` has the same listener
 //! and I/O threads, with connections to the cluster in place of the machine and its disk.
@@ -41,6 +41,7 @@ mod stream;
 mod waiting;
 mod web;
 
+pub use clients::IoThreads;
 pub use door::{Party, Share};
 pub use error::ServerError;
 pub use process::{LogFormat, run, run_proxy};

@@ -1,6 +1,7 @@
 //! How threads hand each other work: in batches, with a system call only if the taker is asleep.
 
 use std::collections::VecDeque;
+use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -8,6 +9,7 @@ use std::{io, mem, thread};
 
 use mio::event::Event;
 use mio::{Events, Poll, Registry, Token, Waker};
+use rustix::event::{PollFd, PollFlags, Timespec};
 
 const BELL: Token = Token(usize::MAX);
 
@@ -31,12 +33,25 @@ impl Bell {
             self.waker.wake().expect("an eventfd can always be written");
         }
     }
+
+    /// Returns whether the thread may sleep, which it may not if the bell has rung since it last woke.
+    fn begin_sleep(&self) -> bool {
+        self.state.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire).is_ok()
+    }
+
+    /// Returns whether the bell has rung.
+    fn end_sleep(&self) -> bool {
+        // A swap and not a store, so that we see everything that was posted before a ring that this erases.
+        self.state.swap(AWAKE, Ordering::AcqRel) == RUNG
+    }
 }
 
 /// Where one thread waits for its sockets and its bell.
 pub struct EventLoop {
     poll: Poll,
     events: Events,
+    /// Whether `events` have been handed out since the last sleep.
+    are_events_taken: bool,
     bell: Arc<Bell>,
 }
 
@@ -45,7 +60,7 @@ impl EventLoop {
         let poll = Poll::new()?;
         let waker = Waker::new(poll.registry(), BELL)?;
         let bell = Arc::new(Bell { state: AtomicU8::new(AWAKE), dismissed: AtomicBool::new(false), waker });
-        Ok(EventLoop { poll, events: Events::with_capacity(EVENTS_PER_TURN), bell })
+        Ok(EventLoop { poll, events: Events::with_capacity(EVENTS_PER_TURN), are_events_taken: true, bell })
     }
 
     pub fn registry(&self) -> io::Result<Registry> {
@@ -58,19 +73,56 @@ impl EventLoop {
 
     /// Returns the sockets that are ready. Afterwards the caller must look in all its mailboxes.
     pub fn wait(&mut self, timeout: Option<Duration>) -> impl Iterator<Item = &Event> {
-        let state = &self.bell.state;
-        let may_sleep = timeout != Some(Duration::ZERO)
-            && state.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire).is_ok();
-        let mut timeout = if may_sleep { timeout } else { Some(Duration::ZERO) };
+        self.sleep(timeout);
+        self.take_ready()
+    }
+
+    /// Sleeps until a socket is ready, the bell rings or the time is up.
+    pub fn sleep(&mut self, timeout: Option<Duration>) {
+        let may_sleep = timeout != Some(Duration::ZERO) && self.bell.begin_sleep();
+        self.collect_events(if may_sleep { timeout } else { Some(Duration::ZERO) });
+        self.bell.end_sleep();
+    }
+
+    /// Sleeps as [`EventLoop::sleep`] does, for several loops at once and with a timer that is finer than a millisecond.
+    /// Returns whether anything happened before the time was up.
+    pub fn sleep_on_all(loops: &mut [&mut EventLoop], timeout: Option<Duration>) -> bool {
+        let is_rung = !loops.iter().all(|events| events.bell.begin_sleep());
+        let timeout = if is_rung { Some(Duration::ZERO) } else { timeout };
+        let timeout = timeout.and_then(|timeout| Timespec::try_from(timeout).ok());
+        let mut watched: Vec<_> = loops
+            .iter()
+            .map(|events| PollFd::from_borrowed_fd(events.poll.registry().as_fd(), PollFlags::IN))
+            .collect();
+        // If the wait was interrupted, every loop is looked at, for the reason given in `collect_events`.
+        let is_interrupted = rustix::event::poll(&mut watched, timeout.as_ref()).is_err();
+        let ready: Vec<_> = watched.iter().map(|fd| is_interrupted || !fd.revents().is_empty()).collect();
+        let mut has_news = false;
+        for (events, is_ready) in loops.iter_mut().zip(ready) {
+            if is_ready {
+                events.collect_events(Some(Duration::ZERO))
+            } else {
+                events.events.clear()
+            }
+            has_news |= events.bell.end_sleep() | is_ready;
+        }
+        has_news
+    }
+
+    /// Returns the sockets that the last sleep found ready, and only once. It must be called before the next sleep.
+    pub fn take_ready(&mut self) -> impl Iterator<Item = &Event> {
+        let is_new = !mem::replace(&mut self.are_events_taken, true);
+        self.events.iter().filter(move |event| is_new && event.token() != BELL)
+    }
+
+    fn collect_events(&mut self, mut timeout: Option<Duration>) {
         while let Err(error) = self.poll.poll(&mut self.events, timeout) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot wait for sockets: {error}");
             // Resuming a paused process interrupts the wait. Going on with no events would let its overdue
             // timers fire before it has read the heartbeats that came meanwhile.
             timeout = Some(Duration::ZERO);
         }
-        // A swap and not a store, so that we see everything that was posted before a ring that this erases.
-        state.swap(AWAKE, Ordering::AcqRel);
-        self.events.iter().filter(|event| event.token() != BELL)
+        self.are_events_taken = false;
     }
 
     /// Whether the last wait may have left sockets that were ready.

@@ -8,7 +8,7 @@ use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
-use crate::{Options, ProxyOptions, ProxyServer, Server, ServerError, Stopper};
+use crate::{IoThreads, Options, ProxyOptions, ProxyServer, Server, ServerError, Stopper};
 
 /// Lines beyond these are dropped.
 const UNWRITTEN_LINES: usize = 1024;
@@ -23,7 +23,8 @@ pub enum LogFormat {
 /// Runs a machine until SIGTERM or SIGINT, after which it hands over its groups and returns. The caller
 /// must then exit, since that is what closes the files and sockets.
 ///
-/// `RIGHTLINK_LOG` sets the level of the log, and `RIGHTLINK_IO_THREADS` how many threads serve clients.
+/// `RIGHTLINK_LOG` sets the level of the log, and `RIGHTLINK_IO_THREADS` how many threads serve clients
+/// whatever the load.
 pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
     let (_flush_on_return, signals) = take_over_process(log)?;
     let io_threads = io_threads(options.is_small());
@@ -36,7 +37,7 @@ pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
 /// Runs a proxy until SIGTERM or SIGINT, with the same variables as [`run`].
 pub fn run_proxy(options: ProxyOptions, log: LogFormat) -> Result<(), ServerError> {
     let (_flush_on_return, signals) = take_over_process(log)?;
-    let proxy = ProxyServer::open(options, io_threads(false))?;
+    let proxy = ProxyServer::open(options, io_threads(false).count())?;
     stop_on_signal(signals, proxy.stopper())?;
     proxy.serve();
     Ok(())
@@ -60,9 +61,10 @@ fn stop_on_signal(mut signals: Signals, stopper: Stopper) -> Result<(), ServerEr
 /// Four can bring the machine's thread as many unpipelined requests as it can serve.
 const MAX_IO_THREADS: usize = 4;
 
-fn io_threads(is_small: bool) -> usize {
+fn io_threads(is_small: bool) -> IoThreads {
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    setting("RIGHTLINK_IO_THREADS").unwrap_or(if is_small { 0 } else { (cores / 2).min(MAX_IO_THREADS) })
+    let usual = IoThreads::WhenBusy(if is_small { 0 } else { (cores / 2).min(MAX_IO_THREADS) });
+    setting("RIGHTLINK_IO_THREADS").map_or(usual, IoThreads::Fixed)
 }
 
 fn setting<T: std::str::FromStr>(name: &str) -> Option<T> {

@@ -10,7 +10,7 @@ use rightlink_protocol::roster::Applicant;
 use rightlink_protocol::{ClusterId, Start};
 use rightlink_wire::Address;
 
-use crate::clients::{Clients, MAX_ROOMS};
+use crate::clients::{Clients, IoThreads};
 use crate::directory::{self, Contents, Directory};
 use crate::door::{Door, Rooms};
 use crate::driver::{Driver, Host, Phase};
@@ -76,8 +76,8 @@ impl Stopper {
 }
 
 impl Server {
-    /// With no `io_threads`, the thread that calls [`Server::serve`] serves the clients' sockets too.
-    pub fn open(mut options: Options, io_threads: usize) -> Result<Server, ServerError> {
+    /// While no I/O threads do, the thread that calls [`Server::serve`] serves the clients' sockets too.
+    pub fn open(mut options: Options, io_threads: impl Into<IoThreads>) -> Result<Server, ServerError> {
         let (listen, address) = address::own(&options.listen, options.advertise.as_deref())?;
         address::check_exposure(listen, &options.listen, options.tls.is_some() || options.insecure)?;
         options.join.iter().try_for_each(|seed| address::check("--join", seed))?;
@@ -98,7 +98,7 @@ impl Server {
         }
 
         let (tls, is_cluster_given) = (options.tls.clone(), options.cluster.is_some());
-        let (host, door) = start_threads(options, address, directory, &contents, listener, io_threads)
+        let (host, door) = start_threads(options, address, directory, &contents, listener, io_threads.into())
             .map_err(ServerError::while_trying_to("start the server's threads"))?;
         // The door is open by now, so machines that restart together do not keep each other waiting here.
         if let Contents::Member(identity) = &contents
@@ -160,7 +160,7 @@ fn start_threads(
     directory: Directory,
     contents: &Contents,
     listener: TcpListener,
-    io_threads: usize,
+    io_threads: IoThreads,
 ) -> io::Result<(Host, Worker)> {
     let start = Start(getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?);
     let me = Applicant { address, zone: options.zone, start };
@@ -169,11 +169,11 @@ fn start_threads(
     let events = EventLoop::new()?;
     let notices = events.mailbox();
     let readings = Readings::default();
-    let clients = Clients::new(io_threads.min(MAX_ROOMS), &events, &readings)?;
+    let clients = Clients::new(io_threads, &events, &readings)?;
     let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web: options.web };
     let sentry = options.tls.map(Sentry::start).transpose()?;
     // The number of I/O threads is already fitted to the machine.
-    let tls = sentry.as_ref().map(|sentry| (&sentry.guard, io_threads.max(1)));
+    let tls = sentry.as_ref().map(|sentry| (&sentry.guard, io_threads.count().max(1)));
     let door = Door::open(listener, cluster.clone(), tls, rooms)?;
     let memory = Memory {
         cache_bytes: options.cache_mb.saturating_mul(1 << 20),

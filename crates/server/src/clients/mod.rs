@@ -1,145 +1,212 @@
 //! Clients, as the driver sees them: requests come in and replies go out, whichever thread has the sockets.
+//!
+//! The connections are divided among a few [`Room`]s. While the machine is lightly loaded, the driver's own thread
+//! serves them all, because handing a request to another thread and back would cost more than serving it. When that
+//! thread runs short of time, it lends each room to an I/O thread, and it takes them back when the load has fallen.
 
 mod connection;
 mod gate;
+mod io_thread;
+mod lending;
 mod room;
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
-use mio::event::Event;
 use rightlink_protocol::ClientId;
 use rightlink_wire::{Request, Response};
 
-use crate::mailbox::{EventLoop, Mailbox, Worker};
+use crate::mailbox::{EventLoop, Mailbox};
 use crate::meter::Readings;
-use crate::pacer::{Pacer, Tempo};
 pub use connection::Arrival;
-use room::Room;
-pub use room::{MAX_ROOMS, MAX_SLOTS, is_bound};
+use io_thread::{IoThread, Shared};
+pub use lending::IoThreads;
+use lending::Lending;
+pub use room::is_bound;
+use room::{MAX_ROOMS, Room};
 
-pub enum Clients {
-    /// On the driver's own thread: no hop between threads, and one core at most.
-    Inline(Box<Room>),
-    /// The mailbox is bounded by the rooms, which refuse requests while it is long.
-    Threaded { requests: Mailbox<(ClientId, Request)>, threads: Vec<IoThread>, crowd: Arc<Crowd> },
+/// All the connections of clients.
+pub struct Clients {
+    /// The rooms, while the driver's thread serves them. It is empty while they are lent.
+    inline: Vec<PolledRoom>,
+    /// One for each room, or none if the rooms are never lent.
+    threads: Vec<IoThread>,
+    shared: Arc<Shared>,
+    lending: Lending,
+    entrances: Vec<Mailbox<Arrival>>,
 }
 
-/// What the driver and the I/O threads know of each other's load.
-#[derive(Default)]
-pub struct Crowd {
-    connections: AtomicUsize,
-    /// Requests that the driver has taken from its mailbox and not yet looked at.
-    taken: AtomicUsize,
+/// A room with the event loop that watches its sockets. The two move between threads together.
+struct PolledRoom {
+    room: Room,
+    events: EventLoop,
+}
+
+impl PolledRoom {
+    /// Tells the room of the sockets that its event loop has found ready.
+    fn handle_events(&mut self) {
+        self.events.take_ready().for_each(|event| self.room.handle_event(event));
+    }
 }
 
 impl Clients {
-    pub fn new(io_threads: usize, driver: &EventLoop, readings: &Readings) -> io::Result<Clients> {
-        if io_threads == 0 {
-            return Room::new(0, driver, readings.clone()).map(|room| Clients::Inline(room.into()));
-        }
-        let (requests, crowd) = (driver.mailbox(), Arc::<Crowd>::default());
-        let threads = (0..io_threads).map(|number| {
-            IoThread::spawn((number, io_threads), requests.clone(), crowd.clone(), readings.clone())
-        });
-        Ok(Clients::Threaded { threads: threads.collect::<io::Result<_>>()?, requests, crowd })
+    pub fn new(io_threads: IoThreads, driver: &EventLoop, readings: &Readings) -> io::Result<Clients> {
+        let count = io_threads.count().min(MAX_ROOMS);
+        let open_room = |number| {
+            let events = EventLoop::new()?;
+            Ok(PolledRoom { room: Room::new(number, &events, readings.clone())?, events })
+        };
+        let inline: Vec<_> = (0..count.max(1)).map(open_room).collect::<io::Result<_>>()?;
+        let shared = Arc::new(Shared::new(driver, count));
+        let threads =
+            (0..count).map(|number| IoThread::spawn(number, &inline[number].events, shared.clone()));
+        let mut clients = Clients {
+            threads: threads.collect::<io::Result<_>>()?,
+            entrances: inline.iter().map(|polled| polled.room.entrance()).collect(),
+            lending: Lending::new(io_threads, Instant::now()),
+            inline,
+            shared,
+        };
+        clients.follow_load(Instant::now());
+        Ok(clients)
     }
 
     pub fn entrances(&self) -> Vec<Mailbox<Arrival>> {
-        match self {
-            Clients::Inline(room) => vec![room.entrance()],
-            Clients::Threaded { threads, .. } => threads.iter().map(|t| t.entrance.clone()).collect(),
-        }
+        self.entrances.clone()
     }
 
-    /// Whether the driver must come back without sleeping.
+    /// Whether the driver's thread serves the sockets at present.
+    pub fn is_inline(&self) -> bool {
+        !self.inline.is_empty()
+    }
+
+    /// Returns the event loops on which the driver must wait for requests, besides its own.
+    pub fn event_loops(&mut self) -> impl Iterator<Item = &mut EventLoop> {
+        self.inline.iter_mut().map(|polled| &mut polled.events)
+    }
+
+    /// Whether more requests can be taken without waiting for any event.
     pub fn is_busy(&self) -> bool {
-        match self {
-            Clients::Inline(room) => room.is_busy(),
-            Clients::Threaded { requests, .. } => requests.backlog() > 0,
-        }
+        self.inline.iter().any(|polled| polled.room.is_busy() || polled.events.was_full())
+            || self.shared.requests.backlog() > 0
     }
 
     pub fn connections(&self) -> usize {
-        match self {
-            Clients::Inline(room) => room.connections(),
-            Clients::Threaded { crowd, .. } => crowd.connections.load(Relaxed),
-        }
+        let inline: usize = self.inline.iter().map(|polled| polled.room.connections()).sum();
+        inline + self.shared.connections.load(Relaxed)
     }
 
-    pub fn handle_event(&mut self, event: &Event) {
-        if let Clients::Inline(room) = self {
-            room.handle_event(event);
-        }
-    }
-
+    /// Appends the requests that have arrived.
     pub fn receive(&mut self, queue: &mut VecDeque<(ClientId, Request)>) {
-        match self {
-            Clients::Inline(room) => room.read(queue, queue.len()),
-            Clients::Threaded { requests, crowd, .. } => {
-                requests.take_all(queue);
-                crowd.taken.store(queue.len(), Relaxed);
-            }
+        self.shared.requests.take_all(queue);
+        for polled in &mut self.inline {
+            polled.handle_events();
+            polled.room.read(queue, queue.len());
         }
+        self.shared.taken.store(queue.len(), Relaxed);
     }
 
     pub fn reply(&mut self, client: ClientId, response: Response) {
-        match self {
-            Clients::Inline(room) => room.reply(client, response),
-            Clients::Threaded { threads, .. } => {
-                threads[room::room_of(client)].batch.push_back((client, response));
-            }
+        match self.inline.get_mut(room::room_of(client)) {
+            Some(polled) => polled.room.reply(client, response),
+            None => self.threads[room::room_of(client)].reply(client, response),
         }
     }
 
+    /// Sends the replies on their way.
     pub fn flush(&mut self) {
-        match self {
-            Clients::Inline(room) => room.flush(),
-            Clients::Threaded { threads, .. } => {
-                threads.iter_mut().for_each(|thread| thread.replies.post_all(&mut thread.batch));
-            }
+        self.inline.iter_mut().for_each(|polled| polled.room.flush());
+        self.threads.iter_mut().for_each(IoThread::flush);
+    }
+
+    /// Lends the rooms or takes them back, if the load calls for it. Call it on the driver's thread after a flush.
+    pub fn follow_load(&mut self, now: Instant) {
+        let should_lend = self.lending.should_lend(now, self.shared.cpu_time());
+        self.set_lent(should_lend);
+    }
+
+    fn set_lent(&mut self, is_lent: bool) {
+        if is_lent {
+            self.inline.drain(..).zip(&self.threads).for_each(|(polled, thread)| thread.lend(polled));
+        } else if !self.is_inline() {
+            self.threads.iter().for_each(IoThread::recall);
+            self.inline.extend(self.threads.iter().filter_map(IoThread::take_back));
         }
     }
 }
 
-/// A room on a thread of its own, which does its clients' system calls, decoding and encoding.
-pub struct IoThread {
-    entrance: Mailbox<Arrival>,
-    /// Bounded by the connections' windows.
-    replies: Mailbox<(ClientId, Response)>,
-    batch: VecDeque<(ClientId, Response)>,
-    _worker: Worker,
+impl Drop for Clients {
+    /// The I/O threads write the last replies as they give their rooms back.
+    fn drop(&mut self) {
+        self.set_lent(false);
+    }
 }
 
-impl IoThread {
-    fn spawn(
-        (number, of): (usize, usize),
-        to_driver: Mailbox<(ClientId, Request)>,
-        crowd: Arc<Crowd>,
-        readings: Readings,
-    ) -> io::Result<IoThread> {
-        let events = EventLoop::new()?;
-        let mut room = Room::new(number, &events, readings)?;
-        let (entrance, replies) = (room.entrance(), events.mailbox());
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+    use std::thread;
+    use std::time::Duration;
 
-        let from_driver = replies.clone();
-        let (mut requests, mut responses) = (VecDeque::new(), VecDeque::new());
-        let (mut pacer, mut counted) = (Pacer::new(of, Tempo::SOCKETS), 0);
-        let worker = events.spawn(format!("io-{number}"), move |events| {
-            events.wait(room.is_busy().then_some(Duration::ZERO)).for_each(|event| room.handle_event(event));
-            // Requests first, so that the driver works on them while we write.
-            room.read(&mut requests, to_driver.backlog() + crowd.taken.load(Relaxed));
-            let read = requests.len();
-            to_driver.post_all(&mut requests);
-            from_driver.take_all(&mut responses);
-            room.reply_to_all(&mut responses);
-            room.flush();
-            let change = room.connections().wrapping_sub(std::mem::replace(&mut counted, room.connections()));
-            pacer.rest(read, crowd.connections.fetch_add(change, Relaxed).wrapping_add(change));
-        })?;
-        Ok(IoThread { entrance, replies, batch: VecDeque::new(), _worker: worker })
+    use bytes::{Bytes, BytesMut};
+    use rightlink_wire::{MAX_CLIENT_FRAME, Op, Outcome, frame};
+
+    use super::*;
+    use crate::stream::Stream;
+
+    const REQUESTS: u64 = 500;
+
+    /// Sends one lookup after another, so that a single lost request, reply or wake-up stops it.
+    fn ask_in_turn(mut socket: TcpStream) {
+        socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        let (mut input, mut chunk) = (BytesMut::new(), [0; 256]);
+        for id in 0..REQUESTS {
+            let mut bytes = Vec::new();
+            Request { id, group: None, any_replica: false, op: Op::Get { key: Bytes::new() } }
+                .encode_frame(&mut bytes);
+            socket.write_all(&bytes).unwrap();
+            let reply = loop {
+                if let Some(reply) = frame::split(&mut input, MAX_CLIENT_FRAME).unwrap() {
+                    break reply;
+                }
+                let len = socket.read(&mut chunk).unwrap();
+                input.extend_from_slice(&chunk[..len]);
+            };
+            assert_eq!(Response::decode(reply).unwrap().id, id);
+        }
+    }
+
+    #[test]
+    fn nothing_is_lost_while_the_rooms_go_back_and_forth() {
+        let mut driver = EventLoop::new().unwrap();
+        let mut clients = Clients::new(IoThreads::WhenBusy(2), &driver, &Readings::default()).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let connect = |entrance: Mailbox<Arrival>| {
+            let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (accepted, _) = listener.accept().unwrap();
+            accepted.set_nonblocking(true).unwrap();
+            let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
+            entrance.post(Arrival { stream, future_cluster: None });
+            thread::spawn(|| ask_in_turn(socket))
+        };
+        let askers: Vec<_> = clients.entrances().into_iter().map(connect).collect();
+
+        let (mut requests, mut turns) = (VecDeque::new(), 0);
+        while !askers.iter().all(|asker| asker.is_finished()) {
+            let mut loops: Vec<_> = clients.event_loops().chain([&mut driver]).collect();
+            EventLoop::sleep_on_all(&mut loops, Some(Duration::from_millis(10)));
+            clients.receive(&mut requests);
+            for (client, request) in requests.drain(..) {
+                clients.reply(client, Response::plain(request.id, Outcome::Value(None)));
+            }
+            clients.flush();
+            turns += 1;
+            clients.set_lent(turns % 5 < 2);
+        }
+        askers.into_iter().for_each(|asker| asker.join().unwrap());
     }
 }

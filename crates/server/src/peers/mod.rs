@@ -21,16 +21,13 @@ use rightlink_protocol::{ClusterId, MachineId, Start};
 use rightlink_wire::{Address, Hello, MAX_PEER_FRAME, PeerHello, frame};
 use slab::Slab;
 
+use crate::door;
 use crate::mailbox::Mailbox;
 use crate::notice::{Caller, Notice};
 use crate::stream::Stream;
-use crate::{clients, door};
 pub use dialler::Dialler;
 use link::{GIVE_UP_AFTER, Link, LinkError, Stage};
 use peer::Peer;
-
-/// Lower tokens are those of clients on the same thread.
-pub const FIRST_TOKEN: usize = clients::MAX_SLOTS;
 
 const READ_BYTES: usize = 256 * 1024;
 /// More than a socket holds. Envelopes finish work that was already admitted, and heartbeats queue behind
@@ -117,7 +114,7 @@ impl Peers {
     }
 
     pub fn handle_event(&mut self, event: &Event) {
-        let slot = event.token().0 - FIRST_TOKEN;
+        let slot = event.token().0;
         if let Some(link) = self.links.get_mut(slot) {
             link.stream.handle_event(event);
             self.to_read.insert(slot);
@@ -370,7 +367,7 @@ impl Peers {
         if self.links.len() >= MAX_LINKS {
             return Err(io::Error::other("this machine has too many links"));
         }
-        link.stream.watch(&self.registry, Token(FIRST_TOKEN + self.links.vacant_key()))?;
+        link.stream.watch(&self.registry, Token(self.links.vacant_key()))?;
         Ok(self.links.insert(link))
     }
 

@@ -23,7 +23,7 @@ use rightlink_wire::{Address, Request};
 pub use self::monitor::{ProxyMonitor, ProxyStatus};
 use self::upstream::Upstream;
 pub use self::upstream::UpstreamCounts;
-use crate::clients::{Clients, MAX_ROOMS, is_bound};
+use crate::clients::{Clients, is_bound};
 use crate::door::{self, Door, Rooms};
 use crate::mailbox::{EventLoop, Mailbox, Worker};
 use crate::notice::Notice;
@@ -100,7 +100,7 @@ impl ProxyServer {
         let cluster = Arc::new(cluster.map_or_else(OnceLock::new, OnceLock::from));
         let events = EventLoop::new()?;
         let notices = events.mailbox();
-        let clients = Clients::new(io_threads.min(MAX_ROOMS), &events, monitor.readings())?;
+        let clients = Clients::new(io_threads.into(), &events, monitor.readings())?;
         let sentry = tls.map(Sentry::start).transpose()?;
         let guard = sentry.as_ref().map(|sentry| &sentry.guard);
         let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web };
@@ -141,13 +141,9 @@ impl ProxyServer {
         let due = self.stop_at.map_or(self.due, |at| at.min(self.due));
         let is_busy = self.clients.is_busy() || self.upstream.is_busy();
         let timeout = if is_busy { Duration::ZERO } else { due.saturating_duration_since(Instant::now()) };
-        for event in self.events.wait(Some(timeout)) {
-            if event.token().0 < upstream::FIRST_TOKEN {
-                self.clients.handle_event(event);
-            } else {
-                self.upstream.handle_event(event);
-            }
-        }
+        let mut loops: Vec<_> = self.clients.event_loops().chain([&mut self.events]).collect();
+        EventLoop::sleep_on_all(&mut loops, Some(timeout));
+        self.events.take_ready().for_each(|event| self.upstream.handle_event(event));
     }
 
     /// Hands the proxy whatever has arrived, and then carries out what it wants done.

@@ -17,12 +17,9 @@ use rightlink_protocol::{ClusterId, Time};
 use rightlink_wire::{Address, MAX_PEER_FRAME, Request, Response};
 
 use crate::call::Call;
-use crate::clients::MAX_SLOTS;
 use crate::mailbox::{EventLoop, Mailbox};
 use crate::stream::{Input, Stream};
 
-/// The tokens below this are those of clients.
-pub const FIRST_TOKEN: usize = MAX_SLOTS;
 const READ_BYTES: usize = 256 * 1024;
 /// This much fills a TLS record and a dozen packets, so waiting for more would save nothing.
 const FULL_BATCH_BYTES: usize = 16 * 1024;
@@ -114,7 +111,7 @@ impl Upstream {
     }
 
     pub fn handle_event(&mut self, event: &Event) {
-        let index = event.token().0 - FIRST_TOKEN;
+        let index = event.token().0;
         if let Some(Link { stream: Some(stream), .. }) = &mut self.links[index] {
             let was_listed = stream.is_readable();
             stream.handle_event(event);
@@ -202,7 +199,7 @@ impl Upstream {
     }
 
     fn finish_dial(&mut self, now: Time, Dialled { id, address, result }: Dialled, proxy: &mut Proxy) {
-        let token = Token(FIRST_TOKEN + id.index());
+        let token = Token(id.index());
         let link = self.links[id.index()].as_mut().filter(|link| link.id == id);
         match (result.and_then(|mut stream| stream.watch(&self.registry, token).map(|()| stream)), link) {
             (Ok(stream), Some(link)) => {

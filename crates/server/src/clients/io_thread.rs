@@ -1,0 +1,130 @@
+//! A thread that borrows a room while the machine is busy, and does its clients' system calls, decoding and encoding.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::mpsc::{self, Receiver, Sender};
+use std::time::{Duration, Instant};
+use std::{io, mem, thread};
+
+use rightlink_protocol::ClientId;
+use rightlink_wire::{Request, Response};
+
+use super::PolledRoom;
+use super::lending::CpuMeter;
+use crate::mailbox::{EventLoop, Mailbox};
+use crate::pacer::{Pacer, Tempo};
+
+/// What the driver and all its I/O threads share.
+pub struct Shared {
+    /// It is bounded by the rooms, which refuse requests while it is long.
+    pub requests: Mailbox<(ClientId, Request)>,
+    /// Requests that the driver has taken from that mailbox and not yet looked at.
+    pub taken: AtomicUsize,
+    /// The connections in rooms that are lent.
+    pub connections: AtomicUsize,
+    threads: usize,
+    cpu_micros: AtomicU64,
+}
+
+impl Shared {
+    pub fn new(driver: &EventLoop, threads: usize) -> Shared {
+        let (taken, connections, cpu_micros) = Default::default();
+        Shared { requests: driver.mailbox(), taken, connections, threads, cpu_micros }
+    }
+
+    /// Returns the processor time that the I/O threads have used so far, between them.
+    pub fn cpu_time(&self) -> Duration {
+        Duration::from_micros(self.cpu_micros.load(Relaxed))
+    }
+}
+
+/// The driver's handle on one I/O thread. The thread ends when this is dropped.
+pub struct IoThread {
+    loans: Sender<PolledRoom>,
+    returns: Receiver<PolledRoom>,
+    inbox: Inbox,
+    batch: VecDeque<(ClientId, Response)>,
+}
+
+/// What the driver sends to a thread that has its room.
+#[derive(Clone)]
+struct Inbox {
+    /// It is bounded by the connections' windows.
+    replies: Mailbox<(ClientId, Response)>,
+    recall: Mailbox<()>,
+}
+
+impl IoThread {
+    /// Starts a thread that sleeps until it is lent the room to which `events` belongs.
+    pub fn spawn(number: usize, events: &EventLoop, shared: Arc<Shared>) -> io::Result<IoThread> {
+        let ((loans, lent), (give_back, returns)) = (mpsc::channel(), mpsc::channel());
+        let inbox = Inbox { replies: events.mailbox(), recall: events.mailbox() };
+        let handle = IoThread { loans, returns, inbox: inbox.clone(), batch: VecDeque::new() };
+        thread::Builder::new().name(format!("io-{number}")).spawn(move || {
+            for mut polled in lent {
+                serve_until_recalled(&mut polled, &inbox, &shared);
+                drop(give_back.send(polled));
+            }
+        })?;
+        Ok(handle)
+    }
+
+    pub fn lend(&self, polled: PolledRoom) {
+        // The thread is gone only if it panicked, which has been reported already.
+        drop(self.loans.send(polled));
+    }
+
+    /// Queues a reply, which [`IoThread::flush`] hands to the thread.
+    pub fn reply(&mut self, client: ClientId, response: Response) {
+        self.batch.push_back((client, response));
+    }
+
+    pub fn flush(&mut self) {
+        self.inbox.replies.post_all(&mut self.batch);
+    }
+
+    /// Asks for the room back. The thread first writes every reply that it has been handed.
+    pub fn recall(&self) {
+        self.inbox.recall.post(());
+    }
+
+    /// Waits for a recalled room, which takes one turn of the thread. Returns `None` if the thread has panicked.
+    pub fn take_back(&self) -> Option<PolledRoom> {
+        self.returns.recv().ok()
+    }
+}
+
+fn serve_until_recalled(polled: &mut PolledRoom, inbox: &Inbox, shared: &Shared) {
+    let (mut requests, mut responses, mut recalls) = (VecDeque::new(), VecDeque::new(), VecDeque::new());
+    let (mut pacer, mut cpu) = (Pacer::new(shared.threads), CpuMeter::new(Instant::now()));
+    let mut counted = 0;
+    loop {
+        // Before the replies are taken, so that none which was posted ahead of the recall is left behind.
+        inbox.recall.take_all(&mut recalls);
+        polled.handle_events();
+        // Requests first, so that the driver works on them while we write.
+        polled.room.read(&mut requests, shared.requests.backlog() + shared.taken.load(Relaxed));
+        let read = requests.len();
+        shared.requests.post_all(&mut requests);
+        inbox.replies.take_all(&mut responses);
+        polled.room.reply_to_all(&mut responses);
+        polled.room.flush();
+        if !recalls.is_empty() {
+            shared.connections.fetch_sub(counted, Relaxed);
+            return;
+        }
+
+        let now = Instant::now();
+        if let Some(usage) = cpu.read(now) {
+            shared.cpu_micros.fetch_add(usage.cpu.as_micros() as u64, Relaxed);
+        }
+        let change =
+            polled.room.connections().wrapping_sub(mem::replace(&mut counted, polled.room.connections()));
+        let connections = shared.connections.fetch_add(change, Relaxed).wrapping_add(change);
+        pacer.note_requests(now, read, connections, Tempo::SOCKETS);
+        pacer.nap();
+        polled.events.sleep(polled.room.is_busy().then_some(Duration::ZERO));
+    }
+}
