@@ -56,6 +56,9 @@ pub enum Moment {
     /// Nodes came back before the receipt for their leaving did.
     NodesReturned,
 
+    /// A leader's exchange was late, so it turned to the followers that it had spared.
+    Hedged,
+
     LeafMerged,
     InteriorMerged,
     /// The node changed after the leader had found it sparse.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rightlink_wire::Address;
 
 use crate::message::Message;
+use crate::outbox::Outbox;
 use crate::roster::Roster;
 use crate::twins::Seniority;
 use crate::{MachineId, Start, Time};
@@ -25,7 +26,7 @@ const FAREWELL: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub struct Peers {
     by_id: BTreeMap<MachineId, Peer>,
-    outbox: BTreeMap<MachineId, Vec<Message>>,
+    outbox: Outbox,
     /// Messages for one particular process of a machine, which need not be the present one.
     for_starts: Vec<(MachineId, Start, Message)>,
     /// The addresses of machines that the roster no longer lists, or not yet, and until when they are kept.
@@ -55,6 +56,8 @@ struct Peer {
     longest_gap: (Duration, Time),
     /// Its connection has closed since.
     closed: bool,
+    /// When a group that this machine leads last had its majority before this follower had answered.
+    lost_race_at: Time,
 }
 
 /// A live process that would be the present start, were the present one not still being heard.
@@ -206,7 +209,7 @@ impl Peers {
     fn accept(&mut self, now: Time, machine: MachineId, start: Start) {
         let peer = self.by_id.entry(machine).or_default();
         (peer.start, peer.answered_at, peer.challenge, peer.contender) = (Some(start), Some(now), None, None);
-        self.outbox.entry(machine).or_default().retain(|message| !matches!(message, Message::Replica(..)));
+        self.outbox.discard(machine, |message| matches!(message, Message::Replica(..)));
     }
 
     /// Queues a message for one process of a machine, whether or not it is the present start.
@@ -215,17 +218,43 @@ impl Peers {
     }
 
     pub fn send(&mut self, to: MachineId, message: Message) {
-        self.outbox.entry(to).or_default().push(message);
+        self.send_by(to, message, Time::ZERO);
+    }
+
+    /// Queues a message that may wait until `deadline` for others to the same machine. See [`crate::outbox`].
+    pub fn send_by(&mut self, to: MachineId, message: Message, deadline: Time) {
+        self.outbox.push(to, message, deadline);
+    }
+
+    /// Sends at once what was deferred for `to`.
+    pub fn expedite(&mut self, to: MachineId) {
+        self.outbox.expedite(to);
+    }
+
+    /// Returns when the next deferred message must be sent.
+    pub fn next_due(&self) -> Time {
+        self.outbox.next_due()
+    }
+
+    /// Records that `follower` was slower than a majority of some group that this machine leads.
+    pub fn note_lost_race(&mut self, follower: MachineId, now: Time) {
+        self.by_id.entry(follower).and_modify(|peer| peer.lost_race_at = now);
+    }
+
+    /// Returns when that last happened, or [`Time::ZERO`] if it never has.
+    pub fn lost_race_at(&self, follower: MachineId) -> Time {
+        self.by_id.get(&follower).map_or(Time::ZERO, |peer| peer.lost_race_at)
     }
 
     pub fn take_queued(&mut self, to: MachineId) -> Vec<Message> {
-        self.outbox.remove(&to).unwrap_or_default()
+        self.outbox.take(to)
     }
 
-    /// Empties the outbox, in batches that encode to at most `most_bytes`. A message that is larger than that is a batch
+    /// Sends what is due, in batches that encode to at most `most_bytes`. A message that is larger than that is a batch
     /// of its own, and `post` is told that it does not fit.
     pub fn flush(
         &mut self,
+        now: Time,
         roster: &Roster,
         most_bytes: usize,
         mut post: impl FnMut(MachineId, &Address, Option<Start>, Vec<Message>, Fit),
@@ -238,8 +267,9 @@ impl Peers {
                 post(to, address, Some(start), vec![message], fit);
             }
         }
-        while let Some((to, mut messages)) = self.outbox.pop_first() {
+        for (to, mut messages) in self.outbox.take_due(now) {
             let Some(address) = address_of(to) else { continue };
+            let start = self.by_id.get(&to).and_then(|peer| peer.start);
             while !messages.is_empty() {
                 let mut bytes = 0;
                 let first_beyond = messages.iter().position(|message| {
@@ -248,7 +278,7 @@ impl Peers {
                 });
                 let fit = if first_beyond == Some(0) { Fit::TooLarge } else { Fit::Fits };
                 let rest = first_beyond.map(|at| messages.split_off(at.max(1))).unwrap_or_default();
-                post(to, address, self.start_of(to), std::mem::replace(&mut messages, rest), fit);
+                post(to, address, start, std::mem::replace(&mut messages, rest), fit);
             }
         }
     }

@@ -34,6 +34,7 @@ mod switch {
         WriteIgnoresFences,
         ReadIgnoresFences,
         ReadWithoutRound,
+        SpareFollowerConfirms,
         FollowerReadsUnasked,
         FollowerReadsUnapplied,
         ScanRepeatsLastRow,

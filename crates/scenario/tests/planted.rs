@@ -42,6 +42,7 @@ mod hunt {
             Bug::WriteIgnoresFences => "rule1-write-overtaken-by-move",
             Bug::ReadIgnoresFences => "shipped-read-overtaken-by-move",
             Bug::ReadWithoutRound => "rule7-read-after-suspend",
+            Bug::SpareFollowerConfirms => "rule7-spare-follower-is-not-counted",
             Bug::FollowerReadsUnasked => "rule7-follower-after-suspend",
             Bug::FollowerReadsUnapplied => "rule7-follower-behind",
             Bug::ScanRepeatsLastRow => "shipped-splits-disturb-clients",

@@ -240,7 +240,7 @@ impl Machine {
         self.replicas.persist(&mut self.env, |request| effects.push(Effect::Disk(request)));
         self.post_envelopes(effects);
         effects.extend(self.env.replies.drain(..).map(|(client, response)| Effect::Reply(client, response)));
-        self.env.wake
+        self.env.wake.min(self.env.peers.next_due())
     }
 
     fn tick(&mut self) {

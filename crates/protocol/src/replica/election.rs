@@ -24,6 +24,8 @@ const LONGEST_VOTE: Duration = Duration::from_secs(2);
 
 pub struct Election {
     group: GroupId,
+    /// The leader that it heard last, which may since have gone.
+    last_leader: Option<MachineId>,
     loyal_until: Time,
     campaign_at: Time,
     pre_votes: u32,
@@ -35,6 +37,7 @@ impl Election {
     pub fn new(group: GroupId, env: &mut Env) -> Election {
         let mut election = Election {
             group,
+            last_leader: None,
             loyal_until: Time::ZERO,
             campaign_at: env.now,
             pre_votes: 0,
@@ -53,18 +56,20 @@ impl Election {
     }
 
     fn wait(&mut self, patience: Duration, leader: Option<MachineId>, env: &Env) {
-        self.campaign_at = env.now + patience + self.turn(leader, env);
+        self.campaign_at = env.now + patience + self.turn(&[leader], env);
         (self.pre_votes, self.votes) = (0, 0);
     }
 
-    /// How long this replica lets others go first.
-    fn turn(&self, gone: Option<MachineId>, env: &Env) -> Duration {
-        let members = env.roster.members_of(self.group).iter().filter(|&&member| Some(member) != gone);
+    /// How long this replica lets others go first, not counting those that are out of the running.
+    fn turn(&self, out: &[Option<MachineId>], env: &Env) -> Duration {
+        let members =
+            env.roster.members_of(self.group).iter().filter(|&&member| !out.contains(&Some(member)));
         let ahead = members.take_while(|&&member| member != env.me).count() as u32;
         STAGGER * if env.health.is_fit(env.now) { ahead } else { ahead + 8 }
     }
 
     fn hear_leader(&mut self, leader: MachineId, env: &Env) {
+        self.last_leader = Some(leader);
         let patience = env.peers.patience_with(leader);
         self.loyal_until = env.now + patience.mul_f32(LOYALTY);
         self.wait(patience, Some(leader), env);
@@ -74,7 +79,7 @@ impl Election {
     pub fn lose_leader(&mut self, leader: MachineId, core: &mut Core, env: &Env) {
         core.consensus.follow(core.consensus.term(), None);
         self.loyal_until = Time::ZERO;
-        self.campaign_at = env.now + self.turn(Some(leader), env);
+        self.campaign_at = env.now + self.turn(&[Some(leader)], env);
     }
 
     pub fn handle_standing(&mut self, from: MachineId, standing: &Standing, core: &mut Core, env: &Env) {
@@ -102,7 +107,8 @@ impl Election {
             Kind::PreVote | Kind::Vote if self.is_loyal(from, core, env) => return false,
             // A candidate with an older log cannot win this vote, so this replica should stand instead.
             Kind::PreVote if message.position < core.consensus.last() && self.pre_votes == 0 => {
-                self.campaign_at = self.campaign_at.min(env.now + self.turn(Some(from), env));
+                self.campaign_at =
+                    self.campaign_at.min(env.now + self.turn(&[Some(from), self.last_leader], env));
             }
             Kind::Vote | Kind::SuccessorVote if message.position >= core.consensus.last() => {
                 self.loyal_until = Time::ZERO;

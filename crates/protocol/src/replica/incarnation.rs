@@ -276,7 +276,7 @@ impl Replica {
         // What was on its way under the old digest is lost, and requests should not wait a tick for that.
         if let Some(leader) = &self.leader {
             self.core.consensus.ping();
-            leader.rounds.ask(&self.core, env);
+            leader.rounds.ask(&[], &self.core, env);
         }
     }
 

@@ -39,6 +39,11 @@ impl<T> ReadQueue<T> {
         self.waiting == 0
     }
 
+    /// Returns the round that began last, whether or not it has ended.
+    pub fn latest(&self) -> Round {
+        self.latest
+    }
+
     pub fn is_full(&self) -> bool {
         self.waiting >= MAX_READS
     }

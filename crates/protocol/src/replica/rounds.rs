@@ -2,16 +2,20 @@
 //!
 //! A leader that was paused or cut off cannot tell that it has been replaced. So a read waits for a round,
 //! begun after it arrived, in which a majority confirms the leader's term. One round serves all the reads
-//! that arrived before it.
+//! that arrived before it. [`super::thrifty`] decides which followers are asked first.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::read_queue::{ReadQueue, Round};
 use super::{Core, ReplicaMessage};
 use crate::env::Env;
 use crate::planted::planted;
 use crate::query::Query;
-use crate::{Index, MachineId, Term};
+use crate::{Index, MachineId, Term, Time};
+
+/// The longest that a confirmation waits for the acknowledgment of entries, with which it then shares a packet.
+const PIGGYBACK_WAIT: Duration = Duration::from_millis(2);
 
 /// The leader's half.
 #[derive(Default)]
@@ -35,17 +39,26 @@ impl Rounds {
         *confirmed = round.max(*confirmed);
     }
 
-    pub fn begin(&mut self, core: &Core, env: &mut Env) {
-        if self.queue.begin(core.consensus.committed()).is_some() {
-            self.ask(core, env);
-        }
+    /// Whether `voter` has confirmed `round`, or a later one.
+    pub fn has_confirmed(&self, voter: MachineId, round: Round) -> bool {
+        self.confirmed.get(&voter).is_some_and(|&confirmed| confirmed >= round)
     }
 
-    /// Asks about the latest round, which also settles those before it.
-    pub fn ask(&self, core: &Core, env: &mut Env) {
+    /// Begins a round if any reads need one. Nobody is asked about it yet.
+    pub fn begin(&mut self, core: &Core) {
+        self.queue.begin(core.consensus.committed());
+    }
+
+    /// Returns the round that began last.
+    pub fn latest(&self) -> Round {
+        self.queue.latest()
+    }
+
+    /// Asks all followers but the `spares` about the latest round, which also settles those before it.
+    pub fn ask(&self, spares: &[MachineId], core: &Core, env: &mut Env) {
         let Some((latest, _)) = self.queue.rounds().next_back() else { return };
         for &voter in &core.consensus.membership().voters {
-            if voter != env.me && !env.peers.is_closed(voter) {
+            if voter != env.me && !spares.contains(&voter) && !env.peers.is_closed(voter) {
                 core.send(voter, ReplicaMessage::Confirm(core.consensus.term(), latest), env);
             }
         }
@@ -54,11 +67,7 @@ impl Rounds {
     /// The reads of the oldest round, if they may now be served.
     pub fn take_confirmed(&mut self, core: &Core, me: MachineId) -> Option<Vec<Query>> {
         let (round, &committed) = self.queue.rounds().next()?;
-        let confirms = |voter| {
-            voter == me
-                || planted!(ReadWithoutRound)
-                || self.confirmed.get(&voter).is_some_and(|&confirmed| confirmed >= round)
-        };
+        let confirms = |voter| voter == me || planted!(ReadWithoutRound) || self.has_confirmed(voter, round);
         let is_confirmed = core.consensus.membership().has_majority(confirms);
         (is_confirmed && core.consensus.applied().index >= committed).then(|| self.queue.end_oldest())
     }
@@ -71,6 +80,9 @@ impl Rounds {
 /// The half of a follower that is proven (Rule 9).
 pub fn confirm(leader: MachineId, term: Term, round: Round, core: &Core, env: &mut Env) {
     if term == core.consensus.term() {
-        core.send(leader, ReplicaMessage::Confirmed(term, round), env);
+        // Reads do not wait for a disk that is slow.
+        let acknowledges_soon = !core.consensus.is_synced() && env.log.sync_time(env.now) < PIGGYBACK_WAIT;
+        let deadline = if acknowledges_soon { env.now + PIGGYBACK_WAIT } else { Time::ZERO };
+        core.send_by(leader, ReplicaMessage::Confirmed(term, round), deadline, env);
     }
 }

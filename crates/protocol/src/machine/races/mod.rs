@@ -7,6 +7,7 @@ mod disk;
 mod incarnations;
 mod reads;
 mod recovery;
+mod thrifty;
 mod trio;
 mod votes;
 mod writes;

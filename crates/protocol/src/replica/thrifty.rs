@@ -1,0 +1,214 @@
+//! Thrifty replication: a leader hurries only as many followers as a majority needs.
+//!
+//! In a group of three, one follower's answer commits an entry or confirms a read. The other follower is *spare*. It is
+//! not asked about reads, and its entries are deferred (see [`crate::outbox`]), so that it takes many with one packet,
+//! one wake-up and one sync.
+//!
+//! An *exchange* is what the leader sends in one poll: new entries, a new read round, or both. If an exchange is late,
+//! the leader hedges by sending it to the spare followers after all. An exchange that goes to every follower is a
+//! *race*, and a follower that loses a race becomes the first choice for being spare. So a follower that stops or
+//! slows down delays one exchange, by little more than twice the usual time.
+//!
+//! This module decides only who is asked and when. Majorities are counted in [`super::rounds`] and in Raft, from
+//! answers that really came, so a wrong choice here can cost time but never a right answer.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::read_queue::Round;
+use super::rounds::Rounds;
+use super::{Ability, Core};
+use crate::consensus::{Kind, RaftMessage};
+use crate::env::Env;
+use crate::planted::planted;
+use crate::{Index, MachineId, Moment, Time};
+
+/// The longest that entries for a spare follower are deferred. It is far below the silence that starts an election.
+const DEFERRAL: Duration = Duration::from_millis(10);
+/// An append with this much in it is worth a packet and a sync of its own.
+const LARGE_APPEND_BYTES: usize = 16 << 10;
+/// An exchange is late after twice the usual time and this margin.
+const LATENESS_MARGIN: Duration = Duration::from_millis(1);
+/// After an election, a restart or a late exchange, this many exchanges are races, to find out who is quick now.
+const RACES_AFTER_DOUBT: u32 = 4;
+/// One exchange in this many is a race in any case, so that a spare follower that has become quicker is noticed.
+const RACE_EVERY: u32 = 64;
+/// No more exchanges than this are timed at once. It is reached only when they are all late.
+const MAX_TIMED: usize = 32;
+
+/// A leader's choice of spare followers, and the timing of its exchanges.
+pub struct Thrifty {
+    /// The followers to which the latest exchange was not sent at once.
+    spares: Vec<MachineId>,
+    /// The exchanges that no majority has answered yet, oldest first.
+    pending: VecDeque<Exchange>,
+    /// The round and the entry that were the newest when the latest exchange began.
+    sent: (Round, Index),
+    /// A moving average of the time in which a majority answers.
+    usual: Duration,
+    /// The exchanges that have begun since the last election, restart or late exchange.
+    since_doubt: u32,
+    /// Whether the latest round has yet to be put to the followers that are not spare.
+    must_ask: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Exchange {
+    began_at: Time,
+    /// The round that began with it, if one did.
+    round: Option<Round>,
+    /// The last entry that was proposed with it, if any was.
+    index: Option<Index>,
+    is_race: bool,
+}
+
+impl Exchange {
+    fn is_answered_by(&self, voter: MachineId, rounds: &Rounds, core: &Core, env: &Env) -> bool {
+        self.round.is_none_or(|round| voter == env.me || rounds.has_confirmed(voter, round))
+            && self.index.is_none_or(|index| core.consensus.matched(voter) >= index)
+    }
+}
+
+impl Thrifty {
+    pub fn new() -> Thrifty {
+        Thrifty {
+            spares: Vec::new(),
+            pending: VecDeque::new(),
+            sent: Default::default(),
+            usual: Duration::ZERO,
+            since_doubt: 0,
+            must_ask: false,
+        }
+    }
+
+    /// Takes note of the answers that have come and of the exchange that this poll begins, and hedges if one is late.
+    /// Call it before Raft's messages are sent.
+    pub fn poll(&mut self, rounds: &Rounds, core: &Core, env: &mut Env) {
+        self.end_answered(rounds, core, env);
+        if self.is_late(core, env) {
+            self.hedge(env);
+        }
+        let newest = (rounds.latest(), core.consensus.last().index);
+        let (round, index) = std::mem::replace(&mut self.sent, newest);
+        if newest != (round, index) {
+            self.begin(
+                (newest.0 != round).then_some(newest.0),
+                (newest.1 != index).then_some(newest.1),
+                core,
+                env,
+            );
+        }
+        env.wake_at(self.hedge_at());
+    }
+
+    /// Returns the time by which a message of Raft's must leave for `to`.
+    pub fn deadline(&self, to: MachineId, message: &RaftMessage, now: Time) -> Time {
+        let may_wait = message.kind == Kind::Append
+            && self.spares.contains(&to)
+            && message.command_bytes() < LARGE_APPEND_BYTES;
+        if may_wait { now + DEFERRAL } else { Time::ZERO }
+    }
+
+    /// Asks the followers that are not spare to confirm a new round. Call it after Raft's messages are sent: a follower
+    /// that has seen the entries first can piggyback its confirmation on their acknowledgment.
+    pub fn ask(&mut self, rounds: &mut Rounds, core: &Core, env: &mut Env) {
+        if std::mem::take(&mut self.must_ask) {
+            rounds.ask(&self.spares, core, env);
+            if planted!(SpareFollowerConfirms) {
+                self.spares.iter().for_each(|&spare| rounds.handle_confirmed(spare, self.sent.0));
+            }
+        }
+    }
+
+    /// Repeats the question about a round that is still open, in case it was lost.
+    pub fn ask_again(&mut self) {
+        self.must_ask = true;
+    }
+
+    /// A follower has restarted, so what was known of its speed no longer holds.
+    pub fn handle_restart(&mut self) {
+        self.since_doubt = 0;
+    }
+
+    fn end_answered(&mut self, rounds: &Rounds, core: &Core, env: &mut Env) {
+        let membership = core.consensus.membership();
+        while let Some(&exchange) = self.pending.front()
+            && membership.has_majority(|voter| exchange.is_answered_by(voter, rounds, core, env))
+        {
+            self.pending.pop_front();
+            self.usual = (7 * self.usual + (env.now - exchange.began_at).min(DEFERRAL)) / 8;
+            for &voter in membership.voters.iter().filter(|_| exchange.is_race) {
+                if voter != env.me && !exchange.is_answered_by(voter, rounds, core, env) {
+                    env.peers.note_lost_race(voter, env.now);
+                }
+            }
+        }
+    }
+
+    fn begin(&mut self, round: Option<Round>, index: Option<Index>, core: &Core, env: &mut Env) {
+        let is_overdue = |oldest: &Exchange| env.now - oldest.began_at >= self.patience();
+        let is_race = self.since_doubt.is_multiple_of(RACE_EVERY)
+            || self.since_doubt < RACES_AFTER_DOUBT
+            || self.pending.front().is_some_and(is_overdue)
+            || self.pending.len() >= MAX_TIMED
+            || core.consensus.is_handing_over();
+        self.since_doubt = self.since_doubt.wrapping_add(1);
+        let spares = if is_race { Vec::new() } else { choose_spares(core, env) };
+        // A follower that is no longer spare needs the entries that were deferred before it can answer for these.
+        self.spares
+            .iter()
+            .filter(|spare| !spares.contains(spare))
+            .for_each(|&spare| env.peers.expedite(spare));
+        self.spares = spares;
+        self.must_ask |= round.is_some();
+        if self.pending.len() < MAX_TIMED {
+            self.pending.push_back(Exchange {
+                began_at: env.now,
+                round,
+                index,
+                is_race: self.spares.is_empty(),
+            });
+        }
+    }
+
+    /// Whether it is time to send to the followers that have been spared.
+    fn is_late(&self, core: &Core, env: &Env) -> bool {
+        // A successor must have the whole log before it can take over.
+        let is_needed = core.consensus.is_handing_over() && !self.spares.is_empty();
+        is_needed || env.now >= self.hedge_at()
+    }
+
+    /// Turns every pending exchange into a race.
+    fn hedge(&mut self, env: &mut Env) {
+        env.moments |= Moment::Hedged;
+        self.spares.drain(..).for_each(|spare| env.peers.expedite(spare));
+        self.pending.iter_mut().for_each(|exchange| exchange.is_race = true);
+        (self.since_doubt, self.must_ask) = (0, true);
+    }
+
+    fn hedge_at(&self) -> Time {
+        let oldest = self.pending.iter().find(|exchange| !exchange.is_race);
+        oldest.map_or(Time::NEVER, |exchange| exchange.began_at + self.patience())
+    }
+
+    fn patience(&self) -> Duration {
+        (2 * self.usual + LATENESS_MARGIN).min(DEFERRAL)
+    }
+}
+
+/// Returns the followers that a majority can do without. Only one that could answer at once is relied on, and only
+/// such a one is spared, since any other has to catch up. All the groups of a machine rank their followers alike, so
+/// that they share envelopes.
+fn choose_spares(core: &Core, env: &Env) -> Vec<MachineId> {
+    let (membership, committed) = (core.consensus.membership(), core.consensus.committed());
+    let is_ready = |&voter: &MachineId| {
+        voter != env.me
+            && core.mates.live(voter, env).is_some_and(|mate| mate.ability == Ability::Proven)
+            && core.consensus.is_near(voter, committed)
+    };
+    let mut ready: Vec<_> = membership.voters.iter().copied().filter(is_ready).collect();
+    ready.sort_unstable_by_key(|&voter| (env.peers.lost_race_at(voter), voter));
+    let needed = membership.majority() - usize::from(membership.voters.contains(&env.me));
+    ready.drain(..needed.min(ready.len()));
+    ready
+}
