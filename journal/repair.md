@@ -3,6 +3,8 @@
 **The problem.** A dead machine's groups ran on two copies until someone came, a new machine got only empty groups, and every
 change sent the whole roster to every machine.
 
+[One planner](planner.md) has since replaced the rules for choosing a machine that this page describes.
+
 ## Who decides
 
 The roster lists who should hold each group, and the group's leader makes it so. We added three reports, all from a serving

@@ -27,7 +27,9 @@ pub struct Petitions {
 impl Petitions {
     /// Returns whether the report is left to the elders.
     pub fn entrust(&mut self, change: &Change, machines: usize, now: Time) -> bool {
-        if machines <= SMALL_CLUSTER || !matches!(change, Change::Missing(_) | Change::Present(..)) {
+        let comes_in_crowds =
+            matches!(change, Change::Missing(_) | Change::Present(..) | Change::Replace { .. });
+        if machines <= SMALL_CLUSTER || !comes_in_crowds {
             return false;
         }
         let earlier = self.own.extract_if(.., |(own, ..)| own == change).next();

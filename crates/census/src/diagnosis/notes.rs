@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use rightlink_protocol::MachineId;
 use rightlink_protocol::storage::WatermarkPlace;
 
 use super::addresses;
 use crate::Census;
+use crate::words::{count, list};
 
 /// Names the machines whose setup protects less than it could, or that have had a twin. A healthy cluster may have such notes.
 pub fn notes(census: &Census) -> Vec<String> {
@@ -25,7 +27,29 @@ pub fn notes(census: &Census) -> Vec<String> {
              system could go unnoticed. Move --watermark-dir to another disk."
         )
     });
-    lacking.into_iter().chain(shared).chain(twins(census)).collect()
+    lacking.into_iter().chain(shared).chain(twins(census)).chain(crowded_zones(census)).collect()
+}
+
+/// Names each zone whose loss alone would stop a group. Where every machine is in one zone, that goes without saying.
+fn crowded_zones(census: &Census) -> Vec<String> {
+    let roster = &census.roster;
+    let zones: BTreeSet<_> = roster.machines.values().map(|entry| entry.zone.as_str()).collect();
+    let describe = |&zone: &&str| {
+        let inside =
+            |members: &[MachineId]| members.iter().filter(|id| roster.machines[id].zone == zone).count();
+        let exposed =
+            roster.groups.iter().filter(|(_, entry)| 2 * inside(&entry.members) > entry.members.len());
+        let exposed: Vec<_> = exposed.map(|(&group, _)| group).collect();
+        (!exposed.is_empty()).then(|| {
+            format!(
+                "The loss of zone {zone} would stop {} ({}). Replicas are moved to prevent that whenever three zones have \
+                 machines that are up and have room.",
+                count(exposed.len(), "group"),
+                list(exposed),
+            )
+        })
+    };
+    zones.iter().filter(|zone| zones.len() > 1 && !zone.is_empty()).filter_map(describe).collect()
 }
 
 /// Names the machines of which a second process has lately been running.

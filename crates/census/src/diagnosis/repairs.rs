@@ -5,7 +5,7 @@ use std::time::Duration;
 use indicatif::HumanBytes;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::ProofStatus;
-use rightlink_protocol::roster::{Delay, Stage, is_roster_group};
+use rightlink_protocol::roster::{Stage, is_roster_group};
 
 use super::addresses;
 use crate::words::{count, list};
@@ -57,7 +57,7 @@ fn prospect(census: &Census, groups: &[Group], machine: MachineId) -> Option<Str
         groups.iter().filter(|group| group.members.contains(&machine) && !roster.is_draining(machine));
     let (group, silent_for) = seated.filter_map(|group| Some((group, group.silence_of(machine)?))).next()?;
     let repair_after = roster.settings.repair_after;
-    Some(if roster.replacement(group.id, machine, Duration::MAX) == Err(Delay::NoSpareMachine) {
+    Some(if !roster.has_successor(group.id, machine) {
         format!("There is no spare machine to stand in for {address}. Bring it back, or add one.")
     } else if !census.roster_is_serving() {
         format!("{address} cannot be replaced while the roster's group is not serving.")

@@ -253,3 +253,14 @@ fn a_lone_survivor_is_told_that_accepting_the_loss_takes_a_second_machine() {
     assert!(advice(&census([PROVEN, None, None], false)).contains(&Advice::AddMachine));
     assert!(!advice(&census([PROVEN, awaiting_third(true), None], false)).contains(&Advice::AddMachine));
 }
+
+#[test]
+fn a_zone_that_holds_a_majority_is_named() {
+    let said = |zones: [&str; 3]| {
+        let mut census = census([PROVEN, PROVEN, PROVEN], true);
+        census.roster.machines.values_mut().zip(zones).for_each(|(entry, zone)| entry.zone = zone.into());
+        super::notes(&census).join("\n")
+    };
+    assert!(said(["east", "west", "west"]).contains("The loss of zone west would stop 1 group (1)"));
+    assert!(!said(["east", "west", "north"]).contains("The loss of zone"));
+}

@@ -13,7 +13,7 @@ use crate::env::Env;
 use crate::message::Message;
 use crate::persist::LogRecord;
 use crate::query::Outlook;
-use crate::roster::{Amendment, Change, Roster, Stage};
+use crate::roster::{Amendment, Change, Description, Roster, Stage};
 use crate::{MachineId, Moment, Start, Time};
 
 const REPEAT: Duration = Duration::from_millis(250);
@@ -26,6 +26,8 @@ pub struct Upkeep {
     unborn_since: BTreeMap<GroupId, Time>,
     herald: Herald,
     wants_confirmation: bool,
+    /// The zone with which this process was started, if its driver has said.
+    zone: Option<String>,
 }
 
 impl Upkeep {
@@ -33,6 +35,7 @@ impl Upkeep {
         if env.now >= self.due_at {
             self.due_at = env.now + REPEAT;
             self.speak_up(replicas, env);
+            self.describe_machine(replicas, env);
             self.abandon_stillborn(replicas, env);
             self.herald.tick(replicas, env);
             let is_wanted = self.wants_confirmation || env.roster.settings.retention.is_some();
@@ -69,6 +72,20 @@ impl Upkeep {
         }
     }
 
+    /// Corrects the roster's entry for this machine. Groups are of much the same size, so its own replicas show how much room
+    /// another would take. It asks for more before it says that it has room again, so that the entry does not flap.
+    fn describe_machine(&self, replicas: &Replicas, env: &mut Env) {
+        let Some(entry) = env.roster.machines.get(&env.me) else { return };
+        let largest =
+            replicas.iter().map(|replica| replica.core().state.nodes.total().bytes).max().unwrap_or(0);
+        let needed = if entry.has_room { largest + largest / 2 } else { 2 * largest };
+        let has_room = env.health.free_bytes.is_none_or(|free| free >= needed as u64);
+        let zone = self.zone.as_ref().unwrap_or(&entry.zone);
+        if (zone, has_room) != (&entry.zone, entry.has_room) {
+            env.petition(Change::Describe(env.me, Description { zone: zone.clone(), has_room }));
+        }
+    }
+
     fn abandon_stillborn(&mut self, replicas: &Replicas, env: &mut Env) {
         if replicas.outlook(env.roster.home(), env) != Outlook::Leading {
             return self.unborn_since.clear();
@@ -89,6 +106,11 @@ impl Machine {
     /// Finds out whether the roster changed while this machine was down.
     pub fn confirm_roster(&mut self) {
         self.upkeep.wants_confirmation = true;
+    }
+
+    /// Says which zone the machine is in now. If that has changed, its replicas are placed anew.
+    pub fn declare_zone(&mut self, zone: String) {
+        self.upkeep.zone = Some(zone);
     }
 
     pub fn is_roster_confirmed(&self) -> bool {

@@ -51,7 +51,7 @@ impl Watch {
         }
     }
 
-    fn news(&mut self, core: &Core, env: &Env) -> Vec<Change> {
+    fn news(&self, core: &Core, env: &Env) -> Vec<Change> {
         let (group, roster) = (core.state.group(), &env.roster);
         let mut news = Vec::new();
         for (&member, &silent_for) in &self.silences {
@@ -61,10 +61,10 @@ impl Watch {
                 );
                 continue;
             }
-            // Choosing a successor takes a look at the whole roster, which is not worth doing on every tick.
-            self.report_at = env.now + REPEAT;
-            if roster.replacement(group, member, silent_for).is_ok() {
-                news.push(Change::Replace { group, member, silent_for });
+            let delay = roster.repair_delay();
+            let is_queued = roster.groups.get(&group).is_none_or(|entry| entry.overdue.contains(&member));
+            if silent_for >= delay && !is_queued {
+                news.push(Change::Replace { group, member, silent_for: delay });
             }
         }
         let settled =

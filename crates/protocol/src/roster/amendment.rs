@@ -37,6 +37,7 @@ pub struct Amendment {
     settings: Settings,
     next: (MachineId, GroupId),
     departed: Vec<Start>,
+    in_outage: bool,
     recoveries: Recoveries,
     changes: Vec<(u64, Subject)>,
     machines: Vec<(MachineId, Option<MachineEntry>)>,
@@ -92,6 +93,7 @@ impl Roster {
             settings,
             next,
             departed: self.departed.clone(),
+            in_outage: self.in_outage,
             recoveries: self.recoveries.clone(),
             changes,
             machines,
@@ -108,6 +110,7 @@ impl Roster {
             settings,
             next,
             departed,
+            in_outage,
             recoveries,
             changes,
             machines,
@@ -118,7 +121,7 @@ impl Roster {
             return false;
         }
         self.history.extend(changes.into_iter().filter(|&(edition, _)| edition > self.edition));
-        (self.departed, self.recoveries) = (departed, recoveries);
+        (self.departed, self.in_outage, self.recoveries) = (departed, in_outage, recoveries);
         overwrite(&mut self.machines, machines);
         overwrite(&mut self.groups, groups);
         overwrite(&mut self.untold, untold);

@@ -6,6 +6,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 
+use super::planner::{self, Move};
 use super::{Applicant, Loss, Roster, RunId, Stage, drain, growth, loss, repair};
 use crate::admin::{AdminReply, Setting};
 use crate::{MachineId, Start};
@@ -26,6 +27,8 @@ pub enum Change {
     Missing(MachineId),
     /// From a machine that is taken for missing, or has too few groups to lead.
     Present(MachineId, Start),
+    /// From a machine whose entry is out of date.
+    Describe(MachineId, Description),
     /// From the group's leader, which shows that the group has a majority to copy from.
     Replace {
         group: GroupId,
@@ -47,6 +50,13 @@ pub enum Change {
     BeginRecovery(Loss),
     /// From that operator: every key has an owner again.
     ConcludeRecovery(RunId),
+}
+
+/// What a machine knows of itself, and the planner needs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Description {
+    pub zone: String,
+    pub has_room: bool,
 }
 
 /// Makes one edition of all the changes in a log entry. Planning looks at the whole roster, and when a zone is cut
@@ -96,7 +106,14 @@ impl Roster {
                 repair::note_present(self, machine);
                 growth::found_groups(self, machine, start);
             }
-            Change::Replace { group, member, silent_for } => repair::replace(self, group, member, silent_for),
+            Change::Describe(machine, Description { zone, has_room }) => {
+                self.machines
+                    .entry(machine)
+                    .and_modify(|entry| (entry.zone, entry.has_room) = (zone, has_room));
+            }
+            Change::Replace { group, member, silent_for } => {
+                repair::note_overdue(self, group, member, silent_for)
+            }
             Change::Settled { group, edition } => self.settle(group, edition),
             // A roster that was itself lost may call a group unborn that has taken records since. The next run salvages them.
             Change::Abandon(_) if self.recovery().is_some() => {}
@@ -120,22 +137,48 @@ impl Roster {
         Ok(())
     }
 
-    /// Begins whatever moves have become possible, the most pressing first. Each move ends in a report, and so
-    /// in another call: the roster needs no clock.
+    /// Begins whatever has become possible.
     fn plan(&mut self) {
-        if self.recovery().is_some() {
+        self.in_outage = self.outage().is_some();
+        let is_recovering = self.recovery().is_some();
+        if is_recovering {
             drain::cancel_if_too_few_remain(self);
+        } else {
+            drain::retire_surplus(self);
+            drain::remove_vacant(self);
         }
-        repair::replace_missing_arrivals(self);
-        growth::resize_groups(self);
-        if self.recovery().is_some() {
-            return;
+        planner::plan(self).into_iter().for_each(|planned| self.reseat(planned));
+        if !is_recovering {
+            growth::even_leads(self);
         }
-        drain::retire_surplus(self);
-        drain::vacate(self);
-        drain::remove_vacant(self);
-        growth::even_seats(self);
-        growth::even_leads(self);
+    }
+
+    /// Plans and completes moves until none is left, as if every group did at once what it was told.
+    pub(super) fn finish_moves(&mut self) {
+        loop {
+            self.plan();
+            let mut reports = Vec::new();
+            for (&group, entry) in &self.groups {
+                let edition = entry.reseating.as_ref().map(|reseating| reseating.edition);
+                reports.extend(edition.map(|edition| Change::Settled { group, edition }));
+                let may_retire = entry.stage == Stage::Retiring && self.recovery().is_none();
+                reports.extend(may_retire.then_some(Change::Retired(group)));
+            }
+            if reports.is_empty() {
+                return;
+            }
+            reports
+                .into_iter()
+                .for_each(|report| self.make(report).expect("a group's report is never refused"));
+        }
+    }
+
+    /// The roster as it would be once these machines had been drained as far as they can be, if nothing else happened.
+    pub fn after_draining(&self, machines: impl IntoIterator<Item = MachineId>) -> Roster {
+        let mut roster = self.clone();
+        machines.into_iter().for_each(|machine| drop(drain::begin(&mut roster, machine)));
+        roster.finish_moves();
+        roster
     }
 
     fn settle(&mut self, group: GroupId, edition: u64) {
@@ -156,9 +199,13 @@ impl Roster {
         }
     }
 
-    /// Gives the seat of `old` to `new`. With only one of them, the group grows or shrinks.
-    pub(super) fn reseat(&mut self, group: GroupId, old: Option<MachineId>, new: Option<MachineId>) {
+    /// Begins a move.
+    pub(super) fn reseat(&mut self, Move { group, old, new }: Move) {
         let entry = self.groups.get_mut(&group).expect("only a listed group is reseated");
+        if entry.overdue.extract_if(.., |member| Some(*member) == old).count() > 0 {
+            // The group has a leader, so it has been founded, and the member must not do that again if it returns.
+            entry.founders.clear();
+        }
         let reseating = entry.reseating.get_or_insert_default();
         reseating.edition = self.edition + 1;
         let seat =
@@ -172,9 +219,5 @@ impl Roster {
                 reseating.arriving.push(new);
             }
         }
-    }
-
-    pub(super) fn moves_in_flight(&self) -> usize {
-        self.groups.values().filter(|entry| entry.reseating.is_some()).count()
     }
 }

@@ -6,11 +6,9 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use super::seating::Seating;
 use super::{FIRST_GROUP, GROUPS_LED_BY_EACH, REPLICAS, Roster, Stage};
 use crate::MachineId;
 
-const MOST_MOVES: usize = 32;
 const DEPARTED_KEPT: usize = 8;
 /// A machine that never runs again never says farewell, so the oldest must be given up at some point.
 const UNTOLD_KEPT: usize = 256;
@@ -61,26 +59,6 @@ pub fn retire_surplus(roster: &mut Roster) {
     ranked.sort_unstable();
     for Reverse((.., group)) in ranked.into_iter().take(surplus) {
         roster.groups.entry(group).and_modify(|entry| entry.stage = Stage::Retiring);
-    }
-}
-
-/// A group changes one member at a time, so that a machine whose roster is a little behind still finds it.
-pub fn vacate(roster: &mut Roster) {
-    let settled = roster.groups.iter().filter(|(_, entry)| entry.reseating.is_none());
-    let seats = settled.filter_map(|(&group, entry)| {
-        // A retiring group is not worth copying, unless it would otherwise be short of a copy meanwhile.
-        let must_go = |&member: &MachineId| {
-            roster.is_draining(member) && (entry.stage != Stage::Retiring || roster.is_missing(member))
-        };
-        let old =
-            entry.members.iter().copied().filter(must_go).max_by_key(|&member| roster.is_missing(member))?;
-        Some((group, old))
-    });
-    let room = MOST_MOVES.saturating_sub(roster.moves_in_flight());
-    for (group, old) in seats.take(room).collect::<Vec<_>>() {
-        if let Some(new) = Seating::of(roster).successor(group, Some(old)) {
-            roster.reseat(group, Some(old), Some(new));
-        }
     }
 }
 

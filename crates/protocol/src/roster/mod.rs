@@ -8,11 +8,10 @@
 //!
 //! | Module | Decides |
 //! |---|---|
-//! | `placement` | the groups of a new cluster |
-//! | `seating` | which machine takes a seat |
-//! | `repair` | when a missing machine is replaced |
-//! | `growth` | the groups of a new machine, and the moves that even out the seats |
-//! | `drain` | how a machine leaves, and which groups retire with it |
+//! | `planner` | which machine holds each replica, and which moves come first |
+//! | `repair` | when a missing machine is given up on |
+//! | `growth` | the groups of a new machine, and which member of each group should lead |
+//! | `drain` | when a machine is removed, and which groups retire with it |
 //! | `loss` | how groups that have lost their majority are given up |
 //! | `era` | how numbers stay unique when the roster's own group is one of them |
 //! | `lineage` | whether two rosters come from recoveries that knew nothing of each other |
@@ -24,9 +23,8 @@ mod era;
 mod growth;
 mod lineage;
 mod loss;
-mod placement;
+mod planner;
 mod repair;
-mod seating;
 #[cfg(test)]
 mod tests;
 
@@ -39,12 +37,12 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
-pub(crate) use self::change::{Change, Draft};
+pub(crate) use self::change::{Change, Description, Draft};
 pub use self::era::{SpentGroups, is_roster_group};
 pub use self::lineage::Lineage;
 use self::loss::Recoveries;
 pub use self::loss::{Loss, Recovery, RecoveryNumber, RunId};
-pub use self::repair::{Delay, Outage};
+pub use self::repair::Outage;
 use crate::{ClusterId, MachineId, Retention, Start};
 
 /// The home of the tree's first leaf.
@@ -70,6 +68,8 @@ pub struct Roster {
     departed: Vec<Start>,
     /// Removed machines that may not know it yet, and where to tell them.
     pub untold: BTreeMap<MachineId, Address>,
+    /// What [`Roster::outage`] found in this edition, so that the many leaders which wait need not each work it out.
+    in_outage: bool,
     recoveries: Recoveries,
     history: History,
 }
@@ -125,6 +125,8 @@ pub struct MachineEntry {
     pub missing: bool,
     /// It is to be removed once it is in no group.
     pub draining: bool,
+    /// By its own account, its disk could hold another replica.
+    pub has_room: bool,
     joined_as: Start,
 }
 
@@ -137,6 +139,8 @@ pub struct GroupEntry {
     pub stage: Stage,
     /// Set from when `members` changes until the group's leader reports that they are its voters.
     pub reseating: Option<Reseating>,
+    /// Missing members that its leader has given up on, and whose seats have yet to be given away.
+    pub overdue: Vec<MachineId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -176,7 +180,7 @@ impl GroupEntry {
 impl MachineEntry {
     fn of(applicant: &Applicant) -> MachineEntry {
         let Applicant { address, zone, start } = applicant.clone();
-        MachineEntry { address, zone, missing: false, draining: false, joined_as: start }
+        MachineEntry { address, zone, missing: false, draining: false, has_room: true, joined_as: start }
     }
 
     /// Whether it may be given a seat.
@@ -190,14 +194,16 @@ impl Roster {
     pub fn found(cluster: ClusterId, settings: Settings, applicants: &[Applicant]) -> Roster {
         let machines: BTreeMap<_, _> =
             (1..).map(MachineId).zip(applicants.iter().map(MachineEntry::of)).collect();
-        let entry = |members: Vec<MachineId>| {
-            let founders =
-                members.iter().map(|&member| (member, applicants[member.0 as usize - 1].start)).collect();
-            GroupEntry { members, founders, stage: Stage::Open, reseating: None }
+        let entry = |members| GroupEntry {
+            members,
+            founders: Vec::new(),
+            stage: Stage::Open,
+            reseating: None,
+            overdue: Vec::new(),
         };
         let groups: BTreeMap<_, _> =
-            (0..).map(GroupId).zip(placement::first_groups(&machines).into_iter().map(entry)).collect();
-        Roster {
+            (0..).map(GroupId).zip(planner::first_groups(&machines).into_iter().map(entry)).collect();
+        let mut roster = Roster {
             cluster,
             edition: FIRST_EDITION,
             settings,
@@ -208,8 +214,15 @@ impl Roster {
             departed: Vec::new(),
             untold: BTreeMap::new(),
             recoveries: Recoveries::default(),
+            in_outage: false,
             history: History::default(),
+        };
+        // No replica exists yet, so the planner's corrections cost nothing.
+        roster.finish_moves();
+        for GroupEntry { members, founders, .. } in roster.groups.values_mut() {
+            founders.extend(members.iter().map(|&member| (member, applicants[member.0 as usize - 1].start)));
         }
+        roster
     }
 
     pub fn machine_at(&self, address: &str) -> Option<MachineId> {

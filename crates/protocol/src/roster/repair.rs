@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rightlink_tree::GroupId;
 
-use super::seating::Seating;
+use super::planner::{self, Move};
 use super::{GROUPS_LED_BY_EACH, Roster, Settings};
 use crate::MachineId;
 
@@ -29,14 +29,6 @@ pub struct Outage {
     pub repair_after: Duration,
     /// How many groups are then repaired at a time.
     pub groups_at_once: usize,
-}
-
-/// Why a member is not replaced now.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Delay {
-    NotDue,
-    Outage,
-    NoSpareMachine,
 }
 
 impl Settings {
@@ -65,32 +57,14 @@ impl Roster {
         })
     }
 
-    /// Who would replace a member that has been silent for so long. Leaders work this out for themselves before
-    /// they ask, so that those who must wait cost the roster's group nothing.
-    pub fn replacement(
-        &self,
-        group: GroupId,
-        member: MachineId,
-        silent_for: Duration,
-    ) -> Result<MachineId, Delay> {
-        if silent_for < self.settings.repair_after || !self.members_of(group).contains(&member) {
-            return Err(Delay::NotDue);
-        }
-        if let Some(outage) = self.outage()
-            && (silent_for < outage.repair_after || self.repairs_in_flight() >= outage.groups_at_once)
-        {
-            return Err(Delay::Outage);
-        }
-        Seating::of(self).successor(group, Some(member)).ok_or(Delay::NoSpareMachine)
+    /// How long a member must be silent before its leader gives up on it.
+    pub(crate) fn repair_delay(&self) -> Duration {
+        self.settings.repair_after.saturating_mul(if self.in_outage { OUTAGE_PATIENCE } else { 1 })
     }
 
-    /// A group that has since lost another member may be stuck, and must not hold up the rest.
-    pub(super) fn repairs_in_flight(&self) -> usize {
-        let any_missing = |machines: &[MachineId]| machines.iter().any(|&machine| self.is_missing(machine));
-        self.groups
-            .values()
-            .filter(|entry| any_missing(entry.leaving()) && !any_missing(&entry.members))
-            .count()
+    /// Whether some machine could take the seat of `member`.
+    pub fn has_successor(&self, group: GroupId, member: MachineId) -> bool {
+        planner::has_successor(self, group, member)
     }
 }
 
@@ -98,20 +72,26 @@ pub fn note_missing(roster: &mut Roster, machine: MachineId) {
     roster.machines.entry(machine).and_modify(|entry| entry.missing = true);
 }
 
-pub fn replace(roster: &mut Roster, group: GroupId, member: MachineId, silent_for: Duration) {
+/// Queues the member's seat for the planner.
+pub fn note_overdue(roster: &mut Roster, group: GroupId, member: MachineId, silent_for: Duration) {
     if roster.is_missing(member)
-        && let Ok(successor) = roster.replacement(group, member, silent_for)
+        && silent_for >= roster.repair_delay()
+        && let Some(entry) = roster.groups.get_mut(&group)
+        && entry.members.contains(&member)
+        && !entry.overdue.contains(&member)
     {
-        roster.reseat(group, Some(member), Some(successor));
-        // The group has a leader, so it has been founded, and the member must not do that again if it returns.
-        roster.groups.entry(group).and_modify(|entry| entry.founders.clear());
+        entry.overdue.push(member);
     }
 }
 
 /// A machine that is back before its successor has settled keeps its seat. It has less to catch up on.
 pub fn note_present(roster: &mut Roster, machine: MachineId) {
     let Some(entry) = roster.machines.get_mut(&machine) else { return };
-    if !std::mem::take(&mut entry.missing) || entry.draining {
+    if !std::mem::take(&mut entry.missing) {
+        return;
+    }
+    roster.groups.values_mut().for_each(|entry| entry.overdue.retain(|&member| member != machine));
+    if roster.is_draining(machine) {
         return;
     }
     // Any later one to leave was itself only a successor.
@@ -119,19 +99,6 @@ pub fn note_present(roster: &mut Roster, machine: MachineId) {
     let successors: Vec<_> =
         left.filter_map(|(&group, entry)| Some((group, *entry.arriving().first()?))).collect();
     for (group, successor) in successors {
-        roster.reseat(group, Some(successor), Some(machine));
-    }
-}
-
-/// A successor that turns out to be dead has no copy worth waiting for.
-pub fn replace_missing_arrivals(roster: &mut Roster) {
-    let arrivals = roster
-        .groups
-        .iter()
-        .flat_map(|(&group, entry)| entry.arriving().iter().map(move |&new| (group, new)));
-    for (group, dead) in arrivals.filter(|&(_, new)| roster.is_missing(new)).collect::<Vec<_>>() {
-        if let Some(successor) = Seating::of(roster).successor(group, Some(dead)) {
-            roster.reseat(group, Some(dead), Some(successor));
-        }
+        roster.reseat(Move { group, old: Some(successor), new: Some(machine) });
     }
 }

@@ -11,11 +11,22 @@ const DUE: Duration = Duration::from_secs(300);
 
 impl Roster {
     /// As a log entry that holds nothing else.
-    fn apply(&mut self, change: Change) -> Outcome {
+    pub(super) fn apply(&mut self, change: Change) -> Outcome {
         let mut draft = Draft::default();
         let outcome = draft.apply(change, self);
         draft.publish(self);
         outcome
+    }
+
+    /// As one log entry.
+    pub(super) fn apply_all(&mut self, changes: impl IntoIterator<Item = Change>) {
+        let mut draft = Draft::default();
+        changes.into_iter().for_each(|change| drop(draft.apply(change, self)));
+        draft.publish(self);
+    }
+
+    fn moves_in_flight(&self) -> usize {
+        self.groups.values().filter(|entry| entry.reseating.is_some()).count()
     }
 }
 
@@ -57,8 +68,14 @@ fn lose(roster: &mut Roster, dead: &[u32], silent_for: Duration) {
 }
 
 fn seats(roster: &Roster) -> BTreeSet<usize> {
-    let seating = seating::Seating::of(roster);
-    seating.usable().map(|machine| seating.seats(machine)).collect()
+    let seats_of =
+        |machine| roster.tree_groups().filter(|(_, entry)| entry.members.contains(machine)).count();
+    roster
+        .machines
+        .iter()
+        .filter(|(_, entry)| entry.is_usable())
+        .map(|(machine, _)| seats_of(machine))
+        .collect()
 }
 
 fn triples(roster: &Roster) -> usize {

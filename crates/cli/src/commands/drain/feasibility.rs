@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use indicatif::HumanBytes;
-use rightlink_census::{Census, total};
+use rightlink_census::Census;
 use rightlink_protocol::MachineId;
-use rightlink_protocol::roster::REPLICAS;
+use rightlink_protocol::roster::{REPLICAS, Roster};
 
 use crate::output::{count, list};
 
@@ -24,7 +24,7 @@ pub fn objection(census: &Census, leaving: &BTreeSet<MachineId>, allow_fewer_zon
     }
     outage(census, leaving)
         .or_else(|| zones(census, &staying).filter(|_| !allow_fewer_zones))
-        .or_else(|| room(census, leaving, &staying))
+        .or_else(|| room(census, leaving))
 }
 
 fn outage(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
@@ -59,15 +59,28 @@ fn zones(census: &Census, staying: &[MachineId]) -> Option<String> {
     })
 }
 
-fn room(census: &Census, leaving: &BTreeSet<MachineId>, staying: &[MachineId]) -> Option<String> {
-    let copies =
-        |members: &[MachineId]| members.iter().filter(|member| leaving.contains(member)).count() as u64;
-    let moving: u64 = census.tree_groups().iter().map(|group| group.bytes() * copies(group.members)).sum();
-    // A few machines take all of it at first, but none takes more than is moving, or than doubles its data.
-    let share = |held: u64| (moving / staying.len() as u64).max(moving.min(held) / REPLICAS as u64);
-    census.up().filter(|status| staying.contains(&status.machine)).find_map(|status| {
-        let needed = ROOM_FACTOR * share(total(status, |replica| replica.bytes));
-        let free = if status.disk_full { 0 } else { status.free_bytes? };
+/// Runs the planner to the end of the drain, and looks at what each machine would then hold.
+fn room(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
+    let after = census.roster.after_draining(leaving.iter().copied());
+    // A recovery only puts a drain off.
+    let stuck = leaving.iter().find(|&&id| !after.has_removed_machine(id) && after.recovery().is_none());
+    if let Some(&stuck) = stuck {
+        let address = census.address(stuck);
+        return Some(format!(
+            "no machine has room for the replicas on {address}. Free some space, or add a machine"
+        ));
+    }
+    let groups = census.tree_groups();
+    // The groups that remain share out the data of those that retire.
+    let retired = groups.iter().filter(|group| after.has_removed_group(group.id));
+    let inherited = retired.map(|group| group.bytes()).sum::<u64>() / (after.groups.len() as u64 - 1).max(1);
+    let held = |roster: &Roster, machine, inherited: u64| -> u64 {
+        let own = groups.iter().filter(|group| roster.members_of(group.id).contains(&machine));
+        own.map(|group| group.bytes() + inherited).sum()
+    };
+    census.up().filter(|status| after.machines.contains_key(&status.machine)).find_map(|status| {
+        let gained = held(&after, status.machine, inherited).saturating_sub(held(&census.roster, status.machine, 0));
+        let (needed, free) = (ROOM_FACTOR * gained, if status.disk_full { 0 } else { status.free_bytes? });
         (status.disk_full || free < needed).then(|| {
             let (address, free, needed) = (census.address(status.machine), HumanBytes(free), HumanBytes(needed));
             format!("{address} has {free} to spare, and may need {needed}. Free some space there, or add a machine")

@@ -1,12 +1,12 @@
-//! Which machines form each group of a new cluster.
+//! The layout from which the planner starts in a new cluster.
 //!
-//! Two failures lose a range only if both machines are in one group, so groups are drawn from as few
-//! distinct triples as will cover the machines, and a triple spans as many zones as it can.
+//! Two failures lose a range only if both machines are in one group, so groups are drawn from as few distinct triples as
+//! will cover the machines. With zones of equal size, the planner finds nothing to correct.
 
 use std::collections::BTreeMap;
 
-use super::{GROUPS_LED_BY_EACH, MachineEntry, REPLICAS, ROSTER_REPLICAS};
 use crate::MachineId;
+use crate::roster::{GROUPS_LED_BY_EACH, MachineEntry, REPLICAS, ROSTER_REPLICAS};
 
 /// The members of the roster group, and then of each other group, for a new cluster.
 pub fn first_groups(machines: &BTreeMap<MachineId, MachineEntry>) -> Vec<Vec<MachineId>> {
@@ -61,6 +61,6 @@ fn interleave_zones(machines: &BTreeMap<MachineId, MachineEntry>) -> Vec<Machine
     dealt.into_iter().map(|(.., machine)| machine).collect()
 }
 
-pub fn roster_replicas(machines: usize) -> usize {
+fn roster_replicas(machines: usize) -> usize {
     if machines >= ROSTER_REPLICAS { ROSTER_REPLICAS } else { machines.min(REPLICAS) }
 }

@@ -1,0 +1,198 @@
+//! Who sits where, as it will be once the moves that are planned so far have been made.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rightlink_tree::GroupId;
+
+use super::Move;
+use super::shares::{self, Zone};
+use crate::MachineId;
+use crate::roster::{REPLICAS, ROSTER_REPLICAS, Roster, Stage, is_roster_group};
+
+/// A machine that is receiving this many replicas is offered no more for the sake of an improvement.
+const ARRIVALS_A_MACHINE: usize = 2;
+/// Improvements are sought for a few machines in each of a few zones, which bounds the time that a plan takes.
+const ZONES_TRIED: usize = 8;
+const MACHINES_TRIED_IN_A_ZONE: usize = 3;
+
+/// The roster's seats, indexed by machine as well as by group. The roster's own group holds no data, so its seats count
+/// toward no machine's load.
+pub struct Layout<'a> {
+    roster: &'a Roster,
+    machines: BTreeMap<MachineId, Machine>,
+    /// The most seats that one machine of each zone should have.
+    limits: Vec<usize>,
+    /// The members of each group that a planned move changes.
+    changed: BTreeMap<GroupId, Vec<MachineId>>,
+    moving: BTreeSet<GroupId>,
+    moves: Vec<Move>,
+}
+
+struct Machine {
+    /// An index into the limits. A machine that names no zone is a zone of its own.
+    zone: usize,
+    is_usable: bool,
+    has_room: bool,
+    groups: Vec<GroupId>,
+    arrivals: usize,
+}
+
+impl<'a> Layout<'a> {
+    pub fn of(roster: &'a Roster) -> Layout<'a> {
+        let (mut numbers, mut zones, mut machines) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+        for (&id, entry) in &roster.machines {
+            let zone =
+                *numbers.entry((&entry.zone, entry.zone.is_empty().then_some(id))).or_insert(zones.len());
+            zones.resize(numbers.len(), Zone::default());
+            let is_usable =
+                entry.is_usable() && !roster.recovery().is_some_and(|open| open.full.contains(&id));
+            zones[zone].staying += usize::from(!entry.draining);
+            zones[zone].usable += usize::from(is_usable);
+            machines.insert(
+                id,
+                Machine { zone, is_usable, has_room: entry.has_room, groups: Vec::new(), arrivals: 0 },
+            );
+        }
+        for (group, entry) in roster.tree_groups() {
+            for member in &entry.members {
+                let machine =
+                    machines.get_mut(member).expect("a machine is removed only once it has no seat");
+                machine.groups.push(group);
+                machine.arrivals += usize::from(entry.arriving().contains(member));
+            }
+        }
+        let limits = shares::seat_limits(&zones, roster.tree_groups().count());
+        let moving = roster.groups.iter().filter(|(_, entry)| entry.reseating.is_some());
+        let moving = moving.map(|(&group, _)| group).collect();
+        Layout { roster, machines, limits, changed: BTreeMap::new(), moving, moves: Vec::new() }
+    }
+
+    pub fn into_moves(self) -> Vec<Move> {
+        self.moves
+    }
+
+    pub fn members(&self, group: GroupId) -> &[MachineId] {
+        self.changed.get(&group).map_or_else(|| self.roster.members_of(group), Vec::as_slice)
+    }
+
+    pub fn is_moving(&self, group: GroupId) -> bool {
+        self.moving.contains(&group)
+    }
+
+    pub fn groups_moving(&self) -> usize {
+        self.moving.len()
+    }
+
+    pub fn seats(&self, machine: MachineId) -> usize {
+        self.machines[&machine].groups.len()
+    }
+
+    /// How far over its limit `machine` would be with a seat in `group`.
+    pub fn excess_with(&self, machine: MachineId, group: GroupId) -> usize {
+        let Machine { zone, groups, .. } = &self.machines[&machine];
+        if is_roster_group(group) { 0 } else { (groups.len() + 1).saturating_sub(self.limits[*zone]) }
+    }
+
+    pub fn share_a_zone(&self, one: MachineId, other: MachineId) -> bool {
+        self.machines[&one].zone == self.machines[&other].zone
+    }
+
+    /// How many of `members`, other than `machine` itself, are in its zone.
+    pub fn zone_mates(&self, machine: MachineId, members: &[MachineId]) -> usize {
+        members.iter().filter(|&&member| member != machine && self.share_a_zone(machine, member)).count()
+    }
+
+    /// How many of `mates` share no group with `machine`, other than `group`.
+    pub fn strangers(
+        &self,
+        machine: MachineId,
+        mates: impl Iterator<Item = MachineId>,
+        group: GroupId,
+    ) -> usize {
+        let own = &self.machines[&machine].groups;
+        let is_known =
+            |mate| self.machines[&mate].groups.iter().any(|other| *other != group && own.contains(other));
+        mates.filter(|&mate| !is_known(mate)).count()
+    }
+
+    /// Five if there are machines for that many without a majority in one of three zones, and otherwise three. A missing
+    /// machine ceases to count once all its other seats have been given away.
+    pub fn roster_size(&self) -> usize {
+        let mut zones = BTreeMap::<usize, usize>::new();
+        for (&id, machine) in &self.machines {
+            if !self.roster.is_draining(id) && !(self.roster.is_missing(id) && machine.groups.is_empty()) {
+                *zones.entry(machine.zone).or_default() += 1;
+            }
+        }
+        let most_in_a_zone = if zones.len() < REPLICAS { usize::MAX } else { ROSTER_REPLICAS / 2 };
+        let candidates: usize = zones.into_values().map(|machines| machines.min(most_in_a_zone)).sum();
+        if candidates >= ROSTER_REPLICAS { ROSTER_REPLICAS } else { self.roster.staying().min(REPLICAS) }
+    }
+
+    /// The machine to take the seat of `old`, or a new seat.
+    ///
+    /// It must have room, unless the group is empty. Beyond that, these are wanted in this order: that it stays within
+    /// its limit; a zone that the other members are not in; a copy that it has already; the fewest seats; and the fewest
+    /// new pairs of machines that share a group, since two failures stop a range only in such a pair.
+    pub fn successor(&self, group: GroupId, old: Option<MachineId>) -> Option<MachineId> {
+        let (entry, members) = (&self.roster.groups[&group], self.members(group));
+        let mates: Vec<_> = members.iter().copied().filter(|&member| Some(member) != old).collect();
+        let needs_room = entry.stage != Stage::Unborn && !is_roster_group(group);
+        let candidates = self.machines.iter().filter(|(id, machine)| {
+            machine.is_usable && (machine.has_room || !needs_room) && !members.contains(id)
+        });
+        let rank = |&(&id, machine): &(&MachineId, &Machine)| {
+            let fit = (self.excess_with(id, group), self.zone_mates(id, &mates), !machine.has_room);
+            let has_copy = entry.leaving().contains(&id);
+            (fit, !has_copy, machine.groups.len(), self.strangers(id, mates.iter().copied(), group))
+        };
+        candidates.min_by_key(rank).map(|(&id, _)| id)
+    }
+
+    /// The machines that an improvement may give a seat to: the least loaded of each zone, those with fewer seats first.
+    pub fn takers(&self) -> Vec<MachineId> {
+        let is_free = |machine: &Machine| {
+            machine.is_usable && machine.has_room && machine.arrivals < ARRIVALS_A_MACHINE
+        };
+        let mut takers: Vec<_> = self.machines.iter().filter(|(_, machine)| is_free(machine)).collect();
+        takers.sort_by_key(|(_, machine)| machine.groups.len());
+        let mut tried = BTreeMap::<usize, usize>::new();
+        takers.retain(|(_, machine)| {
+            if tried.len() == ZONES_TRIED && !tried.contains_key(&machine.zone) {
+                return false;
+            }
+            let in_zone = tried.entry(machine.zone).or_default();
+            *in_zone += 1;
+            *in_zone <= MACHINES_TRIED_IN_A_ZONE
+        });
+        takers.into_iter().map(|(&id, _)| id).collect()
+    }
+
+    /// Plans to give the seat of `old`, or a new seat, to its successor. Returns whether there is one.
+    pub fn replace(&mut self, group: GroupId, old: Option<MachineId>) -> bool {
+        let new = self.successor(group, old);
+        if new.is_some() {
+            self.make(Move { group, old, new });
+        }
+        new.is_some()
+    }
+
+    /// Adds a move to the plan.
+    pub fn make(&mut self, planned: Move) {
+        let Move { group, old, new } = planned;
+        let members = self.changed.entry(group).or_insert_with(|| self.roster.members_of(group).to_vec());
+        members.retain(|&member| Some(member) != old);
+        members.extend(new);
+        if !is_roster_group(group) {
+            if let Some(old) = old.and_then(|id| self.machines.get_mut(&id)) {
+                old.groups.retain(|&other| other != group);
+            }
+            if let Some(new) = new.and_then(|id| self.machines.get_mut(&id)) {
+                new.groups.push(group);
+                new.arrivals += 1;
+            }
+        }
+        self.moving.insert(group);
+        self.moves.push(planned);
+    }
+}

@@ -1,0 +1,168 @@
+//! Decides which machine holds each replica.
+//!
+//! A *seat* is one machine's place in one group. [`plan`] is a pure function from the roster to the next few moves of
+//! seats, and the only code that chooses a machine for one. Each move ends in a report from its group, and so in another
+//! call: the planner needs no clock and remembers nothing.
+//!
+//! It attends to these in turn, and [`Layout::successor`] chooses the machine for each:
+//!
+//! 1. A group that has too few members or too many, or whose new member has died before it got a copy.
+//! 2. A member that its group has given up on. The groups that can bear the fewest further failures come first.
+//! 3. A member that is being drained.
+//! 4. A move that spreads a group over more zones, or narrows a gap between two machines' seats. Each lowers one of two
+//!    sums without raising the first, so such moves come to an end.
+
+mod layout;
+mod shares;
+#[cfg(test)]
+mod tests;
+mod triples;
+
+use std::cmp::Reverse;
+
+use rightlink_tree::GroupId;
+
+use self::layout::Layout;
+pub(super) use self::triples::first_groups;
+use super::{GroupEntry, REPLICAS, Roster, Stage, is_roster_group};
+use crate::MachineId;
+
+/// Drains begin moves only while fewer than this many groups are moving.
+const MOST_MOVES_TO_DRAIN: usize = 32;
+/// Improvements do so only while fewer are moving than this, and than half the machines.
+const MOST_MOVES_TO_IMPROVE: usize = 16;
+
+/// Gives the seat of `old` to `new`. With only one of them, the group shrinks or grows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Move {
+    pub group: GroupId,
+    pub old: Option<MachineId>,
+    pub new: Option<MachineId>,
+}
+
+/// The moves that should begin now, in order.
+pub fn plan(roster: &Roster) -> Vec<Move> {
+    let mut layout = Layout::of(roster);
+    complete_groups(&mut layout, roster);
+    let repairs = repair(&mut layout, roster);
+    // A recovery has to hear from every group as it is.
+    if roster.recovery().is_none() {
+        vacate(&mut layout, roster);
+        // While machines are coming or going, a move that is made now might only have to be made again.
+        let is_steady = repairs == 0
+            && !roster.in_outage
+            && roster.staying() == roster.machines.len()
+            && roster.groups.values().all(|entry| entry.stage == Stage::Open);
+        if is_steady {
+            improve(&mut layout, roster);
+        }
+    }
+    layout.into_moves()
+}
+
+/// Whether some machine could take the seat of `member`.
+pub fn has_successor(roster: &Roster, group: GroupId, member: MachineId) -> bool {
+    Layout::of(roster).successor(group, Some(member)).is_some()
+}
+
+fn complete_groups(layout: &mut Layout<'_>, roster: &Roster) {
+    let roster_size = layout.roster_size();
+    for (&group, entry) in &roster.groups {
+        for &dead in entry.arriving().iter().filter(|&&new| roster.is_missing(new)) {
+            layout.replace(group, Some(dead));
+        }
+        let size = if is_roster_group(group) { roster_size } else { REPLICAS };
+        while layout.members(group).len() < size && layout.replace(group, None) {}
+        while layout.members(group).len() > size {
+            let members = layout.members(group);
+            let old = members.iter().copied().max_by_key(|&member| {
+                (roster.is_draining(member), roster.is_missing(member), layout.zone_mates(member, members))
+            });
+            layout.make(Move { group, old, new: None });
+        }
+    }
+}
+
+/// Returns how many groups are being repaired.
+fn repair(layout: &mut Layout<'_>, roster: &Roster) -> usize {
+    let missing = |machines: &[MachineId]| machines.iter().filter(|&&id| roster.is_missing(id)).count();
+    // A group that has since lost another member may be stuck, and must not hold up the rest.
+    let is_under_way = |entry: &&GroupEntry| missing(entry.leaving()) > 0 && missing(&entry.members) == 0;
+    let mut under_way = roster.groups.values().filter(is_under_way).count();
+    let limit = roster.outage().map_or(usize::MAX, |outage| outage.groups_at_once);
+
+    let mut waiting = Vec::new();
+    for (&group, entry) in roster.groups.iter().filter(|(_, entry)| !entry.overdue.is_empty()) {
+        let (members, majority) = (&entry.members, entry.members.len() / 2 + 1);
+        if let Some(failures_it_can_bear) = (members.len() - missing(members)).checked_sub(majority) {
+            waiting.extend(entry.overdue.iter().map(|&member| (failures_it_can_bear, group, member)));
+        }
+    }
+    waiting.sort_unstable_by_key(|&(can_bear, group, member)| {
+        (can_bear, !is_roster_group(group), group, member)
+    });
+    for (_, group, member) in waiting {
+        if under_way < limit && layout.members(group).contains(&member) {
+            under_way += usize::from(layout.replace(group, Some(member)));
+        }
+    }
+    under_way
+}
+
+/// A group changes one member at a time, so that a machine whose roster is a little behind still finds it.
+fn vacate(layout: &mut Layout<'_>, roster: &Roster) {
+    for (&group, entry) in &roster.groups {
+        // A retiring group is not worth copying, unless it would otherwise be short of a copy meanwhile.
+        let must_go = |&member: &MachineId| {
+            roster.is_draining(member) && (entry.stage != Stage::Retiring || roster.is_missing(member))
+        };
+        let old = entry.members.iter().copied().filter(must_go).max_by_key(|&id| roster.is_missing(id));
+        if old.is_some() && !layout.is_moving(group) && layout.groups_moving() < MOST_MOVES_TO_DRAIN {
+            layout.replace(group, old);
+        }
+    }
+}
+
+fn improve(layout: &mut Layout<'_>, roster: &Roster) {
+    while layout.groups_moving() < MOST_MOVES_TO_IMPROVE.min(roster.machines.len() / 2)
+        && let Some(improvement) = best_improvement(layout, roster)
+    {
+        layout.make(improvement);
+    }
+}
+
+/// Finds a seat for the least loaded machine that can be given one to advantage.
+fn best_improvement(layout: &Layout<'_>, roster: &Roster) -> Option<Move> {
+    let takers = layout.takers();
+    let fewest = layout.seats(*takers.first()?);
+    let mut offered = Vec::new();
+    for (&group, GroupEntry { members, .. }) in &roster.groups {
+        if !layout.is_moving(group) && !members.iter().any(|&member| roster.is_missing(member)) {
+            let is_ill_placed =
+                |&old: &MachineId| layout.seats(old) > fewest + 1 || layout.zone_mates(old, members) > 0;
+            offered.extend(members.iter().copied().filter(is_ill_placed).map(|old| (group, old)));
+        }
+    }
+    takers.into_iter().find_map(|new| {
+        let rank = |&(group, old): &(GroupId, MachineId)| {
+            let members = layout.members(group);
+            let mates = || members.iter().copied().filter(move |&member| member != old);
+            let zone_mates_then = mates().filter(|&mate| layout.share_a_zone(new, mate)).count();
+            let zones_gained = layout.zone_mates(old, members).checked_sub(zone_mates_then)?;
+            let narrows_a_gap = !is_roster_group(group) && layout.seats(old) > layout.seats(new) + 1;
+            let is_gain = narrows_a_gap || (zones_gained > 0 && layout.excess_with(new, group) == 0);
+            (is_gain && !members.contains(&new)).then(|| {
+                let strangers = |machine| layout.strangers(machine, mates(), group) as isize;
+                (
+                    Reverse(zones_gained),
+                    strangers(new) - strangers(old),
+                    Reverse(layout.seats(old)),
+                    group,
+                    old,
+                )
+            })
+        };
+        let (.., group, old) = offered.iter().filter_map(rank).min()?;
+        Some(Move { group, old: Some(old), new: Some(new) })
+    })
+}

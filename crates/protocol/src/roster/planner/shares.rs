@@ -1,0 +1,42 @@
+//! How many seats a machine may be given.
+//!
+//! Zones hold seats in proportion to their machines, except that with three zones or more, none holds more than one seat
+//! of each group. So the machines of a small zone may have to hold more than others.
+//!
+//! A zone's missing machines count toward its part until they are drained. Were that not so, the loss of one of three
+//! large zones would hand all of its seats to any lone machine in a fourth, such as one whose zone is misspelt.
+
+use std::cmp::Reverse;
+
+use crate::roster::REPLICAS;
+
+/// How many machines a zone has.
+#[derive(Clone, Copy, Default)]
+pub struct Zone {
+    /// Those that are not being drained.
+    pub staying: usize,
+    /// Those of them that may be given a seat.
+    pub usable: usize,
+}
+
+/// For each zone, one and a half times the fair share of one of its usable machines. That share is the machine's part of
+/// what its zone should hold, and at least its part of all the seats.
+pub fn seat_limits(zones: &[Zone], groups: usize) -> Vec<usize> {
+    let limit = |seats: usize, machines: usize| {
+        let machines = machines.max(1);
+        (3 * seats / (2 * machines)).max(seats.div_ceil(machines))
+    };
+    let mut seats_left = groups * REPLICAS;
+    let mut limits = vec![limit(seats_left, zones.iter().map(|zone| zone.usable).sum()); zones.len()];
+
+    let mut largest_first: Vec<_> = zones.iter().enumerate().filter(|(_, zone)| zone.staying > 0).collect();
+    largest_first.sort_by_key(|(_, zone)| Reverse(zone.staying));
+    let most_in_a_zone = if largest_first.len() < REPLICAS { usize::MAX } else { groups };
+    let mut machines_left: usize = zones.iter().map(|zone| zone.staying).sum();
+    for (index, zone) in largest_first {
+        let seats = (seats_left * zone.staying).div_ceil(machines_left).min(most_in_a_zone);
+        (seats_left, machines_left) = (seats_left - seats, machines_left - zone.staying);
+        limits[index] = limits[index].max(limit(seats, zone.usable));
+    }
+    limits
+}

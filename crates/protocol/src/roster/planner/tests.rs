@@ -1,0 +1,195 @@
+//! The planner's promises, on random clusters that go through random histories.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use fastrand::Rng;
+
+use crate::roster::{Applicant, Change, Description, Roster, Settings, is_roster_group};
+use crate::{ClusterId, MachineId, Start};
+
+struct History {
+    roster: Roster,
+    rng: Rng,
+    /// The zones that new machines are drawn from. A zone that is listed more often grows larger.
+    zones: Vec<String>,
+}
+
+impl History {
+    fn new(seed: u64, machines: u32) -> History {
+        let mut rng = Rng::with_seed(seed);
+        let zones: Vec<_> =
+            (0..rng.usize(1..=5)).flat_map(|zone| vec![format!("z{zone}"); rng.usize(1..=4)]).collect();
+        let applicants: Vec<_> = (0..machines).map(|_| applicant(&zones, &mut rng)).collect();
+        History { roster: Roster::found(ClusterId(1), Settings::default(), &applicants), rng, zones }
+    }
+
+    fn any_machine(&mut self) -> MachineId {
+        *self.rng.choice(self.roster.machines.keys()).unwrap()
+    }
+
+    /// Something happens, and the moves that follow from it are made.
+    fn step(&mut self) {
+        let machine = self.any_machine();
+        let zone = self.roster.machines[&machine].zone.clone();
+        match self.rng.u8(..6) {
+            0 => _ = self.roster.apply(Change::Join(applicant(&self.zones, &mut self.rng))),
+            1 => _ = self.roster.apply(Change::Drain(machine)),
+            2 => {
+                let zone = self.rng.choice(&self.zones).unwrap().clone();
+                self.roster.apply(Change::Describe(machine, Description { zone, has_room: true }));
+            }
+            3 => self.lose(&[machine]),
+            4 => {
+                let in_zone = self.roster.machines.iter().filter(|(_, entry)| entry.zone == zone);
+                self.lose(&in_zone.map(|(&id, _)| id).collect::<Vec<_>>());
+            }
+            _ => {
+                let missing = self.roster.machines.keys().filter(|&&id| self.roster.is_missing(id));
+                let changes: Vec<_> =
+                    missing.map(|&id| Change::Present(id, Start(self.rng.u64(..)))).collect();
+                self.roster.apply_all(changes);
+            }
+        }
+        self.roster.finish_moves();
+    }
+
+    fn lose(&mut self, dead: &[MachineId]) {
+        self.roster.apply_all(dead.iter().copied().map(Change::Missing));
+        let seats = self
+            .roster
+            .groups
+            .iter()
+            .flat_map(|(&group, entry)| entry.members.iter().map(move |&id| (group, id)));
+        let asked = seats.filter(|(_, member)| dead.contains(member));
+        let changes: Vec<_> = asked
+            .map(|(group, member)| Change::Replace { group, member, silent_for: Duration::MAX })
+            .collect();
+        self.roster.apply_all(changes);
+    }
+}
+
+fn applicant(zones: &[String], rng: &mut Rng) -> Applicant {
+    let start = rng.u64(..);
+    Applicant {
+        address: format!("host{start}:1").into(),
+        zone: rng.choice(zones).unwrap().clone(),
+        start: Start(start),
+    }
+}
+
+fn seats_by_machine(roster: &Roster) -> BTreeMap<MachineId, usize> {
+    let mut seats: BTreeMap<_, _> = roster.machines.keys().map(|&id| (id, 0)).collect();
+    roster
+        .tree_groups()
+        .flat_map(|(_, entry)| &entry.members)
+        .for_each(|id| *seats.get_mut(id).unwrap() += 1);
+    seats
+}
+
+/// What must hold once the moves have ended, while every machine is up.
+fn check(roster: &Roster, story: &str) {
+    if roster.machines.values().any(|entry| entry.missing) {
+        return;
+    }
+    assert_eq!(roster.staying(), roster.machines.len(), "{story}: a drain has not ended");
+    let mut zones = BTreeMap::<&str, Vec<usize>>::new();
+    for (id, seats) in seats_by_machine(roster) {
+        zones.entry(&roster.machines[&id].zone).or_default().push(seats);
+    }
+    for (zone, seats) in &zones {
+        let (most, fair) =
+            (*seats.iter().max().unwrap(), seats.iter().sum::<usize>() as f64 / seats.len() as f64);
+        assert!(most as f64 <= 1.5 * fair, "{story}: zone {zone} has seats {seats:?}");
+    }
+    for (&group, entry) in &roster.groups {
+        let size = entry.members.len();
+        assert!(
+            size == 3 || (size == 5 && is_roster_group(group)),
+            "{story}: group {group} has {size} members"
+        );
+        for zone in zones.keys().filter(|_| zones.len() >= 3) {
+            let inside = entry.members.iter().filter(|id| roster.machines[id].zone == *zone).count();
+            assert!(2 * inside < size, "{story}: zone {zone} holds {inside} of group {group}'s {size}");
+        }
+    }
+}
+
+#[test]
+fn no_zone_holds_a_majority_and_no_machine_far_more_than_its_share() {
+    let sizes = (0..300).map(|seed| 3 + seed % 30).chain([100, 200]);
+    for (seed, machines) in (0..).zip(sizes) {
+        let mut history = History::new(seed, machines);
+        for step in 0..15 {
+            check(&history.roster, &format!("seed {seed}, step {step}"));
+            history.step();
+        }
+    }
+}
+
+#[test]
+fn a_thousand_machines_in_unequal_zones_are_placed_as_well() {
+    let mut history = History::new(3, 1000);
+    assert!(history.zones.last().is_some_and(|zone| zone.as_str() >= "z2"), "{:?}", history.zones);
+    check(&history.roster, "founded");
+    for step in 0..3 {
+        history.step();
+        check(&history.roster, &format!("step {step}"));
+    }
+}
+
+fn cluster(zones: &[(&str, usize)]) -> Roster {
+    let mut rng = Rng::with_seed(0);
+    let zones = zones.iter().flat_map(|&(zone, machines)| vec![zone.to_string(); machines]);
+    let applicants: Vec<_> = zones.map(|zone| applicant(&[zone], &mut rng)).collect();
+    Roster::found(ClusterId(1), Settings::default(), &applicants)
+}
+
+fn history_of(roster: Roster) -> History {
+    History { roster, rng: Rng::with_seed(0), zones: Vec::new() }
+}
+
+#[test]
+fn a_lone_machine_does_not_inherit_a_lost_zone() {
+    let mut history = history_of(cluster(&[("a", 4), ("b", 4), ("c", 4), ("misspelt", 1)]));
+    history.lose(&[9, 10, 11, 12].map(MachineId));
+    history.roster.finish_moves();
+    let seats = seats_by_machine(&history.roster);
+    assert_eq!((seats[&MachineId(9)], seats[&MachineId(13)]), (0, 13), "{seats:?}");
+}
+
+#[test]
+fn a_machine_without_room_is_given_no_replica() {
+    let mut history = history_of(cluster(&[("a", 2), ("b", 2), ("c", 2)]));
+    history.roster.apply(Change::Describe(MachineId(6), Description { zone: "c".into(), has_room: false }));
+    history.lose(&[MachineId(5)]);
+    history.roster.finish_moves();
+    let seats = seats_by_machine(&history.roster);
+    assert_eq!((seats[&MachineId(5)], seats[&MachineId(6)]), (0, 6), "{seats:?}");
+}
+
+#[test]
+fn a_drain_does_not_wait_for_a_seat_that_only_a_dead_machine_could_take() {
+    let mut history = history_of(cluster(&[("a", 2), ("b", 2), ("c", 2)]));
+    history.lose(&[MachineId(6)]);
+    history.roster.finish_moves();
+    assert!(history.roster.after_draining([MachineId(1)]).has_removed_machine(MachineId(1)));
+}
+
+/// The roster's group, with one of five missing, can bear another failure. A group of three cannot.
+#[test]
+fn an_outage_is_repaired_beginning_with_the_groups_that_can_bear_the_least() {
+    let mut history = history_of(cluster(&[("a", 10), ("b", 10), ("c", 10)]));
+    let (roster, home) = (&history.roster, history.roster.home());
+    let holds_one_roster_seat = |zone: &&str| {
+        roster.members_of(home).iter().filter(|id| roster.machines[id].zone == *zone).count() == 1
+    };
+    let zone = ["a", "b", "c"].into_iter().find(holds_one_roster_seat).unwrap();
+    let dead: Vec<_> =
+        roster.machines.keys().copied().filter(|id| roster.machines[id].zone == zone).collect();
+    history.lose(&dead);
+    let roster = &history.roster;
+    let moving = roster.groups.values().filter(|entry| entry.reseating.is_some()).count();
+    assert_eq!(moving, roster.outage().unwrap().groups_at_once);
+    assert!(roster.groups[&home].reseating.is_none());
+}
