@@ -120,7 +120,8 @@ impl<'a> Layout<'a> {
     pub fn roster_size(&self) -> usize {
         let mut zones = BTreeMap::<usize, usize>::new();
         for (&id, machine) in &self.machines {
-            if !self.roster.is_draining(id) && !(self.roster.is_missing(id) && machine.groups.is_empty()) {
+            let is_replaced = self.roster.is_missing(id) && machine.groups.is_empty();
+            if !is_replaced && !self.roster.is_draining(id) {
                 *zones.entry(machine.zone).or_default() += 1;
             }
         }
