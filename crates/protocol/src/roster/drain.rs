@@ -38,7 +38,7 @@ pub fn cancel(roster: &mut Roster, machine: MachineId) {
 /// have refused them, and a machine that is being drained takes no seat in the successor of a lost group. It is
 /// called at every change while a recovery is open, since machines go missing and return meanwhile.
 pub fn cancel_if_too_few_remain(roster: &mut Roster) {
-    if Seating::of(roster).usable().count() < REPLICAS {
+    if roster.machines.keys().filter(|&&machine| roster.may_seat(machine)).count() < REPLICAS {
         roster.machines.values_mut().filter(|entry| !entry.missing).for_each(|entry| entry.draining = false);
     }
 }

@@ -266,6 +266,12 @@ impl Roster {
         self.machines.get(&machine).is_some_and(|entry| entry.draining)
     }
 
+    /// Whether the machine may be given a seat. A recovery gives none to a machine whose disk it found full.
+    fn may_seat(&self, machine: MachineId) -> bool {
+        self.machines.get(&machine).is_some_and(MachineEntry::is_usable)
+            && !self.recovery().is_some_and(|open| open.full.contains(&machine))
+    }
+
     /// The groups that are home to the tree.
     fn tree_groups(&self) -> impl Iterator<Item = (GroupId, &GroupEntry)> {
         self.groups.iter().map(|(&group, entry)| (group, entry)).filter(|&(group, _)| !is_roster_group(group))

@@ -44,8 +44,7 @@ impl<'a> Layout<'a> {
             let zone =
                 *numbers.entry((&entry.zone, entry.zone.is_empty().then_some(id))).or_insert(zones.len());
             zones.resize(numbers.len(), Zone::default());
-            let is_usable =
-                entry.is_usable() && !roster.recovery().is_some_and(|open| open.full.contains(&id));
+            let is_usable = roster.may_seat(id);
             zones[zone].staying += usize::from(!entry.draining);
             zones[zone].usable += usize::from(is_usable);
             machines.insert(
