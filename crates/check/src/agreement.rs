@@ -43,6 +43,11 @@ impl Holdings<'_> {
         sightings.sort_by(|a, b| a.place().cmp(&b.place()));
         Holdings { machine: replica.machine, sole_index: replica.sole_index(), sightings }
     }
+
+    /// Groups the sightings by place. A node that absorbs its right neighbour between two pages is seen in both.
+    fn by_place(&self) -> impl Iterator<Item = &[Sighting<'_>]> {
+        self.sightings.chunk_by(|a, b| a.place() == b.place())
+    }
 }
 
 impl Sighting<'_> {
@@ -61,26 +66,33 @@ fn compare(group: GroupId, one: &Holdings, other: &Holdings, report: &mut Report
     let mut differ = |fact: &Fact, what: String| {
         report.violation(Flaw::ReplicasDiffer.at(fact, format!("in group {group}, {what}")));
     };
-    let (mut left, mut right) = (one.sightings.iter().peekable(), other.sightings.iter().peekable());
+    let (mut left, mut right) = (one.by_place().peekable(), other.by_place().peekable());
     loop {
         let (only, lacking) = match (left.peek(), right.peek()) {
             (None, None) => return,
-            (Some(a), Some(b)) if a.place() == b.place() => {
-                let moment = a.node.changed_at.max(b.node.changed_at);
-                if a.stood_at(moment) && b.stood_at(moment) && !identical(a.node, b.node) {
-                    let (m, n) = (one.machine, other.machine);
-                    differ(&a.node.fact, format!("{m} and {n} differ on this node at index {}", moment.0));
+            (Some(ours), Some(theirs)) if ours[0].place() == theirs[0].place() => {
+                for (a, b) in ours.iter().flat_map(|a| theirs.iter().map(move |b| (a, b))) {
+                    let moment = a.node.changed_at.max(b.node.changed_at);
+                    if a.stood_at(moment) && b.stood_at(moment) && !identical(a.node, b.node) {
+                        let (m, n) = (one.machine, other.machine);
+                        differ(
+                            &a.node.fact,
+                            format!("{m} and {n} differ on this node at index {}", moment.0),
+                        );
+                    }
                 }
                 left.next();
                 right.next();
                 continue;
             }
-            (Some(a), b) if b.is_none_or(|b| a.place() < b.place()) => (left.next(), other),
+            (Some(ours), theirs) if theirs.is_none_or(|theirs| ours[0].place() < theirs[0].place()) => {
+                (left.next(), other)
+            }
             _ => (right.next(), one),
         };
         // A replica at index 0 may be blank, and waiting for its first snapshot.
-        if let (Some(only), Some(index @ Index(1..))) = (only, lacking.sole_index)
-            && only.stood_at(index)
+        if let Some(index @ Index(1..)) = lacking.sole_index
+            && let Some(only) = only.into_iter().flatten().find(|only| only.stood_at(index))
         {
             differ(&only.node.fact, format!("{} lacks this node at index {}", lacking.machine, index.0));
         }

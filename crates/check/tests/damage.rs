@@ -279,6 +279,27 @@ fn replicas_agree_wherever_they_describe_one_moment() {
     assert_eq!(after(|nodes| nodes[0].contents = ContentsReport::Unreadable).unreadable_leaves, 1);
 }
 
+/// That happens when it absorbs the node with which the next page was to begin.
+#[test]
+fn a_node_that_changes_between_two_pages_and_is_in_both_is_compared_as_of_each() {
+    let seen_twice = |later_digest| {
+        let mut evidence = spread(&small_tree());
+        let (older, mut newer) =
+            (evidence.replicas[0].pages[0].nodes[0].clone(), evidence.replicas[1].pages[0].nodes[0].clone());
+        newer.changed_at = Index(40);
+        evidence.replicas[1].pages[0].nodes[0] = newer.clone();
+        let ContentsReport::Leaf { digest, .. } = &mut newer.contents else { panic!("it is a leaf") };
+        *digest = later_digest;
+        evidence.replicas[0].pages[0].nodes[0] = newer;
+        evidence.replicas[0]
+            .pages
+            .insert(0, rightlink_check::Page { applied: Index(39), nodes: vec![older] });
+        flaws(&rightlink_check::verify(&evidence).violations)
+    };
+    assert!(seen_twice(0).is_empty());
+    assert!(seen_twice(99).contains(&Flaw::ReplicasDiffer));
+}
+
 #[test]
 fn copies_that_differ_from_the_nodes_are_stale() {
     let with_copy = |change: fn(&mut Vec<Fact>)| {
