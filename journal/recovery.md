@@ -54,7 +54,7 @@ The first design assumed that any two runs reach a machine in common. [Five real
 happens otherwise: two clusters served for good under one id. These choices too were made by argument.
 
 - **A lineage, and not wider numbers.** A random era would keep the numbers apart, but the higher era would then retire the other's groups, and so erase
-  acknowledged writes in silence. A machine has to know that the other roster does not descend from its own. Given that, the numbers can stay as they are, and so can the model.
+  acknowledged writes in silence. A machine has to know that the other roster does not descend from its own. Given that, the numbers could stay as they were, and so could the model. They were [changed later](#blocks-drawn-at-random).
 - **Every run counts, and not only those that found an era.** A recovery that kept the roster's group also acknowledges writes, and the minority of that group can later found an era without hearing of it.
 - **A run is recorded first, and binds later.** If its first step made rivals, a run that was interrupted before it had served anything would cost a machine its disk.
 - **The later start stands aside, and not the earlier recovery.** An order among recoveries would be the same after every restart. But one forgotten disk could then stop a cluster
@@ -62,7 +62,30 @@ happens otherwise: two clusters served for good under one id. These choices too 
 - **Standing aside is not written to disk, and is not an exit.** A restart is then all it takes to choose the other history, with no new command. After an exit,
   a supervisor would restart the returning machines again and again, and `status` would seldom see why.
 
-The tests use real processes, because the simulator's judges know only one true tree. No seed lets two rival histories meet, and no model covers the meeting.
+No model covers the meeting. It was first tested only on real processes, because the simulator's judges knew only one true tree. They now follow the history that the operator chose last.
+
+### Blocks drawn at random
+
+Two seeds later founded group 1000000 twice, and Rule 11 says that no number is reused. A run now takes its era's block of a million numbers from its random id, and the roster lists the blocks that it has had.
+
+- **Not a random step upwards.** Numbers would still ascend, but 4,294 blocks would then allow either few recoveries or many collisions.
+- **Not 64-bit numbers.** Only those would make a collision impossible in practice. But clients' messages carry a group's number in 32 bits, and operators type it.
+- So the chance that two unrelated runs choose one block is 1 in 4,293, and the lineage remains what keeps rivals apart. Within one lineage no block is used twice.
+
+Numbers no longer ascend from one era to the next. Two places had relied on that: the roster's test of whether a group was removed, and a fence's test of whether one is newer than the run.
+
+## Leaves that only a lagging replica has
+
+A replica that needs a snapshot cannot repair a leaf that has changed since it fell behind. `status` advised emptying such a leaf, which let the snapshot through and so erased the last copy of its older records.
+
+| Option | Verdict |
+|---|---|
+| Remember when each page was written, and repair it from any replica that had come so far | It is exact, but does not help a leaf that was written again whole, as every edge is |
+| Save the older copy to a file, and then delete | The simulator could not test it, and the operator would have one more step to get right |
+| **Revert each leaf to the older copy, in one log entry** (`recovery/revert.rs`) | Chosen. It reuses the salvage of a recovery, and makes the same promise: a key may go back once |
+
+Our first version read only what the replica had applied. The simulator's test passed, and the test on real processes lost its record: the put was in the replica's log, but after a restart the
+replica did not know that it was committed. The writes in the rest of its log are now laid over its leaves.
 
 ## The model
 

@@ -165,10 +165,10 @@ These ran while the protocol was still being mended, so no commit had many. A "+
 None of the five was a wrong answer, a lost write or a broken tree. 9010370 and 9601810 were [one bug](bugs.md#one-groups-bursts-starved-two-others-for-good).
 In 9000364 and 9602642 [the test was wrong](#where-the-test-was-wrong). We stopped one more batch, at `088e4ba`, before it had failed or given its count.
 
-**Seed 9700825 is not mended.** A lone machine refused a put as overloaded, two seconds after the cluster was healed. Its disk was still busy with a checkpoint that it had begun
-while it was a hundred times slower, since healing does not shorten a simulated write that is under way. So the refusal was right, and `World::heal` is at fault.
+**Seed 9700825 was [mended later](bugs.md#what-the-last-runs-and-readings-left).** A lone machine refused a put as overloaded, two seconds after the cluster was healed. Its disk was still busy with a checkpoint that it had begun
+while it was a hundred times slower, since healing did not shorten a simulated write that was under way. So the refusal was right, and `World::heal` was at fault.
 
-A last batch at `be020ca`, seeds 9900000..9912000, had [four more failures](bugs.md#not-fixed-what-the-last-runs-and-readings-left), which are not fixed.
+A last batch at `be020ca`, seeds 9900000..9912000, had [four more failures](bugs.md#what-the-last-runs-and-readings-left).
 
 With `--only`, seeds 10000000..10026000 ran just some of their clusters, at `207d81a`+ and `2a0740b`+: those with a lost majority in 15,000 seeds, with reboots in 6,000, with twins in 3,000
 and with missing volumes in 2,000. None failed. All 112 scripts passed in 60 timings at `207d81a`+.

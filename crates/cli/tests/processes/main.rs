@@ -19,6 +19,7 @@ mod failures;
 mod growth;
 mod keys;
 mod monitoring;
+mod older_copy;
 mod other_clusters;
 mod proxies;
 mod reboots;

@@ -6,10 +6,9 @@ use rightlink_wire::{FailureKind, Outcome};
 use super::Machine;
 use super::operator::{Sequel, invalid};
 use crate::admin::AdminReply;
-use crate::ops::recover;
 use crate::persist::LogRecord;
 use crate::query::Ask;
-use crate::recovery::{Listing, RecoveryRequest};
+use crate::recovery::RecoveryRequest;
 use crate::roster::{Change, Roster};
 
 impl Machine {
@@ -53,7 +52,7 @@ impl Machine {
         let replica = self.replicas.get_mut(group);
         let replica =
             replica.ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
-        let page = recover::list(&Listing::Leaves(keys), &mut replica.state_mut().nodes, &mut self.env);
+        let page = replica.read_older_copy(&keys, &mut self.env);
         page.map(Sequel::Answer)
             .map_err(|_| Outcome::failed(FailureKind::Busy, "the machine is still reading its copy"))
     }

@@ -6,11 +6,12 @@
 
 use std::sync::Arc;
 
-use rightlink_tree::{Fact, Fences, High, Key, Level, Point, Records};
+use rightlink_tree::{Fact, Fences, High, Key, Level, Point, Record, Records};
 use rightlink_wire::{FailureKind, Outcome};
 
 use super::{Applied, Command, Proposals, handoff};
 use crate::admin::AdminReply;
+use crate::consensus::{Entry, Payload};
 use crate::dated::TimeOfDay;
 use crate::env::Env;
 use crate::persist::{Pages, Unread};
@@ -20,7 +21,7 @@ use crate::recovery::{
 };
 use crate::roster::RecoveryNumber;
 use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes};
-use crate::{Index, Moment};
+use crate::{Index, Moment, codec};
 
 /// With the longest keys, so many facts take about 256 KiB.
 const FACTS_PER_PAGE: usize = 128;
@@ -154,9 +155,35 @@ pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outco
             let served = nodes.overlapping(*level, keys).filter(|node| !node.leaving);
             page_of_facts(served.filter_map(|node| node.header.fact(group).clip(keys)))
         }
-        Listing::Leaves(keys) => page_of_leaves(keys, env.limits.piece_bytes, nodes, env)?,
+        Listing::Leaves(keys) => page_of_leaves(keys, &Records::default(), nodes, env)?,
     };
     Ok(AdminReply::Recovery(reply).into())
+}
+
+/// Reads a page of the leaves of a replica that is behind, with the writes in the `unapplied` part of its log.
+///
+/// A follower hears late of what is committed, so those writes may have been acknowledged. The replica goes on, and so
+/// cannot apply them as that of a lost group does.
+pub fn list_older_copy(
+    keys: &Fences,
+    unapplied: impl Iterator<Item = Entry>,
+    nodes: &mut Nodes,
+    env: &mut Env,
+) -> Result<Outcome, Unread> {
+    let mut changes = Records::default();
+    for entry in unapplied {
+        let Payload::Commands(commands) = entry.payload else { continue };
+        let mut encoded = &commands[..];
+        while !encoded.is_empty() {
+            if let Command::Write { key, value, .. } =
+                codec::decode_next(&mut encoded).expect("a leader encoded it")
+                && keys.contains(key)
+            {
+                changes.insert(Record { key, value });
+            }
+        }
+    }
+    Ok(AdminReply::Recovery(page_of_leaves(keys, &changes, nodes, env)?).into())
 }
 
 fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {
@@ -165,16 +192,16 @@ fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {
 }
 
 /// Reads leaves until the page is full. One that is damaged is only named. The page ends early at one that is still
-/// being read, and within one that is too large for it.
+/// being read, and within one that is too large for it. The `changes` are laid over the leaves' records.
 fn page_of_leaves(
     keys: &Fences,
-    page_bytes: usize,
+    changes: &Records,
     nodes: &mut Nodes,
     env: &mut Env,
 ) -> Result<RecoveryReply, Unread> {
     let leaves = nodes.overlapping(Level::LEAF, keys).take(LEAVES_PER_PAGE);
     leaves.filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(&mut env.pages));
-    let (mut remnants, mut room, mut rest) = (Vec::new(), page_bytes, Some(keys.clone()));
+    let (mut remnants, mut room, mut rest) = (Vec::new(), env.limits.piece_bytes, Some(keys.clone()));
     let mut unreadable = Vec::new();
     for passed in 0..LEAVES_PER_PAGE {
         let Some(open) = rest.as_ref().filter(|_| room > 0) else { break };
@@ -186,7 +213,9 @@ fn page_of_leaves(
         };
         match nodes.fetch(Point::At(&fences.low), &mut env.pages, &mut env.cache).expect("the leaf is here") {
             (leaf, Ok(records)) => {
-                fences.high = end_of_part(records, &fences, room);
+                let mut records = records.clone();
+                changes.within(&fences).for_each(|change| Arc::make_mut(&mut records).apply(change));
+                fences.high = end_of_part(&records, &fences, room);
                 let records = Arc::new(records.clip(&fences));
                 room = room.saturating_sub(overhead(&fences) + records.bytes());
                 remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records });
@@ -224,7 +253,7 @@ fn superseded() -> Applied {
 
 #[cfg(test)]
 mod tests {
-    use rightlink_tree::{GroupId, Header, Record};
+    use rightlink_tree::{GroupId, Header};
 
     use super::*;
     use crate::ops::expire::Expiry;

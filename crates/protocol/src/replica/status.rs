@@ -1,12 +1,15 @@
 //! What a replica tells operators of itself.
 
-use rightlink_tree::Level;
+use rightlink_tree::{Fences, Level};
+use rightlink_wire::Outcome;
 
 use super::mates::NoHorizon;
 use super::{Core, Replica};
 use crate::admin::{Coverage, OpenHandoff, RepairStatus, ReplicaStatus};
 use crate::codec;
 use crate::env::Env;
+use crate::ops::recover;
+use crate::persist::Unread;
 use crate::query::Outlook;
 
 /// Bound what one replica adds to its machine's status.
@@ -53,6 +56,17 @@ impl Replica {
                 && self.outlook(env) == Outlook::Leading
                 && self.core.mates.horizon(retention, &self.core, env) == Err(NoHorizon::ClocksDisagree)
         })
+    }
+
+    /// Reads a page of this replica's own leaves, however far behind it is.
+    pub fn read_older_copy(&mut self, keys: &Fences, env: &mut Env) -> Result<Outcome, Unread> {
+        let Core { consensus, state, .. } = &mut self.core;
+        recover::list_older_copy(
+            keys,
+            consensus.entries_after(consensus.applied().index),
+            &mut state.nodes,
+            env,
+        )
     }
 
     fn repair_status(&self, env: &Env) -> RepairStatus {
