@@ -142,7 +142,7 @@ impl Disaster<'_> {
     fn botch_a_run(&mut self) -> Result<(), Violation> {
         self.workload.run_for(LOOK_AFTER, self.world)?;
         let census = self.workload.status(self.world)?;
-        if !self.begin_what_is_advised(&census) {
+        if !self.begin_what_is_advised(&census)? {
             return Ok(());
         }
         let (moment, strike) = (self.rng.choice(MOMENTS).expect("there are some"), pick(&CRASHES, self.rng));
@@ -163,7 +163,7 @@ impl Disaster<'_> {
     }
 
     /// Returns whether `status` gives any command.
-    fn begin_what_is_advised(&mut self, census: &Census) -> bool {
+    fn begin_what_is_advised(&mut self, census: &Census) -> Result<bool, Violation> {
         let mut has_command = false;
         for advice in advice(census) {
             match advice {
@@ -171,11 +171,12 @@ impl Disaster<'_> {
                     machines.into_iter().for_each(|machine| self.world.tell(machine, &AdminRequest::Vouch));
                 }
                 Advice::AcceptLoss { groups, machines } => self.world.begin_recovery(&groups, &machines),
-                Advice::Restart { .. } | Advice::AddMachine | Advice::Delete(_) => continue,
+                Advice::AddMachine => self.world.inject(Fault::Join)?,
+                Advice::Restart { .. } | Advice::Delete(_) => continue,
             }
             has_command = true;
         }
-        has_command
+        Ok(has_command)
     }
 
     /// Runs every command that `status` gives, until it gives none and every group serves.
@@ -183,7 +184,7 @@ impl Disaster<'_> {
         for _ in 0..CALM_LOOKS {
             self.workload.run_for(LOOK_AFTER, self.world)?;
             let census = self.workload.status(self.world)?;
-            if !self.begin_what_is_advised(&census) && census.is_serving() {
+            if !self.begin_what_is_advised(&census)? && census.is_serving() {
                 return Ok(());
             }
             if !self.workload.run_until(LONGEST_RUN, self.world, |world| !world.is_recovering())? {
