@@ -954,8 +954,8 @@ An independent reading found these. Each has a test that fails without its fix.
 | With one voter dead and the leaf damaged on the other two, `status` gave no command | It waited for every voter, though none can be replaced until a snapshot can be read | It gives the command with a warning, and `--without` names the disks that are away | `leaves_can_be_given_up_without_a_dead_voter_unless_it_has_returned` |
 | `backup --partial` left out healthy keys after a range that stopped while it ran | A gap ended where the served keys began again, and those were listed only once, at the start | They are listed again when a group turns out to have stopped | `a_partial_backup_leaves_out_no_healthy_keys_behind_a_range_that_stops_during_the_run` |
 
-**Not fixed.** A leaf is given up whole. So are the records in its other pages, which may be sound, and those of an older copy on a replica that needs a snapshot.
-A copy counts as older once any entry has touched the leaf, even a split that changed no record.
+**Not fixed.** A leaf is given up whole. So are the records in its other pages, which may be sound. Those of an older copy on a replica that needs a snapshot were too,
+[until later](#what-the-last-runs-and-readings-left).
 
 ## `bench` sometimes hid why a machine had refused it
 
@@ -997,21 +997,30 @@ The roster now abandons no group while a recovery is open.
 A client whose stamp was from before the recovery sent a second attempt while its first was slow. Both were refused as too old, so neither was applied. But the first refusal
 arrived while the other attempt was open, and the client gave up certainty at once. It now lets the last answer decide. `rule11-old-members-return-together` met this when a further step of the recovery shifted its timing.
 
-## Not fixed: what the last runs and readings left
+## What the last runs and readings left
 
-All of these are at `be020ca`. There, 4 of the 12,000 seeds 9900000..9912000 failed, and none for a wrong answer or a lost write. The failing seeds are not in `failed-seeds.txt` yet, since that list must pass.
+At `be020ca`, 4 of the 12,000 seeds 9900000..9912000 failed, and none for a wrong answer or a lost write. Readers argued further faults. Each test below was seen to fail with its fix taken out.
 
-| Shown by | Fault |
-|---|---|
-| The audit's story `full` | Reads stop after a restart on three full disks ([promises.md](../docs/promises.md#findings), finding 4) |
-| Seeds 9904277 and 9908940 | Two recoveries that share no disk both found group 1000000, and the judge sees two leaders in one term. Their histories are meant to be kept apart, but the number is used twice, and the judge knows only one history |
-| Seed 9900803 | With m2 down, the command that `status` gives to finish a recovery does not finish it. We have not found the cause |
-| Seeds 9700825 and 9904623 | The simulator does not shorten a slow write when it heals a disk ([simulator.md](simulator.md)). In the second, that kept a witness from reporting until the next fault had struck |
+| Shown by | Fault | Fix | Test |
+|---|---|---|---|
+| A reading | `status` advised emptying a leaf of which a replica that needed a snapshot had an older copy. The snapshot then erased the last copy of records that had never changed | The leaf is [reverted to that copy](recovery.md#leaves-that-only-a-lagging-replica-has) | `leaves_that_are_given_up_keep_the_records_of_which_a_replica_that_is_behind_has_the_last_copy`, `processes/older_copy.rs` |
+| The audit's story `full` | Reads stopped after a restart on three full disks | Each machine [rations its own log](full-disks.md) | `disk-log-full-keeps-its-reserve`, `sim/tests/full_logs.rs` |
+| Seeds 9904277 and 9908940 | Two recoveries that shared no disk both founded group 1000000 | A run [draws its era's block](recovery.md#blocks-drawn-at-random). One collision in 4,293 remains, and the lineage keeps it harmless | `two_recoveries_that_share_no_disk_found_no_group_with_the_same_number` |
+| Seed 9900803 | The advised command seemed not to finish a recovery. In fact the operator had interrupted both runs. Each `status` in between took 30 looks to confirm a gap that it then did not report, and a look took a second there, so the minute was up | An open recovery explains a gap at the first look | `status_takes_no_further_looks_at_a_gap_that_an_open_recovery_explains` |
+| Seed 9700825 | The simulator did not shorten a slow write when it healed a disk | It does | `a_write_that_began_on_a_slow_disk_ends_soon_after_the_disk_is_healed` |
+| A reading | A recovery kept the drain of a survivor that was still flagged as missing, so its successor stayed at one member | Drains are reviewed at every change while a recovery is open | `a_recovery_cancels_the_drain_of_a_survivor_that_was_still_taken_for_missing` |
+| A reading | A machine that held only an abandoned claim of an era made serving machines stand aside, if it had started first | It has no history of its own, so it stands aside itself | `the_claim_of_an_abandoned_run_makes_no_serving_machine_stand_aside` |
+| A reading | After each election, a follower whose store had hung took all the log that it had been dropping | It does so only if the others cannot commit without it | `a_follower_whose_store_has_hung_takes_nothing_from_a_new_leader_that_can_do_without_it` |
 
-These were argued by independent readers, and not proved.
+The seeds now also combine a lost majority with drains. Of 11700000..11716000, run with only the clusters that lose a majority, two failed.
 
-- A replica that needs a snapshot cannot supply a leaf that any entry has touched since, so `status` can advise giving up records which that replica still holds.
+- **Seed 11707083: `check` could say that sound replicas differ.** A leaf absorbed its neighbour between two pages, and so was in both. Its second sighting was taken for a node that the other replica lacked.
+  Sightings are now compared by place, all with all (`a_node_that_changes_between_two_pages_and_is_in_both_is_compared_as_of_each`).
+- **Seed 11714864: the test was wrong.** A drained machine left just after the loss, so only one was up. `status` rightly asked for a spare, and that cluster's operator passed over such advice. It now follows it.
+
+**Not fixed.**
+
+- Seed 9904623, at `694922a`, fails in the same way when slow writes are shortened. A machine that has just been restarted is still unproven when the seed kills a majority of another group, and a healthy leaf is refused.
+- If two claims of one era lie on different machines, a later run goes on from either. Should the other have been founded on one machine that the run does not reach, that machine is a rival although it took no write. This is argued, and not proved.
 - A stale mark can vouch for an old copy, if the disk ran under another user in between, an operator vouched for that start, and the copy meets only the voter that was silent then.
 - A machine that dies between the two confirmations of its token has spent it, so its group waits for the third member or an operator (`replica/trust.rs`).
-- A recovery keeps the drain of a machine that answers but is still flagged as missing, and may then need a second run (`roster/drain.rs`).
-- A machine that holds only an abandoned claim of an era can make serving machines stand aside as its rivals (`roster/lineage.rs`).
