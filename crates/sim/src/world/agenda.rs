@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rightlink_protocol::{MachineId, Start, Time};
 
-use super::clients::{ClientNo, ConnectionNo, News};
+use super::clients::{ClientNo, ConnectionNo, LinkEvent, News};
 use super::disk::Job;
 use super::host::Input;
 
@@ -21,6 +21,8 @@ pub enum Event {
     /// It is void if that start of the machine has ended.
     Disk(MachineId, Start, Job),
     Heard(ConnectionNo, News),
+    /// Something arrives on this link between a client and a proxy.
+    Link(usize, LinkEvent),
     Wake(ClientNo),
     /// The machine that wants to join asks again.
     Apply,

@@ -5,6 +5,7 @@
 //! |---|---|
 //! | let time pass | [`World::run_for`], [`World::run_until`] |
 //! | read and write | [`World::add_client`], [`World::submit`], [`World::call`] |
+//! | go through proxies | [`World::add_proxy`], [`World::add_client_of`], [`World::harm_proxy`] |
 //! | break and mend things | [`World::inject`], [`Fault`], [`World::heal`] |
 //! | act as an operator | [`World::status`], [`World::tell`], [`World::ask`], [`World::hold`], [`World::accept_loss`] |
 //! | look inside | [`World::machine`], [`World::node_at`], [`World::leader_of`], [`World::coverage`] |
@@ -38,7 +39,7 @@ use rightlink_wire::Address;
 
 use self::agenda::{Agenda, Event};
 use self::clients::Clients;
-pub use self::clients::{ClientKind, ClientNo, Ended, Ticket};
+pub use self::clients::{ClientKind, ClientNo, Ended, ProxyFault, Ticket};
 pub use self::coverage::Coverage;
 pub use self::disk::DiskHealth;
 use self::fault::Ambush;
@@ -234,6 +235,7 @@ impl World {
             Event::Schedule => self.schedule()?,
             Event::Disk(machine, start, job) => self.finish_disk_job(machine, start, job)?,
             Event::Heard(connection, news) => self.hear(connection, news),
+            Event::Link(link, event) => self.deliver_on_link(link, event),
             Event::Wake(client) => self.wake_client(client),
             Event::Apply => self.apply_to_join(),
             Event::Recover(run) => self.drive_recovery(run)?,

@@ -1,6 +1,7 @@
 //! Clients, and the history of what they were told.
 
 mod connections;
+mod proxies;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,6 +14,8 @@ use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
 
 use self::connections::{Connection, Purpose};
 pub use self::connections::{ConnectionNo, News};
+use self::proxies::Proxies;
+pub use self::proxies::{LinkEvent, ProxyFault};
 use super::agenda::Event;
 use super::trace::Brief;
 use super::{World, trace};
@@ -48,6 +51,7 @@ pub struct Ended {
 pub struct Clients {
     clients: Vec<Client>,
     connections: Vec<Connection>,
+    proxies: Proxies,
     pending: BTreeMap<Ticket, Pending>,
     ended: BTreeMap<Ticket, Ended>,
     tickets: u64,
@@ -55,8 +59,24 @@ pub struct Clients {
 }
 
 enum Client {
-    Smart { router: Box<Router<Ticket>>, connections: BTreeMap<ConnectionId, ConnectionNo>, wake_at: Time },
-    Simple { machine: MachineId, any_replica: bool },
+    Smart {
+        router: Box<Router<Ticket>>,
+        connections: BTreeMap<ConnectionId, ConnectionNo>,
+        wake_at: Time,
+    },
+    Simple {
+        machine: MachineId,
+        any_replica: bool,
+    },
+    /// Its state is among the [`Proxies`].
+    Proxy,
+}
+
+impl Clients {
+    fn add(&mut self, client: Client) -> ClientNo {
+        self.clients.push(client);
+        ClientNo(self.clients.len() as u32 - 1)
+    }
 }
 
 struct Pending {
@@ -68,7 +88,7 @@ struct Pending {
 
 impl World {
     pub fn add_client(&mut self, kind: ClientKind) -> ClientNo {
-        self.clients.clients.push(match kind {
+        self.clients.add(match kind {
             ClientKind::Simple(machine) => Client::Simple { machine, any_replica: false },
             ClientKind::Local(machine) => Client::Simple { machine, any_replica: true },
             ClientKind::Smart(machines) => {
@@ -77,8 +97,7 @@ impl World {
                 let router = Box::new(Router::new(self.rng.u64(..), &addresses));
                 Client::Smart { router, connections: BTreeMap::new(), wake_at: Time::NEVER }
             }
-        });
-        ClientNo(self.clients.clients.len() as u32 - 1)
+        })
     }
 
     /// Begins an operation, which ends within `timeout`. No two puts of one key may carry the same value.
@@ -96,6 +115,7 @@ impl World {
                 self.dial(client, machine, Purpose::Single(ticket));
                 self.agenda.add(deadline, Event::Wake(client));
             }
+            Client::Proxy => unreachable!("a proxy has no operations of its own"),
         }
         ticket
     }
@@ -164,6 +184,7 @@ impl World {
         match self.clients.clients[client.0 as usize] {
             Client::Smart { wake_at, .. } if wake_at > self.now => {}
             Client::Smart { .. } => self.poll_router(client),
+            Client::Proxy => self.poll_proxy(client),
             Client::Simple { .. } => {
                 let late = |pending: &Pending| pending.client == client && pending.deadline <= self.now;
                 let tickets = self.clients.pending.iter().filter(|(_, pending)| late(pending));
@@ -189,12 +210,14 @@ impl World {
                     if let Some(machine) = self.host_at(&address) {
                         let connection = self.dial(client, machine, Purpose::Router(id));
                         self.connections_of(client).insert(id, connection);
+                    } else {
+                        self.dial_proxy(client, id, &address);
                     }
                 }
-                Effect::Send(id, request) => {
-                    let connection = self.connections_of(client)[&id];
-                    self.request(connection, request);
-                }
+                Effect::Send(id, request) => match self.connections_of(client).get(&id) {
+                    Some(&connection) => self.request(connection, request),
+                    None => self.request_of_proxy(client, id, request),
+                },
                 Effect::Close(id) => drop(self.connections_of(client).remove(&id)),
                 Effect::Done(ticket, done) => self.end(ticket, done.result, done.hops, done.root_restarts),
             }
@@ -204,24 +227,29 @@ impl World {
     fn connections_of(&mut self, client: ClientNo) -> &mut BTreeMap<ConnectionId, ConnectionNo> {
         match &mut self.clients.clients[client.0 as usize] {
             Client::Smart { connections, .. } => connections,
-            Client::Simple { .. } => unreachable!("only a router names its connections"),
+            _ => unreachable!("only a router names its connections"),
         }
     }
 
     pub(super) fn hear(&mut self, connection: ConnectionNo, news: News) {
         let Connection { client, purpose, .. } = self.clients.connections[connection.0 as usize];
-        match (purpose, &mut self.clients.clients[client.0 as usize]) {
-            (Purpose::Router(id), Client::Smart { router, .. }) => {
-                match news {
-                    News::Connected => router.handle_connected(self.now, id),
-                    News::Closed => router.handle_closed(self.now, id),
-                    News::Response(response) => router.handle_response(self.now, id, response),
-                }
-                self.poll_router(client);
-            }
+        match (purpose, &self.clients.clients[client.0 as usize]) {
+            (Purpose::Router(id), Client::Proxy) => self.tell_proxy(client, connection, id, news),
+            (Purpose::Router(id), _) => self.tell_router(client, id, news),
             (Purpose::Single(ticket), _) => self.hear_simply(connection, ticket, news),
-            (Purpose::Router(_), Client::Simple { .. }) => unreachable!("a simple client has no router"),
         }
+    }
+
+    fn tell_router(&mut self, client: ClientNo, id: ConnectionId, news: News) {
+        let Client::Smart { router, .. } = &mut self.clients.clients[client.0 as usize] else {
+            unreachable!("only a smart client has a router")
+        };
+        match news {
+            News::Connected => router.handle_connected(self.now, id),
+            News::Closed => router.handle_closed(self.now, id),
+            News::Response(response) => router.handle_response(self.now, id, response),
+        }
+        self.poll_router(client);
     }
 
     /// As of the last look at the tree, so it may be stale like any route.
