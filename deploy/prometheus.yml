@@ -22,3 +22,10 @@ scrape_configs:
         tls_config: *reader
       - url: https://10.0.0.2:7400/targets
         tls_config: *reader
+
+  # The cluster does not know its proxies, so list any here. See docs/proxies.md.
+  # - job_name: rightlink-proxies
+  #   scheme: https
+  #   tls_config: *reader
+  #   static_configs:
+  #     - targets: ["10.17.0.2:7400", "10.17.0.3:7400"]

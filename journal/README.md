@@ -48,6 +48,7 @@ that the work began from.
 | [sixty-machines](sixty-machines.md) | The largest run on separate machines, and where its time went |
 | [disaster](disaster.md) | One survey for a thousand machines, and refusals by those that are cut off |
 | [failover](failover.md), [unkind-traffic](unkind-traffic.md) | What a failure costs, and traffic that is less kind than the standard |
+| [proxy](proxy.md) | A proxy for each depot: what it saves, what it costs, and what it is trusted with |
 | [follower-reads](follower-reads.md) | One hot depot |
 | [load-generator](load-generator.md), [rivals](rivals.md) | How we measure, and how etcd and PostgreSQL were set up |
 

@@ -1,4 +1,4 @@
-//! Where a node's settings come from: a flag, or else a variable, or else a TOML file.
+//! Where the settings of a node or a proxy come from: a flag, or else a variable, or else a TOML file.
 //!
 //! The flags are the one list of them. `--cache-mb` is `RIGHTLINK_CACHE_MB` and `cache-mb = ...` with no more said.
 
@@ -13,12 +13,20 @@ use toml::Value;
 use crate::failure::{Exit, Result};
 use crate::output::{list, note};
 
-const NODE: &str = "node";
+/// The commands that run as services.
+const SERVICES: [&str; 2] = ["node", "proxy"];
 const CONFIG: &str = "config";
-/// Every command has these flags, and they mean nothing to a node.
-const NOT_SETTINGS: [&str; 4] = [CONFIG, "help", "cluster", "timeout"];
 
-/// Gives `node` its variables and its `--config`.
+/// Whether a flag means anything to the service. Every command has some that do not.
+fn is_setting(service: &Command, flag: &Arg) -> bool {
+    match flag.get_id().as_str() {
+        CONFIG | "help" | "timeout" => false,
+        "cluster" => service.get_name() == "proxy",
+        _ => true,
+    }
+}
+
+/// Gives each service its variables and its `--config`.
 pub fn extend(program: Command) -> Command {
     let config = Arg::new(CONFIG)
         .long(CONFIG)
@@ -29,7 +37,9 @@ pub fn extend(program: Command) -> Command {
         let name = format!("RIGHTLINK_{}", flag.get_id().as_str().to_uppercase());
         flag.env(name).hide_env_values(true)
     };
-    program.mut_subcommand(NODE, |node| node.arg(config).mut_args(with_variable))
+    SERVICES.iter().fold(program, |program, name| {
+        program.mut_subcommand(name, |service| service.arg(config.clone()).mut_args(with_variable))
+    })
 }
 
 /// Exits if the command line is wrong or asks for help, as `clap` does.
@@ -37,12 +47,14 @@ pub fn parse(mut program: Command) -> Result<ArgMatches> {
     let mut words: Vec<OsString> = std::env::args_os().collect();
     // What is required may yet be in the file.
     let given = program.clone().ignore_errors(true).try_get_matches_from(&words).ok();
-    let node = given.as_ref().and_then(|given| given.subcommand_matches(NODE));
-    let Some((given, path)) = node.and_then(|node| Some((node, node.get_one::<PathBuf>(CONFIG)?))) else {
+    let service = given.as_ref().and_then(ArgMatches::subcommand).filter(|(name, _)| SERVICES.contains(name));
+    let Some(((name, given), path)) =
+        service.zip(service.and_then(|(_, given)| given.get_one::<PathBuf>(CONFIG)))
+    else {
         return Ok(program.get_matches_from(words));
     };
     program.build();
-    let flags = flags_in(path, program.find_subcommand(NODE).expect("it was matched"), given);
+    let flags = flags_in(path, program.find_subcommand(name).expect("it was matched"), given);
     words.extend(flags.map_err(|problem| Exit::BadInput.because(format!("{}: {problem}", path.display())))?);
     program.try_get_matches_from(words).map_err(|error| {
         note(format!("With the settings of {}:", path.display()));
@@ -51,10 +63,14 @@ pub fn parse(mut program: Command) -> Result<ArgMatches> {
 }
 
 /// The file's settings as flags, but for those that were given already.
-fn flags_in(path: &Path, node: &Command, given: &ArgMatches) -> std::result::Result<Vec<OsString>, String> {
+fn flags_in(
+    path: &Path,
+    service: &Command,
+    given: &ArgMatches,
+) -> std::result::Result<Vec<OsString>, String> {
     let text = fs::read_to_string(path).map_err(|error| error.to_string())?;
     let table: toml::Table = text.parse().map_err(|error: toml::de::Error| error.to_string())?;
-    let settings = || node.get_arguments().filter(|flag| !NOT_SETTINGS.contains(&flag.get_id().as_str()));
+    let settings = || service.get_arguments().filter(|flag| is_setting(service, flag));
     let mut flags = Vec::new();
     for (name, value) in &table {
         let setting = settings().find(|flag| flag.get_long() == Some(name)).ok_or_else(|| {

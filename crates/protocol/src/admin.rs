@@ -67,10 +67,18 @@ pub enum AdminRequest {
         group: GroupId,
         keys: Fences,
     },
-    /// The revoked names, for a proxy that has those of the roster's edition `known`. Any machine will do.
+    /// The revoked names, for a proxy that has the version `known` of them. Any machine will do.
     Revocations {
-        known: Option<u64>,
+        known: Option<RevocationsVersion>,
     },
+}
+
+/// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
+/// from an older edition of the roster than a proxy has seen, so recoveries count first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RevocationsVersion {
+    pub recoveries: RecoveryNumber,
+    pub edition: u64,
 }
 
 /// A wish that some nodes live in another group, whatever the loads.
@@ -134,9 +142,9 @@ pub enum AdminReply {
     Recovery(RecoveryReply),
     /// In place of a status: the machine has met a rival history, and serves nothing.
     StandsAside,
-    /// The edition of this machine's roster. The names are left out unless it is newer than the one that was known.
+    /// The names are left out unless their version is newer than the one that was known.
     Revocations {
-        edition: u64,
+        version: RevocationsVersion,
         names: Option<BTreeSet<String>>,
     },
 }

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use rightlink_wire::{Address, Failure, FailureKind, Op, Outcome, Request, Response};
 
-use crate::admin::{AdminReply, AdminRequest};
+use crate::admin::{AdminReply, AdminRequest, RevocationsVersion};
 use crate::client::{self, Cause, Completion, ConnectionId, Error, Router};
 use crate::{ClientId, Time, codec};
 
@@ -56,8 +56,8 @@ enum Origin {
 /// See the [module](self).
 pub struct Proxy {
     router: Router<Origin>,
-    /// The edition of the roster that the revoked names came from.
-    revocations_edition: Option<u64>,
+    /// The version of the revoked names that the driver was last given.
+    revocations_version: Option<RevocationsVersion>,
     /// When those names become too old to go by.
     revocations_expire: Time,
     /// [`Time::NEVER`] while a poll is under way.
@@ -73,7 +73,7 @@ impl Proxy {
         router.dial_every_leader();
         Proxy {
             router,
-            revocations_edition: None,
+            revocations_version: None,
             revocations_expire: Time::ZERO,
             next_poll: Time::ZERO,
             routed: Vec::new(),
@@ -120,7 +120,7 @@ impl Proxy {
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         if now >= self.next_poll {
             self.next_poll = Time::NEVER;
-            let poll = Op::from(&AdminRequest::Revocations { known: self.revocations_edition });
+            let poll = Op::from(&AdminRequest::Revocations { known: self.revocations_version });
             self.router.submit(now, poll, now + REVOCATION_MAX_AGE, Origin::RevocationPoll(now));
         }
         effects.append(&mut self.refusals);
@@ -181,9 +181,9 @@ impl Proxy {
     fn finish_poll(&mut self, began: Time, completion: Completion) -> Option<BTreeSet<String>> {
         self.next_poll = began + REVOCATION_POLL_PERIOD;
         let Ok(Outcome::Admin(reply)) = completion.result else { return None };
-        let Ok(AdminReply::Revocations { edition, names }) = codec::decode(&reply) else { return None };
+        let Ok(AdminReply::Revocations { version, names }) = codec::decode(&reply) else { return None };
         self.revocations_expire = began + REVOCATION_MAX_AGE;
-        self.revocations_edition = self.revocations_edition.max(Some(edition));
+        self.revocations_version = self.revocations_version.max(Some(version));
         names
     }
 }
@@ -207,5 +207,69 @@ fn failure(error: Error, hops: u32) -> Failure {
             *failure
         }
         Error::Unknown(cause) => Failure::new(FailureKind::Unknown, format!("behind this proxy, {cause}")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_wire::{SessionId, Stamp, Write, WriteId};
+
+    use super::*;
+
+    /// So far beyond the write's stamp that a client would send the write again under a new id.
+    const STAMP_AFTER_RECOVERY: Stamp = Stamp(1 << 40);
+
+    /// Passes one write through a proxy. Its first `lost` attempts lose their connections, and the next one is
+    /// answered with "forgotten". Returns the proxy's response.
+    fn forget_write_after(mut lost: u32) -> Response {
+        let mut proxy = Proxy::new(1, &["a".into(), "b".into()]);
+        let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
+        let write = Op::Write { id, write: Write::Delete { key: "k".into() } };
+        let (mut now, mut effects) = (Time::ZERO, Vec::new());
+        loop {
+            now = now + Duration::from_millis(1);
+            proxy.poll(now, &mut effects);
+            for effect in effects.drain(..) {
+                match effect {
+                    Effect::Connect(connection, _) => proxy.handle_connected(now, connection),
+                    Effect::Send(connection, Request { id, op: Op::Admin(_), .. }) => {
+                        let version = RevocationsVersion { recoveries: Default::default(), edition: 1 };
+                        let names = proxy.revocations_version.is_none().then(BTreeSet::new);
+                        let reply = AdminReply::Revocations { version, names };
+                        proxy.handle_response(now, connection, Response::plain(id, reply.into()));
+                    }
+                    Effect::Revoked(_) => {
+                        let request = Request { id: 1, group: None, any_replica: false, op: write.clone() };
+                        proxy.handle_request(now, ClientId(1), request);
+                    }
+                    Effect::Send(connection, _) if lost > 0 => {
+                        lost -= 1;
+                        proxy.handle_closed(now, connection);
+                    }
+                    Effect::Send(connection, request) => {
+                        assert_eq!(request.op, write, "the id is the client's");
+                        let forgotten =
+                            Response::plain(request.id, Outcome::failed(FailureKind::Forgotten, ""));
+                        proxy.handle_response(
+                            now,
+                            connection,
+                            Response { stamp: Some(STAMP_AFTER_RECOVERY), ..forgotten },
+                        );
+                    }
+                    Effect::Close(_) => {}
+                    Effect::Reply(_, response) => return response,
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn forgotten_is_passed_on_only_if_no_other_attempt_can_have_applied() {
+        let told = |response: Response| match response.outcome {
+            Outcome::Failed(failure) => (failure.kind, response.stamp),
+            outcome => panic!("{outcome:?}"),
+        };
+        assert_eq!(told(forget_write_after(0)), (FailureKind::Forgotten, Some(STAMP_AFTER_RECOVERY)));
+        assert_eq!(told(forget_write_after(1)), (FailureKind::Unknown, None));
     }
 }

@@ -1,5 +1,6 @@
 //! `rightlink proxy`
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use rightlink_access::Credentials;
@@ -37,8 +38,21 @@ fn gather(text: &str) -> std::result::Result<Duration, &'static str> {
     gather.filter(|gather| *gather <= MAX_GATHER).ok_or("write a time from 0s to 50ms")
 }
 
+/// Returns the address at which the proxy's gateway calls the proxy, if `--advertise` does not say.
+fn own_address(listen: &str, target: &Target) -> Result<String> {
+    let Some(socket) = listen.parse().ok().filter(|socket: &SocketAddr| socket.ip().is_unspecified()) else {
+        return Ok(listen.to_owned());
+    };
+    if target.tls_dir().is_some() {
+        return Err(Exit::BadInput.because(format!(
+            "{listen} is no host that a certificate can name. Add --advertise HOST:PORT, or listen on one interface."
+        )));
+    }
+    Ok(format!("{}:{}", if socket.is_ipv4() { "127.0.0.1" } else { "[::1]" }, socket.port()))
+}
+
 pub fn run(target: &Target, Args { listen, advertise, gather, insecure, log_json }: Args) -> Result {
-    let address = advertise.clone().unwrap_or_else(|| listen.clone());
+    let address = advertise.map_or_else(|| own_address(&listen, target), Ok)?;
     let tls = target.tls_dir().map(|dir| Credentials::load_for_proxy(dir, &address)).transpose()?;
     let (machines, binding) = (target.addresses()?, target.binding()?);
     block_on(async { Ok(binding.compare(&machines, target.timeout, tls.as_ref()).await?) })?;
@@ -46,13 +60,13 @@ pub fn run(target: &Target, Args { listen, advertise, gather, insecure, log_json
     let monitor = ProxyMonitor::default();
     let gateway = Gateway::new(rightlink_gateway::Options {
         hosts: vec![listen.clone(), address.clone()],
-        address,
+        address: address.clone(),
         threads: std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2),
         tls: tls.clone(),
         proxy: Some(monitor.clone()),
     });
     let web = Some(Web::new(move |caller| gateway.serve(caller)));
-    let cluster = binding.cluster();
+    let (advertise, cluster) = (Some(address), binding.cluster());
     let options = ProxyOptions { listen, advertise, machines, cluster, gather, tls, insecure, web, monitor };
     crate::memory::keep_warm();
     rightlink_server::run_proxy(options, if log_json { LogFormat::Json } else { LogFormat::Text })

@@ -64,3 +64,11 @@ fn bash_completes_commands_and_flags() {
     assert_eq!(complete("rest"), "restore\n");
     assert_eq!(complete("node --conf"), "--config\n");
 }
+
+#[test]
+fn a_proxy_takes_the_settings_of_its_sample_file() {
+    let sample = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/proxy.toml");
+    // Without a certificate, it gets as far as finding that the sample's address is not on loopback.
+    rightlink(&format!("proxy --config {sample} --tls= --cluster-id 0123456789abcdef"))
+        .fails(2, "10.17.0.2:7400 can be reached from other machines");
+}

@@ -5,7 +5,7 @@ use rightlink_wire::{Failure, FailureKind, Outcome};
 
 use super::Machine;
 use super::rivals::refusal_while_aside;
-use crate::admin::{AdminReply, AdminRequest, CopyReport, MachineStatus, Move};
+use crate::admin::{AdminReply, AdminRequest, CopyReport, MachineStatus, Move, RevocationsVersion};
 use crate::query::Ask;
 use crate::roster::{Change, is_roster_group};
 use crate::routing::Owner;
@@ -90,13 +90,15 @@ impl Machine {
     }
 
     /// Answers a proxy's poll. A machine that is cut off refuses, since it would not have heard of a revocation.
-    fn revocations(&self, known: Option<u64>) -> Result<AdminReply, Outcome> {
+    fn revocations(&self, known: Option<RevocationsVersion>) -> Result<AdminReply, Outcome> {
         if self.replicas.has_no_majority(&self.env) {
             let failure = Failure::new(FailureKind::Unavailable, "this machine is cut off from its groups");
             return Err(Outcome::Failed(Failure { may_be_cut_off: true, ..failure }));
         }
-        let (edition, names) = (self.env.roster.edition, &self.env.roster.settings.revoked);
-        Ok(AdminReply::Revocations { edition, names: (known < Some(edition)).then(|| names.clone()) })
+        let roster = &self.env.roster;
+        let version = RevocationsVersion { recoveries: roster.recoveries(), edition: roster.edition };
+        let names = (known < Some(version)).then(|| roster.settings.revoked.clone());
+        Ok(AdminReply::Revocations { version, names })
     }
 
     fn begin_inspection(
