@@ -8,7 +8,7 @@ use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Party, ProxyFault, Setup, Weather, World};
-use rightlink_wire::{FailureKind, Op, Scan, Write};
+use rightlink_wire::{FailureKind, Op, Outcome, Scan, Write};
 
 const TIMEOUT: Duration = Duration::from_secs(5);
 const SEEDS: u64 = 24;
@@ -126,8 +126,7 @@ fn losing_a_proxy_costs_a_reconnection() -> Result<(), Violation> {
         // A proxy that wakes sends the retried write once more, which must not undo the later one.
         world.harm_proxy(proxies[0], ProxyFault::Revive);
         world.run_for(TIMEOUT)?;
-        world.call(client, get("k"), TIMEOUT)?;
-        world.check_history()?;
+        assert_eq!(world.call(client, get("k"), TIMEOUT)?.result, Ok(Outcome::Value(Some("later".into()))));
     }
     Ok(())
 }
@@ -162,7 +161,6 @@ fn a_range_without_a_majority_is_refused_through_proxies_too() -> Result<(), Vio
         world.run_for(ms(1000))?;
         for op in [get("k"), put("k", "new")] {
             let ended = world.call(client, op, TIMEOUT)?;
-            println!("{ended:?}");
             let is_unavailable = matches!(&ended.result, Err(Error::Refused(Cause::Failed(failure))) if failure.kind == FailureKind::Unavailable);
             assert!(is_unavailable && ended.took < ms(2500), "{ended:?}");
         }
@@ -181,7 +179,6 @@ fn a_failover_takes_no_longer_behind_a_proxy() -> Result<(), Violation> {
         world.inject(Fault::Crash(world.leader_of(FIRST_GROUP).expect("it has just served"), crash))?;
         let tickets = clients.map(|client| world.submit(client, put("k", format!("{client:?}")), TIMEOUT));
         let (proxied, direct) = (world.wait(tickets[0])?, world.wait(tickets[1])?);
-        println!("{crash:?}: {:?} against {:?}", proxied.took, direct.took);
         assert!(
             proxied.result.is_ok() && proxied.took < direct.took + ms(50),
             "{proxied:?} against {direct:?}"

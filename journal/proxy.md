@@ -1,0 +1,54 @@
+# A proxy for each depot
+
+**The problem.** A scanner has one request under way, so each request is a packet in, a packet out and often a wake-up. An outside review measured 23 to 28 µs of the
+servers' CPU for an operation from 9,000 such connections, and 52 to 60 µs with TLS, against 7.7 µs when requests were pipelined. On its 40 virtual machines, a host's
+network was full at 100,000 to 160,000 TCP segments a second. The busiest depot alone has 85,000 requests a second, and they all go to one leader.
+
+**What we built.** `rightlink proxy` is a machine's listener, I/O threads and gateway in front of one `Router`. Its decisions are a state machine with no I/O
+(`protocol/src/proxy.rs`), which the simulator runs too. [docs/proxies.md](../docs/proxies.md) describes it for operators.
+
+## Decisions
+
+These alternatives were weighed on paper. Only those with figures were built.
+
+**How a client stays with its proxies.** The greeting could say "I am a proxy", and clients could then ignore routes. Every client in every language would have to learn that.
+Instead the proxy sends no routes, which needs no change to the protocol or to any client. The price is that `rightlink locate` must ask a machine.
+
+**Who enforces a scanner's role.** The proxy could pass each caller's certificate on for the machines to judge. But it ends the caller's TLS, so a stolen proxy could name
+anyone, and the machines would learn nothing that they could trust. So the proxy checks the caller, and the machines check the proxy, which has a role of its own that
+names its depots. The cheapest way would have been to give a proxy a machine's certificate, as the gateway has. That would put the key to the whole cluster in 200 depots.
+
+**Write ids.** A machine hashes each session with its caller's name, so that no caller can use up another's ids. A retry must get the same hash on every route, so the
+proxy does the hashing and the machine does not repeat it. A stolen proxy can therefore use up the ids of a session that it has seen or guesses. Hashing the key's
+depot in as well, at the machine, would close that. It would also give a client one session for each depot that it writes to, and one for each write if its keys are
+random. We left it, and [security.md](../docs/security.md#proxies) says so.
+
+**Revocations.** The proxy polls for the list through its router, four times a second. A machine that is cut off refuses to answer, and a proxy whose list is five seconds old
+passes nothing on. The same poll binds the proxy to its cluster and is its readiness check, so there is one mechanism for all three.
+
+**Failures.** A scanner takes the proxy's answer for that of one attempt, and the proxy may have made several. `FORGOTTEN` is the trap: a client that hears it about its only attempt
+may send the write again under a new id. The proxy passes it on only if it made one attempt too, and otherwise says `UNKNOWN`.
+
+**Gathering.** A request leaves at once if its machine owes the proxy nothing, and otherwise waits for at most `--gather`. A fixed beat would have held a lone client to 1,000
+requests a second. These are single runs of 6 s on a busy development machine: three nodes on three cores, two proxies with one thread each, 2,000 scanners with TLS and
+40,000 operations a second. Its p99 varied from 5 to 135 ms between like runs, so only the median is given.
+
+| | Requests in a write | Median, ms | Proxies' CPU an operation, µs | Servers' |
+|---|---|---|---|---|
+| No proxy | 1 | 3.2 | | 51 |
+| `--gather 0s` | 1.6 | 1.7 | 31 | 58 |
+| 0.5 ms | 3.9 | 2.0 | 31 | 57 |
+| 1 ms | 5.5 | 1.9 | 28 | 51 |
+| 2 ms | 4.9 | 1.6 | 26 | 53 |
+| 4 ms | 4.2 | 1.5 | 23 | 54 |
+
+On loopback, with data in memory, the answers come back within a millisecond and release the next batch, so a longer wait changes nothing. We had expected the servers' CPU to
+fall. At this light load it did not, and the median fell instead: a machine makes a crowd of connections wait for its beat, and two proxies are no crowd.
+
+## How it was tested
+
+`sim/tests/proxies.rs` kills, freezes and cuts off proxies while machines fail behind them, and checks the history. We broke the proxy in two ways to see it fail. A proxy that
+gave writes ids of its own made a read stale in the first seed. One that reported `UNKNOWN` as `BUSY` passed all 24 seeds, and only the scripted test for that case caught it.
+The first version of the test for a waking proxy could not fail: its two writes touched in simulated time, so the checker took them for concurrent.
+
+`rightlink-torture --proxies 2 --secure` does the same to real processes. Its first run, of 60 s with 38 faults of proxies and 24 of nodes, was linearizable.
