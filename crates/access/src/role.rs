@@ -33,7 +33,7 @@ impl Role {
     pub fn permits(&self, op: &Op) -> Result<(), &'static str> {
         let require = |allowed: bool, limit| if allowed { Ok(()) } else { Err(limit) };
         match (self, op) {
-            (Role::Machine, _) => Ok(()),
+            (Role::Machine, _) | (_, Op::Ping) => Ok(()),
             (Role::Admin, Op::Admin(request)) => require(
                 !matches!(codec::decode(request), Ok(AdminRequest::Join(_))),
                 "may not join as a machine",

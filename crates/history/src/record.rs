@@ -117,7 +117,7 @@ impl History {
             Ending::Unknown => (Status::Unknown, None),
         };
         let action = match (op, outcome) {
-            (Op::Locate { .. } | Op::Admin(_), _) | (Op::Get { .. } | Op::Scan(_), None) => return,
+            (Op::Locate { .. } | Op::Admin(_) | Op::Ping, _) | (Op::Get { .. } | Op::Scan(_), None) => return,
             (Op::Get { key }, Some(Outcome::Value(value))) => {
                 Action::Get { key: self.intern(key), value: value.as_deref().map(Digest::of) }
             }

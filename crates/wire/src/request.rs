@@ -38,6 +38,8 @@ pub enum Op {
     },
     /// An operator's request, in the encoding that machines use among themselves.
     Admin(Bytes),
+    /// Asks whether the connection works. It is answered as soon as it is read, ahead of any queue.
+    Ping,
 }
 
 /// One page of the keys in `[from, to)`.
@@ -130,7 +132,7 @@ impl Op {
             Op::Write { write, .. } => Some(Point::At(write.key())),
             Op::Scan(scan) if scan.reverse => Some(Point::below(scan.to.as_deref())),
             Op::Scan(scan) => Some(Point::At(&scan.from)),
-            Op::Admin(_) => None,
+            Op::Admin(_) | Op::Ping => None,
         }
     }
 
@@ -151,7 +153,7 @@ impl Op {
             Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. } => {
                 bounds(from, to)
             }
-            Op::Admin(_) => Ok(()),
+            Op::Admin(_) | Op::Ping => Ok(()),
         }
     }
 }

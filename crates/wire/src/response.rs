@@ -53,6 +53,8 @@ pub enum Outcome {
     },
     Admin(Bytes),
     Failed(Failure),
+    /// Answers a ping.
+    Pong,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

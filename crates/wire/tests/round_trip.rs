@@ -39,6 +39,7 @@ fn request() -> impl Strategy<Value = Request> {
     let op = prop_oneof![
         bytes().prop_map(|key| Op::Get { key }),
         bytes().prop_map(|key| Op::Locate { key }),
+        Just(Op::Ping),
         bytes().prop_map(Op::Admin),
         scan.prop_map(Op::Scan),
         write_op(),
@@ -80,6 +81,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
         option::of(bytes()).prop_map(Outcome::Value),
         page.prop_map(Outcome::Page),
         vec(fact, 0..4).prop_map(|path| Outcome::Located { path }),
+        Just(Outcome::Pong),
         bytes().prop_map(Outcome::Admin),
         (kind, ".*", option::of(fences()), any::<bool>()).prop_map(
             |(kind, message, range, may_be_cut_off)| {

@@ -17,6 +17,9 @@ pub enum Event {
     Dialed(Peer),
     /// Any machine becomes fit to ask.
     Reachable,
+    /// The retry budget has a token. Operations with fewer attempts go first, so that those which keep failing, as in a
+    /// range that is down, cannot starve the rest.
+    Budget { attempts: u32 },
 }
 
 /// An operation is looked at again at this time, or at the event if that comes first.
@@ -47,6 +50,11 @@ impl Agenda {
 
     pub fn earliest(&self) -> Option<(Time, Slot)> {
         self.by_time.first().copied()
+    }
+
+    /// Returns the operation that is next in line for the retry budget.
+    pub fn first_awaiting_budget(&self) -> Option<Slot> {
+        self.by_event.range((Event::Budget { attempts: 0 }, Slot(0))..).next().map(|&(_, slot)| slot)
     }
 
     pub fn awaiting(&self, event: Event) -> impl Iterator<Item = Slot> {

@@ -14,29 +14,6 @@ pub fn backoff(first: Duration, limit: Duration, earlier_tries: u32, rng: &mut R
     Duration::from_micros(rng.u64(micros / 2..=micros))
 }
 
-/// Limits second tries of slow requests to a tenth of the traffic, after a first burst.
-/// When everything is slow, asking twice only makes it slower.
-pub struct Allowance {
-    credit: u32,
-}
-
-impl Allowance {
-    const PRICE: u32 = 10;
-    const FULL: u32 = 500 * Allowance::PRICE;
-
-    pub fn new() -> Allowance {
-        Allowance { credit: Allowance::FULL }
-    }
-
-    pub fn earn(&mut self) {
-        self.credit = (self.credit + 1).min(Allowance::FULL);
-    }
-
-    pub fn spend(&mut self) -> bool {
-        self.credit.checked_sub(Allowance::PRICE).map(|rest| self.credit = rest).is_some()
-    }
-}
-
 /// Tells a hiccup from a cluster that is offered more than it can serve. In a hiccup, every refused request is
 /// worth another try. Later none is: it would take the place of a new one, and hold its caller up meanwhile.
 #[derive(Default)]

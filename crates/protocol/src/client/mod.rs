@@ -8,9 +8,10 @@
 //! | `router` | nothing: it carries events to the others and their decisions out |
 //! | `routes` | which group has a key, and who leads that group |
 //! | `connections` | which machine to ask, and which have gone silent |
+//! | `probing` | what becomes of the requests that wait for a silent machine |
 //! | `demand` | which machines are worth a connection |
 //! | `operation` | whether to try again, and whether a failure is *refused* or *unknown* |
-//! | `backoff` | how soon, and how often, it is fair to try again |
+//! | `backoff` | how soon it is fair to try again |
 //! | `session` | the ids that make a retried write apply at most once |
 //! | `agenda` | which operation to look at next, so that nothing scans them all |
 
@@ -20,6 +21,7 @@ mod completion;
 mod connections;
 mod demand;
 mod operation;
+mod probing;
 mod router;
 mod routes;
 mod session;

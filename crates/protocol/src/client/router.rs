@@ -1,5 +1,6 @@
 //! Carries events to the operations that they concern, and sends the attempts that those decide on.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -10,34 +11,35 @@ use rightlink_wire::{
 use slab::Slab;
 
 use super::agenda::{Agenda, Appointment, Event, Slot};
-use super::backoff::{Allowance, Overload};
+use super::backoff::Overload;
 use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer};
-use super::operation::{Attempt, Operation, Step};
+use super::operation::{Attempt, Charge, Operation, Purpose, Step};
+use super::probing::Probe;
 use super::routes::{Members, Routes};
 use super::session::Session;
 use super::{Cause, Completion, Effect, Error};
 use crate::Time;
+use crate::retry_budget::RetryBudget;
 
-/// How long one request may take on a connection that is answering others, before a second machine is
-/// asked. A second search begun then still ends in time to refuse a dead range within two seconds.
-const SLOW: Duration = Duration::from_millis(600);
 /// How long writes wait for the stamp that another is fetching. That one's range may be down, and theirs not.
 const STAMP_WAIT: Duration = Duration::from_millis(50);
 
 /// See the [module](super). The driver bounds how many operations are in flight.
 pub struct Router<T> {
-    operations: Slab<Operation<T>>,
+    pub(super) operations: Slab<Operation<T>>,
     agenda: Agenda,
-    connections: Connections,
-    routes: Routes,
+    pub(super) connections: Connections,
+    pub(super) routes: Routes,
+    /// The probes that are under way. Each is one of the operations.
+    pub(super) probes: BTreeSet<Probe>,
     session: Session,
-    allowance: Allowance,
+    budget: RetryBudget,
     overload: Overload,
     /// Until this time, some write is fetching a stamp for all.
     fetching_stamp_until: Time,
-    last_request: u64,
+    pub(super) last_request: u64,
     rng: Rng,
-    effects: Vec<Effect<T>>,
+    pub(super) effects: Vec<Effect<T>>,
 }
 
 impl<T> Router<T> {
@@ -55,7 +57,8 @@ impl<T> Router<T> {
             connections,
             routes: Routes::default(),
             session: Session::new(SessionId(rng.u64(..))),
-            allowance: Allowance::new(),
+            probes: BTreeSet::new(),
+            budget: RetryBudget::new(),
             overload: Overload::default(),
             fetching_stamp_until: Time::ZERO,
             last_request: 0,
@@ -76,7 +79,7 @@ impl<T> Router<T> {
     }
 
     pub fn in_flight(&self) -> usize {
-        self.operations.len()
+        self.operations.len() - self.probes.len()
     }
 
     /// The greatest stamp that it has heard, if any came in the last minute.
@@ -96,8 +99,9 @@ impl<T> Router<T> {
             let completion = Completion { result, hops: 0, root_restarts: 0, route: None, group: None };
             return self.effects.push(Effect::Done(tag, completion));
         }
-        self.allowance.earn();
-        let slot = Slot(self.operations.insert(Operation::new(now, op, deadline, tag)));
+        self.budget.earn(self.operations.len());
+        self.connections.note_operation(now);
+        let slot = Slot(self.operations.insert(Operation::new(now, op, deadline, Purpose::Caller(tag))));
         self.advance(now, slot);
     }
 
@@ -128,7 +132,13 @@ impl<T> Router<T> {
             return;
         }
         let peer = connection.peer;
-        let (was_silent, had_stamp) = (self.connections.is_silent(peer), self.session.has_stamp(now));
+        if matches!(response.outcome, Outcome::Pong) {
+            if self.connections.handle_pong(now, peer) {
+                self.announce(now, Event::Reachable);
+            }
+            return;
+        }
+        let (was_silent, had_stamp) = (!self.connections.is_open(peer), self.session.has_stamp(now));
         let served = !matches!(response.outcome, Outcome::Failed(_));
         let led = served && response.route.is_none() && response.forwards == 0;
         if let Some(stamp) = response.stamp {
@@ -142,6 +152,10 @@ impl<T> Router<T> {
         }
         if let Some(slot) = self.connections.answered(now, peer, response.id, served) {
             let attempt = self.operations[slot.0].take_attempt(response.id);
+            let mut others = self.operations[slot.0].open.iter();
+            if served && attempt.is_charged && !others.any(|other| self.connections.is_open(other.peer)) {
+                self.budget.refund();
+            }
             // A new leader that is asked for the right group sees nothing to correct, and sends no route.
             if let Some(group) = attempt.detour.filter(|_| led) {
                 self.routes.set_leader(group, peer);
@@ -164,9 +178,11 @@ impl<T> Router<T> {
     /// Hand over the responses that have arrived first, or a pause of the driver's will pass for silence.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect<T>>) -> Time {
         self.check_connections(now);
-        while let Some((_, slot)) = self.agenda.earliest().filter(|&(at, _)| at <= now) {
-            self.keep_appointment(now, slot);
+        while let Some(slot) = self.next_due(now) {
+            self.advance(now, slot);
         }
+        let retry_at =
+            self.agenda.first_awaiting_budget().map_or(Time::NEVER, |_| self.budget.available_at());
         let stranded = self.agenda.awaiting(Event::Reachable).next().is_some();
         let redial_at =
             if stranded { self.connections.dial_around(now, &mut self.effects) } else { Time::NEVER };
@@ -174,29 +190,26 @@ impl<T> Router<T> {
         // An idle client needs no timer. Its connections are checked when it next has work.
         self.agenda
             .earliest()
-            .map_or(Time::NEVER, |(at, _)| at.min(redial_at).min(self.connections.next_check()))
+            .map_or(Time::NEVER, |(at, _)| at.min(redial_at).min(retry_at).min(self.connections.next_check()))
+    }
+
+    /// Returns an operation whose appointment has come, or else one whose retry the budget can now pay for.
+    fn next_due(&self, now: Time) -> Option<Slot> {
+        let due = self.agenda.earliest().filter(|&(at, _)| at <= now).map(|(_, slot)| slot);
+        due.or_else(|| self.agenda.first_awaiting_budget().filter(|_| self.budget.available_at() <= now))
     }
 
     fn check_connections(&mut self, now: Time) {
         while let Some(lapse) = self.connections.next_lapse(now) {
             match lapse {
                 Lapse::SlowDial(peer) => self.announce(now, Event::Dialed(peer)),
-                Lapse::Silent(peer) => self.advance_all(now, self.connections.awaiting(peer).collect()),
+                Lapse::Silent(peer) => self.handle_silence(now, peer),
+                Lapse::Unreachable(peer) => self.advance_all(now, self.connections.awaiting(peer).collect()),
                 Lapse::Dead(connection) => {
                     self.effects.push(Effect::Close(connection));
                     self.handle_closed(now, connection);
                 }
             }
-        }
-    }
-
-    fn keep_appointment(&mut self, now: Time, slot: Slot) {
-        let operation = &self.operations[slot.0];
-        let optional = operation.awaits_slow_attempt && matches!(operation.next_step(now), Step::Try);
-        if optional && !self.allowance.spend() {
-            self.await_slow_attempt(now, slot, now + SLOW);
-        } else {
-            self.advance(now, slot);
         }
     }
 
@@ -223,13 +236,16 @@ impl<T> Router<T> {
         let operation = &mut self.operations[slot.0];
         operation.hops = operation.hops.saturating_add(response.forwards);
         operation.root_restarts = operation.root_restarts.saturating_add(response.root_restarts);
-        let fetched_stamp = matches!(operation.op, Op::Write { .. }) && !attempt.writes;
+        let only_located = matches!(operation.op, Op::Write { .. }) && !attempt.writes;
         let mut failure = match response.outcome {
             Outcome::Failed(failure) => failure,
-            outcome if !fetched_stamp => return self.finish(slot, Ok(outcome), response.route),
+            outcome if !only_located => return self.finish(now, slot, Ok(outcome), response.route),
             // The write itself may have gone out since, on a stamp that another response brought.
             _ if operation.open.iter().any(|attempt| attempt.writes) => return,
-            _ if self.session.has_stamp(now) => return self.advance(now, slot),
+            _ if self.session.has_stamp(now) => {
+                operation.handle_located();
+                return self.advance(now, slot);
+            }
             _ => Failure::new(FailureKind::Busy, "the machine is starting"),
         };
         if failure.kind == FailureKind::Forgotten && operation.is_outdated(response.stamp) {
@@ -237,7 +253,12 @@ impl<T> Router<T> {
             if !operation.open.iter().any(|attempt| attempt.writes) {
                 let Some(outdated) = operation.take_own_id() else {
                     // Only the owner of the id knows whether it has sent the write before, and so may give it a new one.
-                    return self.finish(slot, Err(Error::Refused(Cause::Failed(Box::new(failure)))), None);
+                    return self.finish(
+                        now,
+                        slot,
+                        Err(Error::Refused(Cause::Failed(Box::new(failure)))),
+                        None,
+                    );
                 };
                 self.session.settle(outdated);
             }
@@ -257,7 +278,7 @@ impl<T> Router<T> {
         self.advance_all(now, self.agenda.awaiting(event).collect());
     }
 
-    fn advance_all(&mut self, now: Time, mut slots: Vec<Slot>) {
+    pub(super) fn advance_all(&mut self, now: Time, mut slots: Vec<Slot>) {
         // An operation can have two attempts on one connection, and may be gone after its first turn.
         slots.sort_unstable();
         slots.dedup();
@@ -267,17 +288,33 @@ impl<T> Router<T> {
     }
 
     /// Leaves the operation finished, or with an appointment that is later than `now`.
-    fn advance(&mut self, now: Time, slot: Slot) {
+    pub(super) fn advance(&mut self, now: Time, slot: Slot) {
         let operation = &self.operations[slot.0];
         let lacks_stamp = matches!(operation.op, Op::Write { id: None, .. }) && !self.session.has_stamp(now);
         let hold_until = self.fetching_stamp_until.min(operation.submitted + STAMP_WAIT);
         match operation.next_step(now) {
-            Step::GiveUp => self.give_up(slot),
+            Step::GiveUp => self.give_up(now, slot),
             Step::WaitUntil(at) => self.schedule(now, slot, at, None),
+            Step::Try if self.expects_answer(now, slot) => {
+                self.schedule(now, slot, operation.next_overdue(now), None);
+            }
             Step::Try if lacks_stamp && operation.hops == 0 && now < hold_until => {
                 self.schedule(now, slot, hold_until, Some(Event::Stamp));
             }
+            Step::Try if operation.charge == Charge::Due => self.retry(now, slot),
             Step::Try => self.try_somewhere(now, slot),
+        }
+    }
+
+    /// Pays for another attempt and makes it, or waits until the budget allows that.
+    fn retry(&mut self, now: Time, slot: Slot) {
+        let operation = &mut self.operations[slot.0];
+        if self.budget.spend(now) {
+            operation.charge = Charge::Paid;
+            self.try_somewhere(now, slot);
+        } else {
+            let event = Event::Budget { attempts: operation.hops };
+            self.schedule(now, slot, Time::NEVER, Some(event));
         }
     }
 
@@ -321,7 +358,7 @@ impl<T> Router<T> {
             _ => operation.next_overdue(now),
         };
         if until <= now {
-            self.give_up(slot)
+            self.give_up(now, slot)
         } else {
             self.schedule(now, slot, until, Some(Event::Reachable))
         }
@@ -339,12 +376,17 @@ impl<T> Router<T> {
                 self.fetching_stamp_until = now + STAMP_WAIT;
                 Op::Locate { key: write.key().clone() }
             }
+            Op::Write { write, .. } if operation.must_locate_first(now) => {
+                Op::Locate { key: write.key().clone() }
+            }
             op => op.clone(),
         };
         self.last_request += 1;
         let request = self.last_request;
         let detour = route.filter(|&(_, leader)| leader != peer && !any_replica).map(|(group, _)| group);
-        let attempt = Attempt { request, peer, sent: now, writes: matches!(op, Op::Write { .. }), detour };
+        let led = route.filter(|&(_, leader)| leader == peer).map(|(group, _)| group);
+        let (writes, is_charged) = (matches!(op, Op::Write { .. }), operation.charge == Charge::Paid);
+        let attempt = Attempt { request, peer, sent: now, writes, detour, led, is_charged };
         if let Some(dropped) = operation.begin(attempt) {
             self.connections.forget(dropped.peer, dropped.request);
         }
@@ -355,41 +397,44 @@ impl<T> Router<T> {
         self.await_answer(now, slot, peer);
     }
 
+    /// Waits for the attempt that was just sent to `peer`.
     fn await_answer(&mut self, now: Time, slot: Slot, peer: Peer) {
-        let operation = &self.operations[slot.0];
-        let patience = self.connections.patience(peer);
-        if self.connections.is_silent(peer) {
-            // The connection cannot fall silent a second time, so this request needs a timer of its own.
-            self.schedule(now, slot, now + patience, None);
-        } else if operation.live(now).count() > 1 {
-            self.await_slow_attempt(now, slot, operation.next_overdue(now));
+        if self.expects_answer(now, slot) {
+            self.schedule(now, slot, self.operations[slot.0].next_overdue(now), None);
+            if !self.connections.is_open(peer) {
+                self.probe_for(now, slot, peer);
+            }
         } else {
-            self.await_slow_attempt(now, slot, now + SLOW.max(patience));
+            // The connection cannot fall silent a second time, so this request needs a timer of its own.
+            self.schedule(now, slot, now + self.connections.patience(peer), None);
         }
     }
 
-    fn await_slow_attempt(&mut self, now: Time, slot: Slot, until: Time) {
-        self.schedule(now, slot, until, None);
-        self.operations[slot.0].awaits_slow_attempt = true;
-    }
-
     fn schedule(&mut self, now: Time, slot: Slot, at: Time, event: Option<Event>) {
-        let operation = &mut self.operations[slot.0];
+        let operation = &self.operations[slot.0];
         let appointment = Appointment { at: at.min(operation.deadline).min(operation.refuse_at(now)), event };
         assert!(appointment.at > now, "an appointment that is already due would keep `poll` from returning");
-        operation.awaits_slow_attempt = false;
-        if let Some(earlier) = operation.appointment.replace(appointment) {
+        self.set_appointment(slot, appointment);
+    }
+
+    /// Has the next poll, or the one that is under way, advance the operation.
+    pub(super) fn schedule_now(&mut self, now: Time, slot: Slot) {
+        self.set_appointment(slot, Appointment { at: now, event: None });
+    }
+
+    fn set_appointment(&mut self, slot: Slot, appointment: Appointment) {
+        if let Some(earlier) = self.operations[slot.0].appointment.replace(appointment) {
             self.agenda.cancel(slot, earlier);
         }
         self.agenda.add(slot, appointment);
     }
 
-    fn give_up(&mut self, slot: Slot) {
+    fn give_up(&mut self, now: Time, slot: Slot) {
         let error = self.operations[slot.0].verdict();
-        self.finish(slot, Err(error), None);
+        self.finish(now, slot, Err(error), None);
     }
 
-    fn finish(&mut self, slot: Slot, result: Result<Outcome, Error>, route: Option<Box<Route>>) {
+    fn finish(&mut self, now: Time, slot: Slot, result: Result<Outcome, Error>, route: Option<Box<Route>>) {
         let operation = self.operations.remove(slot.0);
         if let Some(appointment) = operation.appointment {
             self.agenda.cancel(slot, appointment);
@@ -402,9 +447,13 @@ impl<T> Router<T> {
         {
             self.session.settle(id);
         }
+        let tag = match operation.purpose {
+            Purpose::Caller(tag) => tag,
+            Purpose::Probe(probe) => return self.finish_probe(now, probe, operation.submitted, result),
+        };
         let group = route.as_ref().map(|route| route.group).or(operation.group);
         let completion =
             Completion { result, hops: operation.hops, root_restarts: operation.root_restarts, route, group };
-        self.effects.push(Effect::Done(operation.tag, completion));
+        self.effects.push(Effect::Done(tag, completion));
     }
 }

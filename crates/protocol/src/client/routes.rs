@@ -42,6 +42,10 @@ impl Routes {
         }
     }
 
+    pub fn leader(&self, group: GroupId) -> Option<Peer> {
+        self.groups.get(&group).map(|members| members.leader)
+    }
+
     pub fn set_leader(&mut self, group: GroupId, leader: Peer) {
         if let Some(members) = self.groups.get_mut(&group) {
             members.leader = leader;

@@ -23,6 +23,9 @@ impl Machine {
         if let Op::Admin(request) = op {
             return self.handle_admin(client, id, &request);
         }
+        if op == Op::Ping {
+            return self.env.reply(client, id, Outcome::Pong);
+        }
         if self.stands_aside() {
             return self.env.reply(client, id, refusal_while_aside());
         }

@@ -14,6 +14,7 @@ use super::Guide;
 use super::search::{Next, Search};
 use crate::env::Env;
 use crate::query::{Answer, Ask, ErrandId, Found, SearchId, Ticket};
+use crate::retry_budget::RetryBudget;
 use crate::{ClientId, MachineId, Time};
 
 /// A search costs several times what a request does. Beyond this many, clients are told to try again, by when
@@ -47,6 +48,7 @@ pub struct Searches {
     /// Those that wait for a leader to be found, or for a finding.
     stalled: BTreeSet<SearchId>,
     finished: Vec<Finished>,
+    budget: RetryBudget,
 }
 
 impl Searches {
@@ -59,6 +61,7 @@ impl Searches {
             timers: BTreeSet::new(),
             stalled: BTreeSet::new(),
             finished: Vec::new(),
+            budget: RetryBudget::new(),
         }
     }
 
@@ -91,6 +94,7 @@ impl Searches {
                 root_restarts: 0,
             });
         }
+        self.budget.earn(self.active.len());
         let mut search = Search::new(owner, ask, guide.env.now);
         let next = search.advance(id, guide);
         self.active.insert(id, search);
@@ -118,7 +122,9 @@ impl Searches {
             due.insert(id);
         }
         for id in due {
-            if let Some(next) = self.active.get_mut(&id).map(|search| search.wake_up(id, guide)) {
+            if let Some(next) =
+                self.active.get_mut(&id).map(|search| search.wake_up(id, &mut self.budget, guide))
+            {
                 self.proceed(id, next, guide.env);
             }
         }

@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rightlink_protocol::{Effect, Envelope, MachineId, Start, Time, codec};
-use rightlink_wire::{FailureKind, Outcome, Request, Response};
+use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
 
 use super::World;
 use super::agenda::Event;
@@ -139,7 +139,7 @@ impl World {
         let (mut cost, mut connections, mut peers) = (Duration::ZERO, BTreeSet::new(), BTreeSet::new());
         for input in std::mem::take(&mut self.thread(id).unread) {
             match input {
-                Input::Request(connection, request) => {
+                Input::Request(connection, request) if request.op != Op::Ping => {
                     connections.insert(connection.0);
                     cost += self.queue_request(id, connection, request, costs);
                 }

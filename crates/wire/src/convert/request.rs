@@ -39,6 +39,7 @@ fn op_to_proto(op: Op) -> ProtoOp {
         Op::Write { write: Write::Clear { from, to }, .. } => ProtoOp::Clear(proto::Range { from, to }),
         Op::Locate { key } => ProtoOp::Locate(key),
         Op::Admin(request) => ProtoOp::Admin(request),
+        Op::Ping => ProtoOp::Ping(proto::Ping {}),
     }
 }
 
@@ -53,6 +54,7 @@ fn op_from_proto(op: ProtoOp, id: Option<WriteId>) -> Op {
         ProtoOp::Clear(proto::Range { from, to }) => Op::Write { id, write: Write::Clear { from, to } },
         ProtoOp::Locate(key) => Op::Locate { key },
         ProtoOp::Admin(request) => Op::Admin(request),
+        ProtoOp::Ping(proto::Ping {}) => Op::Ping,
     }
 }
 

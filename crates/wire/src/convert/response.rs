@@ -48,6 +48,7 @@ fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
             ProtoOutcome::Located(proto::Located { path: path.iter().map(fact_to_proto).collect() })
         }
         Outcome::Admin(reply) => ProtoOutcome::Admin(reply),
+        Outcome::Pong => ProtoOutcome::Pong(proto::Pong {}),
         Outcome::Failed(Failure { kind, message, range, may_be_cut_off }) => {
             ProtoOutcome::Failure(proto::Failure {
                 kind: kind_to_proto(kind).into(),
@@ -71,6 +72,7 @@ fn outcome_from_proto(outcome: ProtoOutcome) -> Result<Outcome, WireError> {
             Outcome::Located { path: path.into_iter().map(fact_from_proto).collect::<Result<_, _>>()? }
         }
         ProtoOutcome::Admin(reply) => Outcome::Admin(reply),
+        ProtoOutcome::Pong(proto::Pong {}) => Outcome::Pong,
         // `kind()` reads a number from a later version as `Unknown`, the one kind that promises nothing.
         ProtoOutcome::Failure(failure) => Outcome::Failed(Failure {
             kind: kind_from_proto(failure.kind()),

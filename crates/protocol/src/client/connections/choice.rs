@@ -1,5 +1,7 @@
 //! Which machine to ask, and whether it is worth a dial.
 
+use std::time::Duration;
+
 use super::{Connections, MIN_PATIENCE, Machine, Peer, State};
 use crate::Time;
 use crate::client::Effect;
@@ -7,6 +9,9 @@ use crate::client::routes::Members;
 
 /// The usual value of [`Connections::free_connections`].
 pub const FREE_CONNECTIONS: usize = 2;
+/// A client that begins so many operations in a second dials every leader that it needs. There cannot be many such
+/// clients, and a forwarded request costs the cluster about three times as much as a direct one.
+const BUSY_CLIENT: u32 = 250;
 /// A leader is relieved of reads if it is wanted for this many of the client's last 32 requests,
 const HOT_SHARE: u32 = 24;
 /// and its group owes the client this many answers. Otherwise a follower would only be slower.
@@ -19,7 +24,26 @@ pub enum Choice {
     Nobody,
 }
 
+/// Counts a client's operations in this second and the last.
+#[derive(Default)]
+pub struct Rate {
+    second_ends: Time,
+    this_second: u32,
+    last_second: u32,
+}
+
 impl Connections {
+    /// Counts a new operation towards the client's rate.
+    pub fn note_operation(&mut self, now: Time) {
+        const SECOND: Duration = Duration::from_secs(1);
+        let rate = &mut self.rate;
+        if now >= rate.second_ends {
+            let last_second = if now - rate.second_ends < SECOND { rate.this_second } else { 0 };
+            *rate = Rate { second_ends: now + SECOND, this_second: 0, last_second };
+        }
+        rate.this_second += 1;
+    }
+
     /// Notes that `request` is for a range that `leader` leads. If the client has too little use for that
     /// machine to dial it, returns one that can forward the request.
     pub fn go_between<T>(
@@ -30,7 +54,8 @@ impl Connections {
         effects: &mut Vec<Effect<T>>,
     ) -> Option<Peer> {
         self.machine_mut(leader).demand.note(now, request);
-        if !self.machine(leader).may_dial(now) || self.machine(leader).failures > 0 {
+        let is_busy = self.rate.this_second.max(self.rate.last_second) >= BUSY_CLIENT;
+        if is_busy || !self.machine(leader).may_dial(now) || self.machine(leader).failures > 0 {
             return None;
         }
         let open = self.peers().filter(|(_, m)| m.is_open() && now >= m.shunned_until);
@@ -93,6 +118,10 @@ impl Connections {
             return Choice::Await(leader);
         }
         if let Some(Members { leader, replicas }) = members {
+            // A leader that is silent is probably overloaded, and a forwarder would only add to its work.
+            if wanted(*leader) && self.is_reachable(*leader) {
+                return Choice::Ask(*leader);
+            }
             let leader = Some(*leader).into_iter().filter(|&peer| wanted(peer));
             if let Some(choice) = self.choose_or_redial(now, leader, effects) {
                 return choice;
@@ -164,7 +193,9 @@ impl Connections {
     /// The silent machine that spoke last. It may only be slow, which is better than nobody.
     pub fn last_resort(&self, wanted: impl Fn(Peer) -> bool) -> Option<Peer> {
         let silent = self.peers().filter_map(|(peer, m)| match m.state {
-            State::Silent { quiet_since } if wanted(peer) => Some((quiet_since, peer)),
+            State::Silent { quiet_since, .. } | State::Unreachable { quiet_since } if wanted(peer) => {
+                Some((quiet_since, peer))
+            }
             _ => None,
         });
         silent.max().map(|(_, peer)| peer)

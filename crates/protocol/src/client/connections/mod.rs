@@ -1,10 +1,14 @@
 //! The machines that the client knows, and the state of its connection to each.
 //!
 //! ```text
-//! Closed ──► Dialing ──► Open ◄──► Silent
-//!   ▲           │         │          │
-//!   └───────────┴─────────┴──────────┘
+//! Closed ──► Dialing ──► Open ◄──► Silent ◄──► Unreachable
+//!   ▲           │         │          │             │
+//!   └───────────┴─────────┴──────────┴─────────────┘
 //! ```
+//!
+//! A *silent* machine owes answers and gives none. It still gets the requests of the groups that it leads, and no others.
+//! An *unreachable* one does not answer a ping either, and gets requests only if no other machine is left. Any answer
+//! makes either of them open again. [`probing`](super::probing) says what the client does meanwhile.
 //!
 //! Requests are handed only to a connection whose Hello was answered. So a dial that is refused or hangs is
 //! known to have delivered nothing, and dialing again tests a doubtful machine at no risk to any write.
@@ -18,16 +22,19 @@ use fastrand::Rng;
 use rightlink_wire::Address;
 
 pub use self::choice::Choice;
+use self::choice::Rate;
 use super::Effect;
 use super::agenda::Slot;
 use super::backoff::backoff;
 use super::demand::Demand;
 use crate::Time;
 
-/// How long a machine that owes answers may say nothing at all, before others are asked.
+/// How long a machine that owes answers may say nothing at all, before it counts as silent.
 pub const MIN_PATIENCE: Duration = Duration::from_millis(120);
 const MAX_PATIENCE: Duration = Duration::from_secs(2);
-/// How much longer a silent connection is kept for late answers. A search takes less.
+/// The least time that a ping is given after a probe has been answered.
+const MIN_PING_GRACE: Duration = Duration::from_millis(10);
+/// How much longer a silent connection is kept for late answers, unless it answers pings. A search takes less.
 const SILENT_LIFE: Duration = Duration::from_secs(2);
 /// How long requests wait for a dial, before they go to another machine.
 const DIAL_PATIENCE: Duration = Duration::from_millis(100);
@@ -74,6 +81,13 @@ enum State {
     },
     Silent {
         quiet_since: Time,
+        /// When to ping and probe again.
+        check_at: Time,
+        /// The time by which the latest ping must be answered, while it is not. `NEVER` until a probe has been.
+        pong_due: Option<Time>,
+    },
+    Unreachable {
+        quiet_since: Time,
     },
 }
 
@@ -98,7 +112,21 @@ impl Machine {
             State::Closed { .. } | State::Open { quiet_since: None } => Time::NEVER,
             State::Dialing { since, patience } => since + patience.unwrap_or(DIAL_LIFE),
             State::Open { quiet_since: Some(since) } => since + self.patience,
-            State::Silent { quiet_since } => quiet_since + self.patience + SILENT_LIFE,
+            State::Silent { check_at, pong_due, .. } => check_at.min(pong_due.unwrap_or(Time::NEVER)),
+            State::Unreachable { quiet_since } => self.closes_at(quiet_since),
+        }
+    }
+
+    fn closes_at(&self, quiet_since: Time) -> Time {
+        quiet_since + self.patience + SILENT_LIFE
+    }
+
+    /// Returns when it last spoke or began to owe an answer, if it owes one.
+    fn quiet_since(&self) -> Option<Time> {
+        match self.state {
+            State::Open { quiet_since } => quiet_since,
+            State::Silent { quiet_since, .. } | State::Unreachable { quiet_since } => Some(quiet_since),
+            State::Closed { .. } | State::Dialing { .. } => None,
         }
     }
 
@@ -118,7 +146,9 @@ impl Machine {
 /// What time has done to a connection.
 pub enum Lapse {
     SlowDial(Peer),
+    /// The machine has fallen silent, or has stayed so for about as long again.
     Silent(Peer),
+    Unreachable(Peer),
     Dead(ConnectionId),
 }
 
@@ -129,6 +159,8 @@ pub struct Connections {
     next_check: Time,
     /// Beyond this many connections, only a machine that is in demand gets one.
     pub free_connections: usize,
+    /// How often the client begins an operation.
+    rate: Rate,
     rng: Rng,
 }
 
@@ -139,6 +171,7 @@ impl Connections {
             by_address: BTreeMap::new(),
             next_check: Time::NEVER,
             free_connections: choice::FREE_CONNECTIONS,
+            rate: Rate::default(),
             rng,
         }
     }
@@ -193,8 +226,45 @@ impl Connections {
         self.id(id.peer) == id && !matches!(self.machine(id.peer).state, State::Closed { .. })
     }
 
-    pub fn is_silent(&self, peer: Peer) -> bool {
-        matches!(self.machine(peer).state, State::Silent { .. })
+    pub fn is_open(&self, peer: Peer) -> bool {
+        self.machine(peer).is_open()
+    }
+
+    /// Whether the machine is connected, and not known to be out of this client's reach. It may be silent.
+    pub fn is_reachable(&self, peer: Peer) -> bool {
+        matches!(self.machine(peer).state, State::Open { .. } | State::Silent { .. })
+    }
+
+    /// Returns the connection on which to ping a silent machine, unless it has yet to answer the last ping.
+    pub fn begin_ping(&mut self, peer: Peer) -> Option<ConnectionId> {
+        let State::Silent { pong_due: pong_due @ None, .. } = &mut self.machine_mut(peer).state else {
+            return None;
+        };
+        *pong_due = Some(Time::NEVER);
+        Some(self.id(peer))
+    }
+
+    /// Notes the answer to a ping, and returns whether the machine had been taken for unreachable.
+    pub fn handle_pong(&mut self, now: Time, peer: Peer) -> bool {
+        let machine = self.machine(peer);
+        let (quiet_since, check_at) = match machine.state {
+            State::Silent { quiet_since, check_at, .. } => (quiet_since, check_at),
+            State::Unreachable { quiet_since } => (quiet_since, now + machine.patience),
+            _ => return false,
+        };
+        let was_unreachable = !self.is_reachable(peer);
+        self.set_state(peer, State::Silent { quiet_since, check_at, pong_due: None });
+        was_unreachable
+    }
+
+    /// Sets a deadline for the machine's ping, now that a probe has been answered which `took` so long. The ping has a
+    /// shorter way to go, so twice the probe's time allows for whatever delays the cluster has just now.
+    pub fn demand_pong(&mut self, now: Time, peer: Peer, took: Duration) {
+        let machine = self.machine(peer);
+        if let State::Silent { quiet_since, check_at, pong_due: Some(due) } = machine.state {
+            let pong_due = Some(due.min(now + took.clamp(MIN_PING_GRACE, machine.patience)));
+            self.set_state(peer, State::Silent { quiet_since, check_at, pong_due });
+        }
     }
 
     pub fn patience(&self, peer: Peer) -> Duration {
@@ -225,11 +295,11 @@ impl Connections {
     /// Notes an answer, and returns the operation that was waiting for it, if one still is.
     pub fn answered(&mut self, now: Time, peer: Peer, request: u64, served: bool) -> Option<Slot> {
         let machine = self.machine_mut(peer);
-        if let State::Open { quiet_since: Some(since) } | State::Silent { quiet_since: since } = machine.state
+        if let Some(since) = machine.quiet_since()
             && served
         {
             // A machine that serves slowly is overloaded, not gone. Without this, thousands of clients
-            // would each ask two more machines for everything, just when that hurts most.
+            // would each probe for every request, just when that hurts most.
             machine.patience =
                 (2 * (now - since)).max(machine.patience / 2).clamp(MIN_PATIENCE, MAX_PATIENCE);
         }
@@ -267,13 +337,32 @@ impl Connections {
         if now < due {
             return None;
         }
-        Some(match self.machine(peer).state {
+        let machine = self.machine(peer);
+        let next_check = |quiet_since: Time| now + (now - quiet_since).min(MAX_PATIENCE);
+        Some(match machine.state {
             State::Dialing { since, patience: Some(_) } => {
                 self.set_state(peer, State::Dialing { since, patience: None });
                 Lapse::SlowDial(peer)
             }
             State::Open { quiet_since: Some(quiet_since) } => {
-                self.set_state(peer, State::Silent { quiet_since });
+                self.set_state(
+                    peer,
+                    State::Silent { quiet_since, check_at: next_check(quiet_since), pong_due: None },
+                );
+                Lapse::Silent(peer)
+            }
+            State::Silent { quiet_since, pong_due: Some(due), .. } if due <= now => {
+                self.set_state(peer, State::Unreachable { quiet_since });
+                Lapse::Unreachable(peer)
+            }
+            State::Silent { quiet_since, pong_due, .. }
+                if now < machine.closes_at(quiet_since)
+                    || (pong_due.is_none() && !machine.awaited.is_empty()) =>
+            {
+                self.set_state(
+                    peer,
+                    State::Silent { quiet_since, check_at: next_check(quiet_since), pong_due },
+                );
                 Lapse::Silent(peer)
             }
             _ => Lapse::Dead(self.id(peer)),

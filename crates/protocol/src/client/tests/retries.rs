@@ -117,7 +117,8 @@ fn a_lost_request_on_an_answering_connection_is_sent_again_later() {
         assert_eq!(world.run(get("b")).completion.hops, 1);
     }
     let ended = world.finish(tag);
-    assert!(ended.is_ok() && (600..610).contains(&ended.took_ms));
+    assert!(ended.is_ok() && (1500..1510).contains(&ended.took_ms));
+    assert_eq!(world.sent.iter().filter_map(write_id).count(), 2);
 }
 
 #[test]

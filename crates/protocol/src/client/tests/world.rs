@@ -49,7 +49,9 @@ pub struct World {
     pub group: GroupId,
     pub leader: usize,
     pub stamps: bool,
+    /// Every request but the pings.
     pub sent: Vec<Sent>,
+    pub pings: usize,
     pub dials: usize,
     pub ended: BTreeMap<usize, Ended>,
     pub now: Time,
@@ -96,6 +98,7 @@ impl World {
             leader: 0,
             stamps: true,
             sent: Vec::new(),
+            pings: 0,
             dials: 0,
             ended: BTreeMap::new(),
             now: Time::ZERO,
@@ -180,6 +183,17 @@ impl World {
             }
             Effect::Send(id, request) => {
                 let Some(&to) = self.sockets.get(&id) else { return };
+                if request.op == Op::Ping {
+                    self.pings += 1;
+                    if !matches!(self.moods[to], Mood::Frozen | Mood::Dead) {
+                        self.post(
+                            1,
+                            id,
+                            News::Response(Box::new(Response::plain(request.id, Outcome::Pong))),
+                        );
+                    }
+                    return;
+                }
                 if let Some((delay, response)) = self.answer(to, &request) {
                     self.post(delay, id, News::Response(Box::new(response)));
                 }

@@ -81,7 +81,9 @@ fn a_late_answer_to_the_first_attempt_completes_the_write() {
     let mut world = World::warm(3);
     world.moods = vec![Mood::Serves(900), Mood::Fails(FailureKind::Unavailable, 1), Mood::Dead];
     let ended = world.run(put("a"));
-    assert!(ended.is_ok() && ended.took_ms == 900 && world.sent.len() == 2);
+    assert!(ended.is_ok() && ended.took_ms == 900);
+    // The write went out once. The probes came after 120, 240 and 480 ms.
+    assert_eq!((world.sent.len(), locates(&world)), (1 + 3, 3));
 }
 
 #[test]

@@ -1,0 +1,148 @@
+//! What a client does when a machine owes it answers and says nothing.
+//!
+//! The machine may be dead, cut off or merely overloaded, and silence does not tell which. Sending its requests to
+//! other machines would cure the first two and make the third worse. So the client leaves them where they are, goes on
+//! using the connection, and asks two cheap questions:
+//!
+//! - A *probe* asks another machine who leads the group, by a `Locate`. If there is an election, the answer comes as
+//!   soon as that is over. If it names another leader, the group's requests move there.
+//! - A *ping* goes to the silent machine, which answers it ahead of its queue. If the probe gets through and the ping
+//!   does not, the client is cut off from that machine, and has others forward its requests.
+//!
+//! Requests for which the silent machine is not the leader need no probe. They are retried as far as the budget allows.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rightlink_tree::{GroupId, Point};
+use rightlink_wire::{FailureKind, Op, Outcome, Request};
+
+use super::agenda::Slot;
+use super::connections::Peer;
+use super::operation::{Operation, Purpose};
+use super::{Cause, Effect, Error, Router};
+use crate::Time;
+
+/// A probe is given up after this long, which is more than a machine's search takes.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The question whether `suspect`, which is silent, still leads `group`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Probe {
+    pub suspect: Peer,
+    pub group: GroupId,
+}
+
+impl<T> Router<T> {
+    /// Pings a machine that has fallen silent or still is, and decides about each operation that waits for it.
+    pub(super) fn handle_silence(&mut self, now: Time, peer: Peer) {
+        if let Some(connection) = self.connections.begin_ping(peer) {
+            self.last_request += 1;
+            let ping = Request { id: self.last_request, group: None, any_replica: false, op: Op::Ping };
+            self.effects.push(Effect::Send(connection, ping));
+        }
+        let mut retries = self.release_if_deposed(peer);
+        for slot in self.waiting_for(peer) {
+            if self.group_led_by(peer, slot).is_some() {
+                self.probe_for(now, slot, peer);
+            } else {
+                retries.push(slot);
+            }
+        }
+        self.advance_all(now, retries);
+    }
+
+    /// Asks who leads the operation's group, if `suspect` is thought to and the question is not being asked already.
+    pub(super) fn probe_for(&mut self, now: Time, slot: Slot, suspect: Peer) {
+        let Some(probe) = self.group_led_by(suspect, slot).map(|group| Probe { suspect, group }) else {
+            return;
+        };
+        if self.probes.insert(probe) {
+            let locate = Op::Locate { key: key_to_locate(&self.operations[slot.0].op) };
+            let operation = Operation::new(now, locate, now + PROBE_TIMEOUT, Purpose::Probe(probe));
+            let slot = Slot(self.operations.insert(operation));
+            self.advance(now, slot);
+        }
+    }
+
+    /// Acts on the end of a probe that began at `began`. The route that came with its answer has been learned already.
+    pub(super) fn finish_probe(
+        &mut self,
+        now: Time,
+        probe: Probe,
+        began: Time,
+        result: Result<Outcome, Error>,
+    ) {
+        self.probes.remove(&probe);
+        let is_answered = match result {
+            Err(Error::Refused(Cause::Failed(failure))) => failure.kind == FailureKind::Unavailable,
+            result => result.is_ok(),
+        };
+        if is_answered {
+            self.connections.demand_pong(now, probe.suspect, now - began);
+            // They are advanced by the next poll, since the caller may be going through a list that holds them.
+            for slot in self.release_if_deposed(probe.suspect) {
+                self.schedule_now(now, slot);
+            }
+        }
+    }
+
+    /// Whether the operation should wait for its latest attempt, and not make another.
+    pub(super) fn expects_answer(&self, now: Time, slot: Slot) -> bool {
+        self.operations[slot.0].awaited().is_some_and(|attempt| {
+            let is_slow_leader = || {
+                self.connections.is_reachable(attempt.peer) && self.group_led_by(attempt.peer, slot).is_some()
+            };
+            attempt.is_live(now) && (self.connections.is_open(attempt.peer) || is_slow_leader())
+        })
+    }
+
+    /// Finds the operations that were sent to `peer` as the leader of a group which has another leader by now. They may
+    /// go there at once, without paying: that duplicates no work.
+    fn release_if_deposed(&mut self, peer: Peer) -> Vec<Slot> {
+        let mut released = self.waiting_for(peer);
+        released.retain(|slot| {
+            let operation = &mut self.operations[slot.0];
+            let group = operation.awaited().and_then(|attempt| attempt.led);
+            let is_deposed =
+                group.and_then(|group| self.routes.leader(group)).is_some_and(|leader| leader != peer);
+            if is_deposed {
+                operation.release();
+            }
+            is_deposed
+        });
+        released
+    }
+
+    /// Lists the operations whose latest attempt went to `peer`.
+    fn waiting_for(&self, peer: Peer) -> Vec<Slot> {
+        let is_latest =
+            |slot: &Slot| self.operations[slot.0].awaited().is_some_and(|attempt| attempt.peer == peer);
+        self.connections.awaiting(peer).filter(is_latest).collect()
+    }
+
+    /// Returns the group that has the operation's key, if the routes say that `peer` leads it.
+    fn group_led_by(&self, peer: Peer, slot: Slot) -> Option<GroupId> {
+        let (group, members) = self.routes.find(self.operations[slot.0].op.point()?)?;
+        (members.leader == peer).then_some(group)
+    }
+}
+
+/// Returns a key in the operation's leaf, or close to it, which the client's role allows it to name.
+fn key_to_locate(op: &Op) -> Bytes {
+    match op.point().expect("an operation with a route has a place in the tree") {
+        Point::At(key) => Bytes::copy_from_slice(key),
+        // A reverse scan begins just below its upper bound.
+        Point::Below([prefix @ .., 0]) => Bytes::copy_from_slice(prefix),
+        Point::Below([prefix @ .., last]) => padded(&[prefix, &[last - 1]].concat()),
+        Point::Below([]) => Bytes::new(),
+        Point::End => padded(&[]),
+    }
+}
+
+/// Returns the greatest key that begins with `prefix`.
+fn padded(prefix: &[u8]) -> Bytes {
+    let mut key = prefix.to_vec();
+    key.resize(rightlink_tree::MAX_KEY_BYTES.max(prefix.len()), u8::MAX);
+    key.into()
+}

@@ -1,0 +1,55 @@
+//! The retry budget: a token bucket that limits how much of a sender's traffic is sent a second time.
+//!
+//! Retries are what keeps an overload going after its cause has passed. So a client pays one token for each, and so does
+//! a machine that forwards. New requests earn a tenth of a token each, which bounds the extra load at a tenth. A retry
+//! that turns out to be needed is refunded, so a backlog that is due to a real fault is worked off in a few round trips.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// The price of a retry, in the credit that one new request earns.
+const PRICE: usize = 10;
+/// The credit of a sender that has nothing in flight. Thousands of clients can spend theirs at once, so it is small.
+const RESERVE: usize = 10 * PRICE;
+/// An empty budget still allows one retry in this time, so that a sender with no new requests is not stuck.
+const TRICKLE: Duration = Duration::from_millis(50);
+
+/// See the [module](self).
+pub struct RetryBudget {
+    credit: usize,
+    next_trickle: Time,
+}
+
+impl RetryBudget {
+    pub fn new() -> RetryBudget {
+        RetryBudget { credit: RESERVE, next_trickle: Time::ZERO }
+    }
+
+    /// Credits a new request. Only the reserve, and what the requests `in_flight` have earned, can be saved up.
+    pub fn earn(&mut self, in_flight: usize) {
+        self.credit = (self.credit + 1).min(RESERVE + in_flight);
+    }
+
+    /// Returns the time from which a retry can be paid for.
+    pub fn available_at(&self) -> Time {
+        if self.credit >= PRICE { Time::ZERO } else { self.next_trickle }
+    }
+
+    /// Pays for one retry, if it can.
+    pub fn spend(&mut self, now: Time) -> bool {
+        if now < self.available_at() {
+            return false;
+        }
+        match self.credit.checked_sub(PRICE) {
+            Some(rest) => self.credit = rest,
+            None => self.next_trickle = now + TRICKLE,
+        }
+        true
+    }
+
+    /// Returns the price of a retry that succeeded and duplicated no work.
+    pub fn refund(&mut self) {
+        self.credit += PRICE;
+    }
+}
