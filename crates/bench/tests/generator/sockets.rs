@@ -29,6 +29,7 @@ fn converse(mut stream: TcpStream, store: &Store) -> std::io::Result<()> {
             let Request { id, op, .. } = Request::decode(frame).unwrap();
             let outcome = match op {
                 Op::Locate { .. } => Outcome::Located { path: Vec::new() },
+                Op::Ping => Outcome::Pong,
                 op => store.serve(op, store.bug),
             };
             Response { stamp: Some(Stamp(1)), ..Response::plain(id, outcome) }.encode_frame(&mut out);
