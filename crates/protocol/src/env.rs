@@ -102,9 +102,14 @@ impl Env {
         }
     }
 
+    /// Returns the present time on the clock by which silence is measured. See [`crate::lateness`].
+    pub fn running_time(&self) -> Time {
+        self.peers.lateness.running_time(self.now)
+    }
+
     /// Whether a machine that pulses to this one is alive.
     pub fn hears(&self, machine: MachineId) -> bool {
-        self.peers.heard_within(self.peers.silence(), self.now, machine)
+        self.peers.is_alive(self.now, machine)
     }
 
     /// Whether the roster has every change that was made before this start. A saved one may lack the latest, and

@@ -24,6 +24,8 @@ pub struct Envelope {
     /// The start of the receiver that the sender has in mind.
     pub to_start: Option<Start>,
     pub(crate) clock: Stamp,
+    /// How late the sender may be with its next message. See [`crate::lateness`].
+    pub(crate) slack_ms: u16,
     /// The recovery from which the sender's roster descends, which says whose numbers the messages use.
     pub(crate) lineage_head: Option<RunId>,
     pub(crate) messages: Vec<Message>,

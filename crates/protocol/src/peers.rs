@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rightlink_wire::Address;
 
+use crate::lateness::Lateness;
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::roster::Roster;
@@ -13,8 +14,6 @@ use crate::{MachineId, Start, Time};
 
 /// A machine that pulses and has not been heard for this long is taken for dead.
 const SILENCE: Duration = Duration::from_millis(300);
-/// How much longer a machine waits for others, in multiples of its own lateness, and at most.
-const LENIENCE: (u32, Duration) = (4, Duration::from_secs(2));
 /// A leader is replaced after a silence of this much, plus one and a half times the longest from which it has lately
 /// come back. So one that speaks all the time is missed soon, and one that stutters is given longer.
 const LEAST_PATIENCE: Duration = Duration::from_millis(160);
@@ -31,7 +30,7 @@ pub struct Peers {
     for_starts: Vec<(MachineId, Start, Message)>,
     /// The addresses of machines that the roster no longer lists, or not yet, and until when they are kept.
     unlisted: BTreeMap<MachineId, (Address, Time)>,
-    lenience: Duration,
+    pub lateness: Lateness,
 }
 
 /// Whether a batch of messages fits in one frame.
@@ -50,8 +49,10 @@ struct Peer {
     /// The number that another start must echo to be considered.
     challenge: Option<u64>,
     contender: Option<Contender>,
-    /// When any process of that machine was last heard.
+    /// When any process of that machine was last heard, in running time.
     heard_at: Option<Time>,
+    /// The slack that it named then.
+    slack: Duration,
     /// Its longest recent silence, and when that ended.
     longest_gap: (Duration, Time),
     /// Its connection has closed since.
@@ -85,25 +86,27 @@ pub struct Verdict {
 }
 
 impl Peers {
-    pub fn hear(&mut self, now: Time, from: MachineId, start: Start) {
+    pub fn hear(&mut self, now: Time, from: MachineId, start: Start, slack: Duration) {
+        self.lateness.observe(now);
         let peer = self.by_id.entry(from).or_default();
         if peer.start == Some(start) {
             peer.answered_at = Some(now);
         }
+        let now = self.lateness.running_time(now);
         // A silence that was too long to wait out is an outage, and says nothing about the next.
         let gap = peer.heard_at.map(|at| now - at).filter(|&gap| gap < MOST_PATIENCE && !peer.closed);
         let (longest, ended) = peer.longest_gap;
         if let Some(gap) = gap.filter(|&gap| gap >= longest || now - ended >= LATELY) {
             peer.longest_gap = (gap, now);
         }
-        (peer.heard_at, peer.closed) = (Some(now), false);
+        (peer.heard_at, peer.slack, peer.closed) = (Some(now), slack, false);
     }
 
     /// How long to wait for a leader on `machine` that has fallen silent.
     pub fn patience_with(&self, machine: MachineId) -> Duration {
         let gap = self.by_id.get(&machine).map_or(Duration::ZERO, |peer| peer.longest_gap.0);
         // A crowded computer shows in both measures.
-        (LEAST_PATIENCE + gap * 3 / 2).min(MOST_PATIENCE).max(LEAST_PATIENCE + self.lenience)
+        (LEAST_PATIENCE + gap * 3 / 2).min(MOST_PATIENCE).max(LEAST_PATIENCE + self.slack_with(machine))
     }
 
     pub fn known(&self) -> impl Iterator<Item = MachineId> {
@@ -132,25 +135,29 @@ impl Peers {
         self.by_id.get(&machine).is_some_and(|peer| peer.closed)
     }
 
-    /// A machine whose own ticks come late is short of processor time, and so probably are the others. Elections
-    /// would only add to their work. Lenience grows by steps, so that one pause brings little, and fades in seconds.
-    pub fn note_lateness(&mut self, lateness: Duration) {
-        let wanted = (LENIENCE.0 * lateness).min(LENIENCE.1).min(2 * self.lenience + SILENCE / 3);
-        self.lenience = wanted.max(self.lenience - self.lenience / 64);
+    /// Returns this machine's own slack, which is to be added to every wait for another machine.
+    pub fn lenience(&self) -> Duration {
+        self.lateness.slack()
     }
 
-    /// To be added to every wait for another machine.
-    pub fn lenience(&self) -> Duration {
-        self.lenience
+    /// Returns what to add to a wait for `machine`: its slack or this machine's, whichever is greater.
+    pub fn slack_with(&self, machine: MachineId) -> Duration {
+        self.by_id.get(&machine).map_or(Duration::ZERO, |peer| peer.slack).max(self.lenience())
     }
 
     pub fn silence(&self) -> Duration {
-        SILENCE + self.lenience
+        SILENCE + self.lenience()
     }
 
+    /// Whether a machine that sends heartbeats to this one has been heard recently enough to be taken for alive.
+    pub fn is_alive(&self, now: Time, machine: MachineId) -> bool {
+        self.heard_within(SILENCE + self.slack_with(machine), now, machine)
+    }
+
+    /// Whether `machine` was heard within `span` of this machine's running time.
     pub fn heard_within(&self, span: Duration, now: Time, machine: MachineId) -> bool {
         let peer = self.by_id.get(&machine).filter(|peer| !peer.closed);
-        peer.and_then(|peer| peer.heard_at).is_some_and(|at| now - at < span)
+        peer.and_then(|peer| peer.heard_at).is_some_and(|at| self.lateness.running_time(now) - at < span)
     }
 
     pub fn start_of(&self, machine: MachineId) -> Option<Start> {

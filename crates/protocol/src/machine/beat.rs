@@ -30,11 +30,12 @@ impl Beat {
         self.ticked_at.map_or(Time::ZERO, |last| last + if last < self.idle_at { TICK } else { IDLE_TICK })
     }
 
-    /// If a tick is due, how much later it is than even an idle one should be.
-    pub fn take_tick(&mut self, now: Time) -> Option<Duration> {
-        (now >= self.due_at()).then(|| {
-            let last = self.ticked_at.replace(now).unwrap_or(now);
-            now - (last + IDLE_TICK)
-        })
+    /// Returns whether a tick is due, and if so counts it as done.
+    pub fn take_tick(&mut self, now: Time) -> bool {
+        let is_due = now >= self.due_at();
+        if is_due {
+            self.ticked_at = Some(now);
+        }
+        is_due
     }
 }

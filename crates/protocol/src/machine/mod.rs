@@ -220,8 +220,8 @@ impl Machine {
     /// Does the work that is due, appends the effects with the replies last, and returns when it next wants to be polled.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.env.now = now;
-        if let Some(lateness) = self.beat.take_tick(now) {
-            self.env.peers.note_lateness(lateness);
+        self.env.peers.lateness.observe(now);
+        if self.beat.take_tick(now) {
             self.tick();
         }
         for round in 0.. {
@@ -240,12 +240,15 @@ impl Machine {
         self.replicas.persist(&mut self.env, |request| effects.push(Effect::Disk(request)));
         self.post_envelopes(effects);
         effects.extend(self.env.replies.drain(..).map(|(client, response)| Effect::Reply(client, response)));
-        self.env.wake.min(self.env.peers.next_due())
+        let wake = self.env.wake.min(self.env.peers.next_due());
+        self.env.peers.lateness.expect(wake.max(now));
+        wake
     }
 
     fn tick(&mut self) {
         let env = &mut self.env;
         env.pulse_now = true;
+        env.peers.lateness.tick();
         env.pages.tick(env.now);
         env.health.tick(
             env.now,

@@ -63,7 +63,7 @@ impl Machine {
 
     /// Takes from an envelope of unknown lineage only what it takes to compare rosters, and asks to compare them.
     pub(super) fn handle_stranger(&mut self, envelope: Envelope) {
-        let Envelope { from, from_start, to_start, clock, lineage_head, messages } = envelope;
+        let Envelope { from, from_start, to_start, clock, lineage_head, messages, .. } = envelope;
         for message in messages {
             match message {
                 Message::Descent(descent) => self.handle_descent(from, from_start, &descent),

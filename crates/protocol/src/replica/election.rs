@@ -1,5 +1,5 @@
 //! When to campaign, and whose campaign to heed. Timers decide only how soon there is a leader, never who
-//! may be one.
+//! may be one. They all count [running time](crate::lateness), so a machine that was held up blames nobody for it.
 
 use std::time::Duration;
 
@@ -39,7 +39,7 @@ impl Election {
             group,
             last_leader: None,
             loyal_until: Time::ZERO,
-            campaign_at: env.now,
+            campaign_at: env.running_time(),
             pre_votes: 0,
             votes: 0,
             was_candidate: false,
@@ -56,7 +56,7 @@ impl Election {
     }
 
     fn wait(&mut self, patience: Duration, leader: Option<MachineId>, env: &Env) {
-        self.campaign_at = env.now + patience + self.turn(&[leader], env);
+        self.campaign_at = env.running_time() + patience + self.turn(&[leader], env);
         (self.pre_votes, self.votes) = (0, 0);
     }
 
@@ -71,7 +71,7 @@ impl Election {
     fn hear_leader(&mut self, leader: MachineId, env: &Env) {
         self.last_leader = Some(leader);
         let patience = env.peers.patience_with(leader);
-        self.loyal_until = env.now + patience.mul_f32(LOYALTY);
+        self.loyal_until = env.running_time() + patience.mul_f32(LOYALTY);
         self.wait(patience, Some(leader), env);
     }
 
@@ -79,7 +79,7 @@ impl Election {
     pub fn lose_leader(&mut self, leader: MachineId, core: &mut Core, env: &Env) {
         core.consensus.follow(core.consensus.term(), None);
         self.loyal_until = Time::ZERO;
-        self.campaign_at = env.now + self.turn(&[Some(leader)], env);
+        self.campaign_at = env.running_time() + self.turn(&[Some(leader)], env);
     }
 
     pub fn handle_standing(&mut self, from: MachineId, standing: &Standing, core: &mut Core, env: &Env) {
@@ -107,13 +107,15 @@ impl Election {
             Kind::PreVote | Kind::Vote if self.is_loyal(from, core, env) => return false,
             // A candidate with an older log cannot win this vote, so this replica should stand instead.
             Kind::PreVote if message.position < core.consensus.last() && self.pre_votes == 0 => {
-                self.campaign_at =
-                    self.campaign_at.min(env.now + self.turn(&[Some(from), self.last_leader], env));
+                self.campaign_at = self
+                    .campaign_at
+                    .min(env.running_time() + self.turn(&[Some(from), self.last_leader], env));
             }
             Kind::Vote | Kind::SuccessorVote if message.position >= core.consensus.last() => {
                 self.loyal_until = Time::ZERO;
                 // Everyone hears this at once. Without jitter they would all stand together, every time.
-                self.campaign_at = env.now + jittered(doubled(FIRST_VOTE, self.votes + 1, LONGEST_VOTE), env);
+                self.campaign_at =
+                    env.running_time() + jittered(doubled(FIRST_VOTE, self.votes + 1, LONGEST_VOTE), env);
             }
             _ => {}
         }
@@ -122,7 +124,7 @@ impl Election {
 
     fn is_loyal(&self, candidate: MachineId, core: &Core, env: &Env) -> bool {
         let follows_another = core.consensus.leader().is_some_and(|leader| leader != candidate);
-        core.consensus.leads() || (follows_another && env.now < self.loyal_until)
+        core.consensus.leads() || (follows_another && env.running_time() < self.loyal_until)
     }
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
@@ -134,15 +136,16 @@ impl Election {
             return;
         }
         if became_candidate {
-            self.campaign_at = env.now + jittered(doubled(FIRST_VOTE, self.votes, LONGEST_VOTE), env);
+            self.campaign_at =
+                env.running_time() + jittered(doubled(FIRST_VOTE, self.votes, LONGEST_VOTE), env);
             self.votes += 1;
-        } else if env.now >= self.campaign_at {
+        } else if env.running_time() >= self.campaign_at {
             core.consensus.campaign();
             self.campaign_at =
-                env.now + jittered(doubled(FIRST_RETRY, self.pre_votes, LONGEST_PRE_VOTE), env);
+                env.running_time() + jittered(doubled(FIRST_RETRY, self.pre_votes, LONGEST_PRE_VOTE), env);
             self.pre_votes += 1;
         }
-        env.wake_at(self.campaign_at);
+        env.wake_at(env.now + (self.campaign_at - env.running_time()));
     }
 }
 

@@ -61,7 +61,7 @@ impl Proxy {
         while let Some(question) = self.oldest() {
             if leader.is_some() && question.is_settled(core) {
                 serve::each_read(self.queue.end_oldest(), core, |query, core| read(query, core, env));
-            } else if leader.is_none() || env.now - question.asked_at >= PATIENCE {
+            } else if leader.is_none() || env.now - question.asked_at >= PATIENCE + env.peers.lenience() {
                 self.queue.end_oldest().into_iter().for_each(|query| env.answer(query, Answer::NotHere));
             } else {
                 break;

@@ -1,0 +1,65 @@
+//! How late this process runs, which the failure detector must not mistake for the silence of others.
+//!
+//! A machine that is short of processor time is woken late. That misleads a detector with fixed timeouts in two ways,
+//! and an election would then only add to the work:
+//!
+//! - While it does not run it hears nothing, and its peers, if they share its cores, say nothing. So silence is measured
+//!   in [running time](Lateness::running_time), which stands still while the process is overdue.
+//! - Its heartbeats go out late. So it derives a *slack* from its recent delays, and names it in every envelope. Whoever
+//!   waits for it adds that slack, or their own if it is greater.
+//!
+//! A machine that runs on time has no slack, so its failure is noticed as quickly as fixed timeouts would allow.
+
+use std::time::Duration;
+
+use crate::Time;
+
+/// A busy machine is this late now and then, and the shortest timeouts allow for it.
+const TOLERATED: Duration = Duration::from_millis(20);
+/// The slack is this many times the worst recent delay, because waits for a core have a long tail.
+const SLACK_PER_DELAY: u32 = 8;
+const MAX_SLACK: Duration = Duration::from_secs(3);
+/// One delay at most doubles the slack and adds this much. So a single pause, however long, brings little.
+const FIRST_STEP: Duration = Duration::from_millis(50);
+/// The slack loses one part in this many at each tick, which halves it in about two seconds.
+const FADE_DIVISOR: u32 = 64;
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct Lateness {
+    /// When the machine has asked to be polled, until that time has come.
+    due_at: Option<Time>,
+    /// The sum of all delays, beyond what is tolerated of each.
+    lost: Duration,
+    slack: Duration,
+}
+
+impl Lateness {
+    /// Notes when the machine wants to run again at the latest.
+    pub fn expect(&mut self, due_at: Time) {
+        self.due_at = Some(due_at);
+    }
+
+    /// Notes that the machine is running. Call it before any silence is judged.
+    pub fn observe(&mut self, now: Time) {
+        let Some(due_at) = self.due_at.take_if(|due_at| *due_at <= now) else { return };
+        let delay = now - (due_at + TOLERATED);
+        self.lost += delay;
+        let wanted = (SLACK_PER_DELAY * delay).min(2 * self.slack + FIRST_STEP).min(MAX_SLACK);
+        self.slack = self.slack.max(wanted);
+    }
+
+    pub fn tick(&mut self) {
+        self.slack -= self.slack / FADE_DIVISOR;
+    }
+
+    /// Converts the present time to a clock that has stood still whenever the process was overdue.
+    pub fn running_time(&self, now: Time) -> Time {
+        Time::from_micros(now.as_micros().saturating_sub(self.lost.as_micros() as u64))
+    }
+
+    /// Returns how much longer than usual a heartbeat from this machine may take.
+    pub fn slack(&self) -> Duration {
+        self.slack
+    }
+}
