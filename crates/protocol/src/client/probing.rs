@@ -36,7 +36,7 @@ pub struct Probe {
 impl<T> Router<T> {
     /// Pings a machine that has fallen silent or still is, and decides about each operation that waits for it.
     pub(super) fn handle_silence(&mut self, now: Time, peer: Peer) {
-        if let Some(connection) = self.connections.begin_ping(peer) {
+        if let Some(connection) = self.connections.begin_check(peer) {
             self.last_request += 1;
             let ping = Request { id: self.last_request, group: None, any_replica: false, op: Op::Ping };
             self.effects.push(Effect::Send(connection, ping));
@@ -52,12 +52,12 @@ impl<T> Router<T> {
         self.advance_all(now, retries);
     }
 
-    /// Asks who leads the operation's group, if `suspect` is thought to and the question is not being asked already.
+    /// Asks who leads the operation's group, if `suspect` is thought to and the question has not just been asked.
     pub(super) fn probe_for(&mut self, now: Time, slot: Slot, suspect: Peer) {
         let Some(probe) = self.group_led_by(suspect, slot).map(|group| Probe { suspect, group }) else {
             return;
         };
-        if self.probes.insert(probe) {
+        if self.connections.claim_probe(suspect, probe.group) && self.probes.insert(probe) {
             let locate = Op::Locate { key: key_to_locate(&self.operations[slot.0].op) };
             let operation = Operation::new(now, locate, now + PROBE_TIMEOUT, Purpose::Probe(probe));
             let slot = Slot(self.operations.insert(operation));

@@ -334,11 +334,15 @@ impl<T> Router<T> {
         }
         let members = route.map(|(_, members)| members);
         let may_ask = |peer| operation.may_ask(now, peer);
-        let is_new = |peer| may_ask(peer) && Some(peer) != operation.rotate_from();
-        let mut choice = self.connections.choose(now, members, is_new, &mut self.effects);
-        if matches!(choice, Choice::Nobody) && operation.rotate_from().is_some() {
-            choice = self.connections.choose(now, members, may_ask, &mut self.effects);
-        }
+        // The machines that have failed it are let back in one by one, until there is somebody to ask. With a route, only
+        // the last is passed over, since the others would forward to the same leader.
+        let failed = operation.rotate_from();
+        let first = if members.is_some() { failed.len().saturating_sub(1) } else { 0 };
+        let mut choices = (first..=failed.len()).map(|forgiven| {
+            let is_new = |peer| may_ask(peer) && !failed[forgiven..].contains(&peer);
+            self.connections.choose(now, members, is_new, &mut self.effects)
+        });
+        let mut choice = choices.find(|choice| !matches!(choice, Choice::Nobody)).unwrap_or(Choice::Nobody);
         if matches!(choice, Choice::Nobody) && operation.live(now).next().is_none() {
             choice = self.connections.last_resort(may_ask).map_or(Choice::Nobody, Choice::Ask);
         }

@@ -19,6 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
+use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
 pub use self::choice::Choice;
@@ -101,6 +102,8 @@ struct Machine {
     shunned_until: Time,
     patience: Duration,
     demand: Demand,
+    /// The groups that have been probed for since it was last found silent.
+    probed: Vec<GroupId>,
     /// The requests whose answers someone is waiting for, by id.
     awaited: BTreeMap<u64, Slot>,
 }
@@ -187,6 +190,7 @@ impl Connections {
                 shunned_until: Time::ZERO,
                 patience: MIN_PATIENCE,
                 demand: Demand::default(),
+                probed: Vec::new(),
                 awaited: BTreeMap::new(),
             });
             Peer(self.machines.len() as u32 - 1)
@@ -235,8 +239,18 @@ impl Connections {
         matches!(self.machine(peer).state, State::Open { .. } | State::Silent { .. })
     }
 
-    /// Returns the connection on which to ping a silent machine, unless it has yet to answer the last ping.
-    pub fn begin_ping(&mut self, peer: Peer) -> Option<ConnectionId> {
+    /// Returns whether to probe for a group of a silent machine, which is done once for each [`Lapse::Silent`].
+    pub fn claim_probe(&mut self, peer: Peer, group: GroupId) -> bool {
+        let probed = &mut self.machine_mut(peer).probed;
+        let is_first = !probed.contains(&group);
+        probed.extend(is_first.then_some(group));
+        is_first
+    }
+
+    /// Begins a round of questions about a silent machine. Returns the connection on which to ping it, unless it has yet
+    /// to answer the last ping.
+    pub fn begin_check(&mut self, peer: Peer) -> Option<ConnectionId> {
+        self.machine_mut(peer).probed.clear();
         let State::Silent { pong_due: pong_due @ None, .. } = &mut self.machine_mut(peer).state else {
             return None;
         };

@@ -1,0 +1,96 @@
+//! What silence makes a client send, and what the retry budget lets it send again.
+
+use rightlink_wire::FailureKind::Busy;
+use rightlink_wire::Op;
+
+use super::world::*;
+
+/// So many requests wait for the leader, which is far more than the budget would move in one step.
+const QUEUE: usize = 4000;
+
+fn queue_writes(world: &mut World) -> Vec<usize> {
+    (0..QUEUE).map(|_| world.submit(put("a"))).collect()
+}
+
+/// Waits for the operations to succeed, and returns how long the slowest took.
+fn slowest_ms(world: &mut World, tags: Vec<usize>) -> u64 {
+    let ended = tags.into_iter().map(|tag| world.finish(tag));
+    ended.inspect(|ended| assert!(ended.is_ok())).map(|ended| ended.took_ms).max().unwrap()
+}
+
+fn writes_to(machine: usize, world: &World) -> usize {
+    world.sent.iter().filter(|sent| sent.to == machine && write_id(sent).is_some()).count()
+}
+
+fn probes(world: &World) -> usize {
+    world.sent.iter().filter(|sent| matches!(sent.request.op, Op::Locate { .. })).count()
+}
+
+#[test]
+fn a_slow_leader_keeps_its_queue_and_gets_new_requests_too() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Serves(1000);
+    let mut tags = queue_writes(&mut world);
+    for _ in 0..900 {
+        world.pass(1);
+        tags.push(world.submit(put("a")));
+    }
+    assert_eq!(slowest_ms(&mut world, tags), 1000);
+    assert_eq!(writes_to(0, &world), QUEUE + 900);
+    // It asks again whenever the silence has doubled: after 120, 240, 480 and 960 ms.
+    assert_eq!((world.sent.len() - QUEUE - 900, probes(&world), world.pings), (4, 4, 4));
+}
+
+/// The second kind of leader is cut off from its followers. It answers pings, and can commit nothing.
+#[test]
+fn one_probe_moves_the_queue_straight_to_a_new_leader() {
+    for mood in [Mood::Frozen, Mood::Serves(60_000)] {
+        let mut world = World::warm(3);
+        (world.moods[0], world.leader) = (mood, 2);
+        let tags = queue_writes(&mut world);
+        assert!((120..126).contains(&slowest_ms(&mut world, tags)));
+        assert_eq!((probes(&world), writes_to(1, &world), writes_to(2, &world)), (1, 0, QUEUE));
+    }
+}
+
+#[test]
+fn the_queue_of_a_leader_that_only_others_can_reach_goes_by_way_of_them() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Frozen;
+    let tags = queue_writes(&mut world);
+    assert!((120..150).contains(&slowest_ms(&mut world, tags)));
+    assert_eq!(writes_to(1, &world) + writes_to(2, &world), QUEUE);
+}
+
+#[test]
+fn retries_add_a_tenth_to_the_load_at_most() {
+    let mut world = World::warm(3);
+    world.moods.fill(Mood::Fails(Busy, 1));
+    for _ in 0..2000 {
+        (0..5).for_each(|_| _ = world.submit(get("a")));
+        world.pass(1);
+    }
+    // The reserve of ten, and one retry in every 50 ms, come on top.
+    assert!(world.sent.len() <= 10_000 + 1000 + 10 + 41, "{} requests", world.sent.len());
+}
+
+#[test]
+fn operations_that_keep_failing_do_not_starve_a_first_retry() {
+    let mut world = World::warm(3);
+    world.moods.fill(Mood::Fails(Busy, 1));
+    (0..30).for_each(|_| _ = world.submit(get("a")));
+    world.pass(2000);
+    world.submit(get("b"));
+    world.pass(60);
+    assert_eq!(world.sent.iter().filter(|sent| sent.request.op == get("b")).count(), 2);
+}
+
+#[test]
+fn a_client_with_no_route_gets_past_several_busy_machines() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, 5, 5);
+        world.moods[..4].fill(Mood::Fails(Busy, 1));
+        world.leader = 4;
+        assert!(world.run(get("a")).is_ok(), "seed {seed}");
+    }
+}
