@@ -56,6 +56,8 @@ pub(crate) enum Message {
         group: GroupId,
         ask: Ask,
         followed: Option<Box<Fact>>,
+        /// How much longer the client will wait, if the search is for one that has said so.
+        time_left: Option<std::time::Duration>,
     },
     Answer {
         ticket: Ticket,

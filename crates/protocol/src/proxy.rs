@@ -239,7 +239,13 @@ mod tests {
                         proxy.handle_response(now, connection, Response::plain(id, reply.into()));
                     }
                     Effect::Revoked(_) => {
-                        let request = Request { id: 1, group: None, any_replica: false, op: write.clone() };
+                        let request = Request {
+                            id: 1,
+                            group: None,
+                            any_replica: false,
+                            time_left: None,
+                            op: write.clone(),
+                        };
                         proxy.handle_request(now, ClientId(1), request);
                     }
                     Effect::Send(connection, _) if lost > 0 => {

@@ -15,6 +15,8 @@ pub struct Query {
     pub asker: Asker,
     pub ask: Ask,
     pub arrived: Time,
+    /// When its asker stops waiting. It may be [`Time::NEVER`].
+    pub deadline: Time,
 }
 
 #[derive(Debug)]

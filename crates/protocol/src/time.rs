@@ -20,6 +20,11 @@ impl Time {
     pub const fn as_micros(self) -> u64 {
         self.micros
     }
+
+    /// How long it is from `now` until this deadline, unless it is [`Time::NEVER`].
+    pub fn time_left(self, now: Time) -> Option<Duration> {
+        (self != Time::NEVER).then(|| self - now)
+    }
 }
 
 impl Add<Duration> for Time {

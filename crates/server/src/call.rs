@@ -44,8 +44,13 @@ impl Call {
     }
 
     pub fn ask(&mut self, request: &AdminRequest) -> io::Result<AdminReply> {
-        let request =
-            Request { id: 1, group: None, any_replica: false, op: Op::Admin(codec::encode(request).into()) };
+        let request = Request {
+            id: 1,
+            group: None,
+            any_replica: false,
+            time_left: None,
+            op: Op::Admin(codec::encode(request).into()),
+        };
         let answer = self.exchange(|out| request.encode_frame(out))?;
         match Response::decode(answer).map_err(io::Error::other)?.outcome {
             Outcome::Admin(reply) => codec::decode(&reply).map_err(io::Error::other),

@@ -34,6 +34,7 @@ mod pacer;
 mod peers;
 mod process;
 mod proxy;
+mod queue_timer;
 mod ration;
 mod sentry;
 mod server;

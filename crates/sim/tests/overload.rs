@@ -1,5 +1,5 @@
-//! When a log that has reached its limit counts as overload. Clients soon give up on an overloaded leader, so it
-//! must not say that of a burst which its disk is about to absorb.
+//! What a machine refuses as overload: requests that its queue would outlast, and writes while its log is at its
+//! limit. Clients soon give up on an overloaded leader, so it must not say that of a burst which its disk is about to absorb.
 
 use std::time::Duration;
 
@@ -7,10 +7,10 @@ use bytes::Bytes;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::roster::FIRST_GROUP;
-use rightlink_protocol::{Limits, MachineId};
+use rightlink_protocol::{Limits, MODEST_REQUESTS, MachineId, RequestQueue};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Setup, World};
-use rightlink_wire::{FailureKind, Op, Write};
+use rightlink_wire::{FailureKind, Op, Outcome, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BACKLOG_BYTES: usize = 40_000;
@@ -139,5 +139,42 @@ fn a_write_that_began_on_a_slow_disk_ends_soon_after_the_disk_is_healed() -> Res
     assert!(!world.has_ended(ticket));
     world.heal();
     assert!(world.wait(ticket)?.result.is_ok());
+    Ok(())
+}
+
+/// Each client is new, so it has no route and asks the machine that it was given.
+#[test]
+fn a_write_that_the_queue_would_outlast_is_refused_whether_or_not_it_is_forwarded() -> Result<(), Violation> {
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    world.hold(Chore::Balance, 1000 * SECOND);
+    let leader = world.leader_of(FIRST_GROUP).unwrap();
+    let follower = world.machines().into_iter().find(|&machine| machine != leader).unwrap();
+    let get = || Op::Get { key: "k".into() };
+    let put = || Op::Write { id: None, write: Write::Put { key: "k".into(), value: "v".into() } };
+    for machine in [follower, leader] {
+        let client = world.add_client(ClientKind::Smart(vec![machine]));
+        world.tell_queue(leader, RequestQueue { delay: 3 * SECOND, is_full: false });
+        let result = world.call(client, put(), 2 * SECOND)?.result;
+        let Err(Error::Refused(Cause::Failed(failure))) = result else { panic!("{result:?}") };
+        assert_eq!(failure.kind, FailureKind::Overloaded);
+        assert_eq!(world.call(client, get(), 5 * SECOND)?.result, Ok(Outcome::Value(None)));
+    }
+    world.check_history()
+}
+
+#[test]
+fn a_full_queue_refuses_a_flood_of_forwarded_requests_but_not_the_first_few() -> Result<(), Violation> {
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    world.hold(Chore::Balance, 1000 * SECOND);
+    let leader = world.leader_of(FIRST_GROUP).unwrap();
+    let follower = world.machines().into_iter().find(|&machine| machine != leader).unwrap();
+    let client = world.add_client(ClientKind::Simple(follower));
+    world.tell_queue(leader, RequestQueue { delay: Duration::ZERO, is_full: true });
+    let tickets: Vec<_> =
+        (0..50).map(|_| world.submit(client, Op::Get { key: "k".into() }, SECOND)).collect();
+    let ended = tickets.into_iter().map(|ticket| world.wait(ticket)).collect::<Result<Vec<_>, _>>()?;
+    assert_eq!(ended.iter().filter(|ended| ended.result.is_ok()).count(), MODEST_REQUESTS);
     Ok(())
 }

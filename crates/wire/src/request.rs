@@ -1,6 +1,7 @@
 //! What a client asks.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, GroupId, MAX_KEY_BYTES, MAX_VALUE_BYTES, Point};
@@ -18,6 +19,9 @@ pub struct Request {
     pub group: Option<GroupId>,
     /// A follower of that group may serve this lookup or scan. It is as current as the leader's answer.
     pub any_replica: bool,
+    /// How much longer the client will wait. A machine that cannot begin the request in that time refuses it.
+    /// It travels in whole milliseconds, and as at least one.
+    pub time_left: Option<Duration>,
     pub op: Op,
 }
 

@@ -38,7 +38,13 @@ impl<T> Router<T> {
     pub(super) fn handle_silence(&mut self, now: Time, peer: Peer) {
         if let Some(connection) = self.connections.begin_check(peer) {
             self.last_request += 1;
-            let ping = Request { id: self.last_request, group: None, any_replica: false, op: Op::Ping };
+            let ping = Request {
+                id: self.last_request,
+                group: None,
+                any_replica: false,
+                time_left: None,
+                op: Op::Ping,
+            };
             self.effects.push(Effect::Send(connection, ping));
         }
         let mut retries = self.release_if_deposed(peer);

@@ -397,7 +397,10 @@ impl<T> Router<T> {
         let connection = self.connections.sent(now, peer, request, slot);
         let group = route.map(|(group, _)| group);
         operation.group = group;
-        self.effects.push(Effect::Send(connection, Request { id: request, group, any_replica, op }));
+        // A tenth is kept back, so that a refusal arrives while the caller can still be told of it.
+        let time_left = operation.deadline.time_left(now).map(|left| left - left / 10);
+        self.effects
+            .push(Effect::Send(connection, Request { id: request, group, any_replica, time_left, op }));
         self.await_answer(now, slot, peer);
     }
 

@@ -16,7 +16,7 @@ impl Machine {
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.now = now;
         self.beat.stir(now);
-        let Request { id, group, any_replica, op } = request;
+        let Request { id, group, any_replica, time_left, op } = request;
         if let Err(problem) = op.validate() {
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
@@ -32,11 +32,16 @@ impl Machine {
         if let Some(outcome) = answer_if_empty(&op) {
             return self.env.reply(client, id, outcome);
         }
+        let deadline = match self.intake.admit(now, time_left) {
+            Ok(deadline) => deadline,
+            Err(refusal) => return self.env.reply(client, id, refusal),
+        };
 
         let query = |op, knows_route| Query {
             asker: Asker::Client { client, id, knows_route },
             ask: Ask::Op(op),
             arrived: now,
+            deadline,
         };
         let is_shared_read = any_replica && matches!(op, Op::Get { .. } | Op::Scan(_));
         // It is a search that gives a write its id, and that knows the path to a key.
@@ -46,14 +51,14 @@ impl Machine {
         } else if !needs_search && let Some((replica, knows_route)) = self.replicas.leading_for(group, &op) {
             replica.handle_query(query(op, knows_route), &mut self.env);
         } else {
-            self.search(Owner::Client(client, id), Ask::Op(op));
+            self.search(Owner::Client(client, id), Ask::Op(op), deadline);
         }
     }
 
     /// Passes on what this machine's replicas have answered.
     pub(super) fn deliver_answers(&mut self) {
         let mut answered = std::mem::take(&mut self.env.answered);
-        for (Query { asker, ask, .. }, answer) in answered.drain(..) {
+        for (Query { asker, ask, deadline, .. }, answer) in answered.drain(..) {
             match (asker, answer) {
                 (Asker::Search { machine, ticket, .. }, answer) => {
                     self.env.send(machine, Message::Answer { ticket, answer })
@@ -63,7 +68,9 @@ impl Machine {
                     self.env.replies.push((client, response(id, outcome, found, &self.env)));
                 }
                 // The client's route was stale, so the machine finds the way for it.
-                (Asker::Client { client, id, .. }, _) => self.search(Owner::Client(client, id), ask),
+                (Asker::Client { client, id, .. }, _) => {
+                    self.search(Owner::Client(client, id), ask, deadline)
+                }
             }
         }
         answered.append(&mut self.env.answered);

@@ -8,6 +8,7 @@ mod beat;
 mod farewell;
 mod front;
 mod inspection;
+mod intake;
 mod mail;
 mod operator;
 #[cfg(test)]
@@ -27,6 +28,8 @@ use rightlink_wire::{Address, Response};
 
 use self::beat::Beat;
 use self::inspection::Inspections;
+use self::intake::Intake;
+pub use self::intake::{MODEST_REQUESTS, RequestQueue};
 use self::replicas::Replicas;
 pub(crate) use self::rivals::Descent;
 pub use self::rivals::RIVAL_HISTORIES;
@@ -78,6 +81,7 @@ pub enum Effect {
 pub struct Machine {
     env: Env,
     replicas: Replicas,
+    intake: Intake,
     searches: Searches,
     copies: Copies,
     relays: Relays,
@@ -139,6 +143,7 @@ impl Machine {
         }
         Machine {
             replicas: Replicas::new(replicas, Checkpoints::new(now, lineage), &mut env),
+            intake: Intake::default(),
             searches: Searches::new(&mut env.rng),
             copies: Copies::default(),
             relays: Relays::default(),
@@ -195,6 +200,11 @@ impl Machine {
     /// had work to do. A machine that is never told is taken to be as strong as any.
     pub fn handle_busy(&mut self, share: f32) {
         self.env.gauge.handle_busy(share, &self.env.loads);
+    }
+
+    /// The state of the driver's queue of requests, once in each turn. A machine that is never told admits them all.
+    pub fn handle_queue(&mut self, queue: RequestQueue) {
+        self.intake = Intake::new(queue);
     }
 
     /// The driver's measure of all the memory that the process has in use. The cache shrinks to bound it.
@@ -274,7 +284,7 @@ impl Machine {
             self.adopt_roster(roster);
         }
         for errand in std::mem::take(&mut self.env.errands) {
-            self.search(Owner::Errand(errand.group, errand.id), errand.ask);
+            self.search(Owner::Errand(errand.group, errand.id), errand.ask, Time::NEVER);
         }
         self.deliver_answers();
         let news = self.env.whereabouts.take_found()
@@ -289,8 +299,8 @@ impl Machine {
         env.wake_at(ask_at);
     }
 
-    fn search(&mut self, owner: Owner, ask: Ask) {
-        self.with_searches(|searches, guide| searches.begin(owner, ask, guide));
+    fn search(&mut self, owner: Owner, ask: Ask, deadline: Time) {
+        self.with_searches(|searches, guide| searches.begin(owner, ask, deadline, guide));
     }
 
     fn with_searches(&mut self, work: impl FnOnce(&mut Searches, &mut Guide<'_>)) {

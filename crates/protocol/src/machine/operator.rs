@@ -33,7 +33,7 @@ impl Machine {
         match request.and_then(|request| self.obey(request, (client, id))) {
             Ok(Sequel::Reply(reply)) => self.env.reply(client, id, reply.into()),
             Ok(Sequel::Answer(outcome)) => self.env.reply(client, id, outcome),
-            Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id), ask),
+            Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id), ask, crate::Time::NEVER),
             Ok(Sequel::Inspecting) => {}
             Err(failure) => self.env.reply(client, id, failure),
         }

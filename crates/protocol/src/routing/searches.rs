@@ -65,7 +65,7 @@ impl Searches {
         }
     }
 
-    pub fn begin(&mut self, owner: Owner, mut ask: Ask, guide: &mut Guide<'_>) {
+    pub fn begin(&mut self, owner: Owner, mut ask: Ask, deadline: Time, guide: &mut Guide<'_>) {
         let id = self.next;
         self.next.0 += 1;
         let mut refusal =
@@ -95,7 +95,7 @@ impl Searches {
             });
         }
         self.budget.earn(self.active.len());
-        let mut search = Search::new(owner, ask, guide.env.now);
+        let mut search = Search::new(owner, ask, guide.env.now, deadline);
         let next = search.advance(id, guide);
         self.active.insert(id, search);
         self.proceed(id, next, guide.env);

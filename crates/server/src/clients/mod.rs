@@ -5,7 +5,6 @@
 //! thread runs short of time, it lends each room to an I/O thread, and it takes them back when the load has fallen.
 
 mod connection;
-mod gate;
 mod io_thread;
 mod lending;
 mod room;
@@ -25,7 +24,7 @@ pub use connection::Arrival;
 use io_thread::{IoThread, Shared};
 pub use lending::IoThreads;
 use lending::Lending;
-pub use room::is_bound;
+pub use room::{MAX_QUEUE, is_bound};
 use room::{MAX_ROOMS, Room};
 
 /// All the connections of clients.
@@ -166,8 +165,14 @@ mod tests {
         let (mut input, mut chunk) = (BytesMut::new(), [0; 256]);
         for id in 0..REQUESTS {
             let mut bytes = Vec::new();
-            Request { id, group: None, any_replica: false, op: Op::Get { key: Bytes::new() } }
-                .encode_frame(&mut bytes);
+            Request {
+                id,
+                group: None,
+                any_replica: false,
+                time_left: None,
+                op: Op::Get { key: Bytes::new() },
+            }
+            .encode_frame(&mut bytes);
             socket.write_all(&bytes).unwrap();
             let reply = loop {
                 if let Some(reply) = frame::split(&mut input, MAX_CLIENT_FRAME).unwrap() {

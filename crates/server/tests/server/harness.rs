@@ -143,7 +143,13 @@ pub fn new_roster(founders: &[Applicant]) -> Box<Roster> {
 }
 
 pub fn get(id: u64) -> Request {
-    Request { id, group: None, any_replica: false, op: Op::Get { key: Bytes::from_static(b"key") } }
+    Request {
+        id,
+        group: None,
+        any_replica: false,
+        time_left: None,
+        op: Op::Get { key: Bytes::from_static(b"key") },
+    }
 }
 
 /// A blocking connection that sends whatever it is told to.
@@ -211,7 +217,9 @@ impl Wire {
     }
 
     pub fn ask(&mut self, op: Op) -> Outcome {
-        self.send(|out| Request { id: 1, group: None, any_replica: false, op }.encode_frame(out));
+        self.send(|out| {
+            Request { id: 1, group: None, any_replica: false, time_left: None, op }.encode_frame(out)
+        });
         self.response().outcome
     }
 

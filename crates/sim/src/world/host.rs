@@ -7,7 +7,8 @@ use rightlink_protocol::admin::ReplicaStatus;
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::storage::{DiskEvent, DiskRequest};
 use rightlink_protocol::{
-    ClientId, Config, Effect, Envelope, Machine, MachineId, Moment, Start, Time, TimeOfDay, codec,
+    ClientId, Config, Effect, Envelope, Machine, MachineId, Moment, RequestQueue, Start, Time, TimeOfDay,
+    codec,
 };
 use rightlink_wire::{Address, Request};
 
@@ -269,6 +270,13 @@ impl World {
     pub fn tell_busy(&mut self, id: MachineId, share: f32) {
         if let Some(process) = &mut self.host(id).process {
             process.machine.handle_busy(share);
+        }
+    }
+
+    /// Says how long clients' requests are waiting for a machine. Without a cost model, only the caller can.
+    pub fn tell_queue(&mut self, id: MachineId, queue: RequestQueue) {
+        if let Some(process) = &mut self.host(id).process {
+            process.machine.handle_queue(queue);
         }
     }
 

@@ -96,7 +96,10 @@ impl World {
     pub(super) fn send_as_operator(&mut self, machine: MachineId, request: &AdminRequest) -> u64 {
         self.operator.requests += 1;
         let (id, op) = (self.operator.requests, Op::from(request));
-        self.deliver(machine, Input::FromOperator(Request { id, group: None, any_replica: false, op }));
+        self.deliver(
+            machine,
+            Input::FromOperator(Request { id, group: None, any_replica: false, time_left: None, op }),
+        );
         id
     }
 

@@ -8,8 +8,8 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use rightlink_protocol::{Effect, Envelope, MachineId, Start, Time, codec};
-use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
+use rightlink_protocol::{Effect, Envelope, MachineId, RequestQueue, Start, Time, codec};
+use rightlink_wire::{Op, Request, Response};
 
 use super::World;
 use super::agenda::Event;
@@ -68,8 +68,8 @@ pub struct Scheduler {
 pub struct Thread {
     /// What has arrived since its last turn.
     pub unread: Vec<Input>,
-    /// Clients' requests that it has read and not yet handled.
-    requests: VecDeque<(ConnectionNo, Request)>,
+    /// Clients' requests that it has read and not yet handled, with when it read them.
+    requests: VecDeque<(Time, ConnectionNo, Request)>,
     /// When it joined the run queue, while it is in it.
     waiting_since: Option<Time>,
     turn_ends: Time,
@@ -165,22 +165,26 @@ impl World {
         request: Request,
         costs: &Costs,
     ) -> Duration {
+        let now = self.now;
         let requests = &mut self.thread(id).requests;
         if requests.len() < costs.queue_limit {
-            requests.push_back((from, request));
+            requests.push_back((now, from, request));
             return Duration::ZERO;
         }
-        let refusal = Outcome::failed(FailureKind::Overloaded, "this machine's queue is full");
-        self.reply(from, Response::plain(request.id, refusal), Duration::ZERO);
+        self.reply(from, Response::plain(request.id, RequestQueue::refusal_when_full()), Duration::ZERO);
         costs.refusal
     }
 
     /// Handles one turn's share of the queued requests, and returns the cost.
     fn handle_requests(&mut self, id: MachineId, costs: &Costs) -> Duration {
+        let now = self.now;
         let requests = &mut self.thread(id).requests;
+        let is_full = requests.len() >= costs.queue_limit;
         let taken: Vec<_> = requests.drain(..requests.len().min(costs.requests_per_turn)).collect();
         let cost = costs.message * taken.len() as u32;
-        for (connection, request) in taken {
+        let delay = taken.last().map_or(Duration::ZERO, |&(read_at, ..)| now - read_at);
+        self.tell_queue(id, RequestQueue { delay, is_full });
+        for (_, connection, request) in taken {
             self.hand_over(id, Input::Request(connection, request));
         }
         cost

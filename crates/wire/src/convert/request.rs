@@ -1,5 +1,7 @@
 //! Requests to and from the wire.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use rightlink_tree::GroupId;
 
@@ -13,18 +15,21 @@ impl Request {
             _ => None,
         };
         let group = self.group.map(|group| group.0);
+        let time_left_ms = self.time_left.map_or(0, |left| left.as_millis().clamp(1, u32::MAX.into()) as u32);
         let op = Some(op_to_proto(self.op.clone()));
         frame::write_message(
             out,
-            &proto::Request { id: self.id, group, any_replica: self.any_replica, write_id, op },
+            &proto::Request { id: self.id, group, any_replica: self.any_replica, time_left_ms, write_id, op },
         );
     }
 
     /// Checks the form only. [`Op::validate`] checks the sizes, whose excess deserves an answer.
     pub fn decode(payload: Bytes) -> Result<Request, WireError> {
-        let proto::Request { id, group, any_replica, write_id, op } = frame::read_message(payload)?;
+        let proto::Request { id, group, any_replica, time_left_ms, write_id, op } =
+            frame::read_message(payload)?;
         let op = op_from_proto(op.ok_or(WireError::UnknownOp { id })?, write_id.map(write_id_from_proto));
-        Ok(Request { id, group: group.map(GroupId), any_replica, op })
+        let time_left = (time_left_ms > 0).then(|| Duration::from_millis(time_left_ms.into()));
+        Ok(Request { id, group: group.map(GroupId), any_replica, time_left, op })
     }
 }
 

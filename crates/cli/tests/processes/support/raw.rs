@@ -25,9 +25,9 @@ impl RawConnection {
 
     /// One attempt.
     pub fn call(&mut self, op: Op) -> Response {
-        Response::decode(
-            self.exchange(|out| Request { id: 1, group: None, any_replica: false, op }.encode_frame(out)),
-        )
+        Response::decode(self.exchange(|out| {
+            Request { id: 1, group: None, any_replica: false, time_left: None, op }.encode_frame(out)
+        }))
         .unwrap()
     }
 

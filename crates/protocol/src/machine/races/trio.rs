@@ -235,7 +235,7 @@ impl Trio {
     /// Sends a client's request to a machine, which may serve a read as a follower.
     pub fn submit(&mut self, to: MachineId, op: Op) -> RequestId {
         self.serial += 1;
-        let request = Request { id: self.serial, group: Some(GROUP), any_replica: true, op };
+        let request = Request { id: self.serial, group: Some(GROUP), any_replica: true, time_left: None, op };
         let host = self.host(to);
         host.machine.handle_request(host.now, ClientId(1), request);
         RequestId(self.serial)
