@@ -1,18 +1,20 @@
 //! One thread's share of the load: each request goes out when it is due, and is timed from then.
 //!
-//! A scanner that falls behind queues nothing. It only remembers which of its operations is next, so overload
-//! costs no memory.
+//! What a client has no room for waits in a [`Backlog`], as it does in the Rust client, and is refused there if
+//! the excess lasts. A waiting operation is only a place on its depot's time line, so refusing it costs little.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use rightlink_protocol::Time;
+use rightlink_protocol::client::{BACKLOG_REFUSAL, Backlog, Turn};
 use slab::Slab;
 
 use crate::driver::{Completion, Driver, Failed, Ticket};
 use crate::tally::{Sample, Tally, WINDOW, keep_example};
-use crate::workload::{CLOCK_SKEW, Check, Kind, Progress, Scanner, Workload};
+use crate::workload::{CLOCK_SKEW, Check, Kind, Pending, Progress, Scanner, Workload};
 
 /// After sending this many requests, look for answers before sending more.
 const SEND_BATCH: usize = 256;
@@ -49,18 +51,19 @@ pub struct OpenLoop<'a, D> {
     /// For each seat, when the first of its current run of failed operations was due.
     failing_since: Vec<Option<Duration>>,
     clients: Vec<Client>,
-    /// Seats by their next due time. Each is here, or waiting for its client, or finished.
+    /// Seats by their next due time. Each is here until it has no operation left.
     agenda: BinaryHeap<Reverse<(Duration, usize)>>,
     under_way: Slab<Request>,
     tally: Tally,
+    /// A backlog's refusal is among the tally's examples already.
+    has_refused: bool,
 }
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Client {
     under_way: usize,
-    waiting: VecDeque<usize>,
-    /// When it last had no room. Lateness until then is the store's doing, and not our lag.
-    full_until: Duration,
+    /// Each operation with its seat.
+    backlog: Backlog<(usize, Pending)>,
 }
 
 struct Request {
@@ -80,10 +83,11 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             pace,
             failing_since: vec![None; seats.len()],
             seats,
-            clients: vec![Client::default(); clients],
+            clients: (0..clients).map(|_| Client::default()).collect(),
             agenda: BinaryHeap::new(),
             under_way: Slab::new(),
             tally: Tally { elapsed: pace.duration, ..Tally::default() },
+            has_refused: false,
         };
         (0..open_loop.seats.len()).for_each(|seat| open_loop.schedule(seat));
         open_loop
@@ -130,45 +134,56 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
                 return sent > 0;
             };
             self.agenda.pop();
-            let client = &mut self.clients[self.seats[seat].client];
-            if client.under_way < self.pace.depth {
-                self.tally.lag_micros.record((now - due.max(client.full_until)).as_micros() as u64);
-                self.send(seat, now);
+            self.tally.lag_micros.record((now - due).as_micros() as u64);
+            let Seat { scanner, client } = &mut self.seats[seat];
+            let (pending, client) = (self.workload.take(scanner), *client);
+            self.schedule(seat);
+            let limit = self.limit(client);
+            let Client { under_way, backlog } = &mut self.clients[client];
+            if backlog.must_wait(*under_way, limit) {
+                backlog.push(Time::ZERO + due, Time::ZERO + due + self.pace.timeout, (seat, pending));
+                self.drain_backlog(client, now);
             } else {
-                client.waiting.push_back(seat);
+                self.send(seat, pending, now);
             }
         }
         false
     }
 
-    /// Sends the seat's next operation that is still worth sending.
-    fn send(&mut self, seat: usize, now: Duration) {
-        while let Some(due) = self.workload.due(&self.seats[seat].scanner).filter(|&due| due <= now) {
-            let Seat { scanner, client } = &mut self.seats[seat];
-            if now - due >= self.pace.timeout {
-                let kind = self.workload.skip(scanner);
-                keep_example(
-                    &mut self.tally.error_examples,
-                    "not sent: it waited for the whole timeout behind others",
-                );
-                self.tally.refusal_micros.record((now - due).as_micros() as u64);
-                self.record(seat, kind, due, now, true);
-                continue;
+    /// How many requests the client may have under way now.
+    fn limit(&self, client: usize) -> usize {
+        self.pace.depth.min(self.driver.window(client).operations)
+    }
+
+    /// Sends or refuses the client's waiting operations whose turn has come.
+    fn drain_backlog(&mut self, client: usize, now: Duration) {
+        let limit = self.limit(client);
+        while let Client { under_way, backlog } = &mut self.clients[client]
+            && let Some(turn) = backlog.next(Time::ZERO + now, *under_way, limit)
+        {
+            match turn {
+                Turn::Send((seat, pending)) => self.send(seat, pending, now),
+                Turn::Refuse((seat, pending)) => self.refuse(seat, pending, now),
             }
-            let task = self.workload.next(scanner);
-            let ticket = Ticket(self.under_way.insert(Request { seat, due, sent: now, check: task.check }));
-            self.clients[*client].under_way += 1;
-            self.driver.submit(self.pace.start + now, *client, ticket, task.op);
-            break;
         }
+    }
+
+    fn send(&mut self, seat: usize, pending: Pending, now: Duration) {
         let Seat { scanner, client } = &self.seats[seat];
-        let client = &mut self.clients[*client];
-        // A backlog goes out as soon as there is room, without waiting for the next batch.
-        if client.under_way == self.pace.depth && self.workload.due(scanner).is_some_and(|due| due <= now) {
-            client.waiting.push_back(seat);
-        } else {
-            self.schedule(seat);
+        let (task, due) = (self.workload.task(scanner, pending), self.workload.due_at(scanner, pending));
+        let ticket = Ticket(self.under_way.insert(Request { seat, due, sent: now, check: task.check }));
+        self.clients[*client].under_way += 1;
+        self.driver.submit(self.pace.start + now, *client, ticket, task.op);
+    }
+
+    fn refuse(&mut self, seat: usize, pending: Pending, now: Duration) {
+        let scanner = &self.seats[seat].scanner;
+        let (kind, due) = (self.workload.kind(scanner, pending), self.workload.due_at(scanner, pending));
+        if !std::mem::replace(&mut self.has_refused, true) {
+            keep_example(&mut self.tally.error_examples, BACKLOG_REFUSAL);
         }
+        self.tally.refusal_micros.record((now - due).as_micros() as u64);
+        self.record(seat, kind, due, now, true);
     }
 
     fn complete(&mut self, completion: Completion, now: Duration) {
@@ -204,7 +219,12 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
         self.count_hops(&completion);
         let Request { seat, due, check, .. } = self.under_way.remove(completion.ticket.0);
         self.record(seat, check.kind(), due, now, failed);
-        self.make_room(client, now);
+        let Client { under_way, backlog } = &mut self.clients[client];
+        if !failed {
+            backlog.handle_served(Time::ZERO + now, *under_way, self.driver.window(client));
+        }
+        *under_way -= 1;
+        self.drain_backlog(client, now);
     }
 
     fn count_hops(&mut self, completion: &Completion) {
@@ -212,18 +232,6 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             self.tally.hops.record(completion.hops.into());
         }
         self.tally.root_restarts += u64::from(completion.root_restarts);
-    }
-
-    fn make_room(&mut self, client: usize, now: Duration) {
-        if self.clients[client].under_way == self.pace.depth {
-            self.clients[client].full_until = now;
-        }
-        self.clients[client].under_way -= 1;
-        while self.clients[client].under_way < self.pace.depth
-            && let Some(seat) = self.clients[client].waiting.pop_front()
-        {
-            self.send(seat, now);
-        }
     }
 
     fn record(&mut self, seat: usize, kind: Kind, due: Duration, now: Duration, failed: bool) {

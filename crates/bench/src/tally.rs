@@ -24,7 +24,7 @@ pub struct Tally {
     #[serde(default)]
     pub groups: BTreeMap<GroupId, Vec<Latencies>>,
     pub hops: Histogram,
-    /// How late the generator itself was, for requests that had nothing to wait for.
+    /// How late the generator itself was in noticing that an operation was due.
     pub lag_micros: Histogram,
     /// How long after it was due each refused operation was known to be refused.
     #[serde(default)]

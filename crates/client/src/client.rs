@@ -9,10 +9,11 @@ use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::client::Router;
 use rightlink_tree::{Fact, Fences};
 use rightlink_wire::{Address, Op, Outcome, Page, Route, Scan, Stamp, Write, WriteId};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::driver::{Answer, Call, Caller, Driver};
+use crate::lane::Lane;
 use crate::{AdminConnection, Binding, Error, Pages, ScanKey, ScanRange};
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
@@ -22,7 +23,8 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
 pub struct Options {
     /// For each call, or each page of a scan, retries and queueing included. At most eight minutes.
     pub timeout: Duration,
-    /// Calls beyond this many wait their turn.
+    /// Calls beyond this many wait their turn, as do fewer while requests queue in the cluster. If calls keep coming
+    /// faster than they are answered for half of `timeout`, the excess is from then on refused at once, unsent.
     pub max_in_flight: usize,
     /// For a cluster with TLS. Each new connection uses the files as they are by then.
     pub tls: Option<Credentials>,
@@ -55,9 +57,9 @@ pub struct Location {
 /// it: its outcome is then unknown.
 #[derive(Clone, Debug)]
 pub struct Client {
-    /// Bounded by `permits`.
+    /// Bounded by the lanes.
     calls: mpsc::UnboundedSender<Call>,
-    permits: Arc<Semaphore>,
+    lane: Arc<Lane>,
     timeout: Duration,
     tls: Option<Credentials>,
     binding: Binding,
@@ -80,8 +82,8 @@ impl Client {
         let seed = getrandom::u64().expect("the operating system has a source of randomness");
         let (calls, inbox) = mpsc::unbounded_channel();
         tokio::spawn(Driver::new(Router::new(seed, &addresses), inbox, binding.clone(), tls.clone()).run());
-        let permits = permits_for(max_in_flight);
-        Ok(Client { calls, permits, timeout: timeout.min(MAX_TIMEOUT), tls, binding })
+        let lane = Lane::new(max_in_flight);
+        Ok(Client { calls, lane, timeout: timeout.min(MAX_TIMEOUT), tls, binding })
     }
 
     /// Returns what keeps this client to its cluster, for other clients to share.
@@ -100,7 +102,7 @@ impl Client {
 
     /// A clone whose calls wait their turn only among themselves.
     pub fn with_own_limit(&self, max_in_flight: usize) -> Client {
-        Client { permits: permits_for(max_in_flight), ..self.clone() }
+        Client { lane: Lane::new(max_in_flight), ..self.clone() }
     }
 
     /// The value of the latest write that was acknowledged before this call, or of a later one.
@@ -218,24 +220,10 @@ impl Client {
         const STOPPED: &str = "the runtime on which this client was made has stopped";
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();
-        let caller = Caller { reply, _permit: self.take_turn(deadline).await? };
+        let caller = Caller { reply, permit: self.lane.enter(deadline).await? };
         self.calls.send(Call { op, deadline, caller }).map_err(|_| Error::unanswered(STOPPED))?;
         answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)))
     }
-
-    async fn take_turn(&self, deadline: Instant) -> Result<OwnedSemaphorePermit, Error> {
-        match timeout_at(deadline, self.permits.clone().acquire_owned()).await {
-            Ok(permit) => Ok(permit.expect("the semaphore is never closed")),
-            Err(_) => Err(Error::Refused {
-                reason: "the call's time ran out behind this client's earlier calls".into(),
-                kind: Some(rightlink_wire::FailureKind::Overloaded),
-            }),
-        }
-    }
-}
-
-fn permits_for(max_in_flight: usize) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new(max_in_flight.clamp(1, Semaphore::MAX_PERMITS)))
 }
 
 fn mismatch(writes: bool) -> Error {

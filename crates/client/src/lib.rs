@@ -37,6 +37,7 @@ mod connection;
 mod driver;
 mod error;
 mod key_text;
+mod lane;
 mod scan;
 mod scan_key;
 

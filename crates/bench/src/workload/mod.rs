@@ -76,6 +76,10 @@ pub struct Task {
     pub check: Check,
 }
 
+/// One of a scanner's operations that has fallen due. It is small, because millions may be waiting to be sent.
+#[derive(Clone, Copy, Debug)]
+pub struct Pending(Slot);
+
 impl Scanner {
     pub fn is_at_busiest_depot(&self) -> bool {
         self.is_at_busiest_depot
@@ -148,23 +152,36 @@ impl Workload {
 
     /// How long after the start the scanner's next operation is due, if it has one left.
     pub fn due(&self, scanner: &Scanner) -> Option<Duration> {
+        (scanner.next < self.depots[scanner.depot].slots().end)
+            .then(|| self.due_at(scanner, Pending(scanner.next)))
+    }
+
+    /// How long after the start one of the scanner's operations is due.
+    pub fn due_at(&self, scanner: &Scanner, Pending(slot): Pending) -> Duration {
         let depot = &self.depots[scanner.depot];
         // Without a phase of its own, each depot would fire its first slot at the start.
-        let turn = (scanner.next.0 - Slot::NOW.0) as f64 + fraction(depot.present.seed);
+        let turn = (slot.0 - Slot::NOW.0) as f64 + fraction(depot.present.seed);
         let nanos = match (turn * depot.present.gap_nanos, self.cool_down) {
             (nanos, Some((from, slowdown))) if nanos > from => from + (nanos - from) * slowdown,
             (nanos, _) => nanos,
         };
         let nanos = nanos as u64 + scanner.clock_behind_nanos;
         let burst = self.traffic.burst_every.map_or(1, |period| period.as_nanos() as u64);
-        (scanner.next < depot.slots().end).then(|| Duration::from_nanos(nanos - nanos % burst))
+        Duration::from_nanos(nanos - nanos % burst)
     }
 
-    /// Takes the scanner's next operation. Call it only when the operation is about to be sent, since what
-    /// has been acknowledged by then is what the answer must show.
-    pub fn next(&self, scanner: &mut Scanner) -> Task {
-        let (index, slot) = (scanner.depot, scanner.next);
-        let (kind, mut rng) = self.advance(scanner);
+    /// Takes the scanner's next operation.
+    pub fn take(&self, scanner: &mut Scanner) -> Pending {
+        let slot = scanner.next;
+        scanner.next.0 += self.depots[scanner.depot].scanners;
+        Pending(slot)
+    }
+
+    /// Says what an operation asks. Call it only when the operation is about to be sent, since what has been
+    /// acknowledged by then is what the answer must show.
+    pub fn task(&self, scanner: &Scanner, Pending(slot): Pending) -> Task {
+        let index = scanner.depot;
+        let (kind, mut rng) = self.draw(index, slot);
         let depot = &self.depots[index];
         let oldest =
             self.retention.map_or(depot.slots().start, |retention| retention.oldest_live(depot, slot));
@@ -190,9 +207,9 @@ impl Workload {
         }
     }
 
-    /// Gives up the scanner's next operation unsent.
-    pub fn skip(&self, scanner: &mut Scanner) -> Kind {
-        self.advance(scanner).0
+    /// The kind of an operation that is given up unsent.
+    pub fn kind(&self, scanner: &Scanner, Pending(slot): Pending) -> Kind {
+        self.draw(scanner.depot, slot).0
     }
 
     /// A lookup at the scanner's right edge, to open the connection that it will need.
@@ -200,10 +217,8 @@ impl Workload {
         self.get(scanner.depot, Slot::NOW).op
     }
 
-    fn advance(&self, scanner: &mut Scanner) -> (Kind, Rng) {
-        let depot = &self.depots[scanner.depot];
-        let mut rng = Rng::with_seed(mix(depot.present.seed, scanner.next.0));
-        scanner.next.0 += depot.scanners;
+    fn draw(&self, depot: usize, slot: Slot) -> (Kind, Rng) {
+        let mut rng = Rng::with_seed(mix(self.depots[depot].present.seed, slot.0));
         let kind = match rng.f64() {
             draw if draw < self.traffic.mix.inserts => Kind::Insert,
             draw if draw < self.traffic.mix.inserts + self.traffic.mix.scans => Kind::Scan,

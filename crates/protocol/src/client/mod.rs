@@ -12,10 +12,14 @@
 //! | `demand` | which machines are worth a connection |
 //! | `operation` | whether to try again, and whether a failure is *refused* or *unknown* |
 //! | `backoff` | how soon it is fair to try again |
+//! | `window` | how many operations may be in flight without lengthening the machines' queues |
+//! | `backlog` | which of the others goes next, and which are refused unsent |
+//! | `trend` | whether the backlog is growing |
 //! | `session` | the ids that make a retried write apply at most once |
 //! | `agenda` | which operation to look at next, so that nothing scans them all |
 
 mod agenda;
+mod backlog;
 mod backoff;
 mod completion;
 mod connections;
@@ -27,12 +31,16 @@ mod routes;
 mod session;
 #[cfg(test)]
 mod tests;
+mod trend;
+mod window;
 
 use rightlink_wire::{Address, Request};
 
+pub use backlog::{BACKLOG_REFUSAL, Backlog, Turn};
 pub use completion::{Cause, Completion, Error};
 pub use connections::ConnectionId;
 pub use router::Router;
+pub use window::Limit;
 
 /// What the driver must do. `T` is the driver's own tag for an operation.
 #[derive(Debug)]

@@ -11,12 +11,14 @@ use rightlink_wire::{
 use slab::Slab;
 
 use super::agenda::{Agenda, Appointment, Event, Slot};
+use super::backlog::{BACKLOG_REFUSAL, Backlog, Turn};
 use super::backoff::Overload;
 use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer};
 use super::operation::{Attempt, Charge, Operation, Purpose, Step};
 use super::probing::Probe;
 use super::routes::{Members, Routes};
 use super::session::Session;
+use super::window::{Limit, Window};
 use super::{Cause, Completion, Effect, Error};
 use crate::Time;
 use crate::retry_budget::RetryBudget;
@@ -24,9 +26,12 @@ use crate::retry_budget::RetryBudget;
 /// How long writes wait for the stamp that another is fetching. That one's range may be down, and theirs not.
 const STAMP_WAIT: Duration = Duration::from_millis(50);
 
-/// See the [module](super). The driver bounds how many operations are in flight.
+/// See the [module](super). The driver bounds how many operations are unfinished.
 pub struct Router<T> {
     pub(super) operations: Slab<Operation<T>>,
+    /// The operations that do not fit in the window, with their deadlines and tags.
+    backlog: Backlog<(Op, Time, T)>,
+    window: Window,
     agenda: Agenda,
     pub(super) connections: Connections,
     pub(super) routes: Routes,
@@ -53,6 +58,8 @@ impl<T> Router<T> {
         }
         Router {
             operations: Slab::new(),
+            backlog: Backlog::default(),
+            window: Window::new(),
             agenda: Agenda::default(),
             connections,
             routes: Routes::default(),
@@ -78,7 +85,19 @@ impl<T> Router<T> {
         self.connections.free_connections = usize::MAX;
     }
 
+    /// How many operations were submitted and are not done.
     pub fn in_flight(&self) -> usize {
+        self.begun() + self.backlog.len()
+    }
+
+    /// How many operations it sends at once. Further ones wait, and are refused if the excess lasts. A driver that
+    /// has a queue of its own should keep them there, in a [`Backlog`], so that they wait in one place only.
+    pub fn window(&self) -> Limit {
+        self.window.limit()
+    }
+
+    /// How many of the callers' operations have left the backlog and are not done.
+    fn begun(&self) -> usize {
         self.operations.len() - self.probes.len()
     }
 
@@ -92,13 +111,37 @@ impl<T> Router<T> {
     ///
     /// A write that comes with an id is sent with it, untouched. *Refused* then speaks only of this router's
     /// attempts, since whoever owns the id may have made others. An operator's request is treated like a read: it
-    /// goes to any machine, and perhaps to several.
+    /// goes to any machine, and perhaps to several. It never waits for the window.
     pub fn submit(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
         if let Err(reason) = op.validate() {
-            let result = Err(Error::Invalid(reason));
-            let completion = Completion { result, hops: 0, root_restarts: 0, route: None, group: None };
-            return self.effects.push(Effect::Done(tag, completion));
+            self.end_unsent(tag, Error::Invalid(reason));
+        } else if op.point().is_some() && self.backlog.must_wait(self.begun(), self.window().operations) {
+            self.backlog.push(now, deadline, (op, deadline, tag));
+        } else {
+            self.begin(now, op, deadline, tag);
         }
+    }
+
+    /// Begins or refuses the waiting operations whose turn has come.
+    fn drain_backlog(&mut self, now: Time) {
+        while let Some(turn) = self.backlog.next(now, self.begun(), self.window().operations) {
+            match turn {
+                Turn::Send((op, deadline, tag)) => self.begin(now, op, deadline, tag),
+                Turn::Refuse((.., tag)) => {
+                    let failure = Failure::new(FailureKind::Overloaded, BACKLOG_REFUSAL);
+                    self.end_unsent(tag, Error::Refused(Cause::Failed(Box::new(failure))));
+                }
+            }
+        }
+    }
+
+    fn end_unsent(&mut self, tag: T, error: Error) {
+        let completion =
+            Completion { result: Err(error), hops: 0, root_restarts: 0, route: None, group: None };
+        self.effects.push(Effect::Done(tag, completion));
+    }
+
+    fn begin(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
         self.budget.earn(self.operations.len());
         self.connections.note_operation(now);
         let slot = Slot(self.operations.insert(Operation::new(now, op, deadline, Purpose::Caller(tag))));
@@ -152,6 +195,11 @@ impl<T> Router<T> {
         }
         if let Some(slot) = self.connections.answered(now, peer, response.id, served) {
             let attempt = self.operations[slot.0].take_attempt(response.id);
+            // A ping skips the machine's queue, so it says nothing about that.
+            if served && !matches!(response.outcome, Outcome::Pong) {
+                self.window.handle_served(now, peer, now - attempt.sent, self.begun());
+                self.backlog.handle_served(now, self.begun(), self.window());
+            }
             let mut others = self.operations[slot.0].open.iter();
             if served && attempt.is_charged && !others.any(|other| self.connections.is_open(other.peer)) {
                 self.budget.refund();
@@ -178,7 +226,10 @@ impl<T> Router<T> {
     /// Hand over the responses that have arrived first, or a pause of the driver's will pass for silence.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect<T>>) -> Time {
         self.check_connections(now);
-        while let Some(slot) = self.next_due(now) {
+        loop {
+            // An operation that ends makes room for a waiting one, and one that begins may pay for another's retry.
+            self.drain_backlog(now);
+            let Some(slot) = self.next_due(now) else { break };
             self.advance(now, slot);
         }
         let retry_at =
@@ -188,9 +239,8 @@ impl<T> Router<T> {
             if stranded { self.connections.dial_around(now, &mut self.effects) } else { Time::NEVER };
         effects.append(&mut self.effects);
         // An idle client needs no timer. Its connections are checked when it next has work.
-        self.agenda
-            .earliest()
-            .map_or(Time::NEVER, |(at, _)| at.min(redial_at).min(retry_at).min(self.connections.next_check()))
+        let wake_at = redial_at.min(retry_at).min(self.connections.next_check()).min(self.backlog.wake_at());
+        self.agenda.earliest().map_or(Time::NEVER, |(at, _)| at.min(wake_at))
     }
 
     /// Returns an operation whose appointment has come, or else one whose retry the budget can now pay for.

@@ -1,0 +1,112 @@
+//! A limit on the calls that are in flight together, and the queue of those that wait for their turn.
+//!
+//! It works as a semaphore does, but in a [`Backlog`]'s order, and it refuses a lasting excess early. A call that
+//! waits keeps its own request, so one that is dropped frees that memory at once.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rightlink_protocol::Time;
+use rightlink_protocol::client::{BACKLOG_REFUSAL, Backlog, Limit, Turn};
+use rightlink_wire::FailureKind;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+use crate::Error;
+
+/// The calls of a client and its clones, or of one clone that has a limit of its own.
+pub struct Lane {
+    epoch: Instant,
+    max_in_flight: usize,
+    state: Mutex<State>,
+}
+
+struct State {
+    in_flight: usize,
+    /// The router's window, as of the last call that was served.
+    window: usize,
+    /// A waiting call is refused by dropping its sender.
+    backlog: Backlog<oneshot::Sender<Permit>>,
+}
+
+/// The right to have one call in flight. Dropping it gives the next call its turn.
+pub struct Permit(Arc<Lane>);
+
+impl Lane {
+    pub fn new(max_in_flight: usize) -> Arc<Lane> {
+        let state = Mutex::new(State { in_flight: 0, window: usize::MAX, backlog: Backlog::default() });
+        Arc::new(Lane { epoch: Instant::now(), max_in_flight: max_in_flight.max(1), state })
+    }
+
+    /// Waits for a call's turn, or fails if it will not come by `deadline`.
+    pub async fn enter(self: &Arc<Lane>, deadline: Instant) -> Result<Permit, Error> {
+        let turn = {
+            let mut state = self.lock();
+            if !state.backlog.must_wait(state.in_flight, self.limit(&state)) {
+                state.in_flight += 1;
+                return Ok(Permit(self.clone()));
+            }
+            let (sender, turn) = oneshot::channel();
+            state.backlog.push(self.time_of(Instant::now()), self.time_of(deadline), sender);
+            self.give_turns(state);
+            turn
+        };
+        let refusal =
+            || Error::Refused { reason: BACKLOG_REFUSAL.into(), kind: Some(FailureKind::Overloaded) };
+        timeout_at(deadline, turn).await.ok().and_then(Result::ok).ok_or_else(refusal)
+    }
+
+    /// Admits or refuses the waiting calls whose turn has come.
+    fn give_turns(self: &Arc<Lane>, mut state: MutexGuard<'_, State>) {
+        if state.backlog.is_empty() {
+            return;
+        }
+        let (now, limit, mut admitted) = (self.time_of(Instant::now()), self.limit(&state), Vec::new());
+        let State { in_flight, backlog, .. } = &mut *state;
+        while let Some(turn) = backlog.next(now, *in_flight, limit) {
+            if let Turn::Send(sender) = turn
+                && !sender.is_closed()
+            {
+                *in_flight += 1;
+                admitted.push(sender);
+            }
+        }
+        // A call that has just been dropped hands its permit back here, and that takes the lock.
+        drop(state);
+        admitted.into_iter().for_each(|sender| drop(sender.send(Permit(self.clone()))));
+    }
+
+    fn limit(&self, state: &State) -> usize {
+        self.max_in_flight.min(state.window)
+    }
+
+    fn time_of(&self, instant: Instant) -> Time {
+        Time::ZERO + instant.saturating_duration_since(self.epoch)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("nothing panics while it holds a lane")
+    }
+}
+
+impl Permit {
+    /// Notes that the call was served at `now`, when the router's window was as given.
+    pub fn note_served(&self, now: Instant, window: Limit) {
+        let state = &mut *self.0.lock();
+        state.window = window.operations;
+        state.backlog.handle_served(self.0.time_of(now), state.in_flight, window);
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut state = self.0.lock();
+        state.in_flight -= 1;
+        self.0.give_turns(state);
+    }
+}
+
+impl std::fmt::Debug for Lane {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Lane").field("max_in_flight", &self.max_in_flight).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,234 @@
+//! What a client sends, holds back and refuses when it asks for more than its machine serves.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rightlink_wire::{Op, Outcome, Request, Response};
+
+use crate::Time;
+use crate::client::{Backlog, ConnectionId, Effect, Error, Limit, Router, Turn};
+
+const TIMEOUT_MS: u64 = 5000;
+/// What the machine serves in a millisecond, unless a test changes it.
+const CAPACITY: u64 = 10;
+
+fn at(ms: u64) -> Time {
+    Time::from_micros(1000 * ms)
+}
+
+/// A router and one machine that serves its queue in order, a millisecond at a time.
+struct Rig {
+    capacity: u64,
+    network_ms: u64,
+    now_ms: u64,
+    /// An operation's tag is the time of its submission.
+    router: Router<u64>,
+    queue: VecDeque<(ConnectionId, u64)>,
+    answers: VecDeque<(u64, ConnectionId, u64)>,
+    record: Record,
+}
+
+/// What happened during one call of [`Rig::offer`]. The durations are sorted, and in milliseconds.
+#[derive(Default)]
+struct Record {
+    served: Vec<u64>,
+    refused: Vec<u64>,
+    sent: usize,
+    /// The milliseconds in which anything was sent.
+    batches: usize,
+}
+
+impl Rig {
+    /// Returns a rig that has run for a second at half its capacity.
+    fn warm() -> Rig {
+        let (router, (queue, answers, record)) = (Router::new(1, &["m:1".into()]), Default::default());
+        let mut rig = Rig { capacity: CAPACITY, network_ms: 1, now_ms: 0, router, queue, answers, record };
+        assert!(rig.offer(CAPACITY / 2, 1000).refused.is_empty());
+        rig
+    }
+
+    /// Submits `per_ms` lookups in each of `span_ms` milliseconds.
+    fn offer(&mut self, per_ms: u64, span_ms: u64) -> Record {
+        self.run(span_ms, |_| per_ms)
+    }
+
+    /// In each millisecond, submits as many lookups as `count` gives for the number that are unfinished.
+    fn run(&mut self, span_ms: u64, count: impl Fn(u64) -> u64) -> Record {
+        for _ in 0..span_ms {
+            self.now_ms += 1;
+            let now = at(self.now_ms);
+            for (connection, id) in self.queue.drain(..self.queue.len().min(self.capacity as usize)) {
+                self.answers.push_back((self.now_ms + self.network_ms, connection, id));
+            }
+            let arrived = self.answers.iter().take_while(|answer| answer.0 <= self.now_ms).count();
+            for (_, connection, id) in self.answers.drain(..arrived) {
+                self.router.handle_response(now, connection, Response::plain(id, Outcome::Value(None)));
+            }
+            for _ in 0..count(self.router.in_flight() as u64) {
+                self.router.submit(
+                    now,
+                    Op::Get { key: "k".into() },
+                    at(self.now_ms + TIMEOUT_MS),
+                    self.now_ms,
+                );
+            }
+            self.poll(now);
+        }
+        let mut record = std::mem::take(&mut self.record);
+        record.served.sort_unstable();
+        record.refused.sort_unstable();
+        record
+    }
+
+    fn poll(&mut self, now: Time) {
+        let (mut effects, sent_before) = (Vec::new(), self.record.sent);
+        assert!(self.router.poll(now, &mut effects) > now);
+        for effect in effects {
+            match effect {
+                Effect::Connect(connection, _) => self.router.handle_connected(now, connection),
+                Effect::Send(connection, Request { id, op: Op::Ping, .. }) => {
+                    self.router.handle_response(now, connection, Response::plain(id, Outcome::Pong))
+                }
+                Effect::Send(connection, request) => {
+                    self.queue.push_back((connection, request.id));
+                    self.record.sent += 1;
+                }
+                Effect::Close(_) => {}
+                Effect::Done(began, done) if done.result.is_ok() => {
+                    self.record.served.push(self.now_ms - began)
+                }
+                Effect::Done(began, done) => {
+                    assert!(matches!(done.result, Err(Error::Refused(_))) && done.hops == 0, "{done:?}");
+                    self.record.refused.push(self.now_ms - began);
+                }
+            }
+        }
+        self.record.batches += usize::from(self.record.sent > sent_before);
+    }
+}
+
+fn p99(sorted: &[u64]) -> u64 {
+    sorted[sorted.len() * 99 / 100]
+}
+
+#[test]
+fn an_overload_is_served_at_capacity_and_the_rest_is_refused_early_and_unsent() {
+    for factor in [2, 4, 10] {
+        let mut rig = Rig::warm();
+        let onset = rig.offer(factor * CAPACITY, 3000);
+        let steady = rig.offer(factor * CAPACITY, 7000);
+        let served = onset.served.len() + steady.served.len();
+        assert!(served as u64 >= 95 * CAPACITY * 10_000 / 100, "{factor}: {served}");
+        assert!(p99(&steady.served) <= 100, "{factor}: {}", p99(&steady.served));
+        // Only what was sent before the first late answer arrived may be slow. That is about 60 ms of the load.
+        assert!(
+            onset.served.iter().filter(|&&took| took > 250).count() <= (60 * factor * CAPACITY) as usize,
+            "{factor}"
+        );
+        assert!(steady.refused.last().is_some_and(|&slowest| slowest <= 50), "{factor}");
+        assert!(steady.sent >= 4 * CAPACITY as usize * steady.batches, "{factor}: the batches fell apart");
+
+        rig.offer(CAPACITY / 2, 500);
+        let after = rig.offer(CAPACITY / 2, 1000);
+        assert!(after.refused.is_empty() && p99(&after.served) <= 5, "{factor}");
+    }
+}
+
+#[test]
+fn a_short_steep_overload_does_not_keep_the_client_slow_for_a_whole_timeout() {
+    let mut rig = Rig::warm();
+    rig.offer(10 * CAPACITY, 1500);
+    rig.offer(CAPACITY / 2, 2500);
+    let after = rig.offer(CAPACITY / 2, 500);
+    assert!(after.refused.is_empty() && p99(&after.served) <= 5);
+}
+
+#[test]
+fn a_stall_near_the_peak_refuses_nothing_and_is_worked_off_in_order() {
+    for stall_ms in [80, 400, 1500] {
+        let mut rig = Rig::warm();
+        rig.capacity = 0;
+        rig.offer(CAPACITY - 1, stall_ms);
+        rig.capacity = CAPACITY;
+        let after = rig.offer(CAPACITY - 1, 12 * stall_ms);
+        assert!(after.refused.is_empty(), "{stall_ms}");
+        assert!(after.served.last().is_some_and(|&slowest| slowest <= stall_ms + 250), "{stall_ms}");
+    }
+}
+
+#[test]
+fn a_cold_start_refuses_nothing() {
+    let mut rig = Rig::warm();
+    rig.capacity = 1;
+    assert!(rig.offer(CAPACITY / 2, 2000).refused.is_empty());
+    rig.capacity = CAPACITY;
+    assert!(rig.offer(CAPACITY / 2, 6000).refused.is_empty());
+    assert!(rig.router.in_flight() <= 2 * CAPACITY as usize);
+}
+
+#[test]
+fn a_network_that_becomes_slower_is_not_taken_for_an_overload() {
+    for network_ms in [20, 30, 60, 100] {
+        let mut rig = Rig::warm();
+        rig.network_ms = network_ms;
+        assert!(rig.offer(CAPACITY / 2, 6000).refused.is_empty(), "{network_ms}");
+        assert!(p99(&rig.offer(CAPACITY / 2, 1000).served) <= network_ms + 5, "{network_ms}");
+    }
+}
+
+#[test]
+fn a_loader_with_a_fixed_number_under_way_is_served_in_order_and_at_capacity() {
+    const UNDER_WAY: u64 = 10_000;
+    let mut rig = Rig::warm();
+    let record = rig.run(8000, |unfinished| UNDER_WAY - unfinished);
+    assert!(record.refused.is_empty() && record.served.len() as u64 >= 95 * CAPACITY * 8000 / 100);
+    assert!(record.served.last().is_some_and(|&slowest| slowest <= 12 * UNDER_WAY / CAPACITY / 10));
+}
+
+/// A scanner has one request in flight, so its excess never reaches a machine, and no machine could refuse it.
+#[test]
+fn a_scanner_that_is_given_twice_what_it_can_send_refuses_the_excess_early() {
+    let (mut backlog, mut answer_at) = (Backlog::default(), None);
+    let (mut served, mut refused) = (Vec::new(), Vec::new());
+    for ms in 0..10_000 {
+        if answer_at.take_if(|&mut answer_at| answer_at == ms).is_some() {
+            backlog.handle_served(at(ms), 1, Limit::NONE);
+        }
+        if ms % 10 == 0 {
+            backlog.push(at(ms), at(ms + TIMEOUT_MS), ms);
+        }
+        while let Some(turn) = backlog.next(at(ms), usize::from(answer_at.is_some()), 1) {
+            match turn {
+                Turn::Send(due) => served.push(*answer_at.insert(ms + 20) - due),
+                Turn::Refuse(due) => refused.push((due, ms - due)),
+            }
+        }
+    }
+    assert!(served.len() == 500 && served.iter().all(|&took| took <= 250));
+    assert!(refused.len() >= 490 && refused.iter().all(|&(due, took)| took <= 50 || due < 3000));
+}
+
+#[test]
+fn an_operation_expires_on_time_behind_one_that_has_longer() {
+    let mut backlog = Backlog::default();
+    for (name, deadline) in [("patient", 900), ("hasty", 100), ("between", 300)] {
+        backlog.push(at(0), at(deadline), name);
+    }
+    for (name, deadline) in [("hasty", 100), ("between", 300), ("patient", 900)] {
+        assert_eq!(backlog.next(at(deadline - 1), 1, 1), None);
+        assert_eq!(backlog.wake_at(), at(deadline));
+        assert_eq!(backlog.next(at(deadline), 1, 1), Some(Turn::Refuse(name)));
+    }
+}
+
+#[test]
+fn a_request_says_how_much_time_it_has_left() {
+    let (mut router, mut effects) = (Router::new(1, &["m:1".into()]), Vec::new());
+    router.submit(at(0), Op::Get { key: "k".into() }, at(1050), ());
+    router.poll(at(0), &mut effects);
+    let Some(Effect::Connect(connection, _)) = effects.pop() else { panic!("it must dial first") };
+    router.handle_connected(at(50), connection);
+    router.poll(at(50), &mut effects);
+    let Some(Effect::Send(_, request)) = effects.pop() else { panic!("it must send once it is connected") };
+    assert_eq!(request.time_left, Some(Duration::from_millis(900)));
+}

@@ -1,0 +1,162 @@
+//! How many operations a client may have in flight: as many as keep a short queue at the machines, and no more.
+//!
+//! The client measures the queue itself, so it makes no difference whether requests wait in a machine, in a kernel
+//! or in the network. As in CoDel, the measure is the *least* delay of a period. A slow disk, a cold page or a dead
+//! range delays some of a machine's answers, but only a standing queue delays them all.
+//!
+//! Without such a queue the window is unlimited, so it has no effect on a healthy cluster or on a failover. It never
+//! refuses anything. What does not fit waits in the [`Backlog`](super::Backlog).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::connections::Peer;
+use crate::Time;
+
+/// The queueing delay that is tolerated. A queue of this length keeps the machines' batches full.
+const TARGET: Duration = Duration::from_millis(25);
+/// No cut goes below this, so that no client is shut out.
+const MIN_WINDOW: usize = 32;
+/// A cut keeps at most this share of the window. Gentler cuts let clients' shares drift far apart.
+const KEPT_BY_CUT: f64 = 0.7;
+/// Near the target, a period adds this many times the square root of the window.
+const GROWTH: usize = 8;
+/// A window that is hardly used grows no further than this.
+const UNUSED_WINDOW: usize = 4096;
+/// A period lasts about one round trip, so that it shows the effect of the adjustment before it, but at most this.
+const MAX_PERIOD: Duration = Duration::from_millis(250);
+/// A delay that cuts have failed to shorten for this long is not a queue of this client's making.
+const REBASE_AFTER: Duration = Duration::from_millis(750);
+/// The cuts are then undone, and none is made for this long.
+const REST_AFTER_REBASE: Duration = Duration::from_secs(2);
+/// The cluster counts as congested for this long after a cut.
+const CONGESTION_LINGERS: Duration = Duration::from_millis(500);
+/// The limit is lifted when the cluster has not been congested for this long.
+const LIFT_AFTER: Duration = Duration::from_secs(3);
+
+/// What a client's window allows at present.
+#[derive(Clone, Copy, Debug)]
+pub struct Limit {
+    /// How many operations may be in flight.
+    pub operations: usize,
+    /// Requests are queueing in the cluster, so the window had to be cut a moment ago.
+    pub is_congested: bool,
+}
+
+impl Limit {
+    /// The limit of a client that has seen no queue.
+    pub const NONE: Limit = Limit { operations: usize::MAX, is_congested: false };
+}
+
+/// A client's limit on operations in flight. See the [module](self).
+pub struct Window {
+    limit: usize,
+    machines: BTreeMap<Peer, Latencies>,
+    period: Period,
+    /// When the limit was first cut and what it was before, if the delay has been above the target ever since.
+    first_cut: Option<(Time, usize)>,
+    congested_until: Time,
+    no_cuts_until: Time,
+}
+
+/// What one machine's successful answers have shown.
+struct Latencies {
+    /// Its latency with no queue, which is the least that was seen.
+    base: Duration,
+    /// The least of this period.
+    least: Duration,
+    /// How many there were in this period.
+    answers: u32,
+}
+
+/// The answers of all machines since the limit was last adjusted.
+struct Period {
+    began: Time,
+    length: Duration,
+    answers: u32,
+    total_latency: Duration,
+}
+
+impl Window {
+    pub fn new() -> Window {
+        Window {
+            limit: Limit::NONE.operations,
+            machines: BTreeMap::new(),
+            period: Period::new(Time::ZERO, TARGET),
+            first_cut: None,
+            congested_until: Time::ZERO,
+            no_cuts_until: Time::ZERO,
+        }
+    }
+
+    pub fn limit(&self) -> Limit {
+        Limit { operations: self.limit, is_congested: self.period.began < self.congested_until }
+    }
+
+    /// Notes that `peer` served a request `latency` after it was sent. Refusals do not count, since they skip the queue.
+    pub fn handle_served(&mut self, now: Time, peer: Peer, latency: Duration, in_flight: usize) {
+        let new = Latencies { base: latency, least: latency, answers: 0 };
+        let machine = self.machines.entry(peer).or_insert(new);
+        machine.least = if machine.answers == 0 { latency } else { machine.least.min(latency) };
+        machine.base = machine.base.min(latency);
+        machine.answers += 1;
+        self.period.answers += 1;
+        self.period.total_latency += latency;
+        if now - self.period.began >= self.period.length {
+            self.adjust(now, in_flight);
+        }
+    }
+
+    /// Ends the period, and sets the limit from what it showed.
+    fn adjust(&mut self, now: Time, in_flight: usize) {
+        let Period { began, length, answers, total_latency } = self.period;
+        let (elapsed, latency, delay) = (now - began, total_latency / answers, self.queueing_delay());
+        if delay <= TARGET {
+            self.limit = self.raised_limit(now, delay, in_flight);
+            self.first_cut = None;
+        } else if let Some((_, uncut)) = self.first_cut.take_if(|(at, _)| now >= *at + latency + REBASE_AFTER)
+        {
+            // The network has become slower, or other clients keep the queue whatever this one does.
+            let answering = self.machines.values_mut().filter(|machine| machine.answers > 0);
+            answering.for_each(|machine| machine.base = machine.least);
+            (self.limit, self.congested_until, self.no_cuts_until) = (uncut, now, now + REST_AFTER_REBASE);
+        } else if now < self.no_cuts_until {
+            // Whatever made the delay may still be adding to it.
+        } else if elapsed >= 2 * length {
+            // The machines stalled or the client was idle, so this period does not tell how fast they can answer.
+        } else {
+            self.first_cut.get_or_insert((now, self.limit));
+            // By Little's law this many were in flight on average. The limit may be far above what is in use.
+            let used = total_latency.div_duration_f64(elapsed);
+            let kept = (1.0 - (delay - TARGET).div_duration_f64(latency)).min(KEPT_BY_CUT);
+            self.limit = (((self.limit as f64).min(1.5 * used) * kept) as usize).max(MIN_WINDOW);
+            self.congested_until = now + CONGESTION_LINGERS;
+        }
+        self.machines.values_mut().for_each(|machine| machine.answers = 0);
+        self.period = Period::new(now, latency.clamp(TARGET, MAX_PERIOD));
+    }
+
+    /// The limit after a period in which the queue was short enough.
+    fn raised_limit(&self, now: Time, delay: Duration, in_flight: usize) -> usize {
+        if now >= self.congested_until + LIFT_AFTER {
+            return Limit::NONE.operations;
+        }
+        // Near the target, small windows grow faster in proportion, so clients tend toward equal shares.
+        let growth = if delay <= TARGET / 4 { self.limit } else { GROWTH * self.limit.isqrt() };
+        // A window that grew while it was unused would let a whole deferred backlog out at once.
+        self.limit.saturating_add(growth).min(self.limit.max(UNUSED_WINDOW).max(4 * in_flight))
+    }
+
+    /// The delay of each machine's standing queue, averaged over the answers of this period. So one slow machine
+    /// that gets a small share of the requests does not hold back those for the others.
+    fn queueing_delay(&self) -> Duration {
+        let delays = self.machines.values().map(|m| m.least.saturating_sub(m.base) * m.answers);
+        delays.sum::<Duration>() / self.period.answers
+    }
+}
+
+impl Period {
+    fn new(began: Time, length: Duration) -> Period {
+        Period { began, length, answers: 0, total_latency: Duration::ZERO }
+    }
+}
