@@ -12,6 +12,10 @@ const LEND_ABOVE: f32 = 0.7;
 /// needs less still, since it saves the hand-offs.
 const RECALL_BELOW: f32 = 0.6;
 const RECALL_AFTER: Duration = Duration::from_secs(1);
+/// A turn that finds this many requests has met a burst, as after a failover. The sockets are lent without waiting for
+/// a reading, and for long enough to take some.
+const BURST: usize = 256;
+const BURST_LOAN: Duration = Duration::from_millis(100);
 
 /// How many threads serve clients' sockets besides the machine's own, and when.
 #[derive(Clone, Copy, Debug)]
@@ -49,9 +53,13 @@ impl Lending {
         Lending { io_threads, meter: CpuMeter::new(now), others_cpu: Duration::ZERO, lent_until: now }
     }
 
-    /// Call this on the driver's thread. `others_cpu` is all that the I/O threads have used so far.
-    pub fn should_lend(&mut self, now: Instant, others_cpu: Duration) -> bool {
+    /// Call this on the driver's thread. The turn took in `requests`, and `others_cpu` is all that the I/O threads
+    /// have used so far.
+    pub fn should_lend(&mut self, now: Instant, requests: usize, others_cpu: Duration) -> bool {
         let IoThreads::WhenBusy(1..) = self.io_threads else { return self.io_threads.count() > 0 };
+        if requests >= BURST {
+            self.lent_until = self.lent_until.max(now + BURST_LOAN);
+        }
         if let Some(Usage { cpu, elapsed }) = self.meter.read(now) {
             let others = others_cpu - std::mem::replace(&mut self.others_cpu, others_cpu);
             self.note_share(now, (cpu + others).div_duration_f32(elapsed));

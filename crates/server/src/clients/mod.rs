@@ -69,7 +69,7 @@ impl Clients {
             inline,
             shared,
         };
-        clients.follow_load(Instant::now());
+        clients.follow_load(Instant::now(), 0);
         Ok(clients)
     }
 
@@ -121,9 +121,10 @@ impl Clients {
         self.threads.iter_mut().for_each(IoThread::flush);
     }
 
-    /// Lends the rooms or takes them back, if the load calls for it. Call it on the driver's thread after a flush.
-    pub fn follow_load(&mut self, now: Instant) {
-        let should_lend = self.lending.should_lend(now, self.shared.cpu_time());
+    /// Lends the rooms or takes them back, if the load calls for it. Call it on the driver's thread, at the end of
+    /// a turn that took in so many `requests`.
+    pub fn follow_load(&mut self, now: Instant, requests: usize) {
+        let should_lend = self.lending.should_lend(now, requests, self.shared.cpu_time());
         self.set_lent(should_lend);
     }
 
