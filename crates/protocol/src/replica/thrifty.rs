@@ -33,6 +33,9 @@ const LATENESS_MARGIN: Duration = Duration::from_millis(1);
 const RACES_AFTER_DOUBT: u32 = 4;
 /// One exchange in this many is a race in any case, so that a spare follower that has become quicker is noticed.
 const RACE_EVERY: u32 = 64;
+/// A follower whose own clients send this many requests a second is awake and syncing all the time. Sparing it would
+/// save next to nothing, and would give up the better of two answers.
+const BUSY_RATE: f32 = 20_000.0;
 /// No more exchanges than this are timed at once. It is reached only when they are all late.
 const MAX_TIMED: usize = 32;
 
@@ -210,5 +213,6 @@ fn choose_spares(core: &Core, env: &Env) -> Vec<MachineId> {
     ready.sort_unstable_by_key(|&voter| (env.peers.lost_race_at(voter), voter));
     let needed = membership.majority() - usize::from(membership.voters.contains(&env.me));
     ready.drain(..needed.min(ready.len()));
+    ready.retain(|&voter| core.burden_of(voter, env).is_some_and(|burden| burden.rate < BUSY_RATE));
     ready
 }
