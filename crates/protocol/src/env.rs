@@ -13,6 +13,7 @@ use crate::dated::TimeOfDay;
 use crate::health::Health;
 use crate::load::{Gauge, Loads};
 use crate::message::Message;
+use crate::offload::Offload;
 use crate::overlay::Overlay;
 use crate::peers::Peers;
 use crate::persist::{Cache, Log, Pages};
@@ -52,6 +53,7 @@ pub struct Env {
     pub whereabouts: Whereabouts,
     pub loads: Loads,
     pub gauge: Gauge,
+    pub offload: Offload,
     pub throttle: Throttle,
 
     pub log: Log,
@@ -152,7 +154,7 @@ impl Env {
         let withholds =
             matches!(&outcome, Outcome::Failed(failure) if failure.kind != FailureKind::Forgotten);
         let stamp = self.clock.issue(self.now).filter(|_| !withholds);
-        Response { stamp, ..Response::plain(id, outcome) }
+        Response { stamp, offload_percent: self.offload.percent(), ..Response::plain(id, outcome) }
     }
 
     pub fn is_held(&self, chore: Chore) -> bool {

@@ -36,6 +36,7 @@ mod process;
 mod proxy;
 mod queue_timer;
 mod ration;
+mod saturation;
 mod sentry;
 mod server;
 mod stream;

@@ -17,13 +17,15 @@ pub struct Response {
     pub root_restarts: u32,
     /// Where to send such a request next time.
     pub route: Option<Box<Route>>,
+    /// The percentage of its clients that the machine asks to read from its followers, because it is short of time.
+    pub offload_percent: u8,
     pub outcome: Outcome,
 }
 
 impl Response {
     /// A response that took no search and teaches nothing.
     pub fn plain(id: u64, outcome: Outcome) -> Response {
-        Response { id, stamp: None, forwards: 0, root_restarts: 0, route: None, outcome }
+        Response { id, stamp: None, forwards: 0, root_restarts: 0, route: None, offload_percent: 0, outcome }
     }
 }
 

@@ -187,6 +187,9 @@ impl<T> Router<T> {
         if let Some(stamp) = response.stamp {
             self.session.hear(now, stamp);
         }
+        if served {
+            self.connections.note_offload(now, peer, response.offload_percent);
+        }
         if let Some(route) = &response.route {
             self.learn(route);
         }
@@ -378,7 +381,8 @@ impl<T> Router<T> {
             return self.send(now, slot, peer, Some((group, members.leader)), false);
         }
         if let Some((group, members)) = route.filter(|_| operation.is_fresh_read())
-            && let Some(peer) = self.connections.relief(now, self.last_request, members, &mut self.effects)
+            && let Some(peer) =
+                self.connections.follower_for_read(now, self.last_request, members, &mut self.effects)
         {
             return self.send(now, slot, peer, Some((group, members.leader)), true);
         }

@@ -125,6 +125,7 @@ impl Machine {
             whereabouts: Default::default(),
             loads: Default::default(),
             gauge: Default::default(),
+            offload: Default::default(),
             throttle: Default::default(),
             log,
             pages,
@@ -205,6 +206,15 @@ impl Machine {
     /// The state of the driver's queue of requests, once in each turn. A machine that is never told admits them all.
     pub fn handle_queue(&mut self, queue: RequestQueue) {
         self.intake = Intake::new(queue);
+    }
+
+    /// The driver's measure, a few times a second, of the share of the time in which the busiest of the threads that
+    /// serve requests was working. A machine that is never told asks no client to read from followers.
+    pub fn handle_saturation(&mut self, share: f32) {
+        let busiest = self.replicas.busiest_leader(&self.env);
+        let followers_have_time =
+            busiest.is_some_and(|leader| leader.has_follower_with_time(share, &self.env));
+        self.env.offload.handle_reading(share, followers_have_time);
     }
 
     /// The driver's measure of all the memory that the process has in use. The cache shrinks to bound it.

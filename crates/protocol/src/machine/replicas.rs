@@ -114,6 +114,13 @@ impl Replicas {
         }
     }
 
+    /// Returns the replica that leads the most requests.
+    pub fn busiest_leader(&self, env: &Env) -> Option<&Replica> {
+        let rate =
+            |replica: &Replica| env.loads.get(replica.core().state.group()).map_or(0.0, |load| load.rate);
+        self.iter().filter(|replica| replica.leads()).max_by(|a, b| rate(a).total_cmp(&rate(b)))
+    }
+
     /// Whether this machine has replicas, and not one of them hears a majority.
     pub fn has_no_majority(&self, env: &Env) -> bool {
         self.active().next().is_some()

@@ -26,17 +26,23 @@ pub struct Shared {
     pub connections: AtomicUsize,
     threads: usize,
     cpu_micros: AtomicU64,
+    work_micros: AtomicU64,
 }
 
 impl Shared {
     pub fn new(driver: &EventLoop, threads: usize) -> Shared {
-        let (taken, connections, cpu_micros) = Default::default();
-        Shared { requests: driver.mailbox(), taken, connections, threads, cpu_micros }
+        let (taken, connections, cpu_micros, work_micros) = Default::default();
+        Shared { requests: driver.mailbox(), taken, connections, threads, cpu_micros, work_micros }
     }
 
     /// Returns the processor time that the I/O threads have used so far, between them.
     pub fn cpu_time(&self) -> Duration {
         Duration::from_micros(self.cpu_micros.load(Relaxed))
+    }
+
+    /// Returns how long the average I/O thread has spent in its turns so far, by the clock.
+    pub fn work_time(&self) -> Duration {
+        Duration::from_micros(self.work_micros.load(Relaxed) / self.threads.max(1) as u64)
     }
 }
 
@@ -101,6 +107,7 @@ fn serve_until_recalled(polled: &mut PolledRoom, inbox: &Inbox, shared: &Shared)
     let (mut pacer, mut cpu) = (Pacer::new(shared.threads), CpuMeter::new(Instant::now()));
     let mut counted = 0;
     loop {
+        let began = Instant::now();
         // Before the replies are taken, so that none which was posted ahead of the recall is left behind.
         inbox.recall.take_all(&mut recalls);
         polled.handle_events();
@@ -117,6 +124,7 @@ fn serve_until_recalled(polled: &mut PolledRoom, inbox: &Inbox, shared: &Shared)
         }
 
         let now = Instant::now();
+        shared.work_micros.fetch_add((now - began).as_micros() as u64, Relaxed);
         if let Some(usage) = cpu.read(now) {
             shared.cpu_micros.fetch_add(usage.cpu.as_micros() as u64, Relaxed);
         }

@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rightlink_protocol::ClientId;
 use rightlink_wire::{Request, Response};
@@ -98,6 +98,11 @@ impl Clients {
         inline + self.shared.connections.load(Relaxed)
     }
 
+    /// Returns how long the average I/O thread has worked so far.
+    pub fn io_work_time(&self) -> Duration {
+        self.shared.work_time()
+    }
+
     /// Appends the requests that have arrived.
     pub fn receive(&mut self, queue: &mut VecDeque<(ClientId, Request)>) {
         self.shared.requests.take_all(queue);
@@ -150,7 +155,6 @@ mod tests {
     use std::io::{Read, Write};
     use std::net::{TcpListener, TcpStream};
     use std::thread;
-    use std::time::Duration;
 
     use bytes::{Bytes, BytesMut};
     use rightlink_wire::{MAX_CLIENT_FRAME, Op, Outcome, frame};

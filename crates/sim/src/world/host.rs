@@ -270,6 +270,7 @@ impl World {
     pub fn tell_busy(&mut self, id: MachineId, share: f32) {
         if let Some(process) = &mut self.host(id).process {
             process.machine.handle_busy(share);
+            process.machine.handle_saturation(share);
         }
     }
 

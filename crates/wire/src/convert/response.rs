@@ -16,6 +16,7 @@ impl Response {
             forwards: self.forwards,
             root_restarts: self.root_restarts,
             route: self.route.as_deref().map(route_to_proto),
+            offload_percent: self.offload_percent.into(),
             outcome: Some(outcome_to_proto(self.outcome)),
         };
         frame::write_message(out, &message);
@@ -29,6 +30,7 @@ impl Response {
             forwards: message.forwards,
             root_restarts: message.root_restarts,
             route: message.route.map(route_from_proto).transpose()?.map(Box::new),
+            offload_percent: message.offload_percent.min(100) as u8,
             outcome: outcome_from_proto(required(message.outcome, "the response's outcome")?)?,
         })
     }

@@ -12,10 +12,6 @@ pub const FREE_CONNECTIONS: usize = 2;
 /// A client that begins so many operations in a second dials every leader that it needs. There cannot be many such
 /// clients, and a forwarded request costs the cluster about three times as much as a direct one.
 const BUSY_CLIENT: u32 = 250;
-/// A leader is relieved of reads if it is wanted for this many of the client's last 32 requests,
-const HOT_SHARE: u32 = 24;
-/// and its group owes the client this many answers. Otherwise a follower would only be slower.
-const HOT_DEPTH: usize = 8;
 
 pub enum Choice {
     Ask(Peer),
@@ -76,29 +72,6 @@ impl Connections {
     pub fn bequeath_demand(&mut self, request: u64, peer: Peer, heir: Peer) {
         let demand = self.machine(peer).demand;
         self.machine_mut(heir).demand.inherit(demand, request);
-    }
-
-    /// A follower to take a read off its leader, if this client keeps that one machine busy.
-    pub fn relief<T>(
-        &mut self,
-        now: Time,
-        request: u64,
-        members: &Members,
-        effects: &mut Vec<Effect<T>>,
-    ) -> Option<Peer> {
-        let awaited = members.replicas.iter().map(|&peer| self.machine(peer).awaited.len());
-        if self.machine(members.leader).demand.share(request) < HOT_SHARE
-            || awaited.sum::<usize>() < HOT_DEPTH
-        {
-            return None;
-        }
-        let replicas = self.rotation(members.replicas.len()).map(|i| members.replicas[i]);
-        if let Some(peer) = replicas.clone().find(|&peer| self.machine(peer).may_dial(now)) {
-            self.dial(now, peer, effects);
-        }
-        // A replica that is slow or has stopped owes more and more answers, and so gets no more reads.
-        let open = replicas.filter(|&peer| self.machine(peer).is_open());
-        open.min_by_key(|&peer| self.machine(peer).awaited.len()).filter(|&peer| peer != members.leader)
     }
 
     /// Among the machines that are `wanted`: the leader, or else one that is connected, or else a replica, or else any.
@@ -206,7 +179,7 @@ impl Connections {
     }
 
     /// `0..len` from a random start, so that clients spread over the machines.
-    fn rotation(&mut self, len: usize) -> impl Iterator<Item = usize> + Clone + use<> {
+    pub(super) fn rotation(&mut self, len: usize) -> impl Iterator<Item = usize> + Clone + use<> {
         let start = if len > 1 { self.rng.u32(..len as u32) as usize } else { 0 };
         (start..len).chain(0..start)
     }

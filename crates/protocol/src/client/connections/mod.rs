@@ -14,6 +14,7 @@
 //! known to have delivered nothing, and dialing again tests a doubtful machine at no risk to any write.
 
 mod choice;
+mod follower_reads;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use rightlink_wire::Address;
 
 pub use self::choice::Choice;
 use self::choice::Rate;
+use self::follower_reads::OffloadRequest;
 use super::Effect;
 use super::agenda::Slot;
 use super::backoff::backoff;
@@ -102,6 +104,7 @@ struct Machine {
     shunned_until: Time,
     patience: Duration,
     demand: Demand,
+    offload: OffloadRequest,
     /// The groups that have been probed for since it was last found silent.
     probed: Vec<GroupId>,
     /// The requests whose answers someone is waiting for, by id.
@@ -164,6 +167,8 @@ pub struct Connections {
     pub free_connections: usize,
     /// How often the client begins an operation.
     rate: Rate,
+    /// A number below 100 that is drawn once. The client is among the first so many percent to read from followers.
+    lottery_number: Option<u8>,
     rng: Rng,
 }
 
@@ -175,6 +180,7 @@ impl Connections {
             next_check: Time::NEVER,
             free_connections: choice::FREE_CONNECTIONS,
             rate: Rate::default(),
+            lottery_number: None,
             rng,
         }
     }
@@ -190,6 +196,7 @@ impl Connections {
                 shunned_until: Time::ZERO,
                 patience: MIN_PATIENCE,
                 demand: Demand::default(),
+                offload: OffloadRequest::default(),
                 probed: Vec::new(),
                 awaited: BTreeMap::new(),
             });

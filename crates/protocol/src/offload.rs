@@ -1,0 +1,57 @@
+//! Asking clients to read from followers, while a leader's own machine is what limits its group.
+//!
+//! A read that a follower serves costs more packets than one that the leader serves, and a scanner needs a second
+//! connection for it. So clients do it only when they are asked to. Every response names the percentage of clients that
+//! should, and the machine steers that figure by how busy its threads are. It is only a hint: a follower's answer is as
+//! current as the leader's (Rule 7).
+
+/// A machine that is working for more than this share of the time asks more clients to go.
+const SATURATED: f32 = 0.85;
+/// One that is less busy than this lets them come back.
+const AT_EASE: f32 = 0.6;
+/// The percentage points by which one reading raises and lowers the figure. Requests queue while it is too low, whereas
+/// a figure that is too high costs only some packets.
+const RISE: u8 = 34;
+const FALL: u8 = 2;
+
+/// The percentage of its clients that this machine asks to read from followers.
+#[derive(Default)]
+pub struct Offload {
+    percent: u8,
+}
+
+impl Offload {
+    pub fn percent(&self) -> u8 {
+        self.percent
+    }
+
+    /// Takes in the share of a recent interval in which this machine was `busy`, and whether the followers of
+    /// its busiest group have time to spare.
+    pub fn handle_reading(&mut self, busy: f32, followers_have_time: bool) {
+        if busy > SATURATED && followers_have_time {
+            self.percent = (self.percent + RISE).min(100);
+        } else if busy < AT_EASE || !followers_have_time {
+            self.percent = self.percent.saturating_sub(FALL);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn percent_after(readings: &[(f32, bool)]) -> u8 {
+        let mut offload = Offload::default();
+        readings.iter().for_each(|&(busy, have_time)| offload.handle_reading(busy, have_time));
+        offload.percent()
+    }
+
+    #[test]
+    fn reads_go_to_followers_only_while_the_leader_lacks_the_time_that_they_have() {
+        assert_eq!(percent_after(&[(0.8, true); 10]), 0);
+        assert_eq!(percent_after(&[(1.0, false); 10]), 0);
+        assert_eq!(percent_after(&[(1.0, true); 10]), 100);
+        assert_eq!(percent_after(&[(1.0, true), (0.7, true), (0.7, true)]), RISE);
+        assert_eq!(percent_after(&[&[(1.0, true); 3][..], &[(0.3, true); 50]].concat()), 0);
+    }
+}
