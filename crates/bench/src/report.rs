@@ -24,6 +24,7 @@ pub struct Report {
     pub max_stall_ms: f64,
     pub hops_mean: f64,
     pub hops_p99: u64,
+    pub hops_max: u64,
     pub root_restarts: u64,
     /// Part of every latency. If it is not small, the generator needs more cores.
     pub generator_lag_p99_ms: f64,
@@ -124,6 +125,7 @@ impl Report {
             max_stall_ms: millis(tally.max_stall),
             hops_mean: (tally.hops.0.mean() * 1e4).round() / 1e4,
             hops_p99: tally.hops.0.value_at_quantile(0.99),
+            hops_max: tally.hops.0.max(),
             root_restarts: tally.root_restarts,
             generator_lag_p99_ms: quantile_ms(&tally.lag_micros, 0.99),
             refusals: Refusals {
