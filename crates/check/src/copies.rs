@@ -22,7 +22,7 @@ pub(crate) fn check(machines: &[Copies], levels: &[Vec<&NodeReport>], slice: &Fe
                 stale |= nodes.is_empty();
                 for node in nodes.iter().filter(|node| node.link() != entry.link().of_run()) {
                     stale = true;
-                    if node.version.moves() == entry.version.moves() && node.group != entry.group {
+                    if node.version == entry.version.of_run() {
                         let (said, is) = (placing(entry), placing(node));
                         let detail = format!("a copy on {machine} has {said}, but the node is {is}");
                         report.violation(Flaw::Contradiction.at(node, detail));

@@ -322,4 +322,7 @@ fn copies_that_differ_from_the_nodes_are_stale() {
         assert_eq!(report.stale_copies(), 1);
     }
     assert_violation(with_copy(|facts| facts[1].group = GroupId(1)), Flaw::Contradiction);
+    // A receiver that retires without taking a handoff leaves it with the giver, at the same count of moves.
+    let never_taken = with_copy(|facts| (facts[1].version, facts[1].group) = (Version(0), GroupId(1)));
+    assert!(never_taken.is_whole() && never_taken.stale_copies() == 1);
 }

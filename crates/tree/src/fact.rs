@@ -40,7 +40,7 @@ impl Level {
 /// covers it. Writing a record does not change it.
 ///
 /// From the highest bits to the lowest, it counts recoveries, moves, and the splits and merges since the last move. So
-/// two versions of one key that differ only in the last count name the same home.
+/// two nodes over one key whose versions differ only in the last count had the same home.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Version(pub u64);
 
