@@ -5,7 +5,7 @@
 //! ```text
 //! puller                          source
 //!   ── WantDigests ──────────────►
-//!   ◄─────────────────── Digests ──  one for each page of about a thousand runs, up to 128 pages at a time
+//!   ◄─────────────────── Digests ──  one for each page of up to 1,024 runs, and 128 at a time
 //!   ── WantRuns ─────────────────►   for each page that differs
 //!   ◄────────────────────── Runs ──
 //! ```

@@ -13,6 +13,7 @@ use crate::consensus::{Kind, RaftMessage};
 use crate::message::Message;
 use crate::replica::ReplicaMessage;
 use crate::roster::{Applicant, FIRST_GROUP, Roster, Settings};
+use crate::routing::Copies;
 use crate::{
     ClientId, ClusterId, Config, Effect, Envelope, Limits, Machine, MachineId, Start, Term, Time, TimeOfDay,
 };
@@ -126,6 +127,15 @@ impl Trio {
 
     pub fn disk(&mut self, id: MachineId) -> &mut Disk {
         &mut self.host(id).disk
+    }
+
+    pub fn copies(&self, id: MachineId) -> &Copies {
+        &self.hosts[&id].machine.copies
+    }
+
+    /// What is merged into these is not relayed, as if the relay had been lost.
+    pub fn copies_mut(&mut self, id: MachineId) -> &mut Copies {
+        &mut self.host(id).machine.copies
     }
 
     /// Lets a stalled disk sync one batch.
