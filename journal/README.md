@@ -6,6 +6,7 @@ that the work began from.
 | The tree | |
 |---|---|
 | [tree-and-copies](tree-and-copies.md) | Copies as maps of facts, and searches that ask each group in turn |
+| [one-step-routing](one-step-routing.md) | Every level on every machine, as runs, and what posts, relays and links each contribute |
 | [leaves-without-reads](leaves-without-reads.md) | Applying the log without reading the disk |
 | [write-ids](write-ids.md) | Remembering clients, not writes |
 | [streams](streams.md) | One way to send snapshots, handoffs and repairs in pieces |

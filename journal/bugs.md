@@ -1024,3 +1024,31 @@ The seeds now also combine a lost majority with drains. Of 11700000..11716000, r
 - If two claims of one era lie on different machines, a later run goes on from either. Should the other have been founded on one machine that the run does not reach, that machine is a rival although it took no write. This is argued, and not proved.
 - A stale mark can vouch for an old copy, if the disk ran under another user in between, an operator vouched for that start, and the copy meets only the voter that was silent then.
 - A machine that dies between the two confirmations of its token has spent it, so its group waits for the third member or an operator (`replica/trust.rs`).
+
+## A cold search walked right across the whole tree
+
+- **Symptom.** Lookups through a machine that had just rejoined took dozens of forwards, and some were refused as too slow.
+- **Found by** an outside review, on 1,000 machines. We then measured 147 forwards.
+- **Cause.** The search began with the built-in fact that all keys are in group 1, and preferred any right link to the level above.
+- **Fix.** That fact comes last, and a search asks the parent before a second link (`rule4-cold-search-descends`, `rule4-parent-cuts-a-walk-short`).
+
+## A search that overtook a slow handoff started again
+
+- **Symptom.** Restarts from the root, and then a survey, although every group was up.
+- **Found by** reading, in search of the cause of an outside review's 244 restarts.
+- **Cause.** A receiver expects a run for 250 ms. After that it answered "not here", and no fact was newer than the forwarding fact.
+- **Fix.** The search keeps asking the receiver for half a second (`rule4-search-awaits-a-slow-handoff`).
+
+## `moves_right` did not count right links
+
+- **Symptom.** The documents said that up to 92% of searches moved right, although switching right links off changed nothing.
+- **Found by** an outside review.
+- **Cause.** It also counted a group's search among its own leaves, and could count one write twice.
+- **Fix.** [Each kind of step has its counter](one-step-routing.md#the-counters).
+
+## `check` called a stale run a contradiction
+
+- **Symptom.** A copy had a leaf at version 4.0 in one group, and the leaf was at 4.1 in another.
+- **Found by** reading, and by simulator seed 4565 on another branch.
+- **Cause.** The new check took two versions with the same count of moves to have one home. But a giver keeps a run whose receiver retired without taking it.
+- **Fix.** Only an equal version of the run is a contradiction.

@@ -16,7 +16,7 @@ it belongs to.
 
 **Who holds what.** The starting design copies a level-1 node to every machine with a leaf beneath it. We copy it only to
 machines that search through it, because a machine finds its own leaves in its replicas. By arithmetic, the other rule would
-hold a fact for each of a machine's 180,000 leaves a second time.
+hold a fact for each of a machine's 180,000 leaves a second time. We later [replaced this](one-step-routing.md): every machine now has every level, as runs.
 
 **Forwarded or asked in turn.** The starting design passes a request on from machine to machine. We have the first machine ask
 each group in turn. That costs a round trip for each wrong turn rather than half of one. In return the first machine knows
