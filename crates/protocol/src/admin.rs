@@ -17,7 +17,7 @@ pub use crate::state::Coverage;
 use crate::state::HandoffNumber;
 use crate::storage::WatermarkPlace;
 use crate::traffic::Traffic;
-use crate::{Index, MachineId, Retention, Start, Term, TimeOfDay, codec};
+use crate::{Condition, Index, MachineId, Retention, Start, Symptom, Term, TimeOfDay, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -191,6 +191,10 @@ pub struct MachineStatus {
     pub disk_full: bool,
     /// Its disk does not keep up with its log, its checkpoints or its reads.
     pub disk_slow: bool,
+    /// How well it can lead.
+    pub condition: Condition,
+    /// Why it leads nothing that another machine can, and for how much longer if the symptom does not return.
+    pub probation: Option<(Symptom, Duration)>,
     /// How long the oldest batch of its log that is not yet synced has waited.
     pub sync_wait: Duration,
     /// The pages that it has failed to read, and has not yet replaced.
@@ -351,6 +355,8 @@ pub struct Counters {
     pub elections_won: u64,
     /// Elections that a leader asked for, to hand over its lead.
     pub leads_offered: u64,
+    /// How often the machine was put on probation.
+    pub probations: u64,
     pub snapshots_installed: u64,
     pub checkpoints: u64,
     pub pages_read: u64,

@@ -154,7 +154,12 @@ impl Env {
         let withholds =
             matches!(&outcome, Outcome::Failed(failure) if failure.kind != FailureKind::Forgotten);
         let stamp = self.clock.issue(self.now).filter(|_| !withholds);
-        Response { stamp, offload_percent: self.offload.percent(), ..Response::plain(id, outcome) }
+        Response {
+            stamp,
+            offload_percent: self.offload.percent(),
+            on_probation: self.health.probation(self.now).is_some(),
+            ..Response::plain(id, outcome)
+        }
     }
 
     pub fn is_held(&self, chore: Chore) -> bool {

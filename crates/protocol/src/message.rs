@@ -5,6 +5,7 @@ use rightlink_wire::{Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::gossip::Gossip;
+use crate::health::Vitals;
 use crate::machine::Descent;
 use crate::ops::handoff::HandoffMessage;
 use crate::query::{Answer, Ask, Outlook, Ticket};
@@ -42,6 +43,8 @@ pub(crate) enum Message {
     Evicted,
     /// The one heartbeat for all the groups that two machines share.
     Pulse(Vec<Standing>),
+    /// Travels with each pulse, so that the two machines can time and judge each other.
+    Vitals(Vitals),
     /// Between replicas of one group. Like a pulse, it counts only between the starts that it was meant for,
     /// and between replicas that agree on every member's incarnation.
     Replica(GroupId, IncarnationDigest, ReplicaMessage),
@@ -121,6 +124,7 @@ impl Message {
         matches!(
             self,
             Message::Pulse(_)
+                | Message::Vitals(_)
                 | Message::Gossip(_)
                 | Message::Relay(_)
                 | Message::Hail

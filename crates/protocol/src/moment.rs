@@ -36,6 +36,8 @@ pub enum Moment {
     Scattered,
     /// A leader hands over because a follower has more time.
     LeadShed,
+    /// The machine was found slow by its peers, or its disk failed, and it is to lead nothing for a while.
+    ProbationBegun,
     OfferAccepted,
     LetGoProposed,
     LetGo,

@@ -5,9 +5,9 @@
 
 use std::time::{Duration, Instant};
 
-const SPAN: Duration = Duration::from_secs(1);
-
 pub struct BusyMeter {
+    /// The interval between readings.
+    span: Duration,
     read_at: Instant,
     /// Running, and waiting for a core.
     spent: Option<[Duration; 2]>,
@@ -18,20 +18,25 @@ pub struct Reading {
     pub share: f32,
     /// It waited for a core longer than it ran.
     pub is_starved: bool,
+    /// The shares of the time in which it ran, and in which it waited for a core.
+    pub running: f32,
+    pub waiting: f32,
 }
 
 impl BusyMeter {
-    pub fn new(now: Instant) -> BusyMeter {
-        BusyMeter { read_at: now, spent: None }
+    pub fn new(now: Instant, span: Duration) -> BusyMeter {
+        BusyMeter { span, read_at: now, spent: None }
     }
 
-    /// About once a second, how the calling thread spent that second.
+    /// Once in each span, returns how the calling thread spent it.
     pub fn read(&mut self, now: Instant) -> Option<Reading> {
-        let elapsed = Some(now.saturating_duration_since(self.read_at)).filter(|&elapsed| elapsed >= SPAN)?;
+        let elapsed =
+            Some(now.saturating_duration_since(self.read_at)).filter(|&elapsed| elapsed >= self.span)?;
         self.read_at = now;
         let (before, after) = (std::mem::replace(&mut self.spent, running_and_waiting())?, self.spent?);
         let [ran, waited] = [0, 1].map(|kind| after[kind].saturating_sub(before[kind]));
-        Some(Reading { share: (ran + waited).div_duration_f32(elapsed).min(1.0), is_starved: waited > ran })
+        let [running, waiting] = [ran, waited].map(|spent| spent.div_duration_f32(elapsed));
+        Some(Reading { share: (running + waiting).min(1.0), is_starved: waited > ran, running, waiting })
     }
 }
 

@@ -19,13 +19,24 @@ pub struct Response {
     pub route: Option<Box<Route>>,
     /// The percentage of its clients that the machine asks to read from its followers, because it is short of time.
     pub offload_percent: u8,
+    /// The machine is slow, or lately was. Prefer another for whatever it does not lead.
+    pub on_probation: bool,
     pub outcome: Outcome,
 }
 
 impl Response {
     /// A response that took no search and teaches nothing.
     pub fn plain(id: u64, outcome: Outcome) -> Response {
-        Response { id, stamp: None, forwards: 0, root_restarts: 0, route: None, offload_percent: 0, outcome }
+        Response {
+            id,
+            stamp: None,
+            forwards: 0,
+            root_restarts: 0,
+            route: None,
+            offload_percent: 0,
+            on_probation: false,
+            outcome,
+        }
     }
 }
 

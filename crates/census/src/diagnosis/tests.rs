@@ -51,6 +51,8 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         twins: Vec::new(),
         disk_full: false,
         disk_slow: false,
+        condition: Default::default(),
+        probation: None,
         sync_wait: Default::default(),
         damaged_pages: 0,
         unreachable_groups: Vec::new(),

@@ -193,7 +193,9 @@ impl<T> Router<T> {
         if let Some(route) = &response.route {
             self.learn(route);
         }
-        if matches!(&response.outcome, Outcome::Failed(failure) if failure.may_be_cut_off) {
+        if response.on_probation
+            || matches!(&response.outcome, Outcome::Failed(failure) if failure.may_be_cut_off)
+        {
             self.connections.shun(now, peer);
         }
         if let Some(slot) = self.connections.answered(now, peer, response.id, served) {

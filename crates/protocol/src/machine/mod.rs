@@ -40,6 +40,7 @@ use crate::clock::Clock;
 use crate::dated::TimeOfDay;
 use crate::env::Env;
 use crate::gossip::Gossiper;
+use crate::health::DiskProgress;
 use crate::message::Envelope;
 use crate::persist::Cache;
 use crate::persist::checkpoint::Checkpoints;
@@ -217,6 +218,12 @@ impl Machine {
         self.env.offload.handle_reading(share, followers_have_time);
     }
 
+    /// The driver's measure, a few times a second, of the shares of the time in which this machine's thread ran and in
+    /// which it waited for a processor. A machine that is never told is taken never to wait.
+    pub fn handle_cpu_use(&mut self, running: f32, waiting: f32) {
+        self.env.health.handle_cpu_use(running, waiting);
+    }
+
     /// The driver's measure of all the memory that the process has in use. The cache shrinks to bound it.
     pub fn handle_memory(&mut self, bytes: usize) {
         self.env.cache.handle_memory(bytes);
@@ -270,12 +277,11 @@ impl Machine {
         env.pulse_now = true;
         env.peers.lateness.tick();
         env.pages.tick(env.now);
-        env.health.tick(
-            env.now,
-            env.log.lag(env.now),
-            self.replicas.iter().filter_map(|replica| replica.fastest_other_disk(env)).min(),
-            Checkpoints::is_falling_behind(env) || env.pages.is_stuck(env.now),
-        );
+        env.pages.test_failing_disk(env.now);
+        if env.health.tick(env.now, DiskProgress::measure(env)) {
+            env.counters.probations += 1;
+            env.moments |= Moment::ProbationBegun;
+        }
         env.peers.forget_unlisted(env.now, &env.roster);
         self.replicas.tick(env);
         self.upkeep.tick(&self.replicas, env);

@@ -221,7 +221,11 @@ impl Replicas {
                 pulses.entry(mate).or_default().push(replica.standing_for(mate, env));
             }
         }
-        pulses.into_iter().for_each(|(mate, standings)| env.send(mate, Message::Pulse(standings)));
+        for (mate, standings) in pulses {
+            let vitals = env.health.vitals_for(mate, env.now);
+            env.send(mate, Message::Pulse(standings));
+            env.send(mate, Message::Vitals(vitals));
+        }
     }
 
     pub fn handle_restart(&mut self, peer: MachineId, env: &mut Env) {

@@ -220,7 +220,7 @@ impl Checkpoints {
 
     /// Whether there is a backlog, and it is more than a burst that the disk is about to absorb.
     pub fn is_lasting_backlog(env: &Env) -> bool {
-        Checkpoints::is_backlog(env) && (env.health.is_disk_slow(env.now) || env.log.is_swamped(env.now))
+        Checkpoints::is_backlog(env) && (env.health.is_disk_slow() || env.log.is_swamped(env.now))
     }
 
     /// `add_groups` adds each replica's changes.

@@ -12,7 +12,8 @@ use crate::storage::{DiskRequest, PageId, StoreWrite};
 
 /// A page that was read for somebody who has not come back for it is dropped after this long.
 const UNCLAIMED: Duration = Duration::from_secs(1);
-const STUCK: Duration = Duration::from_millis(250);
+/// The disk counts as failing its reads once failures outnumber successes by this many. One bad sector causes fewer.
+const FAILING_READS: u32 = 8;
 /// A failed read may have had a passing cause. So some of the damaged pages are read again at this interval.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES_PER_INTERVAL: usize = 1024;
@@ -63,6 +64,14 @@ pub struct Pages {
     reading: BTreeSet<PageId>,
     /// When a read last finished, or none was outstanding.
     progress_at: Time,
+    /// The last tick by which a write had finished, or none was outstanding.
+    stored_at: Time,
+    /// Rises with each page that is found damaged and falls with each that is read, between zero and a small bound.
+    failed_reads: u32,
+    /// While the disk fails its reads, a page that is written only to be read back. It shows when the disk has
+    /// recovered, even if the machine has been replaced and holds no other page.
+    canary: Option<Page>,
+    next_canary_at: Time,
     ticked_at: Time,
     to_read: Vec<DiskRequest>,
     arrived: BTreeMap<PageId, (Arc<Records>, Time)>,
@@ -148,9 +157,19 @@ impl Pages {
         self.unstored_bytes
     }
 
-    /// Whether the disk has left a read unanswered for far too long.
-    pub fn is_stuck(&self, now: Time) -> bool {
-        !self.reading.is_empty() && now - self.progress_at >= STUCK
+    /// For how long reads have been outstanding with none finished.
+    pub fn read_stall(&self, now: Time) -> Duration {
+        if self.reading.is_empty() { Duration::ZERO } else { now - self.progress_at }
+    }
+
+    /// For how long writes have been outstanding with none finished.
+    pub fn store_stall(&self, now: Time) -> Duration {
+        now - self.stored_at
+    }
+
+    /// Whether most of the latest reads have failed. Only reads that succeed, such as the canary's, change that.
+    pub fn fails_reads(&self) -> bool {
+        self.failed_reads >= FAILING_READS
     }
 
     pub fn has_released(&self) -> bool {
@@ -161,9 +180,16 @@ impl Pages {
     pub fn handle_read(&mut self, now: Time, id: PageId, records: Option<Records>) -> bool {
         self.reading.remove(&id);
         self.progress_at = now;
+        if self.canary.take_if(|canary| canary.id() == id).is_some() {
+            self.failed_reads = if records.is_some() { 0 } else { self.failed_reads };
+            return false;
+        }
         let Some(records) = records.or_else(|| planted!(ServeDamagedPage).then(Records::default)) else {
-            return self.damaged.insert(id);
+            let is_news = self.damaged.insert(id);
+            self.failed_reads = (self.failed_reads + u32::from(is_news)).min(2 * FAILING_READS);
+            return is_news;
         };
+        self.failed_reads = self.failed_reads.saturating_sub(1);
         self.damaged.remove(&id);
         self.arrived.insert(id, (Arc::new(records), now));
         false
@@ -172,6 +198,7 @@ impl Pages {
     /// Returns whether the write that is now durable was a checkpoint.
     pub fn handle_stored(&mut self) -> bool {
         let (ids, was_checkpoint) = self.submitted.pop_front().expect("a write was submitted");
+        self.stored_at = self.ticked_at;
         for records in ids.iter().filter_map(|id| self.unstored.remove(id)) {
             self.unstored_bytes -= records.bytes();
         }
@@ -183,10 +210,24 @@ impl Pages {
         if self.reading.is_empty() {
             self.progress_at = now;
         }
+        if self.submitted.is_empty() {
+            self.stored_at = now;
+        }
         self.arrived.retain(|_, (_, at)| now - *at < UNCLAIMED);
         if now >= self.retry_at {
             self.retry_at = now + RETRY_INTERVAL;
             self.retry_damaged();
+        }
+    }
+
+    /// While the disk fails its reads, writes a canary from time to time, and reads it back once it is stored.
+    pub fn test_failing_disk(&mut self, now: Time) {
+        if self.canary.is_none() && self.fails_reads() && now >= self.next_canary_at {
+            self.canary = Some(self.save(Arc::default()));
+            self.next_canary_at = now + RETRY_INTERVAL;
+        }
+        if let Some(canary) = &self.canary {
+            self.verify(canary.id());
         }
     }
 
@@ -223,7 +264,8 @@ impl Pages {
     pub fn poll(&mut self, stage_bytes: usize, mut request: impl FnMut(DiskRequest)) {
         self.to_read.drain(..).for_each(&mut request);
         // Each write costs several syncs, so behind a slow one they gather. A checkpoint would wait for them all.
-        if self.unsubmitted_bytes >= stage_bytes && self.submitted.is_empty() {
+        let has_canary = self.canary.as_ref().is_some_and(|canary| self.unstored.contains_key(&canary.id()));
+        if (self.unsubmitted_bytes >= stage_bytes || has_canary) && self.submitted.is_empty() {
             request(self.submit(StoreWrite::default()));
         }
     }

@@ -18,14 +18,19 @@ const LOYALTY: f32 = 0.75;
 const STAGGER: Duration = Duration::from_millis(15);
 const FIRST_RETRY: Duration = Duration::from_millis(10);
 const LONGEST_PRE_VOTE: Duration = Duration::from_millis(150);
-/// A real vote waits for two disks, which may be slow.
 const FIRST_VOTE: Duration = Duration::from_millis(40);
 const LONGEST_VOTE: Duration = Duration::from_secs(2);
+/// A vote waits for the candidate's disk and then for the voters', and for the network in between. So every wait for one
+/// is longer by this many times the latency of the quickest majority, up to a bound.
+const LATENCIES_PER_VOTE: u32 = 3;
+const LONGEST_ALLOWANCE: Duration = Duration::from_secs(5);
 
 pub struct Election {
     group: GroupId,
     /// The leader that it heard last, which may since have gone.
     last_leader: Option<MachineId>,
+    /// How long a vote is expected to take. A new campaign before then would only cancel the one that is under way.
+    allowance: Duration,
     loyal_until: Time,
     campaign_at: Time,
     pre_votes: u32,
@@ -38,6 +43,7 @@ impl Election {
         let mut election = Election {
             group,
             last_leader: None,
+            allowance: Duration::ZERO,
             loyal_until: Time::ZERO,
             campaign_at: env.running_time(),
             pre_votes: 0,
@@ -50,9 +56,19 @@ impl Election {
         election
     }
 
+    /// Adapts the waits for a vote to how long the quickest majority now takes to sync a record and say so.
+    pub fn allow_for(&mut self, majority_latency: Duration) {
+        self.allowance = (LATENCIES_PER_VOTE * majority_latency).min(LONGEST_ALLOWANCE);
+    }
+
+    /// Returns when to campaign again if the vote that has just begun, after `failures` others, elects nobody.
+    fn vote_deadline(&self, failures: u32, env: &mut Env) -> Time {
+        env.running_time() + jittered(doubled(FIRST_VOTE, failures, LONGEST_VOTE) + self.allowance, env)
+    }
+
     /// Gives another replica the time to lead.
     pub fn defer(&mut self, env: &Env) {
-        self.wait(env.peers.silence(), None, env);
+        self.wait(env.peers.silence().max(self.allowance), None, env);
     }
 
     fn wait(&mut self, patience: Duration, leader: Option<MachineId>, env: &Env) {
@@ -93,6 +109,8 @@ impl Election {
             self.lose_leader(from, core, env);
         } else if standing.term > term && core.consensus.membership().includes(from) {
             core.consensus.follow(standing.term, None);
+            // The sender is probably a candidate, whose request for a vote still waits for its disk.
+            self.campaign_at = self.campaign_at.max(env.running_time() + self.allowance);
         }
     }
 
@@ -114,8 +132,7 @@ impl Election {
             Kind::Vote | Kind::SuccessorVote if message.position >= core.consensus.last() => {
                 self.loyal_until = Time::ZERO;
                 // Everyone hears this at once. Without jitter they would all stand together, every time.
-                self.campaign_at =
-                    env.running_time() + jittered(doubled(FIRST_VOTE, self.votes + 1, LONGEST_VOTE), env);
+                self.campaign_at = self.vote_deadline(self.votes + 1, env);
             }
             _ => {}
         }
@@ -136,8 +153,7 @@ impl Election {
             return;
         }
         if became_candidate {
-            self.campaign_at =
-                env.running_time() + jittered(doubled(FIRST_VOTE, self.votes, LONGEST_VOTE), env);
+            self.campaign_at = self.vote_deadline(self.votes, env);
             self.votes += 1;
         } else if env.running_time() >= self.campaign_at {
             core.consensus.campaign();

@@ -1,32 +1,42 @@
-//! How a leader keeps its followers with it, and when it steps down or hands over.
+//! How a leader keeps its followers with it, and when it steps down or transfers its leadership.
+//!
+//! A leader has three reasons for a transfer. It *escapes* when a member is in a better [`Condition`] than its own
+//! machine. It *goes home* to a member that the roster lists before it, which spreads the leaders over the machines. And
+//! it seeks *relief* when the group is too busy for its machine.
 
 use std::time::Duration;
 
 use super::{Ability, Core, Standing};
 use crate::env::Env;
+use crate::health::Condition;
 use crate::load::is_clear_gain;
 use crate::planted::planted;
 use crate::{MachineId, Moment, Time};
 
-/// Writes wait while the lead is handed over, so an attempt that stalls is given up.
-const HAND_OVER_LIMIT: Duration = Duration::from_millis(150);
-/// How long the roster's choice must have been ready before it gets the lead back, and a doubtful heir before it
-/// gets it at all.
+/// Writes wait during a transfer, so an attempt is given up after this long, plus a few round trips.
+const TRANSFER_TIMEOUT: Duration = Duration::from_millis(150);
+/// One round trip brings the transferee up to date, and a second tells it to campaign and brings its request for a vote.
+const TRANSFER_ROUND_TRIPS: u32 = 3;
+/// How long the roster's choice must have been ready before it gets the lead back, and how long a leader waits after an
+/// attempt that failed.
 const STEADY: Duration = Duration::from_secs(2);
 /// Makes the test for keeping the lead a little easier than the one by which it came, so that it stays.
 const HOME_ADVANTAGE: f32 = 0.9;
 
+/// A leader's state for deciding whether it should go on leading.
 pub struct Succession {
     elected_at: Time,
-    handing_over_since: Time,
-    /// The member that should be leading instead, and when it may.
-    heir: Option<(MachineId, Time)>,
-    was_fit: bool,
+    /// When the transfer that is under way is given up.
+    give_up_at: Time,
+    /// No transfer begins before this time, unless the machine is stopping.
+    retry_at: Time,
+    /// The member to which the lead should go home, and since when it has been ready for that.
+    home: Option<(MachineId, Time)>,
 }
 
 impl Succession {
     pub fn new(now: Time) -> Succession {
-        Succession { elected_at: now, handing_over_since: now, heir: None, was_fit: true }
+        Succession { elected_at: now, give_up_at: now, retry_at: now, home: None }
     }
 
     /// Whether the followers' pulses have had time to show the election.
@@ -44,55 +54,92 @@ impl Succession {
             core.consensus.ping();
         }
         if core.consensus.is_handing_over() {
-            if env.now - self.handing_over_since >= HAND_OVER_LIMIT {
+            if env.now >= self.give_up_at {
                 core.consensus.hand_over(None);
-                self.heir = self.heir.map(|(heir, _)| (heir, env.now + STEADY));
+                self.retry_at = env.now + STEADY;
             }
-        } else if let Some(heir) =
-            self.heir_due(core, env).or_else(|| self.relief_due(wants_relief, core, env))
-        {
-            self.handing_over_since = env.now;
+        } else if let Some(transferee) = self.choose_transferee(wants_relief, core, env) {
+            self.give_up_at =
+                env.now + TRANSFER_TIMEOUT + TRANSFER_ROUND_TRIPS * env.health.round_trip(transferee);
             env.moments |= Moment::HandingOver;
             env.counters.leads_offered += 1;
-            core.consensus.hand_over(Some(heir));
+            core.consensus.hand_over(Some(transferee));
         }
     }
 
-    /// Writes wait during an attempt, so one that failed is not repeated at once.
-    fn relief_due(&self, wants_relief: bool, core: &Core, env: &mut Env) -> Option<MachineId> {
-        if !wants_relief || env.now - self.handing_over_since < STEADY {
+    /// Returns the member that should be given the lead now, if any.
+    fn choose_transferee(&mut self, wants_relief: bool, core: &Core, env: &mut Env) -> Option<MachineId> {
+        let home = self.home_due(core, env);
+        if env.now < self.retry_at && !env.health.stopping {
             return None;
         }
-        let heir = relief(core, env)?;
-        env.moments |= Moment::LeadShed;
-        Some(heir)
+        escape(core, env).or(home).or_else(|| {
+            let may_shed = wants_relief && env.now - self.elected_at >= STEADY;
+            may_shed.then(|| relief(core, env))?.inspect(|_| env.moments |= Moment::LeadShed)
+        })
     }
 
-    /// A fit leader gives way only to a member that the roster lists before it. An unfit one gives way to any.
-    fn heir_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {
-        let listed = env.roster.members_of(core.state.group());
-        let fit = (env.health.is_fit(env.now) || planted!(SickLeaderStays)) && listed.contains(&env.me);
-        if std::mem::replace(&mut self.was_fit, fit) && !fit {
-            // A wait that began while all was well must not keep a sick leader in place.
-            self.heir = None;
-        }
-        let ahead = listed.iter().copied().take_while(|&member| !fit || member != env.me);
-        let is_worth_it = |member| !env.log.is_swamped(env.now) && !is_too_busy(member, core, env);
-        let able = ahead.filter(|&member| can_succeed(member, core, env) && (!fit || is_worth_it(member)));
-        let heir = able.min_by_key(|&member| is_doubtful(member, core, env));
-        self.heir = heir.map(|heir| match self.heir {
-            Some((same, since)) if same == heir && (fit || !env.health.stopping) => (heir, since),
-            _ if fit || is_doubtful(heir, core, env) => (heir, env.now + STEADY),
-            _ => (heir, env.now),
-        });
-        self.heir.filter(|&(_, due)| env.now >= due).map(|(heir, _)| heir)
+    /// Returns the first member that the roster lists before this machine, once it has been ready for a while.
+    fn home_due(&mut self, core: &Core, env: &Env) -> Option<MachineId> {
+        let listed = env.roster.members_of(core.state.group()).iter().copied();
+        let mut ahead = listed.take_while(|&member| member != env.me);
+        let home = ahead.find(|&member| is_spare(member, core, env) && !is_too_busy(member, core, env));
+        self.home = home.map(|home| self.home.filter(|&(same, _)| same == home).unwrap_or((home, env.now)));
+        self.home.filter(|&(_, since)| env.now - since >= STEADY).map(|(home, _)| home)
     }
 }
 
-/// Whether `heir` may be no better than this machine. When all disks are saturated, each looks well now and then.
-fn is_doubtful(heir: MachineId, core: &Core, env: &Env) -> bool {
-    let was_slow_lately = core.mates.live(heir, env).is_some_and(|mate| !mate.fit_to_lead);
-    was_slow_lately && !env.health.disk_full && !env.health.stopping
+/// Returns the member in the best condition, if that is better than this machine's.
+///
+/// A leader that is merely slow stays unless the rest of the group is prompt. With a slow disk in every majority, the
+/// writes would be no quicker under another leader, and reads would stop for the several syncs that an election takes.
+fn escape(core: &Core, env: &Env) -> Option<MachineId> {
+    let listed = env.roster.members_of(core.state.group());
+    let own = match env.health.condition(env.now) {
+        // The roster has replaced it, so it has no future in this group.
+        _ if !listed.contains(&env.me) => Condition::Stopping,
+        _ if planted!(SickLeaderStays) => Condition::Fit,
+        own => own,
+    };
+    let candidates = listed.iter().filter_map(|&member| Some((member, candidate(member, core, env)?)));
+    let (best, standing) =
+        candidates.min_by_key(|(_, standing)| (standing.condition, !standing.is_prompt))?;
+    let is_worth_it = own >= Condition::Faulty || (standing.is_prompt && is_majority_prompt(core, env));
+    (standing.condition < own && is_worth_it).then_some(best)
+}
+
+/// Returns a member that has clearly more time for the group.
+fn relief(core: &Core, env: &Env) -> Option<MachineId> {
+    let listed = env.roster.members_of(core.state.group()).iter().copied();
+    let able = listed.filter(|&member| is_spare(member, core, env));
+    let strained = able.filter_map(|member| Some((member, strains(member, core, env)?)));
+    let gaining = strained.filter(|&(_, (here, there))| is_clear_gain(here, there));
+    gaining.min_by(|(_, (_, a)), (_, (_, b))| a.total_cmp(b)).map(|(member, _)| member)
+}
+
+/// Returns the standing of another member that could be elected after one more round of appends.
+fn candidate<'a>(member: MachineId, core: &'a Core, env: &Env) -> Option<&'a Standing> {
+    let consensus = &core.consensus;
+    // Compared with the end of the log, every follower of a leader with a slow network would seem far behind.
+    let is_near = consensus.is_near(member, consensus.committed());
+    let standing = core.mates.live(member, env).filter(|standing| standing.ability == Ability::Proven)?;
+    (is_near && consensus.membership().voters.contains(&member)).then_some(standing)
+}
+
+/// Whether `member` may be given the lead although this machine could keep it: it is fit, and clients would hardly notice.
+fn is_spare(member: MachineId, core: &Core, env: &Env) -> bool {
+    let is_ready = |standing: &Standing| standing.condition == Condition::Fit && standing.is_prompt;
+    candidate(member, core, env).is_some_and(is_ready)
+        && core.consensus.is_near(member, core.consensus.last().index)
+        && is_majority_prompt(core, env)
+}
+
+/// Whether an election, and the new leader's first entry, would find a majority that answers soon.
+fn is_majority_prompt(core: &Core, env: &Env) -> bool {
+    core.consensus.membership().has_majority(|voter| match core.mates.live(voter, env) {
+        _ if voter == env.me => env.health.is_prompt(env.now),
+        standing => standing.is_some_and(|standing| standing.is_prompt),
+    })
 }
 
 /// What this machine bears now, and what `member` would bear if it led the group.
@@ -104,26 +151,6 @@ fn strains(member: MachineId, core: &Core, env: &Env) -> Option<(f32, f32)> {
 /// Whether `member` would only want to hand the lead back.
 fn is_too_busy(member: MachineId, core: &Core, env: &Env) -> bool {
     strains(member, core, env).is_some_and(|(here, there)| is_clear_gain(there, here * HOME_ADVANTAGE))
-}
-
-/// A member that has clearly more time for the group.
-fn relief(core: &Core, env: &Env) -> Option<MachineId> {
-    let listed = env.roster.members_of(core.state.group()).iter().copied();
-    let able = listed.filter(|&member| member != env.me && can_succeed(member, core, env));
-    let strained = able.filter_map(|member| Some((member, strains(member, core, env)?)));
-    let gaining = strained.filter(|&(_, (here, there))| is_clear_gain(here, there));
-    gaining.min_by(|(_, (_, a)), (_, (_, b))| a.total_cmp(b)).map(|(member, _)| member)
-}
-
-fn can_succeed(member: MachineId, core: &Core, env: &Env) -> bool {
-    let consensus = &core.consensus;
-    // A mate whose disk was slow a while ago is still better than a leader whose disk is slow now.
-    let is_better = |mate: &Standing| mate.fit_to_lead || (env.health.is_ailing(env.now) && !mate.ailing);
-    let willing =
-        |mate: &Standing| mate.ability == Ability::Proven && (is_better(mate) || env.health.stopping);
-    consensus.membership().voters.contains(&member)
-        && core.mates.live(member, env).is_some_and(willing)
-        && consensus.is_near(member, consensus.last().index)
 }
 
 /// While all are up to date, pulses are the only heartbeat.

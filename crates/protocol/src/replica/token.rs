@@ -25,6 +25,7 @@ use super::rejoin::{RejoinMessage, Report};
 use super::{Ability, Core, ReplicaMessage};
 use crate::consensus::Membership;
 use crate::env::Env;
+use crate::health::Condition;
 use crate::persist::LogRecord;
 use crate::planted::planted;
 use crate::storage::LogSeq;
@@ -78,7 +79,8 @@ impl Departure {
     pub fn begin(core: &mut Core, env: &mut Env) -> Option<Departure> {
         let membership = core.consensus.membership();
         let others = || membership.voters.iter().copied().filter(|&voter| voter != env.me);
-        let staying = |voter| core.mates.live(voter, env).filter(|mate| !mate.stopping);
+        let staying =
+            |voter| core.mates.live(voter, env).filter(|mate| mate.condition != Condition::Stopping);
         // A token makes the next start depend on its holder, so none is left where the reports should suffice.
         let is_needed = membership.voters.contains(&env.me) && others().any(|voter| staying(voter).is_none());
         if !is_needed || core.consensus.coming_memberships().next().is_some() {

@@ -95,7 +95,7 @@ impl Trust {
     /// witness could become the leader.
     pub fn waits_for(&self, witness: MachineId, core: &Core, env: &Env) -> bool {
         let Some((_, since)) = self.granted else { return true };
-        let mate = core.mates.live(witness, env).filter(|mate| !mate.ailing);
+        let mate = core.mates.live(witness, env).filter(|mate| mate.keeps_up());
         mate.is_some_and(|mate| mate.ability > Ability::Asking || env.now - since < TIMEOUT)
     }
 }

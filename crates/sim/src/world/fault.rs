@@ -1,5 +1,7 @@
 //! Everything that can be done to a cluster, and undone.
 
+use std::time::Duration;
+
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{MachineId, Moment, Moments, Start, Time};
 
@@ -31,6 +33,8 @@ pub enum Fault {
     /// Undoes every cut.
     Reconnect,
     Weather(Weather),
+    /// Whatever the machine sends, to clients too, takes so much longer from now on.
+    Delay(MachineId, Duration),
     /// The first machine's connection to the second closes, though both are well.
     CloseLink(MachineId, MachineId),
 
@@ -122,6 +126,7 @@ impl World {
             Fault::Isolate(machine) => self.isolate(machine),
             Fault::Reconnect => self.network.cuts.clear(),
             Fault::Weather(weather) => self.network.weather = weather,
+            Fault::Delay(machine, delay) => _ = self.network.delays.insert(Party::Machine(machine), delay),
             Fault::CloseLink(machine, peer) => self.close_link(peer, self.hosts[&peer].start(), machine),
             Fault::WallClock(machine, error) => self.host(machine).wall_clock_error = error,
             Fault::Disk(machine, health) => self.set_disk_health(machine, health),
@@ -158,6 +163,7 @@ impl World {
         trace!(self, Story, "heal");
         self.ambushes.clear();
         self.network.cuts.clear();
+        self.network.delays.clear();
         self.network.weather = Weather::default();
         for machine in self.machines() {
             self.set_disk_health(machine, DiskHealth::Sound);

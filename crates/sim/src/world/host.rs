@@ -281,6 +281,13 @@ impl World {
         }
     }
 
+    /// Says in what shares of the time a machine's thread has run, and has waited for a core.
+    pub(super) fn tell_cpu_use(&mut self, id: MachineId, running: f32, waiting: f32) {
+        if let Some(process) = &mut self.host(id).process {
+            process.machine.handle_cpu_use(running, waiting);
+        }
+    }
+
     pub(super) fn prepare_to_stop(&mut self, id: MachineId) {
         let now = self.now;
         if let Some(process) = &mut self.host(id).process {

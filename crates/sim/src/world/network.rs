@@ -1,6 +1,6 @@
 //! Who can reach whom, and what becomes of a message on its way.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -29,11 +29,13 @@ pub struct Network {
     pub weather: Weather,
     /// Nothing passes from the first party to the second.
     pub cuts: BTreeSet<(Party, Party)>,
+    /// Whatever these parties send takes so much longer.
+    pub delays: BTreeMap<Party, Duration>,
 }
 
 impl Network {
     pub fn new(latency: Duration) -> Network {
-        Network { latency, weather: Weather::default(), cuts: BTreeSet::new() }
+        Network { latency, weather: Weather::default(), cuts: BTreeSet::new(), delays: BTreeMap::new() }
     }
 
     /// How long a message that is sent now takes, unless it is lost.
@@ -42,7 +44,7 @@ impl Network {
             return None;
         }
         let late = if rng.f64() < self.weather.straggle { self.delay(rng) } else { Duration::ZERO };
-        Some(around(self.latency, rng) + late)
+        Some(around(self.latency, rng) + late + self.delays.get(&from).copied().unwrap_or_default())
     }
 
     /// How much later a second copy arrives, if one does.

@@ -19,6 +19,8 @@ use crate::Violation;
 
 /// How often a machine is told how busy it has been.
 const BUSY_WINDOW: Duration = Duration::from_secs(1);
+/// How often it is told how long it has waited for a core.
+const CPU_USE_WINDOW: Duration = Duration::from_millis(250);
 
 /// What work costs, and how many cores there are to do it.
 #[derive(Clone, Copy, Debug)]
@@ -76,6 +78,15 @@ pub struct Thread {
     /// The time that it has spent running or waiting for a core since `window_began`.
     busy: Duration,
     window_began: Time,
+    cpu_use: CpuUse,
+}
+
+/// The time that a process has spent running, and waiting for a core, since `began`.
+#[derive(Default)]
+struct CpuUse {
+    began: Time,
+    running: Duration,
+    waiting: Duration,
 }
 
 impl World {
@@ -128,6 +139,7 @@ impl World {
         let length = cost * self.host(id).slowdown;
         self.thread(id).turn_ends = self.now + length;
         self.note_busy(id, self.now + length - waiting_since);
+        self.note_cpu_use(id, cost, self.now + length - waiting_since - cost);
         if !self.thread(id).requests.is_empty() {
             self.ask_for_turn(id);
         }
@@ -200,6 +212,20 @@ impl World {
             let share = std::mem::take(&mut thread.busy).div_duration_f32(window);
             thread.window_began = now;
             self.tell_busy(id, share.min(1.0));
+        }
+    }
+
+    /// Adds one turn to the process's account, and tells the machine of that whenever a window has passed.
+    fn note_cpu_use(&mut self, id: MachineId, running: Duration, waiting: Duration) {
+        let now = self.now;
+        let account = &mut self.thread(id).cpu_use;
+        let window = now - account.began;
+        (account.running, account.waiting) = (account.running + running, account.waiting + waiting);
+        if window >= CPU_USE_WINDOW {
+            let [running, waiting] =
+                [account.running, account.waiting].map(|span| span.div_duration_f32(window));
+            *account = CpuUse { began: now, ..CpuUse::default() };
+            self.tell_cpu_use(id, running, waiting);
         }
     }
 

@@ -17,6 +17,7 @@ impl Response {
             root_restarts: self.root_restarts,
             route: self.route.as_deref().map(route_to_proto),
             offload_percent: self.offload_percent.into(),
+            on_probation: self.on_probation,
             outcome: Some(outcome_to_proto(self.outcome)),
         };
         frame::write_message(out, &message);
@@ -31,6 +32,7 @@ impl Response {
             root_restarts: message.root_restarts,
             route: message.route.map(route_from_proto).transpose()?.map(Box::new),
             offload_percent: message.offload_percent.min(100) as u8,
+            on_probation: message.on_probation,
             outcome: outcome_from_proto(required(message.outcome, "the response's outcome")?)?,
         })
     }

@@ -44,7 +44,7 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(100);
 /// The same, if another connection is open. After a failure thousands of clients dial the new leader at once.
 const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(10);
 const DIAL_LIFE: Duration = Duration::from_secs(2);
-/// A machine that may be cut off is asked to forward requests again after this long.
+/// A machine that may be cut off, or is on probation, is asked to forward requests again after this long.
 const SHUN: Duration = Duration::from_secs(10);
 const MIN_REDIAL: Duration = Duration::from_millis(20);
 const MAX_REDIAL: Duration = Duration::from_millis(500);
@@ -331,7 +331,7 @@ impl Connections {
         slot
     }
 
-    /// It answers, and sooner than most, but only to refuse.
+    /// Avoids a machine that answers but is of little use, because it only refuses or because it is slow.
     pub fn shun(&mut self, now: Time, peer: Peer) {
         self.machine_mut(peer).shunned_until = now + SHUN;
     }

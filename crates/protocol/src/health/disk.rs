@@ -1,0 +1,99 @@
+//! How long work waits for this machine's disk, and whether the disk has failed.
+
+use std::time::Duration;
+
+use super::Symptom;
+use crate::Time;
+use crate::env::Env;
+use crate::persist::checkpoint::Checkpoints;
+
+/// A burst is absorbed sooner than this. Checkpoints or reads that are behind for longer hold up requests.
+const LASTING_BACKLOG: Duration = Duration::from_millis(200);
+/// A log that is this far behind has stalled, whatever the other disks do.
+const STALLED_LOG: Duration = Duration::from_millis(500);
+/// A disk has hung once it has finished no sync, or no read, for this long.
+const HUNG: Duration = Duration::from_secs(5);
+/// The same for a write to the page store, which may hold a whole checkpoint.
+const HUNG_STORE: Duration = Duration::from_secs(30);
+
+/// How far the disk has got with each kind of work.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct DiskProgress {
+    /// How long the log's batches have waited to be synced, however long ago the last one was.
+    sync_time: Duration,
+    /// They have waited so long, and so lately, that an election would be slow.
+    is_swamped: bool,
+    /// How long the oldest batch that is not yet synced has waited.
+    sync_stall: Duration,
+    /// For how long reads have been outstanding with none finished.
+    read_stall: Duration,
+    /// The same for writes to the page store.
+    store_stall: Duration,
+    /// Checkpoints do not keep up with the log.
+    is_behind: bool,
+    /// Most of the latest reads have failed.
+    fails_reads: bool,
+}
+
+impl DiskProgress {
+    /// Reads the figures from the log and the page store.
+    pub fn measure(env: &Env) -> DiskProgress {
+        DiskProgress {
+            sync_time: env.log.sync_time(env.now),
+            is_swamped: env.log.is_swamped(env.now),
+            sync_stall: env.log.lag(env.now),
+            read_stall: env.pages.read_stall(env.now),
+            store_stall: env.pages.store_stall(env.now),
+            is_behind: Checkpoints::is_falling_behind(env),
+            fails_reads: env.pages.fails_reads(),
+        }
+    }
+}
+
+/// Turns the disk's progress into one delay, and into a fault if it makes none.
+#[derive(Default)]
+pub struct DiskMonitor {
+    progress: DiskProgress,
+    /// Since when checkpoints have been behind at every tick.
+    behind_since: Option<Time>,
+    /// For how long checkpoints or reads have been behind.
+    backlog: Duration,
+}
+
+impl DiskMonitor {
+    pub fn tick(&mut self, now: Time, progress: DiskProgress) {
+        self.progress = progress;
+        self.behind_since = progress.is_behind.then(|| self.behind_since.unwrap_or(now));
+        self.backlog = (now - self.behind_since.unwrap_or(now)).max(progress.read_stall);
+    }
+
+    /// The longest that any work is waiting at this moment.
+    pub fn delay(&self) -> Duration {
+        self.progress.sync_stall.max(self.backlog)
+    }
+
+    /// How long work would probably wait if there were some.
+    pub fn expected_delay(&self) -> Duration {
+        self.progress.sync_time.max(self.backlog)
+    }
+
+    /// Whether a vote or an append would be synced soon.
+    pub fn is_prompt(&self) -> bool {
+        !self.progress.is_swamped && !self.is_stalled()
+    }
+
+    /// Whether the disk is further behind than a burst would leave it.
+    pub fn is_stalled(&self) -> bool {
+        self.backlog >= LASTING_BACKLOG || self.progress.sync_stall >= STALLED_LOG
+    }
+
+    /// How the disk has failed, if it has.
+    pub fn fault(&self) -> Option<Symptom> {
+        let DiskProgress { sync_stall, read_stall, store_stall, fails_reads, .. } = self.progress;
+        if sync_stall.max(read_stall) >= HUNG || store_stall >= HUNG_STORE {
+            Some(Symptom::HungDisk)
+        } else {
+            fails_reads.then_some(Symptom::FailingReads)
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! This machine as a judge of its peers: it times each one, and accuses one that is much slower than the others.
+//!
+//! A peer's *latency* is the round trip to it plus the wait for its disk. It is compared with the median of the other
+//! peers. So a judge that is slow itself, and finds all of its peers equally slow, accuses nobody. Neither does any judge
+//! in a cluster that is overloaded as a whole, or spread over distant regions.
+//!
+//! A machine that is short of processor time still answers heartbeats quickly, since they go ahead of its requests. The
+//! queue of those requests is no sign either, since a sound machine has one when it is overloaded. What sets the two
+//! apart is the thread's *slowdown*: how much longer its work takes because it has to wait for a core.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{MachineId, Time};
+
+/// A peer is an *outlier* while its latency exceeds this many times the median of the others, plus a margin.
+const LATENCY_FACTOR: u32 = 3;
+/// The margin is this much times the usual slowdown, since a crowded computer makes all timings erratic, or else the least.
+const MARGIN_PER_SLOWDOWN: Duration = Duration::from_millis(10);
+const LEAST_MARGIN: Duration = Duration::from_millis(20);
+/// A peer is an outlier too while its slowdown is this many times the median, if it waits for this share of the time.
+const SLOWDOWN_FACTOR: f32 = 2.5;
+const HARMFUL_WAITING: f32 = 0.3;
+/// A peer is accused once it has been an outlier for this long. One slow sync or one lost packet takes less.
+const ENOUGH_EVIDENCE: Duration = Duration::from_millis(400);
+/// Evidence stops growing here, so that an accusation outlasts its cause by long enough to be heard, and no longer.
+const MOST_EVIDENCE: Duration = Duration::from_millis(500);
+/// Evidence fades this many times more slowly than it grows. So a peer that stutters is accused too, if it is an
+/// outlier for more than a fifth of the time.
+const FADE_DIVISOR: u32 = 4;
+/// The longest interval between the ticks, and so the heartbeats, of a machine that is well.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// A peer that has been silent for this long may be dead, and is no yardstick for the others.
+const SILENT: Duration = Duration::from_millis(300);
+/// A peer is forgotten once this machine has sent it no heartbeat for this long, since they no longer share a group.
+const FORGET_AFTER: Duration = Duration::from_secs(2);
+
+/// What each heartbeat carries for the sake of judging. Times are in microseconds, each by one machine's own clock.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vitals {
+    sent_at: u64,
+    /// The `sent_at` of a heartbeat from the receiver, plus the time for which the sender has held it. The receiver
+    /// subtracts this from its clock to get the round trip, which so costs no packet of its own.
+    echo: Option<u64>,
+    report: SelfReport,
+    /// The sender finds the receiver much slower than its other peers.
+    pub(super) accuses_you: bool,
+}
+
+/// What a machine has measured of itself.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SelfReport {
+    /// How long work is waiting for its disk now. It is accused only for this, so the accusation ends with the trouble.
+    pub disk_delay: Duration,
+    /// How long work would wait if there were some. This is the yardstick for others. Otherwise, where all disks are
+    /// slow, the machines that have something to write would stand out from those that do not.
+    pub expected_disk_delay: Duration,
+    pub cpu: CpuUse,
+}
+
+/// The shares of a recent interval in which a machine's thread ran, and in which it waited for a core.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct CpuUse {
+    pub running: f32,
+    pub waiting: f32,
+}
+
+impl CpuUse {
+    /// One for a thread that never waits, and five for one that has lost 80% of its core.
+    fn slowdown(self) -> f32 {
+        /// Keeps the figure finite for a thread that has not run at all.
+        const LEAST_RUNNING: f32 = 0.001;
+        1.0 + self.waiting / self.running.max(LEAST_RUNNING)
+    }
+
+    /// Whether the thread waits long enough to matter, and much longer than one with the `usual_slowdown` would.
+    pub fn is_starved_beside(self, usual_slowdown: f32) -> bool {
+        self.waiting >= HARMFUL_WAITING && self.slowdown() > SLOWDOWN_FACTOR * usual_slowdown
+    }
+}
+
+/// What this machine has measured of its peers.
+#[derive(Default)]
+pub struct Judge {
+    peers: BTreeMap<MachineId, Peer>,
+    ticked_at: Time,
+}
+
+#[derive(Default)]
+struct Peer {
+    heard_at: Time,
+    addressed_at: Time,
+    /// The `sent_at` of the heartbeat that is to be echoed next, and when that arrived.
+    to_echo: Option<(Time, Time)>,
+    round_trip: Duration,
+    report: SelfReport,
+    /// For how long it has lately been an outlier.
+    evidence: Duration,
+}
+
+impl Peer {
+    /// The round trip, or the time by which its heartbeat is overdue. So a paused peer is judged while it is silent.
+    fn response_time(&self, now: Time) -> Duration {
+        self.round_trip.max(now - (self.heard_at + HEARTBEAT_INTERVAL))
+    }
+}
+
+impl Judge {
+    /// Returns what the heartbeat that is being sent to `peer` should carry.
+    pub fn vitals_for(&mut self, peer: MachineId, report: SelfReport, now: Time) -> Vitals {
+        let mut vitals = Vitals { sent_at: now.as_micros(), echo: None, report, accuses_you: false };
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            peer.addressed_at = now;
+            vitals.echo =
+                peer.to_echo.take().map(|(sent_at, arrived)| (sent_at + (now - arrived)).as_micros());
+            vitals.accuses_you = peer.evidence >= ENOUGH_EVIDENCE;
+        }
+        vitals
+    }
+
+    /// Takes in what a heartbeat from `from` carried.
+    pub fn handle_vitals(&mut self, from: MachineId, vitals: Vitals, now: Time) {
+        let peer = self.peers.entry(from).or_insert_with(|| Peer { addressed_at: now, ..Peer::default() });
+        (peer.heard_at, peer.report) = (now, vitals.report);
+        // Of several heartbeats, the one that took longest is echoed. Any other could hide a pause of this machine.
+        let sent_at = Time::from_micros(vitals.sent_at);
+        if peer.to_echo.is_none_or(|(earlier, arrived)| sent_at < earlier + (now - arrived)) {
+            peer.to_echo = Some((sent_at, now));
+        }
+        if let Some(echo) = vitals.echo {
+            peer.round_trip = now - Time::from_micros(echo);
+        }
+    }
+
+    /// Drops all that was measured of `peer`.
+    pub fn forget(&mut self, peer: MachineId) {
+        self.peers.remove(&peer);
+    }
+
+    /// The latest round trip to `peer`, or zero if none was measured.
+    pub fn round_trip(&self, peer: MachineId) -> Duration {
+        self.peers.get(&peer).map_or(Duration::ZERO, |peer| peer.round_trip)
+    }
+
+    /// Compares each peer with the others, and adds to the evidence against it or takes some away.
+    pub fn tick(&mut self, now: Time, own: SelfReport) {
+        // If this machine was paused, it has seen nothing of what the peers did meanwhile.
+        let elapsed = (now - std::mem::replace(&mut self.ticked_at, now)).min(HEARTBEAT_INTERVAL);
+        self.peers.retain(|_, peer| now - peer.addressed_at < FORGET_AFTER);
+        let heard = || self.peers.iter().filter(|(_, peer)| now - peer.heard_at < SILENT);
+        let latencies = Ranking::of(
+            heard().map(|(&id, peer)| (id, peer.response_time(now) + peer.report.expected_disk_delay)),
+        );
+        let slowdowns = Ranking::of(heard().map(|(&id, peer)| (id, peer.report.cpu.slowdown())));
+        for (&id, peer) in &mut self.peers {
+            let usual = latencies.median_without(id).zip(slowdowns.median_without(id));
+            let is_outlier = usual.is_some_and(|(latency, slowdown)| {
+                // The judge's own network shows in every round trip. Its own disk and processor must be allowed for.
+                let (latency, slowdown) =
+                    (latency.max(own.expected_disk_delay), slowdown.max(own.cpu.slowdown()));
+                let limit =
+                    LATENCY_FACTOR * latency + MARGIN_PER_SLOWDOWN.mul_f32(slowdown).max(LEAST_MARGIN);
+                peer.response_time(now) + peer.report.disk_delay > limit
+                    || peer.report.cpu.is_starved_beside(slowdown)
+            });
+            peer.evidence = if is_outlier {
+                (peer.evidence + elapsed).min(MOST_EVIDENCE)
+            } else {
+                peer.evidence.saturating_sub(elapsed / FADE_DIVISOR)
+            };
+        }
+    }
+}
+
+/// One figure for each peer, in ascending order.
+struct Ranking<T>(Vec<(MachineId, T)>);
+
+impl<T: Copy + PartialOrd> Ranking<T> {
+    fn of(figures: impl Iterator<Item = (MachineId, T)>) -> Ranking<T> {
+        let mut figures: Vec<_> = figures.collect();
+        figures.sort_by(|(_, a), (_, b)| a.partial_cmp(b).unwrap_or(std::cmp::Ordering::Equal));
+        Ranking(figures)
+    }
+
+    /// The median of all but one peer. Of two middle figures it takes the higher.
+    fn median_without(&self, left_out: MachineId) -> Option<T> {
+        let mut others = self.0.iter().filter(|&&(id, _)| id != left_out);
+        let count = others.clone().count();
+        others.nth(count / 2).map(|&(_, figure)| figure)
+    }
+}

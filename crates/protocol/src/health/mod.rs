@@ -1,0 +1,172 @@
+//! Whether this machine is fit to lead.
+//!
+//! A machine cannot tell whether it is slow or everyone is, and it cannot see its own network. So its peers, the
+//! machines with which it shares a group, compare it with the others. They measure the round trip to it, and it reports
+//! how long it waits for its own disk and for a processor.
+//!
+//! | Module | Does |
+//! |---|---|
+//! | [`disk`] | measures how long work waits for this machine's disk, and notices when the disk has failed |
+//! | [`judge`] | times each peer, and accuses one that stands out from the others |
+//! | [`probation`] | counts the accusations against this machine, and keeps it from leading for a while afterwards |
+//!
+//! The result is the machine's [`Condition`], which its heartbeats carry. It decides who leads and when a replica is
+//! replaced. No answer to a client depends on it.
+
+mod disk;
+mod judge;
+mod probation;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use self::disk::DiskMonitor;
+pub use self::disk::DiskProgress;
+pub use self::judge::Vitals;
+use self::judge::{CpuUse, Judge, SelfReport};
+use self::probation::Probation;
+use crate::storage::WatermarkPlace;
+use crate::{MachineId, Time};
+
+/// The least that its own disk must delay a slow machine to be named as the cause.
+const NOTABLE_DELAY: Duration = Duration::from_millis(20);
+
+/// How well a machine can lead, from best to worst. A leader hands over to a member that is in a better condition.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    #[default]
+    Fit,
+    /// It was slow or faulty not long ago.
+    OnProbation,
+    /// Most of its peers find it much slower than the others.
+    Slow,
+    /// Its disk has hung, fails reads or is full. If that lasts, its replicas are replaced like a dead machine's.
+    Faulty,
+    /// It is about to be stopped.
+    Stopping,
+}
+
+/// Why a machine is not fit to lead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Symptom {
+    /// Its heartbeats are late although its disk and processor are not: the network is slow, or the process was paused.
+    Unresponsive,
+    StarvedOfCpu,
+    SlowDisk,
+    HungDisk,
+    FailingReads,
+    FullDisk,
+}
+
+/// What this machine knows of its own state and of its peers' latency.
+#[derive(Default)]
+pub struct Health {
+    pub disk_full: bool,
+    pub free_bytes: Option<u64>,
+    pub watermark: WatermarkPlace,
+    /// The machine is about to be stopped.
+    pub stopping: bool,
+    disk: DiskMonitor,
+    cpu: CpuUse,
+    judge: Judge,
+    probation: Probation,
+    /// What makes it slow, if its peers found it so at the last tick.
+    slowness: Option<Symptom>,
+}
+
+impl Health {
+    /// Takes in the shares of a recent interval in which this machine's thread ran, and waited for a processor.
+    pub fn handle_cpu_use(&mut self, running: f32, waiting: f32) {
+        self.cpu = CpuUse { running, waiting };
+    }
+
+    /// Returns what the heartbeat that is being sent to `peer` should carry.
+    pub fn vitals_for(&mut self, peer: MachineId, now: Time) -> Vitals {
+        self.judge.vitals_for(peer, self.self_report(), now)
+    }
+
+    /// Takes in what a heartbeat from `peer` carried.
+    pub fn handle_vitals(&mut self, peer: MachineId, vitals: Vitals, now: Time) {
+        self.probation.handle_verdict(peer, vitals.accuses_you, now);
+        self.judge.handle_vitals(peer, vitals, now);
+    }
+
+    /// Forgets what was measured of an earlier process of `peer`. The time for which it was down is not held against it.
+    pub fn handle_restart(&mut self, peer: MachineId) {
+        self.judge.forget(peer);
+    }
+
+    /// Judges the peers and this machine afresh. Returns whether a term of probation has just begun.
+    pub fn tick(&mut self, now: Time, disk: DiskProgress) -> bool {
+        self.disk.tick(now, disk);
+        self.judge.tick(now, self.self_report());
+        self.slowness = self.probation.is_convicted(now).then(|| self.likeliest_cause());
+        self.fault().or(self.slowness).is_some_and(|symptom| self.probation.impose(symptom, now))
+    }
+
+    /// How well this machine can lead.
+    pub fn condition(&self, now: Time) -> Condition {
+        if self.stopping {
+            Condition::Stopping
+        } else if self.fault().is_some() {
+            Condition::Faulty
+        } else if self.slowness.is_some() {
+            Condition::Slow
+        } else if self.probation.remaining(now).is_some() {
+            Condition::OnProbation
+        } else {
+            Condition::Fit
+        }
+    }
+
+    /// Whether this machine may be given work: the lead of a group, or a busy range.
+    pub fn is_fit(&self, now: Time) -> bool {
+        self.condition(now) == Condition::Fit
+    }
+
+    /// Whether this machine would answer a vote or an append soon, so that a change of leader would be quick.
+    pub fn is_prompt(&self, now: Time) -> bool {
+        self.condition(now) < Condition::Slow && self.disk.is_prompt()
+    }
+
+    /// Whether the disk has stalled, or is the reason for which the peers find this machine slow.
+    pub fn is_disk_slow(&self) -> bool {
+        self.disk.is_stalled() || self.slowness == Some(Symptom::SlowDisk)
+    }
+
+    /// The latest round trip to `peer`, or zero if none was measured.
+    pub fn round_trip(&self, peer: MachineId) -> Duration {
+        self.judge.round_trip(peer)
+    }
+
+    /// Why the machine is on probation, and for how much longer if the symptom does not return.
+    pub fn probation(&self, now: Time) -> Option<(Symptom, Duration)> {
+        self.probation.remaining(now)
+    }
+
+    /// A failure of the disk. It takes no peer to confirm one.
+    fn fault(&self) -> Option<Symptom> {
+        if self.disk_full { Some(Symptom::FullDisk) } else { self.disk.fault() }
+    }
+
+    /// What only this machine can measure of itself.
+    fn self_report(&self) -> SelfReport {
+        SelfReport {
+            disk_delay: self.disk.delay(),
+            expected_disk_delay: self.disk.expected_delay(),
+            cpu: self.cpu,
+        }
+    }
+
+    /// Names what the peers are complaining of. Their verdict outlasts its cause by a moment, so the cause that was found
+    /// first stands for as long as the verdict does.
+    fn likeliest_cause(&self) -> Symptom {
+        match self.slowness {
+            _ if self.cpu.is_starved_beside(1.0) => Symptom::StarvedOfCpu,
+            _ if self.disk.delay() >= NOTABLE_DELAY => Symptom::SlowDisk,
+            known => known.unwrap_or(Symptom::Unresponsive),
+        }
+    }
+}

@@ -1,0 +1,230 @@
+//! Machines that are alive but slow. One that stands out loses its leads, and when all are slow no lead moves.
+
+use std::time::Duration;
+
+use rightlink_protocol::admin::{Chore, MachineStatus};
+use rightlink_protocol::roster::FIRST_GROUP;
+use rightlink_protocol::{Condition, MachineId, Symptom};
+use rightlink_sim::Violation;
+use rightlink_sim::load::Load;
+use rightlink_sim::world::{ClientKind, ClientNo, Costs, Crash, DiskHealth, Fault, Party, Setup, World};
+use rightlink_wire::{Op, Write};
+
+const SECOND: Duration = Duration::from_secs(1);
+const MILLISECOND: Duration = Duration::from_millis(1);
+/// No request takes this long in a cluster that is well.
+const NORMAL: Duration = Duration::from_millis(10);
+/// With the default setup, a sync then takes 450 ms.
+const VERY_SLOW: DiskHealth = DiskHealth::Slow(450);
+
+/// A cluster in which one group has every key, and a client that inserts at the right edge and reads back.
+struct Depot {
+    world: World,
+    client: ClientNo,
+    inserts: u32,
+}
+
+/// The longest that a read and a write took.
+#[derive(Debug, Default)]
+struct Slowest {
+    read: Duration,
+    write: Duration,
+}
+
+impl Depot {
+    fn new(setup: Setup) -> Result<Depot, Violation> {
+        let mut world = World::new(setup);
+        world.await_groups()?;
+        world.hold(Chore::Balance, 1000 * SECOND);
+        let client = world.add_client(ClientKind::Smart(world.machines()));
+        let mut depot = Depot { world, client, inserts: 0 };
+        depot.work(3 * SECOND)?;
+        Ok(depot)
+    }
+
+    /// Sends a write and a read every 50 ms, and then waits for the answers. None may fail.
+    fn work(&mut self, span: Duration) -> Result<Slowest, Violation> {
+        let (end, mut tickets) = (self.world.now() + span, Vec::new());
+        while self.world.now() < end {
+            let key = |nth: u32| format!("7/{nth:06}").into();
+            let write = Write::Put { key: key(self.inserts), value: "scanned".into() };
+            for op in [Op::Write { id: None, write }, Op::Get { key: key(self.inserts / 2) }] {
+                tickets.push(self.world.submit(self.client, op, 10 * SECOND));
+            }
+            self.inserts += 1;
+            self.world.run_for(50 * MILLISECOND)?;
+        }
+        let mut slowest = Slowest::default();
+        for ticket in tickets {
+            let ended = self.world.wait(ticket)?;
+            assert!(ended.result.is_ok(), "{ended:?}");
+            let kind =
+                if matches!(ended.op, Op::Get { .. }) { &mut slowest.read } else { &mut slowest.write };
+            *kind = ended.took.max(*kind);
+        }
+        Ok(slowest)
+    }
+
+    fn expect_normal_service(&mut self, span: Duration) -> Result<(), Violation> {
+        let slowest = self.work(span)?;
+        assert!(slowest.read.max(slowest.write) < NORMAL, "{slowest:?} at {:?}", self.world.now());
+        Ok(())
+    }
+
+    fn leader(&self) -> MachineId {
+        self.world.leader_of(FIRST_GROUP).expect("the group has a leader")
+    }
+
+    fn followers(&self) -> Vec<MachineId> {
+        let members = self.world.roster().members_of(FIRST_GROUP).iter().copied();
+        members.filter(|&member| member != self.leader()).collect()
+    }
+
+    fn status(&self, machine: MachineId) -> MachineStatus {
+        self.world.machine(machine).expect("it is up").status()
+    }
+
+    fn leads_anything(&self, machine: MachineId) -> bool {
+        self.world.machine(machine).expect("it is up").leads_any_group()
+    }
+
+    fn elections(&self) -> u64 {
+        self.world.machines().into_iter().map(|machine| self.status(machine).counters.elections_won).sum()
+    }
+}
+
+#[test]
+fn a_leader_with_a_slow_network_loses_its_leads_until_it_has_recovered() -> Result<(), Violation> {
+    for machines in [3, 9] {
+        let mut depot = Depot::new(Setup { machines, ..Setup::default() })?;
+        let slow = depot.leader();
+        depot.world.inject(Fault::Delay(slow, 100 * MILLISECOND))?;
+        depot.work(SECOND)?;
+        depot.expect_normal_service(15 * SECOND)?;
+        assert!(!depot.leads_anything(slow));
+        assert!(matches!(depot.status(slow).probation, Some((Symptom::Unresponsive, _))));
+
+        depot.world.heal();
+        depot.work(8 * SECOND)?;
+        assert!(!depot.leads_anything(slow), "its probation is over too soon");
+        depot.work(6 * SECOND)?;
+        assert_eq!(depot.leader(), slow);
+    }
+    Ok(())
+}
+
+#[test]
+fn service_under_load_is_normal_soon_after_the_busiest_leader_slows_down() -> Result<(), Violation> {
+    const RATE: u32 = 1000;
+    let faults: [fn(MachineId) -> Fault; 2] =
+        [|machine| Fault::Starve(machine, 5), |machine| Fault::Delay(machine, 100 * MILLISECOND)];
+    for fault in faults {
+        let mut world =
+            World::new(Setup { machines: 6, costs: Some(Costs::on_cores(6)), ..Setup::default() });
+        world.await_groups()?;
+        let mut load = Load::new(&mut world, 4);
+        load.offer(&mut world, RATE, 3 * SECOND)?;
+        let usual = load.offer(&mut world, RATE, SECOND)?;
+        let load_of = |&machine: &MachineId| -> u64 {
+            world.machine(machine).unwrap().status().replicas.iter().map(|replica| replica.load).sum()
+        };
+        let fault = fault(world.machines().into_iter().max_by_key(load_of).unwrap());
+        world.inject(fault.clone())?;
+        for second in 0..15 {
+            let report = load.offer(&mut world, RATE, SECOND)?;
+            assert!(
+                report.failed == 0 && (second < 2 || report.p99 < 2 * usual.p99),
+                "{fault:?}, {second} s: {report:?}"
+            );
+        }
+        world.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_machine_that_freezes_every_five_seconds_stalls_its_clients_only_once() -> Result<(), Violation> {
+    let mut depot = Depot::new(Setup::default())?;
+    let flapping = depot.leader();
+    for freeze in 0..6 {
+        let elections = depot.elections();
+        depot.world.inject(Fault::Pause(flapping))?;
+        let during = depot.work(SECOND)?;
+        depot.world.inject(Fault::Resume(flapping))?;
+        depot.expect_normal_service(4 * SECOND)?;
+        if freeze > 0 {
+            assert!(during.read.max(during.write) < NORMAL, "{during:?}");
+            assert_eq!(depot.elections(), elections);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn no_lead_moves_between_regions_that_are_all_far_apart() -> Result<(), Violation> {
+    let mut depot = Depot::new(Setup { machines: 6, zones: 3, ..Setup::default() })?;
+    let elections = depot.elections();
+    for machine in depot.world.machines() {
+        depot.world.inject(Fault::Delay(machine, 80 * MILLISECOND))?;
+    }
+    depot.work(10 * SECOND)?;
+    assert_eq!(depot.elections(), elections);
+    assert!(depot.world.machines().into_iter().all(|machine| depot.status(machine).counters.probations == 0));
+    Ok(())
+}
+
+#[test]
+fn the_machines_that_write_are_not_blamed_when_all_disks_are_slow() -> Result<(), Violation> {
+    let mut depot = Depot::new(Setup { machines: 9, sync_time: 60 * MILLISECOND, ..Setup::default() })?;
+    depot.work(10 * SECOND)?;
+    assert!(depot.world.machines().into_iter().all(|machine| depot.status(machine).counters.probations == 0));
+    Ok(())
+}
+
+#[test]
+fn one_accuser_is_not_enough() -> Result<(), Violation> {
+    let mut depot = Depot::new(Setup::default())?;
+    let (leader, follower) = (depot.leader(), depot.followers()[0]);
+    depot.world.inject(Fault::Cut(vec![Party::Machine(leader)], vec![Party::Machine(follower)]))?;
+    depot.work(3 * SECOND)?;
+    assert_eq!([leader, follower].map(|machine| depot.status(machine).condition), [Condition::Fit; 2]);
+    Ok(())
+}
+
+#[test]
+fn slow_disks_in_a_majority_cost_neither_the_leader_nor_the_reads() -> Result<(), Violation> {
+    // Among nine machines the two stand out and are put on probation. Among three they do not.
+    for machines in [3, 9] {
+        let mut depot = Depot::new(Setup { machines, ..Setup::default() })?;
+        depot.world.inject(Fault::Disk(depot.leader(), VERY_SLOW))?;
+        depot.work(3 * SECOND)?;
+        let leader = depot.leader();
+        depot.world.inject(Fault::Disk(leader, VERY_SLOW))?;
+        let slowest = depot.work(15 * SECOND)?;
+        assert!(slowest.read < NORMAL && slowest.write < 3 * SECOND, "{slowest:?}");
+        assert_eq!(depot.leader(), leader);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_election_on_slow_disks_needs_few_terms() -> Result<(), Violation> {
+    for seed in 0..4 {
+        let mut depot = Depot::new(Setup { seed, ..Setup::default() })?;
+        for machine in depot.world.machines() {
+            depot.world.inject(Fault::Disk(machine, VERY_SLOW))?;
+        }
+        depot.work(3 * SECOND)?;
+        let follower = depot.followers()[0];
+        let term = |depot: &Depot| {
+            let replicas = depot.status(follower).replicas;
+            replicas.iter().find(|replica| replica.group == FIRST_GROUP).expect("it is a member").term.0
+        };
+        let before = term(&depot);
+        depot.world.inject(Fault::Crash(depot.leader(), Crash::Kill))?;
+        let slowest = depot.work(5 * SECOND)?;
+        assert!(slowest.read < 4 * SECOND, "{slowest:?}");
+        assert_eq!(term(&depot), before + 1, "with seed {seed}");
+    }
+    Ok(())
+}
