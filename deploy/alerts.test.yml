@@ -117,6 +117,25 @@ tests:
           - { labels: '{alertname="RightlinkDiskFull"}', value: 1 }
           - { labels: '{alertname="RightlinkDamagedPages"}', value: 1 }
 
+  - name: A disk hangs, one machine stays slow, and another is slow only once
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x30 }
+      - { series: 'rightlink_disk_faulty{instance="a"}', values: 0x9 1x20 }
+      - { series: 'rightlink_probation_seconds{instance="a"}', values: 0x9 10x20 }
+      - { series: 'rightlink_probation_seconds{instance="b"}', values: 0x19 10x10 }
+      - { series: 'rightlink_probation_seconds{instance="c"}', values: 0x9 120 60 0x18 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 18m
+        exp_samples:
+          - { labels: '{alertname="RightlinkDiskFaulty"}', value: 1 }
+      - expr: *firing
+        eval_time: 28m
+        exp_samples:
+          - { labels: '{alertname="RightlinkDiskFaulty"}', value: 1 }
+          - { labels: '{alertname="RightlinkMachineSlow"}', value: 1 }
+
   - name: Clients lose their routes, and swamp a machine
     interval: 1m
     input_series:

@@ -38,6 +38,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The disk of {{ $labels.instance }} is full" }
 
+      - alert: RightlinkDiskFaulty
+        expr: rightlink_disk_faulty == 1 unless rightlink_disk_full == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The disk of {{ $labels.instance }} has hung, or fails its reads" }
+
       - alert: RightlinkOverloaded
         expr: sum by (job, instance) (rate(rightlink_request_failures_total{reason="overloaded"}[2m])) > 1
         for: 2m
@@ -63,6 +69,12 @@ groups:
         for: 15m
         labels: { severity: ticket }
         annotations: { summary: "`rightlink status` has listed problems for a quarter of an hour" }
+
+      - alert: RightlinkMachineSlow
+        expr: rightlink_probation_seconds > 0 unless rightlink_disk_faulty == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "{{ $labels.instance }} is much slower than its peers, and leads nothing" }
 
       - alert: RightlinkMachineNotReady
         expr: rightlink_ready == 0

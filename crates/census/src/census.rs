@@ -6,7 +6,7 @@ use std::time::Duration;
 use rightlink_client::{Error, FailureKind};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Counters, MachineStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Roster, is_roster_group};
-use rightlink_protocol::{ClockReading, ClusterId, MachineId, TimeOfDay};
+use rightlink_protocol::{ClockReading, ClusterId, Condition, MachineId, TimeOfDay};
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
@@ -170,6 +170,11 @@ impl Census {
         self.status(machine).is_some_and(|status| status.sync_wait >= HUNG_AFTER)
     }
 
+    /// Whether the machine answers, but says that its disk has hung, fails reads or is full.
+    pub fn has_faulty_disk(&self, machine: MachineId) -> bool {
+        self.status(machine).is_some_and(|status| status.condition == Condition::Faulty)
+    }
+
     pub fn status(&self, machine: MachineId) -> Option<&MachineStatus> {
         self.machines.get(&machine)?.status()
     }
@@ -206,8 +211,9 @@ impl Census {
         let mut groups = BTreeMap::new();
         for (&id, entry) in &self.roster.groups {
             let has_laggard = self.lags.iter().any(|lag| lag.group == id);
-            groups
-                .insert(id, Group { id, entry, members: &entry.members, replicas: Vec::new(), has_laggard });
+            let (members, replicas) = (&entry.members[..], Vec::new());
+            let has_faulty_disk = members.iter().any(|&member| self.has_faulty_disk(member));
+            groups.insert(id, Group { id, entry, members, replicas, has_laggard, has_faulty_disk });
         }
         for status in self.up() {
             for replica in &status.replicas {

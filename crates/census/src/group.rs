@@ -14,6 +14,8 @@ pub struct Group<'a> {
     /// Those whose machines answered.
     pub replicas: Vec<(MachineId, &'a ReplicaStatus)>,
     pub(crate) has_laggard: bool,
+    /// The disk of some member has hung, fails reads or is full.
+    pub(crate) has_faulty_disk: bool,
 }
 
 /// Whether a machine's replica takes itself to count toward a majority.
@@ -76,9 +78,9 @@ impl<'a> Group<'a> {
         self.sound_members() < self.members.len().max(self.voters().len())
     }
 
-    /// Whether the loss of one more machine could stop it, for good or until a laggard has caught up.
+    /// Whether the loss of one more machine could stop it, for good or until a laggard or a faulty disk has recovered.
     pub fn is_under_replicated(&self) -> bool {
-        self.lacks_a_voter() || self.has_laggard
+        self.lacks_a_voter() || self.has_laggard || self.has_faulty_disk
     }
 
     pub fn majority(&self) -> usize {

@@ -35,6 +35,13 @@ impl Chronicle {
             (true, false) => info!(event = "disk_freed", "the disk has room again"),
             _ => {}
         }
+        match (before.probation, after.probation) {
+            (None, Some((symptom, _))) => {
+                warn!(event = "probation", ?symptom, "this machine is slow or faulty, and gives up its leads")
+            }
+            (Some(_), None) => info!(event = "probation_ended", "this machine may lead again"),
+            _ => {}
+        }
         match (before.expiry_stopped, after.expiry_stopped) {
             (false, true) => warn!(
                 event = "expiry_stopped",
@@ -75,7 +82,12 @@ fn note_changes(before: &ReplicaStatus, after: &ReplicaStatus, name: impl Fn(Mac
     let is_silent =
         |replica: &ReplicaStatus, member| replica.repair.silences.iter().any(|&(m, _)| m == member);
     for &(member, _) in after.repair.silences.iter().filter(|&&(member, _)| !is_silent(before, member)) {
-        warn!(event = "member_silent", group, member = name(member), "a member of the group is silent");
+        warn!(
+            event = "member_silent",
+            group,
+            member = name(member),
+            "a member is silent, or its disk is faulty"
+        );
     }
     if before.voters != after.voters && !before.voters.is_empty() {
         let voters = after.voters.iter().map(|&voter| name(voter)).collect::<Vec<_>>().join(",");

@@ -3,6 +3,7 @@
 mod advice;
 mod anomalies;
 mod expiry;
+mod health;
 mod lost_leaves;
 mod notes;
 mod repairs;
@@ -43,6 +44,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(missing_voters(&serving));
     problems.extend(laggards(census));
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
+    problems.extend(health::faulty_disks(census));
     problems.extend(expiry::stopped(census));
     problems.extend(wrong_clocks(census));
     problems

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::storage::WatermarkPlace;
 
-use super::addresses;
+use super::{addresses, health};
 use crate::Census;
 use crate::words::{count, list};
 
-/// Names the machines whose setup protects less than it could, or that have had a twin. A healthy cluster may have such notes.
+/// Names the machines whose setup protects less than it could, that have had a twin or that are on probation.
+/// A healthy cluster may have such notes.
 pub fn notes(census: &Census) -> Vec<String> {
     let machines_with = |place| {
         let machines: Vec<_> = census.up().filter(|status| status.watermark == place).collect();
@@ -27,7 +28,13 @@ pub fn notes(census: &Census) -> Vec<String> {
              system could go unnoticed. Move --watermark-dir to another disk."
         )
     });
-    lacking.into_iter().chain(shared).chain(twins(census)).chain(crowded_zones(census)).collect()
+    lacking
+        .into_iter()
+        .chain(shared)
+        .chain(twins(census))
+        .chain(crowded_zones(census))
+        .chain(health::probations(census))
+        .collect()
 }
 
 /// Names each zone whose loss alone would stop a group. Where every machine is in one zone, that goes without saying.

@@ -14,7 +14,8 @@ use crate::{Census, Group};
 /// One line for each thing that is under way or put off.
 pub fn activities(census: &Census) -> Vec<String> {
     let (groups, tree_groups) = (census.groups(), census.tree_groups());
-    let absent = census.roster.machines.keys().copied().filter(|&machine| !census.is_up(machine));
+    let is_absent = |&machine: &MachineId| !census.is_up(machine) || census.has_faulty_disk(machine);
+    let absent = census.roster.machines.keys().copied().filter(is_absent);
     let mut lines: Vec<_> = match holding_back(census) {
         Some(reason) => vec![reason],
         None => absent.filter_map(|machine| prospect(census, &tree_groups, machine)).collect(),
@@ -28,7 +29,7 @@ pub fn activities(census: &Census) -> Vec<String> {
     lines
 }
 
-fn span(duration: Duration) -> String {
+pub(super) fn span(duration: Duration) -> String {
     humantime::format_duration(Duration::from_secs(duration.as_secs_f64().ceil() as u64)).to_string()
 }
 
@@ -62,8 +63,13 @@ fn prospect(census: &Census, groups: &[Group], machine: MachineId) -> Option<Str
     } else if !census.roster_is_serving() {
         format!("{address} cannot be replaced while the roster's group is not serving.")
     } else {
+        let (state, recovers) = if census.is_up(machine) {
+            ("had a faulty disk", "recovers")
+        } else {
+            ("been silent", "returns")
+        };
         format!(
-            "{address} has been silent for {}. Unless it returns, its replicas are made again elsewhere in {}.",
+            "{address} has {state} for {}. Unless it {recovers}, its replicas are made again elsewhere in {}.",
             span(silent_for),
             span(repair_after.saturating_sub(silent_for)),
         )

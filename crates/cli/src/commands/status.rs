@@ -43,6 +43,8 @@ fn to_json(census: &Census) -> Value {
             "leads": sum(|replica| replica.serving.into()),
             "load": sum(|replica| replica.load),
             "busy": presence.status().map(|status| status.busy),
+            "condition": presence.status().map(|status| status.condition),
+            "probation_ms": presence.status().map(|status| status.probation.map_or(0, |(_, left)| left.as_millis() as u64)),
             "handicap": presence.status().map(|status| status.handicap),
             "interior_nodes": sum(|replica| replica.nodes.iter().skip(1).sum()),
             "watermark": presence.status().map(|status| status.watermark != WatermarkPlace::Nowhere),

@@ -15,6 +15,7 @@ use prometheus_client::encoding::{DescriptorEncoder, NoLabelSet, text};
 use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use rightlink_census::{counters_by_name, is_sound};
+use rightlink_protocol::Condition;
 use rightlink_protocol::admin::ReplicaStatus;
 use rightlink_protocol::roster::Stage;
 use rightlink_protocol::traffic::{Kind, LATENCY_BOUNDS_MICROS, MOST_HOPS, Traffic};
@@ -132,6 +133,11 @@ impl Page<'_> {
             "Whether it has stopped taking writes for want of space",
             status.disk_full.into(),
         )?;
+        let help = "Whether its disk has hung, fails reads or is full";
+        self.gauge("disk_faulty", help, (status.condition == Condition::Faulty).into())?;
+        let help =
+            "For how much longer it leads nothing that another machine can, since it was slow or faulty";
+        self.gauge("probation_seconds", help, status.probation.map_or(0.0, |(_, left)| left.as_secs_f64()))?;
         if let Some(bytes) = status.free_bytes {
             self.gauge("disk_free_bytes", "Room on the data directory's disk", bytes as f64)?;
         }
@@ -166,9 +172,11 @@ impl Page<'_> {
             is_sound(member.status.machine, r).into()
         })?;
         gauge("voters", "The voters of its group", &|r| r.voters.len() as u64)?;
-        gauge("silent_members", "Members of its group that it does not hear", &|r| {
-            r.repair.silences.len() as u64
-        })?;
+        gauge(
+            "silent_members",
+            "Members of its group that it does not hear, or whose disks are faulty",
+            &|r| r.repair.silences.len() as u64,
+        )?;
         gauge("applied_index", "The last entry of its group's log that it has applied", &|r| r.applied.0)?;
         gauge("records", "Records that it holds", &|r| r.records)?;
         gauge("bytes", "The size of those records", &|r| r.bytes)?;

@@ -10,6 +10,7 @@ use super::Machine;
 use super::farewell::{self, Herald};
 use super::replicas::Replicas;
 use crate::env::Env;
+use crate::health::Condition;
 use crate::message::Message;
 use crate::persist::LogRecord;
 use crate::query::Outlook;
@@ -54,7 +55,8 @@ impl Upkeep {
     }
 
     fn speak_up(&mut self, replicas: &Replicas, env: &mut Env) {
-        if self.content_with == env.roster.edition || env.health.stopping {
+        // A machine with a faulty disk must not call off its own replacement.
+        if self.content_with == env.roster.edition || env.health.condition(env.now) >= Condition::Faulty {
             return;
         }
         if !env.roster.is_missing(env.me) && !env.roster.owes_a_group(env.me) {

@@ -1,5 +1,7 @@
 //! What a group tells the roster: that a member is gone, that its members are settled, or that it has retired.
 //!
+//! A member whose disk has failed is as good as gone, although it still sends heartbeats, so it counts as silent.
+//!
 //! Only a serving leader speaks, so the smaller side of a partition can have nobody replaced.
 
 use std::collections::BTreeMap;
@@ -7,6 +9,7 @@ use std::time::Duration;
 
 use super::{Core, membership};
 use crate::env::Env;
+use crate::health::Condition;
 use crate::roster::Change;
 use crate::{MachineId, Moment, Time};
 
@@ -28,7 +31,7 @@ impl Watch {
     pub fn tick(&mut self, has_majority: bool, core: &Core, env: &Env) {
         let elapsed = (env.now - std::mem::replace(&mut self.ticked_at, env.now)).min(LONGEST_TICK);
         let members = env.roster.members_of(core.state.group()).iter().copied();
-        let silent = members.filter(|&member| member != env.me && !env.hears(member));
+        let silent = members.filter(|&member| member != env.me && is_lost(member, core, env));
         let so_far = |member| self.silences.get(&member).copied().unwrap_or_default();
         self.silences =
             silent.filter(|_| has_majority).map(|member| (member, so_far(member) + elapsed)).collect();
@@ -73,4 +76,13 @@ impl Watch {
         news.extend(core.state.ledger.handoffs.is_sealed().then_some(Change::Retired(group)));
         news
     }
+}
+
+/// Whether `member` is silent, or has a faulty disk in a group whose majority has sound ones. A fault that most of the
+/// members share, such as a cluster that is full, would not be cured by copying the group to yet another disk.
+fn is_lost(member: MachineId, core: &Core, env: &Env) -> bool {
+    let is_faulty = |machine| Some(core.condition_of(machine, env)? == Condition::Faulty);
+    !env.hears(member)
+        || (is_faulty(member) == Some(true)
+            && core.consensus.membership().has_majority(|voter| is_faulty(voter) == Some(false)))
 }
