@@ -1,4 +1,5 @@
-//! The roster does not know how full disks are. This is what `docs/operations.md` says comes of that.
+//! The roster does not know how full disks are, so a repair may pick a machine that has no room. This is what
+//! `docs/operations.md` says comes of that.
 
 use std::time::Duration;
 
@@ -8,9 +9,17 @@ use rightlink_sim::world::{Crash, DiskHealth, Fault, Setup, World};
 
 const PATIENCE: Duration = Duration::from_secs(10);
 
+/// What happens to the successor after it was chosen.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Sequel {
+    StaysFull,
+    GetsRoom,
+    IsStopped,
+}
+
 #[test]
-fn a_repair_waits_for_a_full_successor_until_that_has_room_or_is_stopped() -> Result<(), Violation> {
-    for is_stopped in [false, true] {
+fn a_repair_ends_whatever_becomes_of_a_full_successor() -> Result<(), Violation> {
+    for sequel in [Sequel::StaysFull, Sequel::GetsRoom, Sequel::IsStopped] {
         let settings = Settings { repair_after: Duration::from_secs(1), ..Settings::default() };
         let mut world = World::new(Setup { machines: 12, settings, ..Setup::default() });
         world.await_groups()?;
@@ -24,15 +33,15 @@ fn a_repair_waits_for_a_full_successor_until_that_has_room_or_is_stopped() -> Re
         let successor = world.roster().groups[&FIRST_GROUP].arriving()[0];
         others.retain(|&other| other != successor);
         others.iter().try_for_each(|&other| world.inject(Fault::Disk(other, DiskHealth::Sound)))?;
+        match sequel {
+            Sequel::StaysFull => {}
+            Sequel::GetsRoom => world.inject(Fault::Disk(successor, DiskHealth::Sound))?,
+            Sequel::IsStopped => world.inject(Fault::Crash(successor, Crash::Kill))?,
+        }
         let is_repaired = |world: &World| world.roster().groups[&FIRST_GROUP].reseating.is_none();
-        assert!(!world.run_until(PATIENCE, is_repaired)?);
-
-        world.inject(if is_stopped {
-            Fault::Crash(successor, Crash::Kill)
-        } else {
-            Fault::Disk(successor, DiskHealth::Sound)
-        })?;
-        assert!(world.run_until(PATIENCE, is_repaired)?, "stopped: {is_stopped}");
+        assert!(world.run_until(PATIENCE, is_repaired)?, "{sequel:?}");
+        let is_member = world.roster().members_of(FIRST_GROUP).contains(&successor);
+        assert!(!is_member || sequel == Sequel::GetsRoom, "{sequel:?}");
     }
     Ok(())
 }
