@@ -1,16 +1,24 @@
 """What `tools/measure --fail` can do to a node, and what that cost its clients.
 
-`cut`, `split` and `hang` need root. They work in namespaces of their own, and leave the machine's network and
+`cut`, `split`, `delay` and `hang` need root. They work in namespaces of their own, and leave the machine's network and
 mounts alone.
 """
 
+import collections
+import fcntl
+import multiprocessing
 import os
+import select
 import signal
+import struct
 import subprocess
 import sys
+import time
 
 ISOLATED = "RIGHTLINK_MEASURE_ISOLATED"
 TICK_MS = 100
+# Service is normal in a second in which no busy group, one with this share of the requests, has a p99 above this.
+BUSY_SHARE, NORMAL_P99_MS = 0.02, 10
 
 
 def run(*command, **how):
@@ -119,16 +127,134 @@ class Hang(Failure):
         run("umount", "--lazy", *self.mounts)
 
 
-KINDS = {kind.__name__.lower(): kind for kind in [Kill, Freeze, Stop, Cut, Split, Hang]}
+class Lasting(Failure):
+    """A failure that other processes keep up until the end of the run."""
+
+    def __init__(self, cluster):
+        super().__init__(cluster)
+        self.workers = []
+
+    def keep_up(self, work, *arguments):
+        self.workers.append(multiprocessing.get_context("fork").Process(target=work, args=arguments, daemon=True))
+        self.workers[-1].start()
+
+    def end(self):
+        for worker in self.workers:
+            worker.kill()
+
+
+class Flap(Lasting):
+    """The node is frozen for one second in every five."""
+
+    frozen_s, running_s = 1, 4
+
+    def strike(self, node):
+        self.keep_up(self.alternate, self.cluster.pids[node])
+
+    def alternate(self, pid):
+        try:
+            while True:
+                os.kill(pid, signal.SIGSTOP)
+                time.sleep(self.frozen_s)
+                os.kill(pid, signal.SIGCONT)
+                time.sleep(self.running_s)
+        except ProcessLookupError:
+            pass
+
+
+class Throttle(Flap):
+    """The node runs for only 20 ms in every 100, as a virtual machine does whose host withholds its time."""
+
+    frozen_s, running_s = 0.08, 0.02
+
+
+class Starve(Lasting):
+    """The node is confined to one core, which it shares with four programs that never rest."""
+
+    def strike(self, node):
+        pid = self.cluster.pids[node]
+        core = max(os.sched_getaffinity(pid))
+        for other in self.cluster.pids:
+            cores = {core} if other == pid else os.sched_getaffinity(other) - {core}
+            for thread in os.listdir(f"/proc/{other}/task"):
+                os.sched_setaffinity(int(thread), cores)
+        for _ in range(4):
+            self.keep_up(self.spin, core)
+
+    @staticmethod
+    def spin(core):
+        # The kernel may share a core between sessions first, and only then between their processes.
+        os.setsid()
+        os.sched_setaffinity(0, {core})
+        while True:
+            pass
+
+
+class Delay(Lasting):
+    """Every packet that the node sends is 100 ms late, on its own port and on the connections that it has opened so far.
+
+    Not every kernel has `netem`, so the packets are routed through a tunnel device and held there.
+    """
+
+    namespace = "--net"
+    DELAY_S = 0.1
+    TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
+
+    def found(self, start_cluster):
+        self.tunnel = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+        fcntl.ioctl(self.tunnel, self.TUNSETIFF, struct.pack("16sH", b"late", self.TUN_WITHOUT_HEADER))
+        for setting, value in [("route_localnet", 1), ("accept_local", 1), ("rp_filter", 0)]:
+            for device in ["all", "late"]:
+                with open(f"/proc/sys/net/ipv4/conf/{device}/{setting}", "w") as file:
+                    file.write(str(value))
+        self.ip(
+            "link set lo up",
+            "link set late up mtu 65535 txqueuelen 30000",
+            "route add default dev late table 100",
+            "rule add preference 200 table local",
+            "rule delete preference 0",
+        )
+        start_cluster()
+
+    def strike(self, node):
+        self.keep_up(self.hold_packets)
+        sockets = subprocess.run(["ss", "-Htanp"], check=True, capture_output=True, text=True).stdout.splitlines()
+        ports = {line.split()[3].rsplit(":")[-1] for line in sockets if f"pid={self.cluster.pids[node]}," in line}
+        self.ip(*(f"rule add preference 100 iif lo ipproto tcp sport {port} table 100" for port in ports))
+
+    @staticmethod
+    def ip(*commands):
+        run("ip", "-batch", "-", input="\n".join(commands) + "\n")
+
+    def hold_packets(self):
+        held = collections.deque()
+        while True:
+            timeout = max(0, held[0][0] - time.monotonic()) if held else None
+            if select.select([self.tunnel], [], [], timeout)[0]:
+                held.append((time.monotonic() + self.DELAY_S, os.read(self.tunnel, 65535)))
+            while held and held[0][0] <= time.monotonic():
+                os.write(self.tunnel, held.popleft()[1])
+
+
+KINDS = {kind.__name__.lower(): kind for kind in [Kill, Freeze, Stop, Cut, Split, Hang, Flap, Throttle, Starve, Delay]}
 
 
 def harm(report, failure):
     """The slowest wait since the failure, and the worst p99 of any group that the node did not lead, in the second
-    of the failure and in those on either side."""
+    of the failure and in those on either side. Also how long it took until service was normal for good."""
     since = [tick for tick in report["timeline"] if tick["start_ms"] + TICK_MS > failure["at_s"] * 1000]
     spared = [seconds for group, seconds in report["groups"].items() if int(group) not in failure["led"]]
     figures = {"stall_ms": max(tick["slowest_ms"] for tick in since)}
     for second, name in enumerate(["before", "during", "after"], int(failure["at_s"]) - 1):
         p99s = [seconds[second]["p99_ms"] for seconds in spared if second < len(seconds)]
         figures[f"spared_p99_{name}_ms"] = max(p99s, default=0)
+    figures["normal_after_ms"] = max(0, last_abnormal_second(report) + 1 - failure["at_s"]) * 1000
     return figures
+
+
+def last_abnormal_second(report):
+    """The last second of the run in which some busy group was slow or failed a request, or -1."""
+    least = BUSY_SHARE * report["achieved_rate"]
+    seconds = (entry for group in report["groups"].values() for entry in enumerate(group))
+    busy = ((second, figures) for second, figures in seconds if figures["operations"] >= least)
+    return max((second for second, figures in busy if figures["errors"] or figures["p99_ms"] > NORMAL_P99_MS), default=-1)
