@@ -6,7 +6,8 @@
 //!
 //! A machine that is short of processor time still answers heartbeats quickly, since they go ahead of its requests. The
 //! queue of those requests is no sign either, since a sound machine has one when it is overloaded. What sets the two
-//! apart is the thread's *slowdown*: how much longer its work takes because it has to wait for a core.
+//! apart is the thread's *slowdown*: how much longer its work takes because it has to wait for a core. Where many machines
+//! are short of it at once, they are competing with each other, and then the judge abstains.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +24,10 @@ const LEAST_MARGIN: Duration = Duration::from_millis(20);
 /// A peer is an outlier too while its slowdown is this many times the median, if it waits for this share of the time.
 const SLOWDOWN_FACTOR: f32 = 2.5;
 const HARMFUL_WAITING: f32 = 0.3;
+/// Processors are scarce in general if one in so many of the judge and its peers is starved, and at least two.
+const SCARCE_IF_ONE_IN: usize = 4;
+/// The judge abstains for this long afterwards. Machines work off their backlogs at different times.
+const ABSTENTION: Duration = Duration::from_secs(3);
 /// A peer is accused once it has been an outlier for this long. One slow sync or one lost packet takes less.
 const ENOUGH_EVIDENCE: Duration = Duration::from_millis(400);
 /// Evidence stops growing here, so that an accusation outlasts its cause by long enough to be heard, and no longer.
@@ -75,8 +80,13 @@ impl CpuUse {
         1.0 + self.waiting / self.running.max(LEAST_RUNNING)
     }
 
+    /// Whether the thread spends much of its time waiting for a core.
+    pub fn is_starved(self) -> bool {
+        self.is_starved_beside(1.0)
+    }
+
     /// Whether the thread waits long enough to matter, and much longer than one with the `usual_slowdown` would.
-    pub fn is_starved_beside(self, usual_slowdown: f32) -> bool {
+    fn is_starved_beside(self, usual_slowdown: f32) -> bool {
         self.waiting >= HARMFUL_WAITING && self.slowdown() > SLOWDOWN_FACTOR * usual_slowdown
     }
 }
@@ -86,6 +96,7 @@ impl CpuUse {
 pub struct Judge {
     peers: BTreeMap<MachineId, Peer>,
     ticked_at: Time,
+    abstains_until: Time,
 }
 
 #[derive(Default)]
@@ -104,6 +115,13 @@ impl Peer {
     /// The round trip, or the time by which its heartbeat is overdue. So a paused peer is judged while it is silent.
     fn response_time(&self, now: Time) -> Duration {
         self.round_trip.max(now - (self.heard_at + HEARTBEAT_INTERVAL))
+    }
+
+    /// Whether it is much slower than a machine with the usual latency and slowdown.
+    fn is_outlier(&self, now: Time, usual_latency: Duration, usual_slowdown: f32) -> bool {
+        let margin = MARGIN_PER_SLOWDOWN.mul_f32(usual_slowdown).max(LEAST_MARGIN);
+        self.response_time(now) + self.report.disk_delay > LATENCY_FACTOR * usual_latency + margin
+            || self.report.cpu.is_starved_beside(usual_slowdown)
     }
 }
 
@@ -154,17 +172,22 @@ impl Judge {
             heard().map(|(&id, peer)| (id, peer.response_time(now) + peer.report.expected_disk_delay)),
         );
         let slowdowns = Ranking::of(heard().map(|(&id, peer)| (id, peer.report.cpu.slowdown())));
+        let starved = heard().filter(|(_, peer)| peer.report.cpu.is_starved()).count()
+            + usize::from(own.cpu.is_starved());
+        if starved >= 2 && starved * SCARCE_IF_ONE_IN > heard().count() {
+            self.abstains_until = now + ABSTENTION;
+        }
         for (&id, peer) in &mut self.peers {
             let usual = latencies.median_without(id).zip(slowdowns.median_without(id));
-            let is_outlier = usual.is_some_and(|(latency, slowdown)| {
-                // The judge's own network shows in every round trip. Its own disk and processor must be allowed for.
-                let (latency, slowdown) =
-                    (latency.max(own.expected_disk_delay), slowdown.max(own.cpu.slowdown()));
-                let limit =
-                    LATENCY_FACTOR * latency + MARGIN_PER_SLOWDOWN.mul_f32(slowdown).max(LEAST_MARGIN);
-                peer.response_time(now) + peer.report.disk_delay > limit
-                    || peer.report.cpu.is_starved_beside(slowdown)
-            });
+            let is_outlier = now >= self.abstains_until
+                && usual.is_some_and(|(latency, slowdown)| {
+                    // The judge's own network shows in every round trip. Its own disk and processor must be allowed for.
+                    peer.is_outlier(
+                        now,
+                        latency.max(own.expected_disk_delay),
+                        slowdown.max(own.cpu.slowdown()),
+                    )
+                });
             peer.evidence = if is_outlier {
                 (peer.evidence + elapsed).min(MOST_EVIDENCE)
             } else {

@@ -164,7 +164,7 @@ impl Health {
     /// first stands for as long as the verdict does.
     fn likeliest_cause(&self) -> Symptom {
         match self.slowness {
-            _ if self.cpu.is_starved_beside(1.0) => Symptom::StarvedOfCpu,
+            _ if self.cpu.is_starved() => Symptom::StarvedOfCpu,
             _ if self.disk.delay() >= NOTABLE_DELAY => Symptom::SlowDisk,
             known => known.unwrap_or(Symptom::Unresponsive),
         }
