@@ -17,7 +17,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use rightlink_wire::{Address, Failure, FailureKind, Op, Outcome, Request, Response};
+use rightlink_wire::{Address, Failure, FailureKind, Op, Outcome, Request, Response, Write};
 
 use crate::admin::{AdminReply, AdminRequest, RevocationsVersion};
 use crate::client::{self, Cause, Completion, ConnectionId, Error, Router};
@@ -28,6 +28,8 @@ use crate::{ClientId, Time, codec};
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Requests beyond this many are refused at once, which bounds the proxy's memory while the cluster is stalled.
 const MAX_IN_FLIGHT: usize = 64 * 1024;
+/// The same for the values of puts, which wait in its buffers until a machine has read them.
+const MAX_BYTES_IN_FLIGHT: usize = 64 << 20;
 /// How often the proxy asks which names are revoked.
 const REVOCATION_POLL_PERIOD: Duration = Duration::from_millis(250);
 /// With a list of revoked names that is older than this, the proxy passes nothing on.
@@ -47,8 +49,8 @@ pub enum Effect {
 
 /// Whom an operation in the router is for.
 enum Origin {
-    /// A client's request, with the id that the client gave it.
-    Client(ClientId, u64),
+    /// A client's request, with the id that the client gave it and the size of the value that it puts.
+    Client { client: ClientId, id: u64, bytes: usize },
     /// The proxy's own request for the revoked names, and when it was begun.
     RevocationPoll(Time),
 }
@@ -56,6 +58,8 @@ enum Origin {
 /// See the [module](self).
 pub struct Proxy {
     router: Router<Origin>,
+    /// The size of the values that the operations in the router put.
+    bytes_in_flight: usize,
     /// The version of the revoked names that the driver was last given.
     revocations_version: Option<RevocationsVersion>,
     /// When those names become too old to go by.
@@ -73,6 +77,7 @@ impl Proxy {
         router.dial_every_leader();
         Proxy {
             router,
+            bytes_in_flight: 0,
             revocations_version: None,
             revocations_expire: Time::ZERO,
             next_poll: Time::ZERO,
@@ -93,12 +98,13 @@ impl Proxy {
 
     /// Takes a request that the client's role allows.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
-        match self.refusal(now, &request.op) {
-            Some(refusal) => self.refusals.push(Effect::Reply(client, Response::plain(request.id, refusal))),
-            None => {
-                self.router.submit(now, request.op, now + REQUEST_TIMEOUT, Origin::Client(client, request.id))
-            }
+        let Request { id, op, .. } = request;
+        let bytes = if let Op::Write { write: Write::Put { value, .. }, .. } = &op { value.len() } else { 0 };
+        if let Some(refusal) = self.refusal(now, &op, bytes) {
+            return self.refusals.push(Effect::Reply(client, Response::plain(id, refusal)));
         }
+        self.bytes_in_flight += bytes;
+        self.router.submit(now, op, now + REQUEST_TIMEOUT, Origin::Client { client, id, bytes });
     }
 
     /// See [`Router::handle_connected`].
@@ -131,7 +137,8 @@ impl Proxy {
                 client::Effect::Connect(connection, address) => Some(Effect::Connect(connection, address)),
                 client::Effect::Send(connection, request) => Some(Effect::Send(connection, request)),
                 client::Effect::Close(connection) => Some(Effect::Close(connection)),
-                client::Effect::Done(Origin::Client(client, id), completion) => {
+                client::Effect::Done(Origin::Client { client, id, bytes }, completion) => {
+                    self.bytes_in_flight -= bytes;
                     Some(Effect::Reply(client, self.response(now, id, completion)))
                 }
                 client::Effect::Done(Origin::RevocationPoll(began), completion) => {
@@ -144,14 +151,14 @@ impl Proxy {
     }
 
     /// Returns the answer to a request that is not to be passed on.
-    fn refusal(&self, now: Time, op: &Op) -> Option<Outcome> {
+    fn refusal(&self, now: Time, op: &Op, bytes: usize) -> Option<Outcome> {
         let (kind, reason) = if matches!(op, Op::Admin(request) if !suits_any_machine(request)) {
             let reason = "this is a proxy, which passes on no such request. Give --cluster the address of a \
                           machine, from `rightlink status`";
             (FailureKind::Invalid, reason)
         } else if !self.is_ready(now) {
             (FailureKind::Busy, "this proxy has not heard from the cluster lately")
-        } else if self.in_flight() >= MAX_IN_FLIGHT {
+        } else if self.in_flight() >= MAX_IN_FLIGHT || self.bytes_in_flight + bytes > MAX_BYTES_IN_FLIGHT {
             (FailureKind::Overloaded, "this proxy has too many requests under way")
         } else {
             return None;
@@ -212,7 +219,8 @@ fn failure(error: Error, hops: u32) -> Failure {
 
 #[cfg(test)]
 mod tests {
-    use rightlink_wire::{SessionId, Stamp, Write, WriteId};
+    use rightlink_tree::MAX_VALUE_BYTES;
+    use rightlink_wire::{SessionId, Stamp, WriteId};
 
     use super::*;
 
@@ -277,5 +285,19 @@ mod tests {
         };
         assert_eq!(told(forget_write_after(0)), (FailureKind::Forgotten, Some(STAMP_AFTER_RECOVERY)));
         assert_eq!(told(forget_write_after(1)), (FailureKind::Unknown, None));
+    }
+
+    #[test]
+    fn values_that_no_machine_takes_do_not_pile_up() {
+        let mut proxy = Proxy { revocations_expire: Time::NEVER, ..Proxy::new(1, &["a".into()]) };
+        let write = Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() };
+        let request = Request { id: 1, group: None, any_replica: false, op: Op::Write { id: None, write } };
+        let room = MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES;
+        // The second flood finds room again, since the first has timed out.
+        for now in [Time::ZERO, Time::ZERO + REQUEST_TIMEOUT] {
+            proxy.poll(now, &mut Vec::new());
+            (0..room + 10).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
+            assert_eq!(proxy.refusals.len(), 10);
+        }
     }
 }

@@ -23,8 +23,9 @@ use crate::stream::{Input, Stream};
 const READ_BYTES: usize = 256 * 1024;
 /// This much fills a TLS record and a dozen packets, so waiting for more would save nothing.
 const FULL_BATCH_BYTES: usize = 16 * 1024;
-/// A machine that leaves this much unread loses its connection.
-const MAX_UNSENT_BYTES: usize = 64 << 20;
+/// A machine that leaves this much unread loses its connection. It is well above what the proxy has in flight, so
+/// only requests that have long been given up can add up to it.
+const MAX_UNSENT_BYTES: usize = 256 << 20;
 /// Failed dials are logged at most this often.
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
 
