@@ -37,7 +37,7 @@ pub fn run(options: Options, log: LogFormat) -> Result<(), ServerError> {
 /// Runs a proxy until SIGTERM or SIGINT, with the same variables as [`run`].
 pub fn run_proxy(options: ProxyOptions, log: LogFormat) -> Result<(), ServerError> {
     let (_flush_on_return, signals) = take_over_process(log)?;
-    let proxy = ProxyServer::open(options, io_threads(false).count())?;
+    let proxy = ProxyServer::open(options, io_threads(false))?;
     stop_on_signal(signals, proxy.stopper())?;
     proxy.serve();
     Ok(())

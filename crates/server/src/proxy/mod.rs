@@ -23,10 +23,11 @@ use rightlink_wire::{Address, Request};
 pub use self::monitor::{ProxyMonitor, ProxyStatus};
 use self::upstream::Upstream;
 pub use self::upstream::UpstreamCounts;
-use crate::clients::{Clients, is_bound};
+use crate::clients::{Clients, IoThreads, is_bound};
 use crate::door::{self, Door, Rooms};
 use crate::mailbox::{EventLoop, Mailbox, Worker};
 use crate::notice::Notice;
+use crate::pacer::{Pacer, Tempo};
 use crate::sentry::Sentry;
 use crate::{ServerError, Stopper, Web, address, waiting};
 
@@ -75,13 +76,14 @@ pub struct ProxyServer {
     /// Set once the proxy has been told to stop.
     stop_at: Option<Instant>,
     was_ready: bool,
+    pacer: Pacer,
     requests: VecDeque<(ClientId, Request)>,
     effects: Vec<Effect>,
 }
 
 impl ProxyServer {
-    /// With no `io_threads`, the thread that calls [`ProxyServer::serve`] serves the clients' sockets too.
-    pub fn open(mut options: ProxyOptions, io_threads: usize) -> Result<ProxyServer, ServerError> {
+    /// Takes the port and starts the threads. Nothing is passed on until [`ProxyServer::serve`] is called.
+    pub fn open(mut options: ProxyOptions, io_threads: IoThreads) -> Result<ProxyServer, ServerError> {
         let (listen, own) = address::own(&options.listen, options.advertise.as_deref())?;
         address::check_exposure(listen, &options.listen, options.tls.is_some() || options.insecure)?;
         options.machines.retain(|machine| *machine != own);
@@ -94,18 +96,22 @@ impl ProxyServer {
             .map_err(ServerError::while_trying_to("start the proxy's threads"))
     }
 
-    fn start(options: ProxyOptions, listener: TcpListener, io_threads: usize) -> io::Result<ProxyServer> {
+    fn start(options: ProxyOptions, listener: TcpListener, io_threads: IoThreads) -> io::Result<ProxyServer> {
         let ProxyOptions { machines, cluster, gather, tls, web, monitor, .. } = options;
         let seed = getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?;
         let cluster = Arc::new(cluster.map_or_else(OnceLock::new, OnceLock::from));
         let events = EventLoop::new()?;
         let notices = events.mailbox();
-        let clients = Clients::new(io_threads.into(), &events, monitor.readings())?;
+        let clients = Clients::new(io_threads, &events, monitor.readings())?;
         let sentry = tls.map(Sentry::start).transpose()?;
         let guard = sentry.as_ref().map(|sentry| &sentry.guard);
         let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web };
-        let door =
-            Door::open(listener, cluster.clone(), guard.map(|guard| (guard, io_threads.max(1))), rooms)?;
+        let door = Door::open(
+            listener,
+            cluster.clone(),
+            guard.map(|guard| (guard, io_threads.count().max(1))),
+            rooms,
+        )?;
         let epoch = Instant::now();
         Ok(ProxyServer {
             door: Some(door),
@@ -120,6 +126,7 @@ impl ProxyServer {
             due: epoch,
             stop_at: None,
             was_ready: false,
+            pacer: Pacer::new(1),
             requests: VecDeque::new(),
             effects: Vec::new(),
         })
@@ -152,6 +159,7 @@ impl ProxyServer {
         self.handle_notices(now);
         self.upstream.receive(time, &mut self.proxy);
         self.clients.receive(&mut self.requests);
+        let taken = self.requests.len();
         for (client, request) in self.requests.drain(..) {
             if is_bound(client) {
                 self.proxy.handle_request(time, client, request);
@@ -178,6 +186,18 @@ impl ProxyServer {
         self.due = self.upstream.flush(now).map_or(proxy_due, |due| due.min(proxy_due));
         self.clients.flush();
         self.report(time);
+        self.pace(taken);
+    }
+
+    /// Ends a turn that took in so many requests. While the thread serves many sockets itself, it naps as an I/O thread
+    /// does, so that requests and responses gather and nobody has to wake it for each.
+    fn pace(&mut self, taken: usize) {
+        let now = Instant::now();
+        self.clients.follow_load(now, taken);
+        self.pacer.note_requests(now, taken, self.clients.connections(), Tempo::SOCKETS);
+        if self.clients.is_inline() && !self.clients.is_busy() && !self.upstream.is_busy() {
+            self.pacer.nap();
+        }
     }
 
     fn handle_notices(&mut self, now: Instant) {
