@@ -66,23 +66,23 @@ pub struct Proxy {
     revocations_expire: Time,
     /// [`Time::NEVER`] while a poll is under way.
     next_poll: Time,
+    /// A buffer for the router's effects.
     routed: Vec<client::Effect<Origin>>,
-    refusals: Vec<Effect>,
+    /// The replies to requests that were not passed on.
+    own_replies: Vec<Effect>,
 }
 
 impl Proxy {
     /// The arguments are those of [`Router::new`].
     pub fn new(seed: u64, machines: &[Address]) -> Proxy {
-        let mut router = Router::new(seed, machines);
-        router.dial_every_leader();
         Proxy {
-            router,
+            router: Router::new(seed, machines),
             bytes_in_flight: 0,
             revocations_version: None,
             revocations_expire: Time::ZERO,
             next_poll: Time::ZERO,
             routed: Vec::new(),
-            refusals: Vec::new(),
+            own_replies: Vec::new(),
         }
     }
 
@@ -100,8 +100,8 @@ impl Proxy {
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         let Request { id, op, .. } = request;
         let bytes = if let Op::Write { write: Write::Put { value, .. }, .. } = &op { value.len() } else { 0 };
-        if let Some(refusal) = self.refusal(now, &op, bytes) {
-            return self.refusals.push(Effect::Reply(client, Response::plain(id, refusal)));
+        if let Some(answer) = self.own_answer(now, &op, bytes) {
+            return self.own_replies.push(Effect::Reply(client, Response::plain(id, answer)));
         }
         self.bytes_in_flight += bytes;
         self.router.submit(now, op, now + REQUEST_TIMEOUT, Origin::Client { client, id, bytes });
@@ -129,7 +129,7 @@ impl Proxy {
             let poll = Op::from(&AdminRequest::Revocations { known: self.revocations_version });
             self.router.submit(now, poll, now + REVOCATION_MAX_AGE, Origin::RevocationPoll(now));
         }
-        effects.append(&mut self.refusals);
+        effects.append(&mut self.own_replies);
         let mut routed = std::mem::take(&mut self.routed);
         let router_due = self.router.poll(now, &mut routed);
         for effect in routed.drain(..) {
@@ -151,8 +151,10 @@ impl Proxy {
     }
 
     /// Returns the answer to a request that is not to be passed on.
-    fn refusal(&self, now: Time, op: &Op, bytes: usize) -> Option<Outcome> {
-        let (kind, reason) = if matches!(op, Op::Admin(request) if !suits_any_machine(request)) {
+    fn own_answer(&self, now: Time, op: &Op, bytes: usize) -> Option<Outcome> {
+        let (kind, reason) = if matches!(op, Op::Ping) {
+            return Some(Outcome::Pong);
+        } else if matches!(op, Op::Admin(request) if !suits_any_machine(request)) {
             let reason = "this is a proxy, which passes on no such request. Give --cluster the address of a \
                           machine, from `rightlink status`";
             (FailureKind::Invalid, reason)
@@ -297,7 +299,7 @@ mod tests {
         for now in [Time::ZERO, Time::ZERO + REQUEST_TIMEOUT] {
             proxy.poll(now, &mut Vec::new());
             (0..room + 10).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
-            assert_eq!(proxy.refusals.len(), 10);
+            assert_eq!(proxy.own_replies.len(), 10);
         }
     }
 }

@@ -79,12 +79,6 @@ impl<T> Router<T> {
         self.connections.introduce(address);
     }
 
-    /// Connects to each leader that a request is for, however seldom. That saves a hop, and suits a proxy, since a
-    /// cluster has few of those. Thousands of scanners that did so would hold millions of connections.
-    pub fn dial_every_leader(&mut self) {
-        self.connections.free_connections = usize::MAX;
-    }
-
     /// How many operations were submitted and are not done.
     pub fn in_flight(&self) -> usize {
         self.begun() + self.backlog.len()

@@ -7,8 +7,8 @@ use crate::Time;
 use crate::client::Effect;
 use crate::client::routes::Members;
 
-/// The usual value of [`Connections::free_connections`].
-pub const FREE_CONNECTIONS: usize = 2;
+/// Beyond this many connections, only a machine that is in demand gets one.
+const FREE_CONNECTIONS: usize = 2;
 /// A client that begins so many operations in a second dials every leader that it needs. There cannot be many such
 /// clients, and a forwarded request costs the cluster about three times as much as a direct one.
 const BUSY_CLIENT: u32 = 250;
@@ -55,7 +55,7 @@ impl Connections {
             return None;
         }
         let open = self.peers().filter(|(_, m)| m.is_open() && now >= m.shunned_until);
-        if open.clone().count() < self.free_connections {
+        if open.clone().count() < FREE_CONNECTIONS {
             return None;
         }
         if !self.machine(leader).demand.is_high(now, request) {

@@ -163,8 +163,6 @@ pub struct Connections {
     by_address: BTreeMap<Address, Peer>,
     /// No machine is due before this. It is allowed to be early, so that an answer need not move it.
     next_check: Time,
-    /// Beyond this many connections, only a machine that is in demand gets one.
-    pub free_connections: usize,
     /// How often the client begins an operation.
     rate: Rate,
     /// A number below 100 that is drawn once. The client is among the first so many percent to read from followers.
@@ -178,7 +176,6 @@ impl Connections {
             machines: Vec::new(),
             by_address: BTreeMap::new(),
             next_check: Time::NEVER,
-            free_connections: choice::FREE_CONNECTIONS,
             rate: Rate::default(),
             lottery_number: None,
             rng,
