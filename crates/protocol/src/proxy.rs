@@ -23,7 +23,7 @@ use crate::admin::{AdminReply, AdminRequest, RevocationsVersion};
 use crate::client::{self, Cause, Completion, ConnectionId, Error, Router};
 use crate::{ClientId, Time, codec};
 
-/// The longest that the proxy works on one request. That is enough to refuse a range that has no majority, and
+/// The longest that the proxy works on one request, if its client allows so long. That is enough to refuse a range that has no majority, and
 /// it ends before a client closes a silent connection. A client that has more time asks again.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// Requests beyond this many are refused at once, which bounds the proxy's memory while the cluster is stalled.
@@ -98,13 +98,14 @@ impl Proxy {
 
     /// Takes a request that the client's role allows.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
-        let Request { id, op, .. } = request;
+        let Request { id, op, time_left, .. } = request;
         let bytes = if let Op::Write { write: Write::Put { value, .. }, .. } = &op { value.len() } else { 0 };
         if let Some(answer) = self.own_answer(now, &op, bytes) {
             return self.own_replies.push(Effect::Reply(client, Response::plain(id, answer)));
         }
         self.bytes_in_flight += bytes;
-        self.router.submit(now, op, now + REQUEST_TIMEOUT, Origin::Client { client, id, bytes });
+        let deadline = now + time_left.map_or(REQUEST_TIMEOUT, |left| left.min(REQUEST_TIMEOUT));
+        self.router.submit(now, op, deadline, Origin::Client { client, id, bytes });
     }
 
     /// See [`Router::handle_connected`].
@@ -293,7 +294,13 @@ mod tests {
     fn values_that_no_machine_takes_do_not_pile_up() {
         let mut proxy = Proxy { revocations_expire: Time::NEVER, ..Proxy::new(1, &["a".into()]) };
         let write = Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() };
-        let request = Request { id: 1, group: None, any_replica: false, op: Op::Write { id: None, write } };
+        let request = Request {
+            id: 1,
+            group: None,
+            any_replica: false,
+            time_left: None,
+            op: Op::Write { id: None, write },
+        };
         let room = MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES;
         // The second flood finds room again, since the first has timed out.
         for now in [Time::ZERO, Time::ZERO + REQUEST_TIMEOUT] {

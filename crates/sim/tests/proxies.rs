@@ -186,3 +186,21 @@ fn a_failover_takes_no_longer_behind_a_proxy() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+#[test]
+fn a_proxy_gives_up_by_its_clients_deadline() -> Result<(), Violation> {
+    let (mut world, proxies) = cluster(6, 3)?;
+    let client = world.add_client_of(&proxies[..1]);
+    world.call(client, put("k", "old"), TIMEOUT)?;
+    for machine in world.machines() {
+        world.inject(Fault::Crash(machine, Crash::Kill))?;
+    }
+    world.run_for(ms(10))?;
+    // A proxy that went on would leave the outcome unknown, and make the write once the cluster is back.
+    let ended = world.call(client, put("k", "late"), ms(300))?;
+    assert!(matches!(ended.result, Err(Error::Refused(_))), "{ended:?}");
+    world.heal();
+    world.await_groups()?;
+    world.read_back(false)?;
+    world.check_history()
+}

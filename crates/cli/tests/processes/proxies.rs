@@ -92,6 +92,8 @@ async fn a_proxy_does_not_serve_another_cluster_that_takes_over_its_machines_add
     cluster.local_command("start --node 0").succeeds();
     cluster.run("init").succeeds();
 
-    cluster.run(&format!("put hello world --timeout 1s --cluster {}", proxy.address())).fails(3, "refused");
+    cluster
+        .run(&format!("put hello world --timeout 1s --cluster {}", proxy.address()))
+        .fails(3, "behind this proxy");
     cluster.run("get hello").fails(1, "");
 }
