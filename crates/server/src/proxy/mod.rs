@@ -194,9 +194,8 @@ impl ProxyServer {
     fn pace(&mut self, taken: usize) {
         let now = Instant::now();
         self.clients.follow_load(now, taken);
-        let tempo = if self.clients.is_inline() { Tempo::SOCKETS } else { Tempo::MACHINE };
-        self.pacer.note_requests(now, taken, self.clients.connections(), tempo);
-        if !(self.clients.is_inline() && self.clients.is_busy() || self.upstream.is_busy()) {
+        self.pacer.note_requests(now, taken, self.clients.connections(), Tempo::SOCKETS);
+        if self.clients.is_inline() && !self.clients.is_busy() && !self.upstream.is_busy() {
             self.pacer.nap();
         }
     }
