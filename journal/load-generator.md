@@ -30,3 +30,7 @@ been run. The starting design's echo cost 4.5 µs; with 9,000 connections at thi
 11 s behind. It had no idle connection to close, and searched all 20,000 for one at every dial. It now pauses between such
 searches, and has a thread for each 1,500 clients. If more connections are busy than a process may open, dials still fail:
 use `--shard`.
+
+**Shards by depot.** Each shard first took a part of every depot, so 40 shards of 225 clients each worked for all 200 depots, and a proxy beside one saw no depot's traffic whole.
+With `--by-depot` all scanners are lined up by depot, and a shard takes one stretch of that line. The loads of 40 shards are then within 2% of the mean. Each client also sends two
+lookups before the clock starts, since the first only teaches it the route, and the second makes it dial the leader.

@@ -45,6 +45,45 @@ requests a second. These are single runs of 6 s on a busy development machine: t
 On loopback, with data in memory, the answers come back within a millisecond and release the next batch, so a longer wait changes nothing. We had expected the servers' CPU to
 fall. At this light load it did not, and the median fell instead: a machine makes a crowd of connections wait for its beat, and two proxies are no crowd.
 
+**Threads.** A proxy first had fixed I/O threads, and then took over the machine's rule of using them only when one thread is busy. That one thread was woken for every request: 43 µs an
+operation at 12,500 a second. Napping between turns, as an I/O thread does, made it 25 µs and added 0.5 ms to the median. At 37,500 a second, in two runs each on the busy machine:
+
+| | Proxy's CPU, µs | Servers' | Median, ms |
+|---|---|---|---|
+| One thread, napping | 19, 21 | 33, 31 | 4.2 |
+| Four I/O threads | 31, 33 | 40, 43 | 2.8, 3.0 |
+| The same, and the proxy's own thread naps too (LOSER) | 27, 27 | 37, 35 | 4.0, 3.9 |
+
+The last was dropped, since a proxy that needs its threads is already short of time against a p99 of 10 ms. It is a close call, and was not tried on a quiet machine.
+
+## What it gives
+
+Three nodes on 8 cores of a quiet 32-core EPYC, with its disk. The proxies and the generator shared the other 24 cores. There were 9,000 scanners with TLS, for 10 s after a preload of
+2 million records, three times each. The build had no link-time optimisation. No answer was wrong.
+
+| Offered | Proxies | Served | Failed | p99, ms | Servers' CPU an operation, µs | Proxies' |
+|---|---|---|---|---|---|---|
+| 150,000 | none | all | 0 | 76, 309, 664 | 44 to 46 | |
+| 150,000 | 4 | all | 0 | 7.9, 14, 19 | 28 to 31 | 47 to 48 |
+| 300,000 | none | 223,000 to 266,000 | 7 to 23% | timeouts | 27 to 32 | |
+| 300,000 | 6 | all | 0 | 16, 55, 60 | 16 to 17 | 33 |
+| 500,000 | 6 | 393,000 to 435,000 | 8 to 19% | timeouts | 12 | 25 to 28 |
+| 500,000 | 14 | 329,000 to 370,000 | 19 to 33% | timeouts | 15 | 34 to 38 |
+
+**The target of 500,000 a second at a p99 of 10 ms was missed.** The servers then used five of their eight cores, and the proxies 11 to 13 of the 24 that they shared with the generator.
+So those 24 may have been the limit, but we did not measure the generator's share. Proxies cut the servers' cost by a third to a half and add to the total, as they only move the connections elsewhere.
+Fewer, busier proxies are cheaper on both sides.
+
+On the development machine, with 600 scanners on two proxies at 25,000 a second, no request failed when a process was killed or frozen. The longest stalls were:
+
+| Process | Killed, ms | Frozen, ms |
+|---|---|---|
+| A proxy, whose 300 scanners then shake hands with the other | 122, 131, 147 and once 863, which we could not explain | 238, 254 |
+| The busiest node, behind proxies | 24 | 233 |
+| The same, with no proxies | 64 | 277 |
+
+With 36 nodes and four proxies, old keys no longer cost a forward: 1.000 to 1.003 hops, against 1.052 without.
+
 ## How it was tested
 
 `sim/tests/proxies.rs` kills, freezes and cuts off proxies while machines fail behind them, and checks the history. We broke the proxy in two ways to see it fail. A proxy that
@@ -52,3 +91,6 @@ gave writes ids of its own made a read stale in the first seed. One that reporte
 The first version of the test for a waking proxy could not fail: its two writes touched in simulated time, so the checker took them for concurrent.
 
 `rightlink-torture --proxies 2 --secure` does the same to real processes. Its first run, of 60 s with 38 faults of proxies and 24 of nodes, was linearizable.
+
+Reading the code again found one fault before any test did. A connection to a machine was closed beyond 64 MiB unsent, and nothing kept the proxy from taking in more than that.
+A thousand large puts would have closed it at every retry. The proxy now refuses values beyond 64 MiB in flight.
