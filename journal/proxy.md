@@ -52,7 +52,7 @@ operation at 12,500 a second. Napping between turns, as an I/O thread does, made
 |---|---|---|---|
 | One thread, napping | 19, 21 | 33, 31 | 4.2 |
 | Four I/O threads | 31, 33 | 40, 43 | 2.8, 3.0 |
-| The same, and the proxy's own thread naps too (LOSER) | 27, 27 | 37, 35 | 4.0, 3.9 |
+| The same, and the proxy's own thread naps too (`756e99b`) | 27, 27 | 37, 35 | 4.0, 3.9 |
 
 The last was dropped, since a proxy that needs its threads is already short of time against a p99 of 10 ms. It is a close call, and was not tried on a quiet machine.
 
