@@ -6,14 +6,16 @@
 //!
 //! An *exchange* is what the leader sends in one poll: new entries, a new read round, or both. If an exchange is late,
 //! the leader hedges by sending it to the spare followers after all. An exchange that goes to every follower is a
-//! *race*, and a follower that loses a race becomes the first choice for being spare. So a follower that stops or
-//! slows down delays one exchange, by little more than twice the usual time.
+//! *race*. A follower that was asked, and had not answered when a majority had, has lost, and becomes the first choice
+//! for being spare. So a follower that stops or slows down delays requests once, by about twice the usual time.
 //!
 //! This module decides only who is asked and when. Majorities are counted in [`super::rounds`] and in Raft, from
 //! answers that really came, so a wrong choice here can cost time but never a right answer.
 
 use std::collections::VecDeque;
 use std::time::Duration;
+
+use smallvec::SmallVec;
 
 use super::read_queue::Round;
 use super::rounds::Rounds;
@@ -27,8 +29,10 @@ use crate::{Index, MachineId, Moment, Time};
 const DEFERRAL: Duration = Duration::from_millis(10);
 /// An append with this much in it is worth a packet and a sync of its own.
 const LARGE_APPEND_BYTES: usize = 16 << 10;
-/// An exchange is late after twice the usual time and this margin.
+/// An exchange is late after twice the usual time and this margin, and in any case after the longest patience. That is
+/// long enough for a congested network, where asking both followers would add to the congestion.
 const LATENESS_MARGIN: Duration = Duration::from_millis(1);
+const LONGEST_PATIENCE: Duration = Duration::from_millis(50);
 /// After an election, a restart or a late exchange, this many exchanges are races, to find out who is quick now.
 const RACES_AFTER_DOUBT: u32 = 4;
 /// One exchange in this many is a race in any case, so that a spare follower that has become quicker is noticed.
@@ -39,10 +43,12 @@ const BUSY_RATE: f32 = 20_000.0;
 /// No more exchanges than this are timed at once. It is reached only when they are all late.
 const MAX_TIMED: usize = 32;
 
+type Spares = SmallVec<[MachineId; 2]>;
+
 /// A leader's choice of spare followers, and the timing of its exchanges.
 pub struct Thrifty {
     /// The followers to which the latest exchange was not sent at once.
-    spares: Vec<MachineId>,
+    spares: Spares,
     /// The exchanges that no majority has answered yet, oldest first.
     pending: VecDeque<Exchange>,
     /// The round and the entry that were the newest when the latest exchange began.
@@ -55,14 +61,14 @@ pub struct Thrifty {
     must_ask: bool,
 }
 
-#[derive(Clone, Copy)]
 struct Exchange {
     began_at: Time,
     /// The round that began with it, if one did.
     round: Option<Round>,
     /// The last entry that was proposed with it, if any was.
     index: Option<Index>,
-    is_race: bool,
+    /// The followers to which it was not sent at once. A race has none.
+    spares: Spares,
 }
 
 impl Exchange {
@@ -75,7 +81,7 @@ impl Exchange {
 impl Thrifty {
     pub fn new() -> Thrifty {
         Thrifty {
-            spares: Vec::new(),
+            spares: Spares::new(),
             pending: VecDeque::new(),
             sent: Default::default(),
             usual: Duration::ZERO,
@@ -135,16 +141,16 @@ impl Thrifty {
 
     fn end_answered(&mut self, rounds: &Rounds, core: &Core, env: &mut Env) {
         let membership = core.consensus.membership();
-        while let Some(&exchange) = self.pending.front()
+        while let Some(exchange) = self.pending.front()
             && membership.has_majority(|voter| exchange.is_answered_by(voter, rounds, core, env))
         {
-            self.pending.pop_front();
-            self.usual = (7 * self.usual + (env.now - exchange.began_at).min(DEFERRAL)) / 8;
-            for &voter in membership.voters.iter().filter(|_| exchange.is_race) {
+            self.usual = (7 * self.usual + (env.now - exchange.began_at).min(LONGEST_PATIENCE)) / 8;
+            for &voter in membership.voters.iter().filter(|voter| !exchange.spares.contains(voter)) {
                 if voter != env.me && !exchange.is_answered_by(voter, rounds, core, env) {
                     env.peers.note_lost_race(voter, env.now);
                 }
             }
+            self.pending.pop_front();
         }
     }
 
@@ -156,7 +162,7 @@ impl Thrifty {
             || self.pending.len() >= MAX_TIMED
             || core.consensus.is_handing_over();
         self.since_doubt = self.since_doubt.wrapping_add(1);
-        let spares = if is_race { Vec::new() } else { choose_spares(core, env) };
+        let spares = if is_race { Spares::new() } else { choose_spares(core, env) };
         // A follower that is no longer spare needs the entries that were deferred before it can answer for these.
         self.spares
             .iter()
@@ -165,12 +171,7 @@ impl Thrifty {
         self.spares = spares;
         self.must_ask |= round.is_some();
         if self.pending.len() < MAX_TIMED {
-            self.pending.push_back(Exchange {
-                began_at: env.now,
-                round,
-                index,
-                is_race: self.spares.is_empty(),
-            });
+            self.pending.push_back(Exchange { began_at: env.now, round, index, spares: self.spares.clone() });
         }
     }
 
@@ -185,34 +186,34 @@ impl Thrifty {
     fn hedge(&mut self, env: &mut Env) {
         env.moments |= Moment::Hedged;
         self.spares.drain(..).for_each(|spare| env.peers.expedite(spare));
-        self.pending.iter_mut().for_each(|exchange| exchange.is_race = true);
+        self.pending.iter_mut().for_each(|exchange| exchange.spares.clear());
         (self.since_doubt, self.must_ask) = (0, true);
     }
 
     fn hedge_at(&self) -> Time {
-        let oldest = self.pending.iter().find(|exchange| !exchange.is_race);
+        let oldest = self.pending.iter().find(|exchange| !exchange.spares.is_empty());
         oldest.map_or(Time::NEVER, |exchange| exchange.began_at + self.patience())
     }
 
     fn patience(&self) -> Duration {
-        (2 * self.usual + LATENESS_MARGIN).min(DEFERRAL)
+        (2 * self.usual + LATENESS_MARGIN).min(LONGEST_PATIENCE)
     }
 }
 
 /// Returns the followers that a majority can do without. Only one that could answer at once is relied on, and only
 /// such a one is spared, since any other has to catch up. All the groups of a machine rank their followers alike, so
 /// that they share envelopes.
-fn choose_spares(core: &Core, env: &Env) -> Vec<MachineId> {
+fn choose_spares(core: &Core, env: &Env) -> Spares {
     let (membership, committed) = (core.consensus.membership(), core.consensus.committed());
     let is_ready = |&voter: &MachineId| {
         voter != env.me
             && core.mates.live(voter, env).is_some_and(|mate| mate.ability == Ability::Proven)
             && core.consensus.is_near(voter, committed)
     };
-    let mut ready: Vec<_> = membership.voters.iter().copied().filter(is_ready).collect();
+    let mut ready: Spares = membership.voters.iter().copied().filter(is_ready).collect();
     ready.sort_unstable_by_key(|&voter| (env.peers.lost_race_at(voter), voter));
     let needed = membership.majority() - usize::from(membership.voters.contains(&env.me));
     ready.drain(..needed.min(ready.len()));
-    ready.retain(|&voter| core.burden_of(voter, env).is_some_and(|burden| burden.rate < BUSY_RATE));
+    ready.retain(|&mut voter| core.burden_of(voter, env).is_some_and(|burden| burden.rate < BUSY_RATE));
     ready
 }

@@ -1,0 +1,39 @@
+//! How many envelopes an operation costs when there are too few operations to batch.
+
+use std::time::Duration;
+
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, Setup, World};
+use rightlink_wire::Op;
+
+const READS: u32 = 400;
+const GAP: Duration = Duration::from_millis(5);
+
+/// Returns the envelopes between machines for each of a series of lookups, heartbeats included.
+fn envelopes_per_read(latency: Duration) -> Result<f64, Violation> {
+    let mut world = World::new(Setup { latency, ..Setup::default() });
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    let mut sent = [0; 2];
+    // The first series teaches the client its route, and the leader its usual round trip.
+    for sent in &mut sent {
+        for _ in 0..READS {
+            world.submit(client, Op::Get { key: "key".into() }, Duration::from_secs(5));
+            world.run_for(GAP)?;
+        }
+        let machines = world.machines().into_iter().filter_map(|id| world.machine(id));
+        *sent = machines.map(|machine| machine.status().counters.envelopes_sent).sum();
+    }
+    assert!(world.take_all_ended().iter().all(|ended| ended.result.is_ok()));
+    Ok((sent[1] - sent[0]) as f64 / f64::from(READS))
+}
+
+/// Asking both followers would take four, besides the heartbeats.
+#[test]
+fn a_read_asks_one_follower_on_a_quick_network_and_on_a_slow_one() -> Result<(), Violation> {
+    for latency in [Duration::from_micros(200), Duration::from_millis(7)] {
+        let envelopes = envelopes_per_read(latency)?;
+        assert!(envelopes < 3.2, "{envelopes} with a latency of {latency:?}");
+    }
+    Ok(())
+}
