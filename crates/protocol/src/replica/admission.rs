@@ -1,6 +1,8 @@
 //! What a leader takes on, and which of its entries a follower takes. Work is refused before anything is done for it,
 //! so a refusal always means that nothing changed.
 
+use std::time::Duration;
+
 use rightlink_tree::{Level, Point};
 use rightlink_wire::{FailureKind, Op, Write, WriteId};
 
@@ -14,12 +16,16 @@ use crate::persist::Purpose;
 use crate::persist::checkpoint::Checkpoints;
 use crate::query::{Answer, Ask};
 use crate::recovery::GroupRequest;
+use crate::{Term, Time};
 
 /// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
 const STAMP_LEAD: u64 = 60_000;
 /// Bounds a leader's uncommitted deletes while its group's disks are full. If the followers stop logging, the next
 /// leader must still fit all of them into the room that those keep for elections.
 const PENDING_BYTES_WHEN_FULL: usize = 32 << 10;
+/// Just after an election, a member that is alive may not have been heard yet. A follower whose disk is far behind
+/// waits this long for that news before it takes a long run of entries.
+const NEED_SETTLES: Duration = Duration::from_millis(10);
 
 pub struct Admission {
     /// As of the last tick.
@@ -121,20 +127,33 @@ impl Admission {
     }
 }
 
-/// Whether a follower takes an append. One that it drops is sent again, like one that the network lost.
-///
-/// A follower whose disk has fallen far behind would only fill its memory, and one whose disk is full would use up the
-/// room that it keeps for elections. But a new leader serves nothing, not even reads, until its first entry is
-/// committed. So the follower takes what that needs, unless the other members can commit it without this one.
-pub fn follower_takes(append: &RaftMessage, core: &Core, env: &mut Env) -> bool {
-    let is_needed =
-        core.consensus.last_committed().term < append.term && !core.mates.majority_can_commit(core, env);
-    if is_needed {
-        return env.log.room.claim(append.command_bytes(), Purpose::Election);
+/// Decides which appends a follower takes. One that it drops is sent again, like one that the network lost.
+#[derive(Default)]
+pub struct FollowerAdmission {
+    /// The term of the last leader that seemed unable to commit without this follower, and when it first seemed so.
+    needed_since: (Term, Time),
+}
+
+impl FollowerAdmission {
+    /// A follower whose disk has fallen far behind would only fill its memory, and one whose disk is full would use up
+    /// the room that it keeps for elections. But a new leader serves nothing, not even reads, until its first entry is
+    /// committed. So the follower takes what that needs, unless the other members can commit it without this one.
+    pub fn takes(&mut self, append: &RaftMessage, core: &Core, env: &mut Env) -> bool {
+        // A mere burst is no reason to drop anything: one group's bursts could come just before each of another's
+        // appends, and starve it.
+        let (bytes, is_behind) = (append.command_bytes(), Checkpoints::is_lasting_backlog(env));
+        let is_needed =
+            core.consensus.last_committed().term < append.term && !core.mates.majority_can_commit(core, env);
+        if !is_needed {
+            return !is_behind && env.log.room.claim(bytes, Purpose::Writes);
+        }
+        if self.needed_since.0 != append.term {
+            self.needed_since = (append.term, env.now);
+        }
+        let may_be_mistaken = env.now - self.needed_since.1 < NEED_SETTLES;
+        !(is_behind && bytes > env.limits.entry_bytes && may_be_mistaken)
+            && env.log.room.claim(bytes, Purpose::Election)
     }
-    // A mere burst is no reason to drop anything: one group's bursts could come just before each of another's appends,
-    // and starve it.
-    !Checkpoints::is_lasting_backlog(env) && env.log.room.claim(append.command_bytes(), Purpose::Writes)
 }
 
 /// Whether the key's leaf may be beyond repair. A put needs no page, so the leaf would take it. But the record could
