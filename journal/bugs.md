@@ -1057,3 +1057,9 @@ The seeds now also combine a lost majority with drains. Of 11700000..11716000, r
 
 Found by reading. A proxy closed a connection to a machine beyond 64 MiB unsent, but bounded its requests in flight only by their number. A thousand puts of 64 KiB would have overrun
 the limit again at each retry, and delayed every other client of that machine. It now also bounds their bytes (`proxy::tests::values_that_no_machine_takes_do_not_pile_up`).
+## Found while cutting packets
+
+| Shown by | Fault | Fix | Test |
+|---|---|---|---|
+| A reading | With a round trip over 10 ms, a leader took every exchange for late and asked both followers | [A longer bound](fewer-packets.md) | `a_read_asks_one_follower_on_a_quick_network_and_on_a_slow_one` |
+| A change of timing in its own test, and then 3 of 30 seeds | A follower whose store had hung took its whole backlog if a new leader's entries reached it before the third member's heartbeat did | It waits 10 ms before it takes a long run of entries on that ground. None of 100 seeds fails | `a_follower_whose_store_has_hung_takes_nothing_from_a_new_leader_that_can_do_without_it` |

@@ -44,6 +44,7 @@ with the protocol, so the tests rely only on the scripts.
 
 `SickLeaderStays` has since stopped harming writes, and is caught by reads.
 `RaftDuringInstall` was added after that run. Its script shows a write acknowledged on a snapshot that is only in memory.
+`SpareFollowerConfirms` came later still. Its script shows a deposed leader that counts the follower which it did not ask, and gives the old value.
 
 ## The hard ones
 

@@ -34,3 +34,4 @@ about 41. Latency means little under that load, and every p99 was 90 ms or more.
 **Chosen.** No I/O threads is cheapest, and runs out of its one core at about a third of what is needed. So a
 node gets two, unless it has few cores or a cache of 32 MB or less, which marks one of many small nodes on a
 box. On a quiet machine we later raised that to four: see [following-the-bottleneck.md](following-the-bottleneck.md).
+Later still, those threads were made to work only while the machine is busy: see [fewer-packets.md](fewer-packets.md).

@@ -1,0 +1,103 @@
+# Fewer packets and wake-ups on machines that are lightly loaded
+
+**The problem.** On three busy nodes an operation costs 8 µs pipelined. On 90 lightly loaded ones an outside review measured about 100 µs, and 6 to 7 TCP segments.
+A machine with a few thousand requests a second batches nothing. Each read woke an I/O thread, the machine's thread, two followers, the machine's thread twice more and
+the I/O thread again, and each write added three syncs. In a virtual machine, one wake-up costs as much as serving ten requests.
+
+`tools/measure` now prints the segments and the wake-ups for each operation. The floor is about three segments for a scanner with its own connection: the request, the reply,
+and an acknowledgment of the reply, since the scanner's next request comes later than TCP will wait.
+
+## What was built
+
+### Thrifty replication (`replica/thrifty.rs`, `outbox.rs`)
+
+A leader hurries only the followers that a majority needs. The spare follower is not asked about reads, and gets its entries up to 10 ms later. If an exchange takes
+more than twice the usual time and a millisecond, it goes to the spare follower too, and whoever answers last becomes the spare.
+
+Underneath is one mechanism: a message may be given a deadline, and leaves with the next envelope to its machine or at that deadline. It serves the spare follower's
+entries, and also lets a follower's confirmation of a read share a packet with its acknowledgment of entries. To the receiver this is a delay in the network, so Rule 7 needed no new argument.
+
+| Option | Outcome |
+|---|---|
+| Count an acknowledgment of entries as a confirmation | Not built. It must then carry the round, or a late one would confirm a read that arrived after it was sent. Two messages in one packet cost the same |
+| Ask the follower with the shortest measured round trip | Not built. A heartbeat's round trip says nothing of the disk, and a frozen follower keeps its good figure. A race measures the thing itself |
+| A fixed time before hedging | Not built. It is either too long on one box or always exceeded between zones |
+| Hedge after 10 ms at the latest | Built first, and wrong. With a round trip of 14 ms every exchange was late, and a read cost 4.6 envelopes in the simulator. With 50 ms it costs 2.7, heartbeats included (`sim/tests/packets.rs`) |
+| Spare a follower that is busy with its own clients | Built first. On three busy nodes it saved next to no processor time, and added about 0.4 ms to the median, since a commit waited for one given follower and not the quicker of two. Such a follower is no longer spared |
+
+**A side effect on elections.** The two followers' logs now nearly always differ, and the one that is first in line to campaign may have the older. The other used to wait its turn of 15 ms
+even after it had refused that candidate, because it counted the dead leader as being ahead of it. It now stands at once.
+
+### Sockets on the machine's own thread (`server/src/clients/`)
+
+[server-threads.md](server-threads.md) found that no I/O threads is the cheapest, and that it runs out of its one core. It then chose once, at start. Now the choice follows the load.
+Each room of connections has its own event loop, and the whole room is lent to an I/O thread when the machine's thread uses 70% of a core, or meets 256 requests in one turn. It comes
+back after a second below 60%. We moved rooms and not single connections, because a reply finds its connection by the room's number.
+
+### Gathering requests without delaying peers (`server/src/pacer.rs`)
+
+The old pacer slept outright, so that a commit could wait out a nap, and it paced by the number of connections alone: a leader with 450 scanners waited 170 µs and gathered one or two requests.
+While the machine's thread has the sockets, it now leaves only the clients' unwatched, and answers peers and the disk at once. The interval is a sixteenth of the mean time between one connection's
+requests, and at most 2 ms. A client that sends as soon as it is answered therefore loses little, and scanners, which are idle nearly all the time, are gathered in full.
+
+With I/O threads, the machine's thread still sleeps outright. We reckoned that it would be woken about eight times in each interval there, and did not try it.
+
+27 nodes on 6 cores of a shared Xeon, 810 scanners of two depots, data in memory, single runs of 5 s. Runs with the same settings differed by up to 30% in CPU, so we could not tell the last three rows apart, and kept the middle one.
+
+| | CPU, µs, at 16,000/s | Wake-ups | Segments | p99, ms | CPU at 45,000/s | Wake-ups | Segments | p99 |
+|---|---|---|---|---|---|---|---|---|
+| Before | 214 | 3.9 | 6.6 | 2.5 | 87 | 1.35 | 3.5 | 5.2 |
+| At most 1 ms | 124 | 1.3 | 4.0 | 4.0 | 62 | 0.61 | 2.6 | 5.1 |
+| **At most 2 ms** | 125, 95 | 1.1, 1.0 | 4.2, 4.1 | 4.6, 5.1 | 54, 48 | 0.55, 0.52 | 2.5, 2.7 | 4.4, 4.0 |
+| At most 3 ms, and a sixth of the time between requests | 97 | 1.0 | 4.3 | 6.6 | 47 | 0.40 | 2.4 | 5.5 |
+
+**The price** is about a millisecond on the median when nothing is short of cores: 0.9 ms became 2.0 in the first of those runs.
+
+### Reads go to followers when the leader asks (`offload.rs`)
+
+A pipelined client used to read from followers whenever eight of its requests were open at one leader ([follower-reads.md](follower-reads.md)). That holds for most proxies, whose leaders have time to spare.
+A scanner never did. Only the leader knows whether it is the limit, so each response now names the percentage of clients that should go. It rises by a third in each quarter of a second in which the machine is
+more than 85% busy and a follower leads less than half as much, and falls slowly below 60%.
+
+**A wrong guess.** We first steered it by the machine's own thread, and it never engaged. With the node's core full, that thread was running or waiting 40% of the time: an I/O thread was the limit.
+The measure is now the busier of the two kinds (`server/src/saturation.rs`).
+
+One depot, 2,000 scanners with their own connections, three nodes on one core each of a shared Xeon, data in memory, single runs of 9 s from an empty cluster:
+
+| Offered | Reads by | Served | Median, ms | p99, ms |
+|---|---|---|---|---|
+| 100,000, balancing held | the leader | 93,000 and 98,000 | 489 and 155 | 721 and 257 |
+| | followers too | all | 3.8 | 51 |
+| 150,000 | the leader | 120,000 | 1,516 | 2,392 |
+| | followers too | all | 20 | 795 |
+
+The last run had a backlog for six seconds, and its slowest requests then took 11 to 13 ms. The figure belongs to a machine, so it starts from nothing whenever the edge moves to another.
+
+## On a quiet machine
+
+A 32-core EPYC with one real disk, `tools/measure`, three alternating runs of 3 to 5 s each, built without link-time optimization. No run had an error or a wrong answer.
+
+**The first three mechanisms alone** (`d6ffca3` against `5ff9c7b`), before edges were gathered and while busy followers were still spared:
+
+| | Before | After |
+|---|---|---|
+| 90 nodes on 20 cores, 50,000/s: segments | 6.6, 6.7, 6.8 | 5.4, 5.3, 5.4 |
+| wake-ups | 5.3, 5.5, 5.6 | 3.6, 3.6, 3.4 |
+| p99, ms | 18, 18, 15 | 13, 14, 16 |
+| 3 nodes on 8 cores, 9,000 scanners, 200,000/s: median; p99 | 4.9, 4.5, 4.5; 7.8, 7.6, 6.9 | 4.8, 5.0, 4.8; 7.2, 8.2, 7.7 |
+| Pipelined, 700,000/s: median; p99 | 5.1, 4.4, 4.5; 12, 9.9, 11 | 5.1, 5.2, 4.9; 11, **41**, 10 |
+| 6 nodes, 100,000/s, the longest stall after a kill, ms | 33, 43, 23 | **187**, 33, 30 |
+| after a freeze | 236, 235, 233 | **304**, 229, **301** |
+
+We took the figures in bold for bursts that met a single thread, which is why a burst now lends the sockets at once. We did not prove it.
+
+## How it is tested
+
+`machine/races/thrifty.rs` counts simulated milliseconds when the follower that is asked freezes, when its disk hangs, and when the older log campaigns first. `sim/tests/packets.rs` counts envelopes, and `sim/tests/offload.rs`
+who serves the reads. A unit test in `server/src/clients/` passes the rooms back and forth under traffic. Each was seen to fail with its mechanism broken. The planted bug `SpareFollowerConfirms` counts the follower that was not asked, and
+`rule7-spare-follower-is-not-counted` catches it.
+
+## Not done
+
+- The log still has a thread of its own, which costs a follower two more wake-ups for each append. Syncing on the machine's thread would let a hung disk stop its heartbeats and reads.
+- A read of an old key through another machine still costs four messages and three wake-ups beyond that machine.
