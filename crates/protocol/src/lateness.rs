@@ -19,8 +19,10 @@ const TOLERATED: Duration = Duration::from_millis(20);
 /// The slack is this many times the worst recent delay, because waits for a core have a long tail.
 const SLACK_PER_DELAY: u32 = 8;
 const MAX_SLACK: Duration = Duration::from_secs(3);
-/// One delay at most doubles the slack and adds this much. So a single pause, however long, brings little.
-const FIRST_STEP: Duration = Duration::from_millis(50);
+/// One delay multiplies the slack by at most this much, and adds the first step. So a single pause, however long, brings
+/// little, and the onset of an overload brings all that it needs within two or three delays.
+const MAX_GROWTH: u32 = 4;
+const FIRST_STEP: Duration = Duration::from_millis(100);
 /// The slack loses one part in this many at each tick, which halves it in about two seconds.
 const FADE_DIVISOR: u32 = 64;
 
@@ -45,7 +47,7 @@ impl Lateness {
         let Some(due_at) = self.due_at.take_if(|due_at| *due_at <= now) else { return };
         let delay = now - (due_at + TOLERATED);
         self.lost += delay;
-        let wanted = (SLACK_PER_DELAY * delay).min(2 * self.slack + FIRST_STEP).min(MAX_SLACK);
+        let wanted = (SLACK_PER_DELAY * delay).min(MAX_GROWTH * self.slack + FIRST_STEP).min(MAX_SLACK);
         self.slack = self.slack.max(wanted);
     }
 

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use rightlink_protocol::admin::Chore;
-use rightlink_protocol::roster::FIRST_GROUP;
+use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
-use rightlink_sim::world::{Costs, Fault, Setup, World};
+use rightlink_sim::world::{Costs, Crash, Fault, Setup, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -28,4 +28,82 @@ fn the_cost_model_limits_what_a_leader_serves() -> Result<(), Violation> {
     let report = load.offer(&mut world, 3000, SECOND)?;
     assert!(report.goodput < capacity, "{report:?}");
     world.check_history()
+}
+
+/// Returns twelve machines on two cores, and eight pipelined clients whose load has been spread over them.
+fn crowded_cluster() -> Result<(World, Load), Violation> {
+    let settings = Settings { leaf_records: 64, ..Settings::default() };
+    let mut world =
+        World::new(Setup { machines: 12, settings, costs: Some(Costs::on_cores(2)), ..Setup::default() });
+    world.await_groups()?;
+    let mut load = Load::new(&mut world, 8);
+    load.offer(&mut world, 1000, 6 * SECOND)?;
+    Ok((world, load))
+}
+
+/// Clients that resent their requests on silence brought this cluster down to a quarter of its peak, at three hops.
+#[test]
+fn overload_does_not_feed_itself() -> Result<(), Violation> {
+    /// The cores could handle 13,333 requests a second if nothing else cost anything.
+    const NEAR_PEAK: u32 = 8000;
+    let (mut world, mut load) = crowded_cluster()?;
+    load.offer(&mut world, NEAR_PEAK, SECOND)?;
+    let peak = load.offer(&mut world, NEAR_PEAK, 2 * SECOND)?.goodput;
+    assert!(peak > 0.85 * f64::from(NEAR_PEAK), "the peak is only {peak}");
+    for factor in [2, 4, 10] {
+        let report = load.offer(&mut world, factor * NEAR_PEAK, 2 * SECOND)?;
+        assert!(report.goodput >= 0.85 * peak, "at {factor} times the peak of {peak}: {report:?}");
+        assert!(report.hops <= 1.2 && report.elections == 0, "at {factor} times the peak: {report:?}");
+    }
+    world.check_history()
+}
+
+/// The machines lose their processor time step by step, until heartbeats come most of a second apart.
+#[test]
+fn machines_that_run_late_keep_their_leaders() -> Result<(), Violation> {
+    let (mut world, mut load) = crowded_cluster()?;
+    for slowdown in [5, 10, 20, 40, 80] {
+        for machine in world.machines() {
+            world.inject(Fault::Starve(machine, slowdown))?;
+        }
+        let report = load.offer(&mut world, 1000, 2 * SECOND)?;
+        assert_eq!(report.elections, 0, "at a slowdown of {slowdown}: {report:?}");
+    }
+    world.check_history()
+}
+
+/// As when the host of several virtual machines stalls. The leader wakes last, so its followers find nothing from it.
+#[test]
+fn a_pause_of_every_machine_starts_no_election() -> Result<(), Violation> {
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    let mut load = Load::new(&mut world, 1);
+    load.offer(&mut world, 200, 3 * SECOND)?;
+    let leader = world.leader_of(FIRST_GROUP).unwrap();
+    world.machines().into_iter().try_for_each(|machine| world.inject(Fault::Pause(machine)))?;
+    world.run_for(SECOND)?;
+    for follower in world.machines().into_iter().filter(|&machine| machine != leader) {
+        world.inject(Fault::Resume(follower))?;
+    }
+    let before = load.offer(&mut world, 0, SECOND / 20)?;
+    world.inject(Fault::Resume(leader))?;
+    let after = load.offer(&mut world, 200, SECOND)?;
+    assert_eq!((before.elections, after.elections, after.failed), (0, 0, 0));
+    world.check_history()
+}
+
+#[test]
+fn a_calm_cluster_replaces_a_silent_leader_within_a_quarter_of_a_second() -> Result<(), Violation> {
+    for fault in [Fault::Pause, Fault::Isolate, |machine| Fault::Crash(machine, Crash::PowerCut)] {
+        let mut world = World::new(Setup { machines: 6, ..Setup::default() });
+        world.await_groups()?;
+        world.hold(Chore::Balance, 1000 * SECOND);
+        let mut load = Load::new(&mut world, 8);
+        load.offer(&mut world, 4000, SECOND)?;
+        world.inject(fault(world.leader_of(FIRST_GROUP).unwrap()))?;
+        let report = load.offer(&mut world, 4000, SECOND)?;
+        assert!(report.failed == 0 && report.slowest < SECOND / 4, "{report:?}");
+        world.check_history()?;
+    }
+    Ok(())
 }

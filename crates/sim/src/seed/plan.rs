@@ -13,7 +13,7 @@ use rightlink_protocol::roster::Settings;
 use super::nemesis::Mischief;
 use super::sizes::Sizes;
 use super::{Mix, millis, pick, upkeep};
-use crate::world::{Detail, Setup};
+use crate::world::{Costs, Detail, Setup};
 
 /// The faults that mix up which computer or disk a machine is.
 const MIX_UPS: EnumSet<Mischief> = enum_set!(Mischief::Twin | Mischief::MissingMount);
@@ -71,11 +71,11 @@ impl Plan {
         })
     }
 
-    /// Draws a plan with tiny records, the real frame size and no mix-ups. Drawing sizes shifts every later draw, so
+    /// Draws a plan with tiny records, the real frame size, no mix-ups and no costs. Drawing sizes shifts every later draw, so
     /// only this gives the older of the seeds that once failed the plans with which they did.
     pub fn draw_basic(rng: &mut Rng) -> Plan {
         let plan = Plan::draw_with_sizes(rng, |_, _| Sizes::default());
-        Plan { mischief: plan.mischief - MIX_UPS, ..plan }
+        Plan { mischief: plan.mischief - MIX_UPS, setup: Setup { costs: None, ..plan.setup }, ..plan }
     }
 
     fn draw_with_sizes(rng: &mut Rng, draw_sizes: fn(&mut Limits, &mut Rng) -> Sizes) -> Plan {
@@ -97,6 +97,7 @@ impl Plan {
         // These have a generator of their own, so that they leave the rest of the plan as it is.
         let mut own_rng = Rng::with_seed(!setup.seed);
         mischief.extend(MIX_UPS.iter().filter(|_| own_rng.f64() < share));
+        setup.costs = (own_rng.u8(..6) == 0).then(|| draw_costs(machines, &mut own_rng));
         // An outage is staged against groups that keep their members.
         let upkeep = theme != Outage && setup.seed.is_multiple_of(3);
         if upkeep {
@@ -137,6 +138,19 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
         costs: None,
         watermarks: false,
         detail: Detail::Nothing,
+    }
+}
+
+/// Draws costs under which machines wait for cores and queue requests, and can still serve all that the workload asks.
+fn draw_costs(machines: u32, rng: &mut Rng) -> Costs {
+    let usual = Costs::on_cores(machines.div_ceil(pick(&[1, 3], rng)) as usize);
+    let speed = pick(&[3, 10], rng);
+    Costs {
+        turn: usual.turn / speed,
+        packet: usual.packet / speed,
+        message: usual.message / speed,
+        requests_per_turn: pick(&[2, usual.requests_per_turn], rng),
+        ..usual
     }
 }
 
