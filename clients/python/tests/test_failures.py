@@ -130,3 +130,14 @@ def test_a_write_is_unknown_only_if_it_may_have_been_sent(cluster: Cluster) -> N
         cluster.kill(node)
     with pytest.raises(Refused, match="no machine could be reached"):
         Client(cluster.addresses, timeout=1).put(key, value)
+
+
+def test_a_call_leaves_a_frozen_machine_without_waiting_for_its_deadline(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The first attempt may take all of the call's time, so only an unanswered ping can end it."""
+    monkeypatch.setattr("rightlink._machines.FIRST_PATIENCE_S", PATIENCE_S)
+    client, key = Client(cluster.addresses, timeout=PATIENCE_S), Key(1, 1, "P")
+    client.put(key, b"value")
+    cluster.signal(cluster.serving(client), signal.SIGSTOP)
+    assert client.get(key) == b"value"

@@ -33,8 +33,10 @@ def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) 
     """Writes must have their ids, since those that fail are sent again, to other machines."""
     outcomes: list[Outcome] = [None] * len(batch)
     pending = {place: Setbacks(writes=not operation.HasField("get")) for place, operation in enumerate(batch)}
-    for machine, patience in machines.attempts(deadline):
+    for retries, (machine, patience) in enumerate(machines.attempts(deadline)):
         results = ask(machine, [batch[place] for place in pending], patience)
+        if retries and not any(result.HasField("failure") for result in results):
+            machines.budget.refund()
         for (place, setbacks), result in zip(list(pending.items()), results, strict=True):
             if not result.HasField("failure"):
                 outcomes[place] = result.value if result.HasField("value") else None

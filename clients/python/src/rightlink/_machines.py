@@ -14,6 +14,7 @@ from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 
 from . import store_pb2 as pb
 from ._binding import Binding, cluster_of
+from ._budget import RetryBudget
 from ._setbacks import Setbacks, failure_of
 
 T = TypeVar("T")
@@ -21,11 +22,18 @@ T = TypeVar("T")
 # A machine takes under two seconds to refuse a dead range, and is told to give up a little before we do.
 FIRST_PATIENCE_S = 2.5
 PROBE_PATIENCE_S = 1.0
+PING_TIMEOUT_MS = 750
 FIRST_PAUSE_S, LONGEST_PAUSE_S = 0.005, 0.25
 CHANNEL_OPTIONS = [
     # By default gRPC waits up to two minutes before it dials a machine again.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 1000),
+    # When a call has met a quarter of a second of silence, gRPC pings the machine. One that is only busy answers, and
+    # keeps the call. One that does not answer in time loses its connection, and its calls move to another.
+    ("grpc.keepalive_time_ms", 250),
+    ("grpc.keepalive_timeout_ms", PING_TIMEOUT_MS),
+    ("grpc.http2.ping_timeout_ms", PING_TIMEOUT_MS),
+    ("grpc.http2.max_pings_without_data", 0),
     # What a scan has read ahead is thrown away with its stream, so that should stay little.
     ("grpc.http2.bdp_probe", 0),
     ("grpc.http2.lookahead_bytes", 1 << 20),
@@ -69,10 +77,16 @@ class Machines:
         # So that clients which were given the same list spread over it, and so do those of a machine that dies.
         random.shuffle(self._all)
         self._current = 0
+        self.budget = RetryBudget()
         self.trouble = "the time ran out before any was asked."
 
     def attempts(self, deadline: float) -> Iterator[tuple[Machine, float]]:
-        """Whom to ask, and how long to wait. To take the next pair is to say that this machine failed."""
+        """Whom to ask, and how long to wait. To take the next pair is to say that this machine failed.
+
+        Each pair but the first is paid for from the retry budget. The caller refunds that if the retry succeeds.
+        """
+        self.budget.earn()
+        is_retry = False
         pause, patience, probe_patience = FIRST_PAUSE_S, FIRST_PATIENCE_S, PROBE_PATIENCE_S
         while (now := time.monotonic()) < deadline:
             if self.binding.cluster_id is None and len(self._all) > 1:
@@ -80,6 +94,9 @@ class Machines:
             place = self._current
             machine = self._renewed(place)
             if machine.is_trusted or self._probe(machine, min(probe_patience, deadline - time.monotonic())):
+                if is_retry and not self.budget.spend(deadline):
+                    return
+                is_retry = True
                 yield machine, min(patience, deadline - time.monotonic())
             # Another thread may have moved on already.
             machine.is_trusted = False
@@ -94,13 +111,17 @@ class Machines:
     def read(self, call: Callable[[Machine, float], T], deadline: float) -> T:
         """Makes a call that changes nothing, as often as it takes."""
         setbacks = Setbacks(writes=False)
-        for machine, patience in self.attempts(deadline):
+        for retries, (machine, patience) in enumerate(self.attempts(deadline)):
             try:
-                return call(machine, patience)
+                answer = call(machine, patience)
             except grpc.RpcError as error:
                 setbacks.note(failure_of(error, machine.address))
                 if setbacks.is_hopeless:
                     break
+            else:
+                if retries:
+                    self.budget.refund()
+                return answer
         raise setbacks.error(self.trouble)
 
     def _renewed(self, place: int) -> Machine:

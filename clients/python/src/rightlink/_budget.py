@@ -1,0 +1,44 @@
+"""The retry budget: a token bucket that keeps retries from adding much to an overload."""
+
+import threading
+import time
+
+RESERVE = 10.0
+EARNED_PER_CALL = 0.1
+# An empty budget still allows one retry in this time, so that a client with no new calls is not stuck.
+TRICKLE_S = 0.05
+
+
+class RetryBudget:
+    """All the threads of one client share it. A retry that succeeds is refunded, so a failover is not held up."""
+
+    def __init__(self) -> None:
+        self._changed = threading.Condition()
+        self._tokens = RESERVE
+        self._next_trickle = 0.0
+
+    def earn(self) -> None:
+        """Credits a new call."""
+        self._add(EARNED_PER_CALL)
+
+    def refund(self) -> None:
+        self._add(1)
+
+    def spend(self, deadline: float) -> bool:
+        """Waits until it can pay for one retry. Returns false if the deadline comes first."""
+        with self._changed:
+            while (now := time.monotonic()) < deadline:
+                if self._tokens >= 1:
+                    self._tokens -= 1
+                    return True
+                if now >= self._next_trickle:
+                    self._next_trickle = now + TRICKLE_S
+                    return True
+                self._changed.wait(min(self._next_trickle, deadline) - now)
+        return False
+
+    def _add(self, tokens: float) -> None:
+        with self._changed:
+            self._tokens = min(self._tokens + tokens, RESERVE)
+            if self._tokens >= 1:
+                self._changed.notify()
