@@ -34,7 +34,7 @@ pub struct Report {
     /// The operations that succeeded, for each second.
     pub goodput: f64,
     pub failed: usize,
-    /// The requests and forwards of all operations that ended, for each of them.
+    /// The mean number of requests and forwards of the operations that ended, leaving out those that were never sent.
     pub hops: f64,
     /// The latency of the operations that succeeded.
     pub p99: Duration,
@@ -68,6 +68,7 @@ impl Load {
         let mut latencies: Vec<_> =
             ended.iter().filter(|end| end.result.is_ok()).map(|end| end.took).collect();
         latencies.sort_unstable();
+        let sent = ended.iter().filter(|end| end.hops > 0).count();
         let after = counters(world);
         let growth = |counter: fn(&Counters) -> u64| {
             after
@@ -79,7 +80,7 @@ impl Load {
         Ok(Report {
             goodput: latencies.len() as f64 / span.as_secs_f64(),
             failed: ended.len() - latencies.len(),
-            hops: ended.iter().map(|end| f64::from(end.hops)).sum::<f64>() / ended.len().max(1) as f64,
+            hops: ended.iter().map(|end| f64::from(end.hops)).sum::<f64>() / sent.max(1) as f64,
             p99: latencies.get(latencies.len() * 99 / 100).copied().unwrap_or_default(),
             slowest: latencies.last().copied().unwrap_or_default(),
             elections: growth(|counters| counters.elections_won),

@@ -48,12 +48,13 @@ fn overload_does_not_feed_itself() -> Result<(), Violation> {
     const NEAR_PEAK: u32 = 8000;
     let (mut world, mut load) = crowded_cluster()?;
     load.offer(&mut world, NEAR_PEAK, SECOND)?;
-    let peak = load.offer(&mut world, NEAR_PEAK, 2 * SECOND)?.goodput;
-    assert!(peak > 0.85 * f64::from(NEAR_PEAK), "the peak is only {peak}");
-    for factor in [2, 4, 10] {
-        let report = load.offer(&mut world, factor * NEAR_PEAK, 2 * SECOND)?;
-        assert!(report.goodput >= 0.85 * peak, "at {factor} times the peak of {peak}: {report:?}");
-        assert!(report.hops <= 1.2 && report.elections == 0, "at {factor} times the peak: {report:?}");
+    let reports = [1, 2, 4, 10].map(|factor| load.offer(&mut world, factor * NEAR_PEAK, 2 * SECOND));
+    let reports = reports.into_iter().collect::<Result<Vec<_>, _>>()?;
+    // Batches grow with the load, so the peak may well come at one of the overloads.
+    let peak = reports.iter().map(|report| report.goodput).fold(0.0, f64::max);
+    assert!(peak > 0.85 * f64::from(NEAR_PEAK), "{reports:#?}");
+    for report in &reports[1..] {
+        assert!(report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0, "{reports:#?}");
     }
     world.check_history()
 }
