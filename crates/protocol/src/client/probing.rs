@@ -9,7 +9,9 @@
 //! - A *ping* goes to the silent machine, which answers it ahead of its queue. If the probe gets through and the ping
 //!   does not, the client is cut off from that machine, and has others forward its requests.
 //!
-//! Requests for which the silent machine is not the leader need no probe. They are retried as far as the budget allows.
+//! The silent machine may also hold requests that it does not lead, as a forwarder or a follower. One probe serves for
+//! all of those. If it is answered and the machine stays silent, the machine is *bypassed*: those requests are retried
+//! elsewhere, as far as the retry budget allows.
 
 use std::time::Duration;
 
@@ -26,17 +28,18 @@ use crate::Time;
 /// A probe is given up after this long, which is more than a machine's search takes.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The question whether `suspect`, which is silent, still leads `group`.
+/// A question about `suspect`, which is silent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Probe {
     pub suspect: Peer,
-    pub group: GroupId,
+    /// The group that it is thought to lead, or `None` for the requests that it does not lead.
+    pub group: Option<GroupId>,
 }
 
 impl<T> Router<T> {
     /// Pings a machine that has fallen silent or still is, and decides about each operation that waits for it.
     pub(super) fn handle_silence(&mut self, now: Time, peer: Peer) {
-        if let Some(connection) = self.connections.begin_check(peer) {
+        if let Some(connection) = self.connections.begin_check(now, peer) {
             self.last_request += 1;
             let ping = Request {
                 id: self.last_request,
@@ -49,7 +52,7 @@ impl<T> Router<T> {
         }
         let mut retries = self.release_if_deposed(peer);
         for slot in self.waiting_for(peer) {
-            if self.group_led_by(peer, slot).is_some() {
+            if self.expects_answer(now, slot) {
                 self.probe_for(now, slot, peer);
             } else {
                 retries.push(slot);
@@ -58,11 +61,9 @@ impl<T> Router<T> {
         self.advance_all(now, retries);
     }
 
-    /// Asks who leads the operation's group, if `suspect` is thought to and the question has not just been asked.
+    /// Sends a probe on behalf of an operation that waits for `suspect`, unless one like it has just been sent.
     pub(super) fn probe_for(&mut self, now: Time, slot: Slot, suspect: Peer) {
-        let Some(probe) = self.group_led_by(suspect, slot).map(|group| Probe { suspect, group }) else {
-            return;
-        };
+        let probe = Probe { suspect, group: self.group_led_by(suspect, slot) };
         if self.connections.claim_probe(suspect, probe.group) && self.probes.insert(probe) {
             let locate = Op::Locate { key: key_to_locate(&self.operations[slot.0].op) };
             let operation = Operation::new(now, locate, now + PROBE_TIMEOUT, Purpose::Probe(probe));
@@ -84,23 +85,41 @@ impl<T> Router<T> {
             Err(Error::Refused(Cause::Failed(failure))) => failure.kind == FailureKind::Unavailable,
             result => result.is_ok(),
         };
-        if is_answered {
-            self.connections.demand_pong(now, probe.suspect, now - began);
-            // They are advanced by the next poll, since the caller may be going through a list that holds them.
-            for slot in self.release_if_deposed(probe.suspect) {
-                self.schedule_now(now, slot);
+        if !is_answered {
+            return;
+        }
+        // Operations are only scheduled here, and not advanced, since the caller may be going through a list of them.
+        let grace_ends = now + self.connections.grace(probe.suspect, now - began);
+        if probe.group.is_some() {
+            self.connections.demand_pong(probe.suspect, grace_ends);
+            self.release_if_deposed(probe.suspect).into_iter().for_each(|slot| self.wake_by(slot, now));
+        } else {
+            self.connections.bypass_from(probe.suspect, grace_ends);
+            for slot in self.waiting_for(probe.suspect) {
+                if self.group_led_by(probe.suspect, slot).is_none() {
+                    self.wake_by(slot, grace_ends);
+                }
             }
         }
     }
 
     /// Whether the operation should wait for its latest attempt, and not make another.
     pub(super) fn expects_answer(&self, now: Time, slot: Slot) -> bool {
-        self.operations[slot.0].awaited().is_some_and(|attempt| {
-            let is_slow_leader = || {
-                self.connections.is_reachable(attempt.peer) && self.group_led_by(attempt.peer, slot).is_some()
-            };
-            attempt.is_live(now) && (self.connections.is_open(attempt.peer) || is_slow_leader())
-        })
+        let operation = &self.operations[slot.0];
+        let Some(peer) =
+            operation.awaited().filter(|attempt| attempt.is_live(now)).map(|attempt| attempt.peer)
+        else {
+            return false;
+        };
+        if self.connections.is_open(peer) {
+            return true;
+        }
+        // Nothing probes on behalf of a probe, or of an operator's request, which has no key.
+        let can_be_probed_for =
+            matches!(operation.purpose, Purpose::Caller(_)) && operation.op.point().is_some();
+        can_be_probed_for
+            && self.connections.is_reachable(peer)
+            && (self.group_led_by(peer, slot).is_some() || !self.connections.is_bypassed(now, peer))
     }
 
     /// Finds the operations that were sent to `peer` as the leader of a group which has another leader by now. They may

@@ -194,8 +194,7 @@ impl<T> Router<T> {
         }
         if let Some(slot) = self.connections.answered(now, peer, response.id, served) {
             let attempt = self.operations[slot.0].take_attempt(response.id);
-            // A ping skips the machine's queue, so it says nothing about that.
-            if served && !matches!(response.outcome, Outcome::Pong) {
+            if served {
                 self.window.handle_served(now, peer, now - attempt.sent, self.begun());
                 self.backlog.handle_served(now, self.begun(), self.window());
             }
@@ -474,9 +473,11 @@ impl<T> Router<T> {
         self.set_appointment(slot, appointment);
     }
 
-    /// Has the next poll, or the one that is under way, advance the operation.
-    pub(super) fn schedule_now(&mut self, now: Time, slot: Slot) {
-        self.set_appointment(slot, Appointment { at: now, event: None });
+    /// Brings the operation's appointment forward to `at`, which may be the present.
+    pub(super) fn wake_by(&mut self, slot: Slot, at: Time) {
+        if self.operations[slot.0].appointment.is_none_or(|appointment| at < appointment.at) {
+            self.set_appointment(slot, Appointment { at, event: None });
+        }
     }
 
     fn set_appointment(&mut self, slot: Slot, appointment: Appointment) {

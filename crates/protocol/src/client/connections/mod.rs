@@ -35,8 +35,8 @@ use crate::Time;
 /// How long a machine that owes answers may say nothing at all, before it counts as silent.
 pub const MIN_PATIENCE: Duration = Duration::from_millis(120);
 const MAX_PATIENCE: Duration = Duration::from_secs(2);
-/// The least time that a ping is given after a probe has been answered.
-const MIN_PING_GRACE: Duration = Duration::from_millis(10);
+/// The least time that a silent machine is given after a probe has been answered.
+const MIN_GRACE: Duration = Duration::from_millis(10);
 /// How much longer a silent connection is kept for late answers, unless it answers pings. A search takes less.
 const SILENT_LIFE: Duration = Duration::from_secs(2);
 /// How long requests wait for a dial, before they go to another machine.
@@ -106,7 +106,9 @@ struct Machine {
     demand: Demand,
     offload: OffloadRequest,
     /// The groups that have been probed for since it was last found silent.
-    probed: Vec<GroupId>,
+    probed: Vec<Option<GroupId>>,
+    /// While it is silent, the time from which the requests that it does not lead may be retried elsewhere.
+    bypassed_from: Time,
     /// The requests whose answers someone is waiting for, by id.
     awaited: BTreeMap<u64, Slot>,
 }
@@ -195,6 +197,7 @@ impl Connections {
                 demand: Demand::default(),
                 offload: OffloadRequest::default(),
                 probed: Vec::new(),
+                bypassed_from: Time::NEVER,
                 awaited: BTreeMap::new(),
             });
             Peer(self.machines.len() as u32 - 1)
@@ -244,7 +247,7 @@ impl Connections {
     }
 
     /// Returns whether to probe for a group of a silent machine, which is done once for each [`Lapse::Silent`].
-    pub fn claim_probe(&mut self, peer: Peer, group: GroupId) -> bool {
+    pub fn claim_probe(&mut self, peer: Peer, group: Option<GroupId>) -> bool {
         let probed = &mut self.machine_mut(peer).probed;
         let is_first = !probed.contains(&group);
         probed.extend(is_first.then_some(group));
@@ -252,10 +255,11 @@ impl Connections {
     }
 
     /// Begins a round of questions about a silent machine. Returns the connection on which to ping it, unless it has yet
-    /// to answer the last ping.
-    pub fn begin_check(&mut self, peer: Peer) -> Option<ConnectionId> {
+    /// to answer the last ping. In that case it is bypassed, even if no probe has been answered.
+    pub fn begin_check(&mut self, now: Time, peer: Peer) -> Option<ConnectionId> {
         self.machine_mut(peer).probed.clear();
         let State::Silent { pong_due: pong_due @ None, .. } = &mut self.machine_mut(peer).state else {
+            self.bypass_from(peer, now);
             return None;
         };
         *pong_due = Some(Time::NEVER);
@@ -275,12 +279,26 @@ impl Connections {
         was_unreachable
     }
 
-    /// Sets a deadline for the machine's ping, now that a probe has been answered which `took` so long. The ping has a
-    /// shorter way to go, so twice the probe's time allows for whatever delays the cluster has just now.
-    pub fn demand_pong(&mut self, now: Time, peer: Peer, took: Duration) {
-        let machine = self.machine(peer);
-        if let State::Silent { quiet_since, check_at, pong_due: Some(due) } = machine.state {
-            let pong_due = Some(due.min(now + took.clamp(MIN_PING_GRACE, machine.patience)));
+    /// Returns how much longer a silent machine is given, now that a probe has been answered which `took` so long. Twice
+    /// the probe's time allows for whatever delays the cluster has just now.
+    pub fn grace(&self, peer: Peer, took: Duration) -> Duration {
+        took.clamp(MIN_GRACE, self.patience(peer))
+    }
+
+    /// Has the machine bypassed from `time` on, if it is still silent then.
+    pub fn bypass_from(&mut self, peer: Peer, time: Time) {
+        let machine = self.machine_mut(peer);
+        machine.bypassed_from = machine.bypassed_from.min(time);
+    }
+
+    pub fn is_bypassed(&self, now: Time, peer: Peer) -> bool {
+        now >= self.machine(peer).bypassed_from
+    }
+
+    /// Has a silent machine count as unreachable, unless it answers its ping by `deadline`.
+    pub fn demand_pong(&mut self, peer: Peer, deadline: Time) {
+        if let State::Silent { quiet_since, check_at, pong_due: Some(due) } = self.machine(peer).state {
+            let pong_due = Some(due.min(deadline));
             self.set_state(peer, State::Silent { quiet_since, check_at, pong_due });
         }
     }
@@ -367,6 +385,7 @@ impl Connections {
                     peer,
                     State::Silent { quiet_since, check_at: next_check(quiet_since), pong_due: None },
                 );
+                self.machine_mut(peer).bypassed_from = Time::NEVER;
                 Lapse::Silent(peer)
             }
             State::Silent { quiet_since, pong_due: Some(due), .. } if due <= now => {

@@ -94,3 +94,19 @@ fn a_client_with_no_route_gets_past_several_busy_machines() {
         assert!(world.run(get("a")).is_ok(), "seed {seed}");
     }
 }
+
+/// Without a route the requests go to a machine that has to forward them.
+#[test]
+fn a_silent_forwarder_is_bypassed_only_if_others_are_quicker() {
+    for (others, is_bypassed) in [(Mood::Serves(1), true), (Mood::Serves(300), false)] {
+        let mut world = World::new(1, 3, 3);
+        world.moods.fill(Mood::Serves(300));
+        let tags: Vec<_> = (0..100).map(|_| world.submit(get("a"))).collect();
+        world.pass(10);
+        let forwarder = world.sent[0].to;
+        (world.moods, world.leader) = (vec![others; 3], (forwarder + 1) % 3);
+        assert_eq!(slowest_ms(&mut world, tags) < 150, is_bypassed);
+        let lookups = world.sent.iter().filter(|sent| sent.request.op == get("a")).count();
+        assert_eq!(lookups, if is_bypassed { 200 } else { 100 });
+    }
+}
