@@ -26,6 +26,9 @@ const FIRST_STEP: Duration = Duration::from_millis(100);
 /// The slack loses one part in this many at each tick, which halves it in about two seconds.
 const FADE_DIVISOR: u32 = 64;
 
+/// With less slack than this, a machine has not been kept from a core lately.
+pub const CALM_SLACK: Duration = Duration::from_millis(20);
+
 /// See the [module](self).
 #[derive(Default)]
 pub struct Lateness {

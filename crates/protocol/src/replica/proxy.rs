@@ -58,10 +58,11 @@ impl Proxy {
 
     /// `leader` is the one that this replica follows, if it is fit to vouch for its term.
     pub fn poll(&mut self, leader: Option<MachineId>, core: &mut Core, env: &mut Env) {
+        let timeout = PATIENCE + leader.map_or(Duration::ZERO, |leader| env.peers.slack_with(leader));
         while let Some(question) = self.oldest() {
             if leader.is_some() && question.is_settled(core) {
                 serve::each_read(self.queue.end_oldest(), core, |query, core| read(query, core, env));
-            } else if leader.is_none() || env.now - question.asked_at >= PATIENCE + env.peers.lenience() {
+            } else if leader.is_none() || env.now - question.asked_at >= timeout {
                 self.queue.end_oldest().into_iter().for_each(|query| env.answer(query, Answer::NotHere));
             } else {
                 break;

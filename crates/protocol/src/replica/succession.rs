@@ -9,6 +9,7 @@ use std::time::Duration;
 use super::{Ability, Core, Standing};
 use crate::env::Env;
 use crate::health::Condition;
+use crate::lateness::CALM_SLACK;
 use crate::load::is_clear_gain;
 use crate::planted::planted;
 use crate::{MachineId, Moment, Time};
@@ -20,9 +21,6 @@ const TRANSFER_ROUND_TRIPS: u32 = 3;
 /// How long the roster's choice must have been ready before it gets the lead back, and how long a leader waits after an
 /// attempt that failed.
 const STEADY: Duration = Duration::from_secs(2);
-/// With more [slack](crate::lateness) than this, a machine has lately been waiting for a core. A transfer from it or to
-/// it would be slow, and would add to the overload.
-const CALM_SLACK: Duration = Duration::from_millis(20);
 /// Makes the test for keeping the lead a little easier than the one by which it came, so that it stays.
 const HOME_ADVANTAGE: f32 = 0.9;
 
@@ -133,6 +131,7 @@ fn candidate<'a>(member: MachineId, core: &'a Core, env: &Env) -> Option<&'a Sta
 fn is_spare(member: MachineId, core: &Core, env: &Env) -> bool {
     let is_ready = |standing: &Standing| standing.condition == Condition::Fit && standing.is_prompt;
     candidate(member, core, env).is_some_and(is_ready)
+        // Between machines that wait for cores, a transfer is slow and only adds to the overload.
         && env.peers.slack_with(member) < CALM_SLACK
         && core.consensus.is_near(member, core.consensus.last().index)
         && is_majority_prompt(core, env)

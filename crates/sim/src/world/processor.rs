@@ -139,7 +139,7 @@ impl World {
         let length = cost * self.host(id).slowdown;
         self.thread(id).turn_ends = self.now + length;
         self.note_busy(id, self.now + length - waiting_since);
-        self.note_cpu_use(id, cost, self.now + length - waiting_since - cost);
+        self.note_cpu_use(id, cost, (self.now - waiting_since) + (length - cost));
         if !self.thread(id).requests.is_empty() {
             self.ask_for_turn(id);
         }
