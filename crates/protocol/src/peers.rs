@@ -142,12 +142,7 @@ impl Peers {
 
     /// Returns what to add to a wait for `machine`: its slack or this machine's, whichever is greater.
     pub fn slack_with(&self, machine: MachineId) -> Duration {
-        self.slack_of(machine).max(self.lenience())
-    }
-
-    /// Returns the slack that `machine` has last named.
-    pub fn slack_of(&self, machine: MachineId) -> Duration {
-        self.by_id.get(&machine).map_or(Duration::ZERO, |peer| peer.slack)
+        self.by_id.get(&machine).map_or(Duration::ZERO, |peer| peer.slack).max(self.lenience())
     }
 
     pub fn silence(&self) -> Duration {

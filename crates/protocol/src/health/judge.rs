@@ -80,6 +80,11 @@ impl CpuUse {
         1.0 + self.waiting / self.running.max(LEAST_RUNNING)
     }
 
+    /// Whether the thread has to share its cores: it waits for one a good part of the time, however much it runs.
+    pub fn is_contended(self) -> bool {
+        self.waiting >= HARMFUL_WAITING
+    }
+
     /// Whether the thread spends much of its time waiting for a core.
     pub fn is_starved(self) -> bool {
         self.is_starved_beside(1.0)
@@ -87,7 +92,7 @@ impl CpuUse {
 
     /// Whether the thread waits long enough to matter, and much longer than one with the `usual_slowdown` would.
     fn is_starved_beside(self, usual_slowdown: f32) -> bool {
-        self.waiting >= HARMFUL_WAITING && self.slowdown() > SLOWDOWN_FACTOR * usual_slowdown
+        self.is_contended() && self.slowdown() > SLOWDOWN_FACTOR * usual_slowdown
     }
 }
 

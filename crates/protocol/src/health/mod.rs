@@ -82,6 +82,11 @@ impl Health {
         self.cpu = CpuUse { running, waiting };
     }
 
+    /// Whether this machine's thread competes with others for its cores.
+    pub fn is_cpu_contended(&self) -> bool {
+        self.cpu.is_contended()
+    }
+
     /// Returns what the heartbeat that is being sent to `peer` should carry.
     pub fn vitals_for(&mut self, peer: MachineId, now: Time) -> Vitals {
         self.judge.vitals_for(peer, self.self_report(), now)

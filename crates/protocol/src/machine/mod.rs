@@ -213,8 +213,10 @@ impl Machine {
     /// serve requests was working. A machine that is never told asks no client to read from followers.
     pub fn handle_saturation(&mut self, share: f32) {
         let busiest = self.replicas.busiest_leader(&self.env);
-        let followers_have_time =
-            busiest.is_some_and(|leader| leader.has_follower_with_time(share, &self.env));
+        // If it is cores that are short, the followers probably share them. Their reads cost more than the leader's, so
+        // they would deepen the overload.
+        let followers_have_time = !self.env.health.is_cpu_contended()
+            && busiest.is_some_and(|leader| leader.has_follower_with_time(share, &self.env));
         self.env.offload.handle_reading(share, followers_have_time);
     }
 
