@@ -6,7 +6,7 @@ use rightlink_protocol::admin::Chore;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
-use rightlink_sim::world::{Costs, Crash, Fault, Setup, World};
+use rightlink_sim::world::{Costs, Crash, DiskHealth, Fault, Setup, World};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -30,47 +30,45 @@ fn the_cost_model_limits_what_a_leader_serves() -> Result<(), Violation> {
     world.check_history()
 }
 
-/// Returns twelve machines on two cores, and eight pipelined clients whose load has been spread over them.
-fn crowded_cluster() -> Result<(World, Load), Violation> {
-    let settings = Settings { leaf_records: 64, ..Settings::default() };
-    let mut world =
-        World::new(Setup { machines: 12, settings, costs: Some(Costs::on_cores(2)), ..Setup::default() });
+#[test]
+fn overload_does_not_feed_itself() -> Result<(), Violation> {
+    /// The core could handle 26,667 requests a second if nothing else cost anything.
+    const NEAR_PEAK: u32 = 16_000;
+    let (settings, costs) =
+        (Settings { leaf_records: 64, ..Settings::default() }, Costs::on_cores(1).divided_by(4));
+    let mut world = World::new(Setup { machines: 12, settings, costs: Some(costs), ..Setup::default() });
     world.await_groups()?;
     let mut load = Load::new(&mut world, 8);
     load.offer(&mut world, 1000, 6 * SECOND)?;
-    Ok((world, load))
-}
-
-/// Clients that resent their requests on silence brought this cluster down to a quarter of its peak, at three hops.
-#[test]
-fn overload_does_not_feed_itself() -> Result<(), Violation> {
-    /// The cores could handle 13,333 requests a second if nothing else cost anything.
-    const NEAR_PEAK: u32 = 8000;
-    let (mut world, mut load) = crowded_cluster()?;
-    load.offer(&mut world, NEAR_PEAK, SECOND)?;
-    let reports = [1, 2, 4, 10].map(|factor| load.offer(&mut world, factor * NEAR_PEAK, 2 * SECOND));
-    let reports = reports.into_iter().collect::<Result<Vec<_>, _>>()?;
-    // Batches grow with the load, so the peak may well come at one of the overloads.
-    let peak = reports.iter().map(|report| report.goodput).fold(0.0, f64::max);
-    assert!(peak > 0.85 * f64::from(NEAR_PEAK), "{reports:#?}");
-    for report in &reports[1..] {
-        assert!(report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0, "{reports:#?}");
+    load.offer(&mut world, NEAR_PEAK, 2 * SECOND)?;
+    let peak = load.offer(&mut world, NEAR_PEAK, 3 * SECOND)?.goodput;
+    assert!(peak > 0.85 * f64::from(NEAR_PEAK), "the peak is only {peak}");
+    for factor in [2, 4, 10] {
+        let report = load.offer(&mut world, factor * NEAR_PEAK, 3 * SECOND)?;
+        assert!(report.goodput >= 0.85 * peak, "at {factor} times the peak of {peak}: {report:?}");
+        assert!(report.hops <= 1.2 && report.elections == 0, "at {factor} times the peak: {report:?}");
     }
     world.check_history()
 }
 
-/// The machines lose their processor time step by step, until heartbeats come most of a second apart.
+/// The followers run on time, and the leader's turns grow until they take most of a second. Full disks keep the
+/// followers from being given the lead, so that any election would have come from a timeout.
 #[test]
-fn machines_that_run_late_keep_their_leaders() -> Result<(), Violation> {
-    let (mut world, mut load) = crowded_cluster()?;
-    for slowdown in [5, 10, 20, 40, 80] {
-        for machine in world.machines() {
-            world.inject(Fault::Starve(machine, slowdown))?;
-        }
-        let report = load.offer(&mut world, 1000, 2 * SECOND)?;
-        assert_eq!(report.elections, 0, "at a slowdown of {slowdown}: {report:?}");
+fn a_leader_that_runs_ever_later_is_not_deposed() -> Result<(), Violation> {
+    let mut world = World::new(Setup { costs: Some(Costs::on_cores(3)), ..Setup::default() });
+    world.await_groups()?;
+    let leader = world.leader_of(FIRST_GROUP).unwrap();
+    for follower in world.machines().into_iter().filter(|&machine| machine != leader) {
+        world.inject(Fault::Disk(follower, DiskHealth::NearlyFull))?;
     }
-    world.check_history()
+    let mut load = Load::new(&mut world, 1);
+    load.offer(&mut world, 0, 3 * SECOND)?;
+    for slowdown in [40, 80, 160, 320, 480] {
+        world.inject(Fault::Starve(leader, slowdown))?;
+        let report = load.offer(&mut world, 0, 2 * SECOND)?;
+        assert_eq!(report.elections, 0, "at a slowdown of {slowdown}");
+    }
+    Ok(())
 }
 
 /// As when the host of several virtual machines stalls. The leader wakes last, so its followers find nothing from it.

@@ -144,14 +144,8 @@ fn draw_setup(machines: u32, rng: &mut Rng) -> Setup {
 /// Draws costs under which machines wait for cores and queue requests, and can still serve all that the workload asks.
 fn draw_costs(machines: u32, rng: &mut Rng) -> Costs {
     let usual = Costs::on_cores(machines.div_ceil(pick(&[1, 3], rng)) as usize);
-    let speed = pick(&[3, 10], rng);
-    Costs {
-        turn: usual.turn / speed,
-        packet: usual.packet / speed,
-        message: usual.message / speed,
-        requests_per_turn: pick(&[2, usual.requests_per_turn], rng),
-        ..usual
-    }
+    let usual = usual.divided_by(pick(&[3, 10], rng));
+    Costs { requests_per_turn: pick(&[2, usual.requests_per_turn], rng), ..usual }
 }
 
 fn draw_limits(rng: &mut Rng) -> Limits {

@@ -55,6 +55,13 @@ impl Costs {
             queue_limit: 512,
         }
     }
+
+    /// Returns the costs on cores that are `speed` times as fast.
+    pub fn divided_by(self, speed: u32) -> Costs {
+        let [turn, packet, message, refusal] =
+            [self.turn, self.packet, self.message, self.refusal].map(|cost| cost / speed);
+        Costs { turn, packet, message, refusal, ..self }
+    }
 }
 
 /// The cores, and the processes that wait for one.
