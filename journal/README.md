@@ -49,6 +49,7 @@ that the work began from.
 | [sixty-machines](sixty-machines.md) | The largest run on separate machines, and where its time went |
 | [disaster](disaster.md) | One survey for a thousand machines, and refusals by those that are cut off |
 | [failover](failover.md), [unkind-traffic](unkind-traffic.md) | What a failure costs, and traffic that is less kind than the standard |
+| [probing](probing.md) | Why overload no longer feeds itself through retries and elections |
 | [proxy](proxy.md) | A proxy for each depot: what it saves, what it costs, and what it is trusted with |
 | [follower-reads](follower-reads.md) | One hot depot |
 | [fewer-packets](fewer-packets.md) | Asking one follower, sockets that follow the load, and reads that a busy leader sends to its followers |

@@ -1063,3 +1063,31 @@ the limit again at each retry, and delayed every other client of that machine. I
 |---|---|---|---|
 | A reading | With a round trip over 10 ms, a leader took every exchange for late and asked both followers | [A longer bound](fewer-packets.md) | `a_read_asks_one_follower_on_a_quick_network_and_on_a_slow_one` |
 | A change of timing in its own test, and then 3 of 30 seeds | A follower whose store had hung took its whole backlog if a new leader's entries reached it before the third member's heartbeat did | It waits 10 ms before it takes a long run of entries on that ground. None of 100 seeds fails | `a_follower_whose_store_has_hung_takes_nothing_from_a_new_leader_that_can_do_without_it` |
+
+## Overload fed itself
+
+- **Symptom.** Beyond its peak, a cluster served a third of it or less, at three to six hops a request.
+- **Found by** an outside review, and reproduced with the simulator's cost model.
+- **Cause.** Clients, and machines that forward, sent every waiting request again when a machine was silent.
+- **Fix.** [They probe](probing.md) (`overload_does_not_feed_itself`).
+
+## A machine blamed its leader for its own pause
+
+- **Symptom.** Elections under overload, and after a stall of a whole host, with every machine up.
+- **Found by** an outside review.
+- **Cause.** Time in which a follower did not run counted as its leader's silence.
+- **Fix.** Silence is measured in running time (`a_pause_of_every_machine_starts_no_election`), and a late leader says so (`a_leader_that_runs_ever_later_is_not_deposed`).
+
+## A client with no route went back and forth between two busy machines
+
+- **Symptom.** A lookup failed at its deadline, although a third machine would have served it.
+- **Found by** a process test of rival histories, in 4 runs of 17.
+- **Cause.** A retry passed over only the last machine that had refused, and preferred any open connection to a dial.
+- **Fix.** It passes over the last four (`a_client_with_no_route_gets_past_several_busy_machines`).
+
+## Follower reads deepened an overload
+
+- **Symptom.** Where machines shared cores, an overloaded cluster lost a third of its goodput or more.
+- **Found by** the simulator's cost model.
+- **Cause.** Waiting for a core counted as saturation, so leaders sent reads to followers that had no more cores than they did.
+- **Fix.** A leader that waits for a core asks for none (`overload_does_not_feed_itself`).

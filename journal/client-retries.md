@@ -1,5 +1,7 @@
 # When a client asks a second machine
 
+*[Probing](probing.md) has since replaced the resending on silence and the second try after 600 ms.*
+
 Three wishes pull against each other. A frozen leader should cost a scanner a fraction of a second, so the
 client must ask elsewhere soon. An overloaded cluster must not get extra requests, so it must not. And a range
 without a majority should be refused within 2 s, although one machine's "unavailable" proves nothing (it may be
