@@ -9,11 +9,11 @@ drift from the code. Run `cargo test -p rightlink-model -- --nocapture` for the 
 
 | Model | Size | States |
 |---|---|---|
-| lazy: posts | 3 keys, 2 groups, 3 splits, 1 merge, 1 move, 2 errands at once | 479,832 |
+| lazy: posts | 3 keys, 2 groups, 3 splits, 1 merge, 1 move, 2 errands at once | 466,722 |
 | lazy: relinks | 2 splits, 2 moves, 2 errands at once | 246,774 |
-| lazy: relays | 3 splits, 1 move, any 2 relays (and then all, newest first) | 324,717 |
-| lazy: walks | 3 groups, leaves only, 2 splits, 3 moves, 1 dropped forwarding fact | 5,172,361 |
-| lazy: a search under way | 2 splits, 2 moves, 1 dropped forwarding fact | 1,518,532 |
+| lazy: relays | 3 splits, 1 move, any 2 relays (and then all, newest first) | 175,784 |
+| lazy: walks | 3 groups, leaves only, 2 splits, 3 moves, 1 dropped forwarding fact | 5,100,937 |
+| lazy: a search under way | 2 splits, 2 moves, 1 dropped forwarding fact | 1,268,342 |
 | handoff | 3 groups, 2 leaves, 4 moves, 2 writes | 474,275 |
 | rejoin | 3 replicas, 2 terms, an old or empty disk, and a crash, reboot or power cut | 13,222,125 |
 | rejoin | 3 replicas, 3 terms, an old or empty disk | 1,367,239 |
