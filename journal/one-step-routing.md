@@ -75,8 +75,9 @@ it is probably most of the seven further cores, though we did not profile that r
 
 A reply already teaches the client the whole extent, which is never less than a run. A scanner does not dial for an old key, and we kept that. By our count, and not by measurement, a connection with TLS
 takes three round trips before the request and about ten segments, where a forward over an open link takes one round trip and two to four. And 9,000 scanners that dialled every leader would
-hold 2.7 million connections. So an old key costs a scanner exactly one forward, and **1.07 hops is its least** under the standard workload. Less is possible only for a client that
-is connected to every leader, such as a proxy. A client keeps 16,384 routes, which is one depot's month at 1.2 moves a second in all. A miss costs it one forward.
+hold 2.7 million connections. So an old key costs a scanner exactly one forward, which makes **1.07 hops** under the standard workload once old data is spread over many machines. Less needs a connection
+to the old key's leader, as a proxy has. On 90 machines, with an early build that gathered the edges, two runs of 25 s had 1.035 and 1.037. That flatters it, since the fullest
+machine there had eight to nine times the mean, so a scanner's own connections probably reached many of its old keys. A client keeps 16,384 routes, which is one depot's month at 1.2 moves a second in all. A miss costs it one forward.
 
 ## What each part contributes
 
