@@ -93,6 +93,14 @@ impl Depot {
     }
 }
 
+/// The machine whose groups get the most requests.
+fn busiest_leader(world: &World) -> MachineId {
+    let load_of = |&machine: &MachineId| -> u64 {
+        world.machine(machine).unwrap().status().replicas.iter().map(|replica| replica.load).sum()
+    };
+    world.machines().into_iter().max_by_key(load_of).unwrap()
+}
+
 #[test]
 fn a_leader_with_a_slow_network_loses_its_leads_until_it_has_recovered() -> Result<(), Violation> {
     for machines in [3, 9] {
@@ -125,10 +133,7 @@ fn service_under_load_is_normal_soon_after_the_busiest_leader_slows_down() -> Re
         let mut load = Load::new(&mut world, 4);
         load.offer(&mut world, RATE, 3 * SECOND)?;
         let usual = load.offer(&mut world, RATE, SECOND)?;
-        let load_of = |&machine: &MachineId| -> u64 {
-            world.machine(machine).unwrap().status().replicas.iter().map(|replica| replica.load).sum()
-        };
-        let fault = fault(world.machines().into_iter().max_by_key(load_of).unwrap());
+        let fault = fault(busiest_leader(&world));
         world.inject(fault.clone())?;
         for second in 0..15 {
             let report = load.offer(&mut world, RATE, SECOND)?;
@@ -185,9 +190,13 @@ fn the_machines_that_write_are_not_blamed_when_all_disks_are_slow() -> Result<()
 fn one_accuser_is_not_enough() -> Result<(), Violation> {
     let mut depot = Depot::new(Setup::default())?;
     let (leader, follower) = (depot.leader(), depot.followers()[0]);
-    depot.world.inject(Fault::Cut(vec![Party::Machine(leader)], vec![Party::Machine(follower)]))?;
-    depot.work(3 * SECOND)?;
-    assert_eq!([leader, follower].map(|machine| depot.status(machine).condition), [Condition::Fit; 2]);
+    let link = || (vec![Party::Machine(leader)], vec![Party::Machine(follower)]);
+    // With the link cut one way, the follower's accusation still reaches the leader.
+    for cut in [Fault::CutOneWay(link().0, link().1), Fault::Cut(link().0, link().1)] {
+        depot.world.inject(cut)?;
+        depot.work(3 * SECOND)?;
+        assert_eq!([leader, follower].map(|machine| depot.status(machine).condition), [Condition::Fit; 2]);
+    }
     Ok(())
 }
 

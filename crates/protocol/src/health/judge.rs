@@ -219,3 +219,40 @@ impl<T: Copy + PartialOrd> Ranking<T> {
         others.nth(count / 2).map(|&(_, figure)| figure)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STARVED: CpuUse = CpuUse { running: 0.2, waiting: 0.8 };
+    const SATURATED: CpuUse = CpuUse { running: 1.0, waiting: 0.0 };
+    const IDLE: CpuUse = CpuUse { running: 0.01, waiting: 0.0 };
+
+    /// Returns the positions of the peers that an idle judge accuses after hearing these figures for a second.
+    fn accused_among(peers: &[CpuUse]) -> Vec<u32> {
+        let (mut judge, mut accused) = (Judge::default(), Vec::new());
+        for tick in 0..20 {
+            let now = Time::ZERO + tick * Duration::from_millis(50);
+            judge.tick(now, SelfReport::default());
+            accused.clear();
+            for (position, &cpu) in (0..).zip(peers) {
+                let report = SelfReport { cpu, ..SelfReport::default() };
+                let vitals = Vitals { sent_at: now.as_micros(), echo: None, report, accuses_you: false };
+                judge.handle_vitals(MachineId(position), vitals, now);
+                let reply = judge.vitals_for(MachineId(position), SelfReport::default(), now);
+                accused.extend(reply.accuses_you.then_some(position));
+            }
+        }
+        accused
+    }
+
+    #[test]
+    fn a_starved_machine_is_accused_and_an_overloaded_one_is_not() {
+        assert_eq!(accused_among(&[SATURATED, STARVED, IDLE, IDLE, IDLE]), [1]);
+    }
+
+    #[test]
+    fn nobody_is_accused_while_the_busy_machines_compete_for_cores() {
+        assert_eq!(accused_among(&[STARVED, STARVED, IDLE, IDLE, IDLE]), [0; 0]);
+    }
+}
