@@ -1091,3 +1091,20 @@ the limit again at each retry, and delayed every other client of that machine. I
 - **Found by** the simulator's cost model.
 - **Cause.** Waiting for a core counted as saturation, so leaders sent reads to followers that had no more cores than they did.
 - **Fix.** A leader that waits for a core asks for none (`overload_does_not_feed_itself`).
+
+## A slow or flapping machine kept its leads
+
+An outside review found that a machine with 100 ms of network delay kept its groups, and that one which froze for a second in every five got them back each time. A machine
+looked only at its own disk. Its peers now judge it, and probation grows with each relapse ([slow-machines.md](slow-machines.md)). We then found that scanners went on
+forwarding requests through such a machine after it had lost its leads, until they timed out. Its responses now tell them to avoid it. `slow_machines.rs` tests both.
+
+## A second slow disk cost a group its leader
+
+The same review found no leader for 2 to 20 s once two disks of three took 450 ms to sync. The working leader handed over, and the election was retried from 40 ms whatever
+a sync took. A slow leader now stays unless a prompt majority exists, and the waits for a vote allow for the majority's syncs.
+
+## A hung, unreadable or full disk was never replaced
+
+Only silence counted, as the same review showed. An unreadable disk even kept its leads, and failed 7 to 19% of cold lookups. Such a machine now reports itself faulty, and is
+repaired like a silent one (`faulty_disks.rs`). In the first version a machine that had been replaced for failed reads could never return, since it had no page left to read (seed 5898).
+It now writes a page for that purpose.
