@@ -219,8 +219,12 @@ class Delay(Lasting):
     def strike(self, node):
         self.keep_up(self.hold_packets)
         sockets = subprocess.run(["ss", "-Htanp"], check=True, capture_output=True, text=True).stdout.splitlines()
-        ports = {line.split()[3].rsplit(":")[-1] for line in sockets if f"pid={self.cluster.pids[node]}," in line}
-        self.ip(*(f"rule add preference 100 iif lo ipproto tcp sport {port} table 100" for port in ports))
+        owned = (line.split()[3:5] for line in sockets if f"pid={self.cluster.pids[node]}," in line)
+        ports = [[address.rsplit(":")[-1] for address in ends] for ends in owned]
+        # The kernel gives one local port to several connections, so those that the node opened are known by both ends.
+        own = str(self.cluster.args.base_port + node)
+        flows = [f"sport {own}"] + [f"sport {local} dport {remote}" for local, remote in ports if local != own]
+        self.ip(*(f"rule add preference 100 iif lo ipproto tcp {flow} table 100" for flow in flows))
 
     @staticmethod
     def ip(*commands):
