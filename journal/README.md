@@ -30,6 +30,7 @@ that the work began from.
 | A cluster that looks after itself | |
 |---|---|
 | [repair](repair.md), [drain](drain.md), [planner](planner.md) | Replacing, adding and removing machines |
+| [slow-machines](slow-machines.md) | Peers judge a machine by its latency, and a faulty disk counts as lost |
 | [recovery](recovery.md) | Giving up groups that have lost their majority |
 | [two-of-three](two-of-three.md) | Proving a disk after a reboot while a member is silent: tokens and watermarks |
 | [incarnations](incarnations.md) | One process for a machine, whatever wakes, is copied or starts without its volume |
