@@ -10,7 +10,7 @@
 //!   does not, the client is cut off from that machine, and has others forward its requests.
 //!
 //! The silent machine may also hold requests that it does not lead, as a forwarder or a follower. One probe serves for
-//! all of those. If it is answered and the machine stays silent, the machine is *bypassed*: those requests are retried
+//! all of those. If any probe is answered and the machine stays silent, it is *bypassed*: those requests are retried
 //! elsewhere, as far as the retry budget allows.
 
 use std::time::Duration;
@@ -72,13 +72,15 @@ impl<T> Router<T> {
         }
     }
 
-    /// Acts on the end of a probe that began at `began`. The route that came with its answer has been learned already.
+    /// Acts on the end of a probe that began at `began`. The route that came with its answer has been learned already,
+    /// and names the group in which the key was `found`.
     pub(super) fn finish_probe(
         &mut self,
         now: Time,
         probe: Probe,
         began: Time,
         result: Result<Outcome, Error>,
+        found: Option<GroupId>,
     ) {
         self.probes.remove(&probe);
         let is_answered = match result {
@@ -92,13 +94,18 @@ impl<T> Router<T> {
         let grace_ends = now + self.connections.grace(probe.suspect, now - began);
         if probe.group.is_some() {
             self.connections.demand_pong(probe.suspect, grace_ends);
-            self.release_if_deposed(probe.suspect).into_iter().for_each(|slot| self.wake_by(slot, now));
-        } else {
-            self.connections.bypass_from(probe.suspect, grace_ends);
-            for slot in self.waiting_for(probe.suspect) {
-                if self.group_led_by(probe.suspect, slot).is_none() {
-                    self.wake_by(slot, grace_ends);
-                }
+        }
+        self.connections.bypass_from(probe.suspect, grace_ends);
+        self.release_if_deposed(probe.suspect).into_iter().for_each(|slot| self.wake_by(slot, now));
+        // If the key has left the group, the question who leads that is still open for the group's other keys.
+        if probe.group.zip(found).is_some_and(|(asked, found)| asked != found) {
+            self.connections.allow_probe(probe.suspect, probe.group);
+        }
+        for slot in self.waiting_for(probe.suspect) {
+            if self.group_led_by(probe.suspect, slot).is_none() {
+                self.wake_by(slot, grace_ends);
+            } else if self.connections.is_silent(probe.suspect) {
+                self.probe_for(now, slot, probe.suspect);
             }
         }
     }

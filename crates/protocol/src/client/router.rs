@@ -507,7 +507,15 @@ impl<T> Router<T> {
         }
         let tag = match operation.purpose {
             Purpose::Caller(tag) => tag,
-            Purpose::Probe(probe) => return self.finish_probe(now, probe, operation.submitted, result),
+            Purpose::Probe(probe) => {
+                return self.finish_probe(
+                    now,
+                    probe,
+                    operation.submitted,
+                    result,
+                    route.map(|route| route.group),
+                );
+            }
         };
         let group = route.as_ref().map(|route| route.group).or(operation.group);
         let completion =

@@ -254,6 +254,15 @@ impl Connections {
         is_first
     }
 
+    /// Lets a group be probed for again before the next [`Lapse::Silent`].
+    pub fn allow_probe(&mut self, peer: Peer, group: Option<GroupId>) {
+        self.machine_mut(peer).probed.retain(|&probed| probed != group);
+    }
+
+    pub fn is_silent(&self, peer: Peer) -> bool {
+        matches!(self.machine(peer).state, State::Silent { .. })
+    }
+
     /// Begins a round of questions about a silent machine. Returns the connection on which to ping it, unless it has yet
     /// to answer the last ping. In that case it is bypassed, even if no probe has been answered.
     pub fn begin_check(&mut self, now: Time, peer: Peer) -> Option<ConnectionId> {

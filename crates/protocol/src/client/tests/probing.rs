@@ -1,5 +1,6 @@
 //! What silence makes a client send, and what the retry budget lets it send again.
 
+use rightlink_tree::GroupId;
 use rightlink_wire::FailureKind::Busy;
 use rightlink_wire::Op;
 
@@ -109,4 +110,13 @@ fn a_silent_forwarder_is_bypassed_only_if_others_are_quicker() {
         let lookups = world.sent.iter().filter(|sent| sent.request.op == get("a")).count();
         assert_eq!(lookups, if is_bypassed { 200 } else { 100 });
     }
+}
+
+/// The answer to the probe then says nothing about the group that was asked after.
+#[test]
+fn a_key_that_has_left_the_silent_leaders_group_does_not_wait_for_the_next_probe() {
+    let mut world = World::warm(3);
+    (world.moods[0], world.group, world.leader) = (Mood::Serves(60_000), GroupId(2), 1);
+    let ended = world.run(put("a"));
+    assert!(ended.is_ok() && ended.took_ms < 150, "{} ms", ended.took_ms);
 }
