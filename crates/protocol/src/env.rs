@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rightlink_tree::GroupId;
-use rightlink_wire::{FailureKind, Outcome, Response};
+use rightlink_tree::{Fences, GroupId};
+use rightlink_wire::{FailureKind, Outcome, Response, Route};
 
 use crate::admin::{Chore, Counters};
 use crate::clock::Clock;
@@ -160,6 +160,14 @@ impl Env {
             on_probation: self.health.probation(self.now).is_some(),
             ..Response::plain(id, outcome)
         }
+    }
+
+    /// Returns the route that sends a client to `leader` for these keys of `group`, if its address is known.
+    pub fn route(&self, fences: Fences, group: GroupId, leader: MachineId) -> Option<Route> {
+        let listed = self.roster.members_of(group);
+        let members = listed.iter().chain(Some(&leader).filter(|leader| !listed.contains(leader)));
+        let replicas = members.filter_map(|&member| self.roster.address_of(member).cloned()).collect();
+        Some(Route { fences, group, leader: self.roster.address_of(leader)?.clone(), replicas })
     }
 
     pub fn is_held(&self, chore: Chore) -> bool {

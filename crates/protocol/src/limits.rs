@@ -38,6 +38,10 @@ pub struct Limits {
     pub shortest_scrub_rest: Duration,
     /// How often a leader looks at its load. All the patience of balancing is counted in these.
     pub balance_window: Duration,
+    /// A leader with so many requests a second batches them well. Right edges are gathered until their leaders have that.
+    pub batch_rate: f32,
+    /// A right edge stays with a group for at least this long before it moves on for the disks' sake.
+    pub shortest_stay: Duration,
     /// Copying leaves is not worth it for fewer requests a second than this.
     pub warm_rate: f32,
     /// So many requests in one window are a flood, if they hit a young tree. One machine serves them with ease.
@@ -47,6 +51,18 @@ pub struct Limits {
     pub linger: Duration,
     /// A new group that is not whole by then has probably lost its founder, and nobody else can begin it.
     pub stillborn_after: Duration,
+}
+
+impl Limits {
+    /// Returns the strain above which a leader spreads its load. The gap to the batch rate keeps edges from going to and fro.
+    pub fn most_strain(&self) -> f32 {
+        1.7 * self.batch_rate
+    }
+
+    /// Returns the longest that right edges wait before they move on from machines that they have filled.
+    pub fn longest_stay(&self) -> Duration {
+        30 * self.shortest_stay
+    }
 }
 
 impl Default for Limits {
@@ -69,6 +85,8 @@ impl Default for Limits {
             session_life: Duration::from_secs(600),
             shortest_scrub_rest: Duration::from_secs(60),
             balance_window: Duration::from_millis(250),
+            batch_rate: 24_000.0,
+            shortest_stay: Duration::from_secs(10),
             warm_rate: 100.0,
             flood_requests: 4000,
             linger: Duration::from_secs(2),

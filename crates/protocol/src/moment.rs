@@ -21,10 +21,12 @@ pub enum Moment {
     PostPassedRight,
     Relinked,
 
-    /// The balancer's own offers: of an edge or a hot leaf, of an edge that has filled its machines, of a
-    /// run for its requests or for its bytes, and of an interior node whose children have left.
+    /// The balancer's own offers: of an edge or a hot leaf by an overloaded leader, of an edge to a leader that gathers
+    /// them or to one that takes them all, of a run for its requests or for its bytes, and of an interior node whose
+    /// children have left.
     SpotOffered,
-    HeavyEdgeOffered,
+    EdgeOfferedToGather,
+    EdgeOfferedToSuccessor,
     WarmRunOffered,
     ColdRunOffered,
     InteriorOffered,

@@ -9,8 +9,8 @@ pub struct BusyMeter {
     /// The interval between readings.
     span: Duration,
     read_at: Instant,
-    /// Running, and waiting for a core.
-    spent: Option<[Duration; 2]>,
+    /// Nanoseconds spent running and waiting for a core, and how many times the thread has been given one.
+    spent: Option<[u64; 3]>,
 }
 
 pub struct Reading {
@@ -21,6 +21,8 @@ pub struct Reading {
     /// The shares of the time in which it ran, and in which it waited for a core.
     pub running: f32,
     pub waiting: f32,
+    /// How long it waited for a core each time, on average.
+    pub core_wait: Duration,
 }
 
 impl BusyMeter {
@@ -34,14 +36,15 @@ impl BusyMeter {
             Some(now.saturating_duration_since(self.read_at)).filter(|&elapsed| elapsed >= self.span)?;
         self.read_at = now;
         let (before, after) = (std::mem::replace(&mut self.spent, running_and_waiting())?, self.spent?);
-        let [ran, waited] = [0, 1].map(|kind| after[kind].saturating_sub(before[kind]));
-        let [running, waiting] = [ran, waited].map(|spent| spent.div_duration_f32(elapsed));
-        Some(Reading { share: (running + waiting).min(1.0), is_starved: waited > ran, running, waiting })
+        let [ran, waited, turns] = [0, 1, 2].map(|kind| after[kind].saturating_sub(before[kind]));
+        let [running, waiting] = [ran, waited].map(|spent| Duration::from_nanos(spent).div_duration_f32(elapsed));
+        let (share, core_wait) = ((running + waiting).min(1.0), Duration::from_nanos(waited / turns.max(1)));
+        Some(Reading { share, is_starved: waited > ran, running, waiting, core_wait })
     }
 }
 
-fn running_and_waiting() -> Option<[Duration; 2]> {
+fn running_and_waiting() -> Option<[u64; 3]> {
     let account = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-    let mut nanos = account.split_whitespace().map(|field| field.parse::<u64>().ok());
-    Some([nanos.next()??, nanos.next()??].map(Duration::from_nanos))
+    let mut fields = account.split_whitespace().map(|field| field.parse::<u64>().ok());
+    Some([fields.next()??, fields.next()??, fields.next()??])
 }

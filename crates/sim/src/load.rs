@@ -54,6 +54,12 @@ impl Load {
         }
     }
 
+    /// Leaves out all but so many of the busiest depots.
+    pub fn with_depots(mut self, depots: usize) -> Load {
+        self.draws.retain(|&depot| depot < depots);
+        self
+    }
+
     /// Offers `rate` operations a second for `span`. Those that are still in flight count in the next report.
     pub fn offer(&mut self, world: &mut World, rate: u32, span: Duration) -> Result<Report, Violation> {
         let (began, before) = (world.now(), counters(world));

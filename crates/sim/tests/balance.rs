@@ -7,7 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, MachineStatus};
 use rightlink_protocol::roster::Settings;
-use rightlink_protocol::{MachineId, Moment};
+use rightlink_protocol::{Limits, MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, Ticket, World};
 use rightlink_tree::{Fences, MAX_KEY_BYTES};
@@ -27,15 +27,25 @@ struct Floor {
     edges: [u32; DEPOTS],
     /// What every key begins with.
     prefix: String,
+    /// Every request reads a key of any age.
+    only_reads: bool,
     in_flight: VecDeque<Ticket>,
     /// Machines that take this share of a second for a thousand requests. The others never say.
     costs: Vec<(MachineId, f32)>,
 }
 
 impl Floor {
+    /// Returns a cluster for which the load is heavy, so that it needs every machine.
     fn new(machines: u32) -> Result<Floor, Violation> {
+        Floor::with_limits(
+            machines,
+            Limits { batch_rate: 100.0, shortest_stay: SECOND / 4, ..Limits::default() },
+        )
+    }
+
+    fn with_limits(machines: u32, limits: Limits) -> Result<Floor, Violation> {
         let settings = Settings { leaf_records: 64, ..Settings::default() };
-        let mut world = World::new(Setup { machines, settings, ..Setup::default() });
+        let mut world = World::new(Setup { machines, settings, limits, ..Setup::default() });
         world.await_groups()?;
         let client = world.add_client(ClientKind::Smart(world.machines()));
         let (rng, draws, in_flight) = (Rng::with_seed(1), (0..DEPOTS).collect(), VecDeque::new());
@@ -46,6 +56,7 @@ impl Floor {
             draws,
             edges: [0; DEPOTS],
             prefix: String::new(),
+            only_reads: false,
             in_flight,
             costs: Vec::new(),
         })
@@ -75,9 +86,11 @@ impl Floor {
     }
 
     fn request(&mut self) -> Result<(), Violation> {
-        let (depot, is_insert) = (self.draws[self.rng.usize(..self.draws.len())], self.rng.bool());
+        let (depot, is_insert) =
+            (self.draws[self.rng.usize(..self.draws.len())], self.rng.bool() && !self.only_reads);
         self.edges[depot] += u32::from(is_insert);
-        let age = if is_insert { 0 } else { self.rng.u32(..=self.edges[depot].min(30)) };
+        let oldest = if self.only_reads { self.edges[depot] } else { self.edges[depot].min(30) };
+        let age = if is_insert { 0 } else { self.rng.u32(..=oldest) };
         let key = Bytes::from(format!("{}{depot:02}/{:06}", self.prefix, self.edges[depot] - age));
         let put =
             |key| Op::Write { id: None, write: Write::Put { key, value: Bytes::from_static(&[7; 100]) } };
@@ -122,10 +135,12 @@ fn balance_follows_the_busy_depot_and_data_stays_even() -> Result<(), Violation>
     let mut floor = Floor::new(12)?;
     for depot in [0, 30] {
         floor.make_busiest(depot);
-        floor.work(9)?;
-        // Alone, the busiest depot makes a machine 2.6 times as busy as the mean.
-        let served = floor.work(1)?;
-        assert!(peak(&served) < 2.6 * 1.2, "{served:?}");
+        floor.work(7)?;
+        // Alone, the busiest depot makes a machine 2.6 times as busy as the mean. When it moves on, the next machine is
+        // busier for a second or two, until its other edges have left.
+        let peaks: Vec<f64> =
+            (0..3).map(|_| floor.work(1).map(|served| peak(&served))).collect::<Result<_, _>>()?;
+        assert!(peaks.iter().sum::<f64>() / 3.0 < 2.6 * 1.2, "{peaks:?}");
     }
     floor.work(10)?;
     let bytes = floor.each(|status| status.replicas.iter().map(|replica| replica.bytes).sum());
@@ -196,5 +211,25 @@ fn a_slow_machine_is_given_less() -> Result<(), Violation> {
     floor.work(20)?;
     let served = floor.work(5)?;
     assert!(served[1] < 0.6 * served[0].min(served[2]), "{served:?}");
+    floor.world.check_history()
+}
+
+#[test]
+fn reads_of_data_that_never_changes_spread_over_the_leaders() -> Result<(), Violation> {
+    // Every machine holds everything, so only the reads can be the reason for a move.
+    let mut floor = Floor::new(3)?;
+    floor.world.hold(Chore::Moves, 20 * SECOND);
+    floor.work(20)?;
+    assert_eq!(floor.each(|status| status.counters.handoffs), [0.0; 3]);
+    floor.only_reads = true;
+    floor.work(20)?;
+    let served = floor.work(2)?;
+    let mean = served.iter().sum::<f64>() / 3.0;
+    assert!(served.iter().all(|served| (0.6..=1.4).contains(&(served / mean))), "{served:?}");
+
+    floor.world.run_for(5 * SECOND)?;
+    let moves = floor.moves();
+    floor.world.run_for(10 * SECOND)?;
+    assert_eq!(floor.moves(), moves, "an idle cluster is still moving things");
     floor.world.check_history()
 }

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
 use serde_json::Value;
 
 use crate::support::*;
@@ -67,28 +66,6 @@ async fn cold_data_spreads_in_long_extents_and_the_index_follows() {
     let leaves = cluster.converged().await["leaves"].as_u64().unwrap();
     assert!(extents * 100 < leaves, "{leaves} leaves lie in {extents} extents");
     assert_holds_exactly(&cluster, &records).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn reads_of_data_that_never_changes_spread_over_the_leaders() {
-    // Every machine holds everything, so only the reads can be the reason for a move.
-    let cluster = Cluster::up(3, SMALL_LEAVES);
-    let (records, client) = (import_unbalanced(&cluster, 20_000).await, cluster.client().await);
-    let reader = tokio::spawn(async move {
-        let records: Vec<_> = records.into_iter().collect();
-        let scattered = (0..).map(|turn: usize| records[turn * 7919 % records.len()].clone());
-        let read = |(key, value)| {
-            let client = client.clone();
-            async move { assert_eq!(client.get(key).await.unwrap(), Some(value)) }
-        };
-        stream::iter(scattered).for_each_concurrent(8, read).await;
-    });
-    until("every machine serves its share", || reader.is_finished() || is_even(&cluster, "load", 0.6, 1.4))
-        .await;
-    assert!(!reader.is_finished(), "a read failed");
-    reader.abort();
-    until_moves_stop(&cluster).await;
-    cluster.converged().await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

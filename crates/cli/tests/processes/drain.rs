@@ -64,6 +64,8 @@ async fn a_dead_machine_is_drained_and_its_address_joins_again() {
 async fn a_stuck_drain_gives_its_reason_and_survives_a_restart_of_everything() {
     let cluster = Cluster::up(4, SMALL);
     let load = Load::start(&cluster, 64, 64).await;
+    load.advance(3_000).await;
+    cluster.deal_edges(64).await;
     until("every group holds records", || {
         cluster.status()["group_details"]
             .as_array()

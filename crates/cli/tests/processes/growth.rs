@@ -65,17 +65,19 @@ async fn a_replica_that_is_far_behind_catches_up_by_snapshot() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_depots_edges_spread_over_all_groups_by_themselves() {
-    const DEPOTS: u32 = 64;
+async fn the_depots_edges_gather_by_themselves() {
+    const DEPOTS: u32 = 24;
     let cluster = Cluster::up(6, "--leaf-records 16 --cache-mb 16");
-    let groups = cluster.status()["groups"].as_u64().unwrap() as usize;
     let (load, client) = (Load::start(&cluster, DEPOTS, DEPOTS).await, cluster.client().await);
-    eventually("every group has an edge", async || {
-        let mut homes = BTreeSet::new();
+    load.advance(3_000).await;
+    cluster.deal_edges(DEPOTS).await;
+    cluster.run("hold balance 0s").succeeds();
+    eventually("at most half of the machines have edges", async || {
+        let mut leaders = BTreeSet::new();
         for depot in 1..=DEPOTS {
-            homes.insert(client.locate(key(depot)).await.unwrap().route.group);
+            leaders.insert(client.locate(key(depot)).await.unwrap().route.leader);
         }
-        (homes.len() == groups).then_some(())
+        (leaders.len() <= 3).then_some(())
     })
     .await;
     cluster.check();

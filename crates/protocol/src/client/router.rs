@@ -164,7 +164,7 @@ impl<T> Router<T> {
         self.announce(now, Event::Dialed(connection.peer));
     }
 
-    pub fn handle_response(&mut self, now: Time, connection: ConnectionId, response: Response) {
+    pub fn handle_response(&mut self, now: Time, connection: ConnectionId, mut response: Response) {
         if !self.connections.is_current(connection) {
             return;
         }
@@ -205,6 +205,14 @@ impl<T> Router<T> {
             // A new leader that is asked for the right group sees nothing to correct, and sends no route.
             if let Some(group) = attempt.detour.filter(|_| led) {
                 self.routes.set_leader(group, peer);
+            }
+            let point = self.operations[slot.0].op.point();
+            let is_ahead =
+                |route: &mut Box<Route>| served && point.is_some_and(|point| !route.fences.covers(point));
+            if let Some(coming) = response.route.take_if(is_ahead) {
+                // The edge that this client uses is about to move there.
+                let heir = self.connections.introduce(&coming.leader);
+                self.connections.dial_ahead(now, self.last_request, peer, heir, &mut self.effects);
             }
             if let Some(route) = response.route.as_deref().filter(|_| served && attempt.detour.is_none()) {
                 self.follow_move(slot, peer, route);

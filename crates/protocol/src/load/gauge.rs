@@ -1,27 +1,42 @@
 //! How much this machine carries, and how well it copes.
 //!
 //! Machines are compared by counting requests, since a count is steady where a thread's busy time is not:
-//! the more that arrives, the larger the batches and the less each request costs. Busy time only corrects the
-//! count. A machine that is short of time, with no more requests than others to show for it, takes on a
-//! *handicap*, by which each of its requests weighs more.
+//! the more that arrives, the larger the batches and the less each request costs. But the rate that a machine can bear
+//! depends on its cores, its host and its network, and the witness to that is queueing delay. A machine whose work
+//! queues takes on a *handicap*, by which each of its requests weighs more. Its rate times its handicap is its *strain*.
+//!
+//! Work also queues when all machines share one bottleneck, such as a host's cores. The cure for that is fewer leaders
+//! and not more, so a machine takes on a handicap only while few others are congested.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::Loads;
-use crate::Time;
+use crate::{Limits, MachineId, Time};
 
-/// A thread that is less busy than this has time to spare, however it compares with others.
-const STRAINED: f32 = 0.5;
-const CLEARLY: f32 = 1.25;
+const READING_SPAN: Duration = Duration::from_secs(1);
+/// A thread that is busy for more than this share of the time keeps most requests waiting.
+const SATURATED: f32 = 0.9;
+/// A thread that waits this long for a core, on average, shares its host with more work than there are cores for.
+const LONG_CORE_WAIT: Duration = Duration::from_micros(250);
+/// A read has queued if its quorum took this much longer than two round trips at their quickest.
+const READ_QUEUEING: Duration = Duration::from_millis(4);
+/// The quickest round trip is taken to grow by this factor at each reading, so that a changed network is learnt.
+const ROUND_TRIP_DRIFT: f32 = 1.005;
+/// Work must queue for this many readings in a row. By then gossip has shown whether it queues everywhere.
+const READINGS_BEFORE_HANDICAP: u32 = 3;
+/// No more than this share of the other leaders may be congested meanwhile.
+const FEW: f32 = 0.25;
+/// A handicap rises by this factor, which about halves the rate even if only two others can take the rest.
+const HANDICAP_RISE: f32 = 2.5;
+/// It rises at least until the strain is this many times the most that a machine may bear.
+const OVERSHOOT: f32 = 1.25;
 const MAX_HANDICAP: f32 = 8.0;
-/// For each reading. A handicap fades slowly, since load that returns to a weak machine must leave it again.
-const HANDICAP_RISE: f32 = 1.15;
-const HANDICAP_FADE: f32 = 1.02;
+/// A handicap halves in six minutes of calm readings. Load that returns to a weak machine must leave it again.
+const HANDICAP_FADE: f32 = 1.002;
 /// One thread runs the machine, and keeps only so many others busy.
 const USEFUL_CORES: usize = 8;
-const GROWTH_SPAN: Duration = Duration::from_secs(1);
 
 /// One machine's figures, which its mates learn from its pulse and all others from gossip.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -30,6 +45,8 @@ pub struct Burden {
     pub rate: f32,
     /// The share of the time in which its thread was running, or waiting for a core.
     pub busy: f32,
+    /// Whether work queued at the last reading: for its thread, for a core or for the network.
+    pub is_congested: bool,
     pub handicap: f32,
     /// That it can put to use.
     pub cores: f32,
@@ -41,30 +58,47 @@ pub struct Burden {
 
 impl Default for Burden {
     fn default() -> Burden {
-        Burden { rate: 0.0, busy: 0.0, handicap: 1.0, cores: 1.0, bytes: 0.0, growth: 0.0 }
+        Burden {
+            rate: 0.0,
+            busy: 0.0,
+            is_congested: false,
+            handicap: 1.0,
+            cores: 1.0,
+            bytes: 0.0,
+            growth: 0.0,
+        }
     }
 }
 
 impl Burden {
-    /// What it would have to bear with `rate` more requests a second.
+    /// Returns what the machine would have to bear with `rate` more requests a second.
     pub fn strain_with(&self, rate: f32) -> f32 {
         self.handicap * (self.rate + rate)
     }
 }
 
+/// Keeps this machine's [`Burden`] up to date, with one reading a second.
 #[derive(Default)]
 pub struct Gauge {
     pub burden: Burden,
-    weighed: Option<(Time, f32)>,
+    /// The time of the last reading, and the bytes that the machine then held.
+    last_reading: Option<(Time, f32)>,
+    core_wait: Duration,
+    quickest_round: Option<Duration>,
+    /// The rounds of reads since the last reading that queued, less those that did not.
+    queued_rounds: i32,
+    congested_readings: u32,
 }
 
 impl Gauge {
-    pub fn weigh(&mut self, now: Time, bytes: usize) {
+    /// Notes that the machine holds `bytes`, and takes a reading if one is due.
+    pub fn tick(&mut self, now: Time, bytes: usize, me: MachineId, loads: &Loads, limits: &Limits) {
         self.burden.bytes = bytes as f32;
-        let (at, before) = *self.weighed.get_or_insert((now, self.burden.bytes));
-        if now - at >= GROWTH_SPAN {
+        let (at, before) = *self.last_reading.get_or_insert((now, self.burden.bytes));
+        if now - at >= READING_SPAN {
             self.burden.growth = (self.burden.bytes - before) / (now - at).as_secs_f32();
-            self.weighed = Some((now, self.burden.bytes));
+            self.last_reading = Some((now, self.burden.bytes));
+            self.read_congestion(loads.congested_share(Some(me)) > FEW, limits.most_strain());
         }
     }
 
@@ -72,16 +106,43 @@ impl Gauge {
         self.burden.cores = cores.clamp(1, USEFUL_CORES) as f32;
     }
 
-    pub fn handle_busy(&mut self, busy: f32, loads: &Loads) {
+    /// Notes how long the thread has lately waited for a core, each time that it had work.
+    pub fn handle_core_wait(&mut self, wait: Duration) {
+        self.core_wait = wait;
+    }
+
+    /// Notes how long a batch of reads waited for its quorum. That spans the network and two machines' queues.
+    pub fn handle_read_round(&mut self, waited: Duration) {
+        let quickest = self.quickest_round.map_or(waited, |quickest| quickest.min(waited));
+        self.quickest_round = Some(quickest);
+        self.queued_rounds += if waited > 2 * quickest + READ_QUEUEING { 1 } else { -1 };
+    }
+
+    /// Notes that an edge is on its way here. Its clients will connect all at once, which shows nothing about the machine.
+    pub fn expect_edge(&mut self) {
+        self.congested_readings = 0;
+    }
+
+    /// Takes on the handicap of a machine whose load this one is taking over. Until it is known to be stronger, it
+    /// would otherwise be given more than the last could bear, at every move.
+    pub fn inherit(&mut self, giver: &Burden) {
+        self.burden.handicap = self.burden.handicap.max(giver.handicap);
+    }
+
+    fn read_congestion(&mut self, is_widespread: bool, most_strain: f32) {
         let own = &mut self.burden;
-        own.busy = busy;
-        let (mean_busy, mean_rate) =
-            (loads.mean(|load| load.burden.busy), loads.mean(|load| load.burden.rate));
-        // The machine with the busiest depot is short of time too, but it has the requests to show for it.
-        let is_slow = busy * mean_rate > CLEARLY * mean_busy * own.rate;
-        if busy > STRAINED.max(CLEARLY * mean_busy) && is_slow {
-            own.handicap = (own.handicap * HANDICAP_RISE).min(MAX_HANDICAP);
-        } else if busy < mean_busy.max(STRAINED / CLEARLY) {
+        let requests_queued = std::mem::take(&mut self.queued_rounds) > 0 || own.busy > SATURATED;
+        own.is_congested = requests_queued || self.core_wait > LONG_CORE_WAIT;
+        self.quickest_round =
+            self.quickest_round.map(|quickest| quickest.mul_f32(ROUND_TRIP_DRIFT) + Duration::from_micros(1));
+        // A machine that is congested with hardly any requests would gain nothing by giving them away.
+        let is_overloaded = requests_queued && !is_widespread && own.rate * MAX_HANDICAP > most_strain;
+        self.congested_readings = if is_overloaded { self.congested_readings + 1 } else { 0 };
+        if self.congested_readings >= READINGS_BEFORE_HANDICAP {
+            own.handicap =
+                (HANDICAP_RISE * own.handicap).max(OVERSHOOT * most_strain / own.rate).min(MAX_HANDICAP);
+            self.congested_readings = 0;
+        } else if !own.is_congested {
             own.handicap = (own.handicap / HANDICAP_FADE).max(1.0);
         }
     }
@@ -93,29 +154,36 @@ mod tests {
     use crate::load::Load;
     use crate::load::tests::load;
 
-    /// Among machines that are 30% busy with 1,000 requests a second.
-    fn handicap_after(readings: &[(f32, f32)]) -> f32 {
+    /// Returns the handicap of a machine with 20,000 requests a second, whose reads took so many milliseconds in each
+    /// second, among five others.
+    fn handicap_after(round_millis: &[u64], others_are_congested: bool) -> f32 {
         let (mut loads, mut gauge) = (Loads::default(), Gauge::default());
         for number in 1..=5 {
-            let burden = Burden { rate: 1000.0, busy: 0.3, ..Burden::default() };
-            loads.hear(Load { burden, ..load(number, 1000.0, 0.0) });
+            let burden = Burden { is_congested: others_are_congested, ..Burden::default() };
+            loads.hear(Load { burden, ..load(number, 0.0, 0.0) });
         }
-        for &(rate, busy) in readings {
-            gauge.burden.rate = rate;
-            gauge.handle_busy(busy, &loads);
+        gauge.burden.rate = 20_000.0;
+        for (second, &millis) in (0..).zip(round_millis) {
+            gauge.handle_read_round(Duration::from_millis(millis));
+            gauge.tick(Time::ZERO + READING_SPAN * second, 0, MachineId(9), &loads, &Limits::default());
         }
         gauge.burden.handicap
     }
 
     #[test]
-    fn only_a_machine_that_is_both_strained_and_slow_gets_a_handicap() {
-        assert!(handicap_after(&[(1000.0, 0.9); 10]) > 3.0);
-        assert_eq!(handicap_after(&[(5000.0, 0.9); 10]), 1.0);
-        assert_eq!(handicap_after(&[(100.0, 0.4); 10]), 1.0);
+    fn lasting_queues_earn_a_handicap_and_a_long_round_trip_does_not() {
+        assert!(handicap_after(&[3, 3, 20, 20, 20], false) * 20_000.0 > Limits::default().most_strain());
+        assert_eq!(handicap_after(&[3, 20, 20, 3, 20, 20, 3], false), 1.0);
+        assert_eq!(handicap_after(&[160, 170, 200, 190, 180], false), 1.0);
     }
 
     #[test]
-    fn a_handicap_fades_once_the_machine_has_time_to_spare() {
-        assert_eq!(handicap_after(&[&[(1000.0, 0.9); 10][..], &[(300.0, 0.1); 100]].concat()), 1.0);
+    fn queues_that_all_machines_have_earn_none() {
+        assert_eq!(handicap_after(&[3, 3, 20, 20, 20, 20, 20], true), 1.0);
+    }
+
+    #[test]
+    fn a_handicap_fades_once_nothing_queues() {
+        assert_eq!(handicap_after(&[&[3, 3, 20, 20, 20][..], &[3; 600]].concat(), false), 1.0);
     }
 }

@@ -1,10 +1,12 @@
 //! How busy and how full the groups are, as far as gossip has told this machine.
 //!
 //! A machine keeps a bounded sample of the freshest reports, so what it pays does not grow with the cluster.
-//! Every rule for moving compares two groups, or one with the mean of the sample, so a sample is enough.
+//! The groups that have right edges are few, and every leader should know them all, so their reports are passed on and
+//! kept before the others. Of the rest, a sample is enough to give the mean fullness and some idle groups to choose from.
 
 mod bid;
 mod gauge;
+mod placement;
 
 use std::collections::BTreeMap;
 
@@ -14,11 +16,17 @@ use serde::{Deserialize, Serialize};
 
 pub use self::bid::{Bid, Reason, Scale, is_clear_gain};
 pub use self::gauge::{Burden, Gauge};
+pub use self::placement::{Departure, NEGLIGIBLE, Placement, is_worth_spreading, stay};
 use crate::MachineId;
 
 /// A report older than this, in milliseconds, is of a group that may have lost its leader.
 const REPORT_LIFE: u64 = 5_000;
-const REPORTS_A_GOSSIP: usize = 24;
+/// One message passes on so many reports: of the busiest groups with edges, of others with edges, and of any.
+const BUSIEST_PER_GOSSIP: usize = 12;
+const ACTIVE_PER_GOSSIP: usize = 8;
+const REPORTS_PER_GOSSIP: usize = 32;
+/// So many reports are kept of the busiest groups with edges, and so many of the freshest besides.
+const BUSIEST_KEPT: usize = 64;
 const REPORTS_KEPT: usize = 128;
 
 /// What a group's leader reports.
@@ -28,12 +36,20 @@ pub struct Load {
     pub leader: MachineId,
     /// Requests a second.
     pub rate: f32,
+    /// Whether its writes arrive at right edges, or it has agreed to take some.
+    pub has_edges: bool,
     /// Of the leader's machine.
     pub burden: Burden,
     /// The bytes on a member's disk, of all its groups, as a mean over the members.
     pub fullness: f32,
+    /// The same for the fullest member. Groups overlap, so one member may have been filled by another group.
+    pub fullest: f32,
     /// Whether it would take nodes from another group.
     pub is_open: bool,
+    /// Whether its leader is fit to lead, and its other members are in touch and working.
+    pub is_sound: bool,
+    /// Whether it would take right edges.
+    pub takes_edges: bool,
     pub stamp: Stamp,
 }
 
@@ -68,13 +84,41 @@ impl Loads {
         self.put(shifted);
     }
 
+    /// Allows for what `group` is to take, before any report shows it.
+    pub fn promise(&mut self, group: GroupId, bid: &Bid) {
+        self.shift(group, bid.rate, bid.bytes);
+        self.by_group.entry(group).and_modify(|load| load.has_edges |= bid.is_for_spot());
+    }
+
     /// Drops old reports, and the oldest of too many. Those of `me` are kept up to date, and stay.
     pub fn expire(&mut self, me: MachineId, now: Stamp) {
         let mut stamps: Vec<u64> = self.iter().map(|load| load.stamp.0).collect();
         let crowded_out =
             stamps.len().checked_sub(REPORTS_KEPT + 1).map(|at| *stamps.select_nth_unstable(at).1);
-        let expired = crowded_out.max(now.0.checked_sub(REPORT_LIFE));
-        self.by_group.retain(|_, load| load.leader == me || Some(load.stamp.0) > expired);
+        let expired = now.0.checked_sub(REPORT_LIFE);
+        let busiest: Vec<GroupId> = self.active().iter().take(BUSIEST_KEPT).map(|load| load.group).collect();
+        self.by_group.retain(|group, load| {
+            let stamp = Some(load.stamp.0);
+            load.leader == me || (stamp > expired && (stamp > crowded_out || busiest.contains(group)))
+        });
+    }
+
+    /// Returns the groups that have edges, the busiest first.
+    fn active(&self) -> Vec<Load> {
+        let mut active: Vec<Load> = self.iter().filter(|load| load.has_edges).collect();
+        active.sort_by(|a, b| b.rate.total_cmp(&a.rate));
+        active
+    }
+
+    /// Returns whether work queues at most leaders, so that they probably share a bottleneck.
+    pub fn is_mostly_congested(&self) -> bool {
+        self.congested_share(None) > 0.5
+    }
+
+    /// Returns the share of the groups at whose leaders work queues, leaving out those that `except` leads.
+    fn congested_share(&self, except: Option<MachineId>) -> f32 {
+        let others = || self.iter().filter(|load| Some(load.leader) != except);
+        others().filter(|load| load.burden.is_congested).count() as f32 / others().count().max(1) as f32
     }
 
     pub fn get(&self, group: GroupId) -> Option<Load> {
@@ -96,13 +140,23 @@ impl Loads {
 
     /// The reports to pass on: this machine's own, and some of the others.
     pub fn sample(&self, me: MachineId, rng: &mut fastrand::Rng) -> Vec<Load> {
-        let mut sample = rng.choose_multiple(self.iter().filter(|load| load.leader != me), REPORTS_A_GOSSIP);
+        let mut sample = self.active();
+        sample.retain(|load| load.leader != me);
+        let less_busy = sample.split_off(BUSIEST_PER_GOSSIP.min(sample.len()));
+        sample.extend(rng.choose_multiple(less_busy, ACTIVE_PER_GOSSIP));
+        let idle = self.iter().filter(|load| load.leader != me && !load.has_edges);
+        sample.extend(rng.choose_multiple(idle, REPORTS_PER_GOSSIP - sample.len()));
         sample.extend(self.iter().filter(|load| load.leader == me));
         sample
     }
 }
 
 impl Load {
+    /// Returns the requests a second of the leader's machine, times its handicap.
+    pub fn strain(&self) -> f32 {
+        self.burden.strain_with(0.0)
+    }
+
     /// As it would be with so many more requests a second and bytes, or fewer.
     pub fn shifted(mut self, rate: f32, bytes: f32) -> Load {
         self.rate = (self.rate + rate).max(0.0);
@@ -120,7 +174,21 @@ pub mod tests {
     pub fn load(number: u32, rate: f32, fullness: f32) -> Load {
         let (group, leader) = (GroupId(number), MachineId(number));
         let burden = Burden { rate, ..Burden::default() };
-        Load { group, leader, rate, burden, fullness, is_open: true, stamp: Stamp(number.into()) }
+        let (has_edges, is_open, is_sound, takes_edges, stamp) =
+            (false, true, true, true, Stamp(number.into()));
+        Load {
+            group,
+            leader,
+            rate,
+            has_edges,
+            burden,
+            fullness,
+            fullest: fullness,
+            is_open,
+            is_sound,
+            takes_edges,
+            stamp,
+        }
     }
 
     #[test]
@@ -130,7 +198,15 @@ pub mod tests {
         loads.expire(me, Stamp(2000));
         let kept: Vec<u32> = loads.iter().map(|load| load.group.0).collect();
         assert_eq!(kept, [1].into_iter().chain(2001 - REPORTS_KEPT as u32..=2000).collect::<Vec<_>>());
-        assert_eq!(loads.sample(me, &mut fastrand::Rng::with_seed(1)).len(), REPORTS_A_GOSSIP + 1);
+        assert_eq!(loads.sample(me, &mut fastrand::Rng::with_seed(1)).len(), REPORTS_PER_GOSSIP + 1);
+    }
+
+    #[test]
+    fn a_group_with_edges_is_kept_and_passed_on_among_fresher_reports() {
+        let (mut loads, me) = (Loads::default(), MachineId(1));
+        (1..=2000).for_each(|number| loads.hear(Load { has_edges: number == 7, ..load(number, 1.0, 1.0) }));
+        loads.expire(me, Stamp(2000));
+        assert!(loads.sample(me, &mut fastrand::Rng::with_seed(1)).iter().any(|load| load.has_edges));
     }
 
     #[test]

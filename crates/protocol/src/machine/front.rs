@@ -126,7 +126,8 @@ fn answer_if_empty(op: &Op) -> Option<Outcome> {
 }
 
 fn response(id: u64, outcome: Outcome, found: Option<(Box<Found>, MachineId)>, env: &Env) -> Response {
-    let route = found.and_then(|(found, leader)| route(*found, leader, env)).map(Box::new);
+    let route =
+        found.and_then(|(found, leader)| env.route(found.extent, found.leaf.group, leader)).map(Box::new);
     Response { route, ..env.response(id, outcome) }
 }
 
@@ -135,15 +136,4 @@ fn introduction(group: GroupId, env: &Env) -> Option<Route> {
     let members = env.roster.members_of(group).iter();
     let replicas: Vec<_> = members.filter_map(|&member| env.roster.address_of(member).cloned()).collect();
     Some(Route { fences: Fences::new(&[], Some(&[])), group, leader: replicas.first()?.clone(), replicas })
-}
-
-fn route(found: Found, leader: MachineId, env: &Env) -> Option<Route> {
-    let listed = env.roster.members_of(found.leaf.group);
-    let members = listed.iter().chain(Some(&leader).filter(|leader| !listed.contains(leader)));
-    Some(Route {
-        fences: found.extent,
-        group: found.leaf.group,
-        leader: env.roster.address_of(leader)?.clone(),
-        replicas: members.filter_map(|&member| env.roster.address_of(member).cloned()).collect(),
-    })
 }

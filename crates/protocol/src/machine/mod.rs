@@ -201,7 +201,12 @@ impl Machine {
     /// The driver's measure, about once a second, of the share of the time in which this machine's thread
     /// had work to do. A machine that is never told is taken to be as strong as any.
     pub fn handle_busy(&mut self, share: f32) {
-        self.env.gauge.handle_busy(share, &self.env.loads);
+        self.env.gauge.burden.busy = share;
+    }
+
+    /// The driver's measure, about once a second, of how long the thread waited for a core each time that it had work.
+    pub fn handle_core_wait(&mut self, wait: std::time::Duration) {
+        self.env.gauge.handle_core_wait(wait);
     }
 
     /// The state of the driver's queue of requests, once in each turn. A machine that is never told admits them all.

@@ -259,7 +259,8 @@ impl Replicas {
             self.dropped.insert(group);
             self.dropped.retain(|&group| !env.roster.has_removed_group(group));
         }
-        env.gauge.weigh(env.now, self.iter().map(|replica| replica.core().state.nodes.total().bytes).sum());
+        let bytes = self.iter().map(|replica| replica.core().state.nodes.total().bytes).sum();
+        env.gauge.tick(env.now, bytes, env.me, &env.loads, &env.limits);
         env.gauge.burden.rate = env.loads.rate_of(env.me);
         self.iter_mut().filter(|replica| !replica.is_halted()).for_each(|replica| replica.tick(env));
     }

@@ -150,7 +150,7 @@ fn draw_costs(machines: u32, rng: &mut Rng) -> Costs {
 
 fn draw_limits(rng: &mut Rng) -> Limits {
     let real = Limits::default();
-    Limits {
+    let limits = Limits {
         tail_bytes: pick(&[0, 1000, 5000, real.tail_bytes], rng),
         entry_bytes: pick(&[1, 200, real.entry_bytes], rng),
         checkpoint_bytes: pick(&[300, 2000, 10_000, real.checkpoint_bytes], rng),
@@ -168,5 +168,8 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         balance_window: millis(&[50, 50, 250], rng),
         warm_rate: 1.0,
         ..real
-    }
+    };
+    // A seed has some hundreds of requests a second, which makes leaders overloaded, idle or neither.
+    let batch_rate = pick(&[20.0, 100.0, real.batch_rate], &mut rng.clone());
+    Limits { batch_rate, shortest_stay: limits.balance_window, ..limits }
 }

@@ -10,7 +10,7 @@ use rightlink_client::{Client, Credentials, Options};
 use rightlink_local::{LocalCluster, LocalProxy, PortLease, Settings, lease_ports};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Move};
-use rightlink_tree::Level;
+use rightlink_tree::{GroupId, Level};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -116,6 +116,25 @@ impl Cluster {
 
     pub fn node_at(&self, address: &str) -> usize {
         self.local.node_at(address).unwrap()
+    }
+
+    /// Gives each group the right edge of at least one of the depots, which must be under load, and holds balancing.
+    pub async fn deal_edges(&self, depots: u32) {
+        self.run("hold balance 1h").succeeds();
+        let (client, status) = (self.client().await, self.status());
+        let groups = status["group_details"].as_array().unwrap().iter();
+        let groups: Vec<_> = groups.map(|group| GroupId(group["group"].as_u64().unwrap() as u32)).collect();
+        // The depots are far apart, so that they soon have leaves of their own.
+        for (depot, &to) in (1..=depots).step_by(depots as usize / groups.len()).zip(&groups) {
+            eventually("the edge moved", async || {
+                let key = super::key(depot);
+                let route = client.locate(key.clone()).await.unwrap().route;
+                let wish = Move { level: Level::LEAF, key: key[..].into(), neighbours: 0, to };
+                _ = client.admin(&route.leader, AdminRequest::Move(wish)).await;
+                (route.group == to).then_some(())
+            })
+            .await;
+        }
     }
 
     /// Moves the leaf that covers `key` to a group on other machines, and returns two of those. Killing them

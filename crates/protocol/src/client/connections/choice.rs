@@ -61,12 +61,36 @@ impl Connections {
         if !self.machine(leader).demand.is_high(now, request) {
             return open.max_by_key(|(_, m)| m.demand.share(request)).map(|(peer, _)| peer);
         }
+        drop(open);
+        self.close_spare(now, request, effects);
+        None
+    }
+
+    /// Connects to `heir`, to which an edge is about to move from `peer`, so that no request waits for the dial.
+    pub fn dial_ahead<T>(
+        &mut self,
+        now: Time,
+        request: u64,
+        peer: Peer,
+        heir: Peer,
+        effects: &mut Vec<Effect<T>>,
+    ) {
+        self.bequeath_demand(request, peer, heir);
+        let machine = self.machine(heir);
+        if machine.may_dial(now) && machine.demand.is_high(now, request) {
+            self.close_spare(now, request, effects);
+            self.dial(now, heir, effects);
+        }
+    }
+
+    /// Makes way for a new connection by closing the least used one, if any is idle and not in demand.
+    fn close_spare<T>(&mut self, now: Time, request: u64, effects: &mut Vec<Effect<T>>) {
+        let open = self.peers().filter(|(_, m)| m.is_open() && now >= m.shunned_until);
         let spare = open.filter(|(_, m)| m.awaited.is_empty() && !m.demand.is_high(now, request));
         if let Some((peer, _)) = spare.min_by_key(|(_, m)| m.demand.share(request)) {
             effects.push(Effect::Close(self.id(peer)));
             self.set_state(peer, State::Closed { redial_at: now });
         }
-        None
     }
 
     pub fn bequeath_demand(&mut self, request: u64, peer: Peer, heir: Peer) {

@@ -5,24 +5,34 @@
 
 use rightlink_tree::{Key, MAX_KEY_BYTES, first_bytes, shared_len};
 
-/// In windows, from the middle of the last one. The cut and the handoff should be over by then.
-const LEAD: f64 = 1.75;
+/// In windows, from the middle of the last one. By then the cut and the handoff should be over, and the edge's clients
+/// should have heard of them and connected to the new leader.
+const LEAD: f64 = 3.5;
+/// An overloaded leader allows only for the cut and the handoff.
+const LEAD_IN_A_HURRY: f64 = 1.75;
 /// Of the eight bytes that are read as a number, so many come before the first that has changed.
 const CARRY_BYTES: usize = 3;
 
 /// Where writes will be arriving in a moment, if they advance steadily. Each comes with its age in windows.
-pub fn cut(mut writes: Vec<(u32, &Key)>) -> Option<Key> {
+pub fn cut(mut writes: Vec<(u32, &Key)>, in_a_hurry: bool) -> Option<Key> {
     writes.sort();
     // The median, since a few keys are late or wrongly dated.
     let medians: Vec<_> = writes.chunk_by(|a, b| a.0 == b.0).map(|window| window[window.len() / 2]).collect();
-    let [(new_age, new), _, .., (old_age, old)] = medians[..] else { return None };
+    let [(new_age, new), _, .., (_, old)] = medians[..] else { return None };
     if !medians.is_sorted_by(|newer, older| newer.1 > older.1) {
         return None;
     }
     let kept = shared_len(new, old).saturating_sub(CARRY_BYTES);
     let number = |key: &Key| u64::from_be_bytes(first_bytes(&key[kept..]));
-    let pace = (number(new) - number(old)) as f64 / f64::from(old_age - new_age);
-    let ahead = number(new).saturating_add((pace * (LEAD + f64::from(new_age - 1))) as u64);
+    // The median again, since keys that are text leap whenever a digit carries.
+    let step = |pair: &[(u32, &Key)]| {
+        (number(pair[0].1) - number(pair[1].1)) as f64 / f64::from(pair[1].0 - pair[0].0)
+    };
+    let mut paces: Vec<f64> = medians.windows(2).map(step).collect();
+    paces.sort_by(f64::total_cmp);
+    let pace = paces[(paces.len() - 1) / 2];
+    let lead = if in_a_hurry { LEAD_IN_A_HURRY } else { LEAD };
+    let ahead = number(new).saturating_add((pace * (lead + f64::from(new_age - 1))) as u64);
     let mut cut = [&new[..kept], &ahead.to_be_bytes()].concat();
     // It becomes a fence, and so a cursor. If that were too long to be sent back, no scan could get past it.
     cut.truncate(MAX_KEY_BYTES);
@@ -42,13 +52,19 @@ mod tests {
         let aged = windows.iter().rev().zip(1..);
         let keys: Vec<_> =
             aged.flat_map(|(times, age)| times.iter().map(move |&at| (age, key(at)))).collect();
-        cut(keys.iter().map(|(age, key)| (*age, key)).collect())
+        cut(keys.iter().map(|(age, key)| (*age, key)).collect(), true)
     }
 
     #[test]
     fn the_cut_keeps_the_pace_whatever_stray_keys_arrive() {
         let cut = cut_after(&[&[1000], &[5, 2000, 2001], &[2999, 3000, u64::MAX]]).unwrap();
         assert!(key(4700) < cut && cut < key(4800), "{cut:?}");
+    }
+
+    #[test]
+    fn one_leap_does_not_set_the_pace() {
+        let cut = cut_after(&[&[1000], &[2000], &[90_000], &[91_000]]).unwrap();
+        assert!(key(92_700) < cut && cut < key(92_800), "{cut:?}");
     }
 
     #[test]

@@ -8,9 +8,9 @@ use rightlink_tree::{Fences, High, Key, Level, Point};
 use crate::load::Load;
 use crate::state::Nodes;
 
-const SAMPLES_A_WINDOW: u64 = 128;
+const SAMPLES_A_WINDOW: u64 = 256;
 /// In a burst, sampling thins out each time that a window has taken this many.
-const SAMPLES_A_BURST: u32 = 256;
+const SAMPLES_A_BURST: u32 = 512;
 /// Ages, in windows. A spot has been hit both lately and long ago.
 const MEMORY: u32 = 8;
 const LATELY: u32 = 4;
@@ -20,6 +20,8 @@ const LONG_AGO_IN_A_HURRY: u32 = 3;
 const FEWEST_HITS: usize = 6;
 /// The most by which a place's rate is taken to exceed what its samples say.
 const OVERESTIMATE: f32 = 1.25;
+/// A group has edges if they take more than this share of its writes.
+const EDGE_SHARE: f32 = 0.25;
 /// A spot that is no edge needs this share of the machine's requests. Lesser ones are better moved in runs.
 const HOT_LEAF_SHARE: f32 = 0.03;
 
@@ -71,10 +73,15 @@ impl Heat {
 
     /// Counts a request, and says whether to [`Heat::sample`] it. This is all that most requests pay.
     #[inline]
-    pub fn count(&mut self) -> bool {
+    pub fn count(&mut self, rng: &mut fastrand::Rng) -> bool {
         self.requests += 1;
         self.until_next = self.until_next.saturating_sub(1);
-        self.until_next == 0
+        let is_due = self.until_next == 0;
+        if is_due {
+            // A fixed stride could fall into step with clients that take turns.
+            self.until_next = rng.u32(1..2 * self.stride);
+        }
+        is_due
     }
 
     /// So far in this window.
@@ -82,15 +89,13 @@ impl Heat {
         self.requests
     }
 
-    pub fn sample(&mut self, point: Point<'_>, leaf: &Fences, is_write: bool, rng: &mut fastrand::Rng) {
+    pub fn sample(&mut self, point: Point<'_>, leaf: &Fences, is_write: bool) {
         let key = if let Point::At(key) = point { key.into() } else { leaf.low.clone() };
         self.samples.push(Sample { key, leaf: leaf.clone(), age: 0, is_write, weight: self.stride as f32 });
         self.taken += 1;
         if self.taken.is_multiple_of(SAMPLES_A_BURST) {
             self.stride *= 4;
         }
-        // A fixed stride could fall into step with clients that take turns.
-        self.until_next = rng.u32(1..2 * self.stride);
     }
 
     /// Returns the requests a second of the window that has ended.
@@ -121,7 +126,7 @@ impl Heat {
             let is_edge = edges.binary_search(&&fences.high).is_ok();
             if lasts && hits.len() >= FEWEST_HITS && (is_edge || rate >= HOT_LEAF_SHARE * load.burden.rate) {
                 let writes = hits.iter().filter(|hit| is_edge && hit.is_write).map(|hit| (hit.age, &hit.key));
-                let ahead = super::ahead::cut(writes.collect());
+                let ahead = super::ahead::cut(writes.collect(), in_a_hurry);
                 map.spots.push(Spot { ahead, fences, rate, is_edge });
             } else {
                 map.diffuse.push((fences, rate));
@@ -129,6 +134,16 @@ impl Heat {
         }
         map.spots.sort_by(|a, b| b.rate.total_cmp(&a.rate));
         map
+    }
+
+    /// Returns whether a good share of the group's writes arrive at edges that it still serves. Keys that are written
+    /// at random make a few leaves look like edges too.
+    pub fn has_edges(&self, nodes: &Nodes) -> bool {
+        let mut edges = self.edges();
+        edges.retain(|high| nodes.serves(Level::LEAF, Point::below(high.key().map(|key| &key[..]))));
+        let writes = self.samples.iter().filter(|sample| sample.is_write && sample.age <= LATELY);
+        let at_edges = writes.clone().filter(|write| edges.binary_search(&&write.leaf.high).is_ok());
+        at_edges.count() as f32 > EDGE_SHARE * writes.count() as f32
     }
 
     /// The high keys, ascending, of the leaves in which writes go on arriving. A leaf that an edge has left
@@ -172,8 +187,9 @@ impl Sample {
 }
 
 impl HeatMap {
-    pub fn has_edge_at(&self, high: &High) -> bool {
-        self.spots.iter().any(|spot| spot.is_edge && spot.fences.high == *high)
+    /// Returns the spots that are edges, the busiest first.
+    pub fn edges(&self) -> impl Iterator<Item = &Spot> {
+        self.spots.iter().filter(|spot| spot.is_edge)
     }
 
     pub fn diffuse_rate(&self) -> f32 {

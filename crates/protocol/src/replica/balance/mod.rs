@@ -1,8 +1,9 @@
 //! Balance. Each leader decides for itself what to give away, from the loads that gossip brings.
 //!
-//! Old leaves stay where they were written, if they can. What moves first is an *edge*: the range that a
-//! depot's keys are about to reach, and with it go the depot's future writes and most of its reads. Only
-//! a group that stays too busy or too full for all that hands over its lead, or copies runs of older leaves.
+//! Old leaves stay where they were written, if they can. What moves is a *right edge*, or *edge* for short: the range
+//! that a depot's keys are about to reach. With it go the depot's future writes and most of its reads.
+//! [`crate::load::Placement`] says which leaders should have the edges. Only a group that stays too busy or too full for
+//! all that hands over its lead, or copies runs of older leaves.
 
 mod ahead;
 mod deal;
@@ -11,21 +12,26 @@ mod interior;
 mod plan;
 mod runs;
 mod scatter;
+mod tenure;
+mod transit;
 
 use std::time::Duration;
 
-use rightlink_tree::{GroupId, Level, Point};
+use rightlink_tree::{Fences, GroupId, Level, Point};
 
 use self::deal::Dealer;
 use self::heat::{Heat, HeatMap};
 use self::interior::Tour;
-use self::plan::Planner;
+use self::plan::{Offer, Planner};
+use self::scatter::BulkRanges;
 pub use self::scatter::Scatterer;
+use self::tenure::Tenure;
+use self::transit::{ArrivingEdges, LeavingEdges};
 use super::Core;
 use crate::Time;
 use crate::admin::Chore;
 use crate::env::Env;
-use crate::load::{Bid, Load, Reason, Scale};
+use crate::load::{Bid, Departure, Load, NEGLIGIBLE, Reason, Scale};
 use crate::ops::handoff::{Giver, Run};
 use crate::ops::{Command, Proposals};
 use crate::roster::is_roster_group;
@@ -33,8 +39,10 @@ use crate::state::{GroupState, Nodes};
 
 /// How far one window moves the rate that is reported.
 const SMOOTHING: f32 = 0.25;
-/// A group that is busier for no more windows than this may only be catching up after a stall.
+/// A group that is overloaded for no more windows than this may only be catching up after a stall.
 const BURST: u32 = 3;
+/// No burst puts a machine under this many times the most strain. Every moment of waiting then adds to a queue.
+const FLOODED: f32 = 2.0;
 /// For how many windows a group is too busy, with no spot to give, before it looks for other relief. Until
 /// then the cause may be the reads that trail behind an edge which has left.
 const PATIENCE: u32 = 10;
@@ -44,59 +52,80 @@ const LEAD_FIRST: u32 = 2;
 const WARM_SHARE: f32 = 0.2;
 /// What a group takes in one window, however many offer.
 const INTAKE_BYTES: f32 = (2 << 20) as f32;
-/// A heavy edge stays for so many windows, however soon it fills a machine or seems to busy it. Each move misleads all
-/// its clients.
-const SHORTEST_STAY: u32 = 40;
+/// An offer that is declined gets no answer. It is given up after so many windows.
+const OFFER_WINDOWS: u32 = 4;
 /// A machine whose syncs take this long gives one cold run a second, and the rest grows with the square.
 const SLUGGISH_SYNC: Duration = Duration::from_millis(5);
 const LONGEST_REST: Duration = Duration::from_secs(60);
 
-pub type Offer = (Run, GroupId, Bid);
+/// An offer from when it is planned until its run has left, or it is given up.
+struct Pending {
+    offer: Offer,
+    planned_at: Time,
+    /// False while it waits for its cut or its pages.
+    is_made: bool,
+}
 
+/// One leader's part in balancing.
 pub struct Balancer {
     window_began: Time,
     heat: Heat,
     dealer: Dealer,
     tour: Tour,
-    /// Chosen, and waiting for their cut or their pages.
-    preparing: Vec<Offer>,
-    /// Made in this window.
-    offered: Vec<Offer>,
+    tenure: Tenure,
+    leaving: LeavingEdges,
+    bulk_ranges: BulkRanges,
+    pending: Vec<Pending>,
     intake_bytes: f32,
-    /// For how many windows it has been busier than some other group, and for how many with no spot to give.
-    busier_for: u32,
+    arriving: ArrivingEdges,
+    /// For how many windows it has been overloaded, and for how many with no spot to give.
+    overloaded_for: u32,
     stuck_for: u32,
-    /// For how many it has given no edge.
-    settled_for: u32,
-    keeps_edge_until: Time,
+    /// When it last gave cold data. A new leader first waits until its samples show which leaves are not cold.
     gave_cold_at: Time,
 }
 
 impl Balancer {
-    pub fn new(now: Time) -> Balancer {
+    pub fn new(env: &Env) -> Balancer {
+        let now = env.now;
         Balancer {
             window_began: now,
             heat: Heat::new(),
             dealer: Dealer::default(),
             tour: Tour::new(),
-            preparing: Vec::new(),
-            offered: Vec::new(),
+            tenure: Tenure::new(now),
+            leaving: LeavingEdges::default(),
+            bulk_ranges: BulkRanges::default(),
+            pending: Vec::new(),
             intake_bytes: 0.0,
-            busier_for: 0,
+            arriving: ArrivingEdges::default(),
+            overloaded_for: 0,
             stuck_for: 0,
-            settled_for: 0,
-            keeps_edge_until: now,
-            gave_cold_at: now,
+            gave_cold_at: now + PATIENCE * env.limits.balance_window,
         }
     }
 
+    /// Counts a client's request, and now and then notes where it landed.
     #[inline]
     pub fn count(&mut self, point: Point<'_>, is_write: bool, nodes: &Nodes, env: &mut Env) {
-        if self.heat.count()
+        if !self.leaving.is_following(point, is_write, env.now)
+            && self.heat.count(&mut env.rng)
+            && !(is_write && self.bulk_ranges.note_write(point, env.now))
             && let Some(leaf) = nodes.serving(Level::LEAF, point)
         {
-            self.heat.sample(point, leaf.fences(), is_write, &mut env.rng);
+            self.heat.sample(point, leaf.fences(), is_write);
         }
+    }
+
+    /// Returns the range that a client which asks for `point` will soon need, and its group.
+    #[inline]
+    pub fn coming_range(&self, point: Point<'_>, now: Time) -> Option<(&Fences, GroupId)> {
+        self.leaving.coming_range(point, now)
+    }
+
+    /// Leaves the writes to `keys` where they are, for as long as a bulk load goes on there.
+    pub fn expect_bulk_load(&mut self, keys: &Fences, now: Time) {
+        self.bulk_ranges.add(keys, now);
     }
 
     pub fn poll(&mut self, nodes: &Nodes, giver: &mut Giver, env: &mut Env) {
@@ -108,99 +137,232 @@ impl Balancer {
         self.stuck_for > PATIENCE
     }
 
-    pub fn accepts(&mut self, bid: &Bid, group: GroupId, env: &mut Env) -> bool {
-        let scale = Scale::new(&env.loads, &env.roster.settings);
-        let has_room = bid.bytes == 0.0 || self.intake_bytes + bid.bytes <= INTAKE_BYTES;
-        let accepts = has_room && env.loads.get(group).is_some_and(|own| scale.favours(bid, &own));
-        if accepts {
-            self.intake_bytes += bid.bytes;
-            if bid.bytes == 0.0 && scale.is_heavy(bid.rate) {
-                self.keeps_edge_until = env.now + SHORTEST_STAY * env.limits.balance_window;
-            }
-            env.loads.shift(group, bid.rate, bid.bytes);
+    /// Decides whether to take `run`, and if so counts it as taken.
+    pub fn accepts(&mut self, run: &Run, bid: &Bid, group: GroupId, env: &mut Env) -> bool {
+        if bid.reason == Reason::Scatter {
+            self.expect_bulk_load(&run.fences, env.now);
+            return true;
         }
-        accepts
+        let Some(own) = env.loads.get(group) else { return false };
+        let scale = Scale::new(&env.loads, &env.roster.settings, &env.limits);
+        let has_room = bid.bytes == 0.0 || self.intake_bytes + bid.bytes <= INTAKE_BYTES;
+        let own = Load { takes_edges: own.takes_edges && !self.tenure.is_moving(), ..own };
+        if !has_room || !(scale.favours(bid, &own) || self.tenure.continues_move(bid)) {
+            return false;
+        }
+        if bid.is_for_spot() {
+            if !own.has_edges && bid.reason != Reason::Gather {
+                env.gauge.inherit(&bid.giver.burden);
+            }
+            env.gauge.expect_edge();
+            self.tenure.take(bid, env);
+            self.arriving.add(bid.rate, env.now);
+        }
+        self.intake_bytes += bid.bytes;
+        env.loads.promise(group, bid);
+        true
     }
 
-    /// Returns the offers to make now. `is_open` says that the group could take nodes itself.
+    /// Reports the group's load and plans, once in each window, and makes the offers that are ready. `is_open` says
+    /// that the group could take nodes itself.
     pub fn tick(
         &mut self,
         is_open: bool,
+        giver: &mut Giver,
         proposals: &mut Proposals,
         core: &mut Core,
         env: &mut Env,
-    ) -> Vec<Offer> {
-        let (elapsed, window) = (env.now - self.window_began, env.limits.balance_window);
-        if elapsed >= window && !is_roster_group(core.state.group()) {
+    ) {
+        self.settle_offers(&core.state.nodes, env);
+        let elapsed = env.now - self.window_began;
+        if elapsed >= env.limits.balance_window && !is_roster_group(core.state.group()) {
             (self.window_began, self.intake_bytes) = (env.now, 0.0);
-            self.take_back_refused(&core.state.nodes, env);
-            report(self.heat.end_window(elapsed), is_open, core, env);
-            if env.is_held(Chore::Moves) || env.is_held(Chore::Balance) || env.log.is_swamped(env.now) {
+            self.leaving.expire(env.now);
+            self.bulk_ranges.expire(env.now);
+            self.report(elapsed, is_open, core, env);
+            if env.is_held(Chore::Moves) || env.is_held(Chore::Balance) {
                 self.stuck_for = 0;
             } else if core.state.ledger.handoffs.outgoing().is_empty() {
-                self.preparing = self.plan(&core.state, env);
-                let uncut = self.preparing.iter().filter(|(run, ..)| needs_cut(run, &core.state.nodes));
-                uncut.for_each(|(run, ..)| proposals.push(&Command::Cut(run.fences.low.clone())));
+                for offer in self.plan(&core.state, env) {
+                    if needs_cut(&offer.run, &core.state.nodes) {
+                        proposals.push(&Command::Cut(offer.run.fences.low.clone()));
+                    }
+                    self.pending.push(Pending { offer, planned_at: env.now, is_made: false });
+                }
             }
         }
-        self.take_prepared(&mut core.state.nodes, env)
+        self.make_offers(giver, &mut core.state.nodes, env);
     }
 
     /// A run is out of service from when it is let go, so it must not have to wait for the disk then.
-    fn take_prepared(&mut self, nodes: &mut Nodes, env: &mut Env) -> Vec<Offer> {
-        // A cache that cannot hold all of it at once gets no more than half of a window to try.
-        let is_due = env.now - self.window_began >= env.limits.balance_window / 2;
-        let is_prepared = |(run, ..): &mut Offer| !needs_cut(run, nodes) && (run.load(nodes, env) || is_due);
-        let prepared: Vec<Offer> = self.preparing.extract_if(.., is_prepared).collect();
-        self.offered.extend(prepared.iter().cloned());
-        prepared
-    }
-
-    /// What was offered was counted as gone.
-    fn take_back_refused(&mut self, nodes: &Nodes, env: &mut Env) {
-        for (run, _, bid) in self.offered.drain(..).chain(self.preparing.drain(..)) {
-            if nodes.serves(run.level, run.fences.top()) {
-                env.loads.shift(nodes.group(), bid.rate, 0.0);
+    fn make_offers(&mut self, giver: &mut Giver, nodes: &mut Nodes, env: &mut Env) {
+        for Pending { offer, planned_at, is_made } in
+            self.pending.iter_mut().filter(|pending| !pending.is_made)
+        {
+            // A cache that cannot hold all of it at once gets no more than half of a window to try.
+            let is_due = env.now - *planned_at >= env.limits.balance_window / 2;
+            if !needs_cut(&offer.run, nodes) && (offer.run.load(nodes, env) || is_due) {
+                *is_made = giver.offer(offer.run.clone(), offer.receiver, Some(offer.bid), nodes, env);
             }
         }
     }
 
-    fn plan(&mut self, state: &GroupState, env: &mut Env) -> Vec<Offer> {
-        let (scale, window) = (Scale::new(&env.loads, &env.roster.settings), env.limits.balance_window);
-        let own = env.loads.get(state.group()).expect("just reported");
-        let may_give_cold = env.now - self.gave_cold_at >= rest(scale.relative_fullness(&own), env);
-        let may_give_edge = env.now >= self.keeps_edge_until;
-        let mut planner = Planner { state, env, scale, offers: Vec::new() };
-        let [busier, filled, fuller] =
-            [Reason::Busier, Reason::Filled, Reason::Fuller].map(|reason| planner.has_cause(reason));
-        let lopsided = planner.is_lopsided();
-        let heat = if busier || filled || fuller {
-            self.heat.map(&own, window, lopsided, &state.nodes)
-        } else {
-            HeatMap::default()
-        };
+    /// Acts on the offers whose runs have left, and takes back those that have had no answer.
+    fn settle_offers(&mut self, nodes: &Nodes, env: &mut Env) {
+        let window = env.limits.balance_window;
+        self.pending.retain(|Pending { offer: Offer { run, receiver, bid, spot }, planned_at, .. }| {
+            if nodes.serves(run.level, run.fences.top()) {
+                let is_awaited =
+                    env.now - *planned_at < if spot.is_some() { OFFER_WINDOWS * window } else { window };
+                if !is_awaited {
+                    env.loads.shift(nodes.group(), bid.rate, 0.0);
+                }
+                return is_awaited;
+            }
+            if let Some(spot) = spot {
+                self.leaving.add(spot, &run.fences, *receiver, env.now, window);
+            }
+            // The last few edges are gathered like any others, so that they do not keep the move open.
+            let rate_left = env.loads.get(nodes.group()).map_or(0.0, |own| own.rate);
+            if bid.reason == Reason::MoveOn && rate_left > NEGLIGIBLE * env.limits.batch_rate {
+                self.tenure.move_to(*receiver, env);
+            }
+            false
+        });
+    }
 
-        self.busier_for = if busier { self.busier_for.saturating_add(1) } else { 0 };
-        let gave_heavy_edge = may_give_edge && planner.give_heavy_edge(&heat);
-        if !gave_heavy_edge && (self.busier_for > BURST || lopsided) {
-            planner.give_spots(&heat, self.settled_for <= PATIENCE, may_give_edge);
+    /// Ends a window, and enters the group's load among the known ones, from where gossip takes it. The rate leaves out
+    /// what has been offered to others, and includes what has been promised to them.
+    fn report(&mut self, elapsed: Duration, is_open: bool, core: &Core, env: &mut Env) {
+        let group = core.state.group();
+        let offered: f32 = self.pending.iter().map(|pending| pending.offer.bid.rate).sum();
+        let promised = self.arriving.rate_to_come(env.now, env.limits.balance_window);
+        let measured = (self.heat.end_window(elapsed) - offered).max(0.0) + promised;
+        let rate =
+            env.loads.get(group).map_or(measured, |last| last.rate + SMOOTHING * (measured - last.rate));
+
+        let members = env.roster.members_of(group);
+        let burdens = members.iter().filter_map(|&member| core.burden_of(member, env));
+        let bytes: Vec<f32> = burdens.map(|burden| burden.bytes).collect();
+        let fullest = bytes.iter().copied().fold(env.gauge.burden.bytes, f32::max);
+        let fullness =
+            if bytes.is_empty() { fullest } else { bytes.iter().sum::<f32>() / bytes.len() as f32 };
+
+        let is_fit = |&member: &_| match core.mates.live(member, env) {
+            _ if member == env.me => env.health.is_fit(env.now),
+            mate => mate.is_some_and(|mate| !mate.ailing),
+        };
+        let has_edges = !self.arriving.is_empty() || self.heat.has_edges(&core.state.nodes);
+        let is_sound = members.iter().all(is_fit);
+        self.tenure.end_window(has_edges, is_sound, env);
+        // A group that lacks a member still takes edges if no group is better off, as in a cluster of three.
+        let is_eligible = is_sound || env.loads.iter().all(|load| !load.is_sound || load.group == group);
+        let takes_edges = is_open && is_eligible && env.health.is_fit(env.now) && !self.tenure.is_moving();
+
+        let (leader, burden, stamp) = (env.me, env.gauge.burden, env.clock.read(env.now));
+        let load = Load {
+            group,
+            leader,
+            rate,
+            has_edges,
+            burden,
+            fullness,
+            fullest,
+            is_open,
+            is_sound,
+            takes_edges,
+            stamp,
+        };
+        env.loads.put(load);
+        env.gauge.burden.rate = env.loads.rate_of(env.me);
+        env.loads.put(Load { burden: env.gauge.burden, ..load });
+    }
+
+    fn plan(&mut self, state: &GroupState, env: &mut Env) -> Vec<Offer> {
+        let scale = Scale::new(&env.loads, &env.roster.settings, &env.limits);
+        let mut planner = Planner { state, env, scale, offers: Vec::new() };
+        let own = planner.own();
+        let is_overloaded = own.strain() > planner.env.limits.most_strain();
+        self.overloaded_for = if is_overloaded { self.overloaded_for.saturating_add(1) } else { 0 };
+        let stuck_for = std::mem::take(&mut self.stuck_for);
+
+        let is_flooded = own.strain() > FLOODED * planner.env.limits.most_strain();
+        if self.tenure.successor().is_none() && (is_flooded || self.overloaded_for > BURST) {
+            self.spread(is_flooded, stuck_for, &mut planner);
         }
-        let gave_edge = planner.offers.iter().any(|(run, ..)| heat.has_edge_at(&run.fences.high));
-        self.settled_for = if gave_edge { 0 } else { self.settled_for.saturating_add(1) };
-        let is_warm = heat.diffuse_rate() >= planner.env.limits.warm_rate.max(WARM_SHARE * own.burden.rate);
-        let is_stuck = busier && is_warm && planner.offers.is_empty();
-        self.stuck_for = if is_stuck { self.stuck_for.saturating_add(1) } else { 0 };
-        if self.stuck_for > PATIENCE + LEAD_FIRST {
-            planner.give_warm_run(&heat);
+        let is_settled = own.has_edges && self.tenure.is_settled(planner.env) && !self.tenure.is_moving();
+        if is_settled && planner.offers.is_empty() {
+            if planner.has_cause(Reason::Gather) {
+                planner.gather_edges(&self.heat_map(false, &planner));
+            }
+            if planner.offers.is_empty() && self.pending.is_empty() {
+                self.choose_successor(&mut planner);
+            }
         }
-        if fuller && may_give_cold && planner.offers.is_empty() {
+        if let Some(successor) = self.tenure.successor() {
+            planner.move_edges_on(&self.heat_map(false, &planner), successor);
+        }
+
+        // What follows copies data, and so waits for the disk to have time. Gathering is what gives it time.
+        if planner.env.log.is_swamped(planner.env.now) {
+            return planner.offers;
+        }
+        let rest = rest(planner.scale.relative_fullness(&own), planner.env);
+        if planner.offers.is_empty()
+            && planner.env.now >= self.gave_cold_at + rest
+            && planner.has_cause(Reason::Fuller)
+        {
             self.gave_cold_at = planner.env.now;
-            planner.give_cold_run(&heat);
+            planner.give_cold_run(&self.heat_map(false, &planner));
         }
         for (run, receiver) in self.tour.look(&state.nodes) {
             planner.give_interior(run, receiver);
         }
         planner.offers
+    }
+
+    /// Relieves an overloaded leader: of spots, or failing that of its lead, or failing that of runs of leaves.
+    fn spread(&mut self, in_a_hurry: bool, stuck_for: u32, planner: &mut Planner<'_>) {
+        if !planner.has_cause(Reason::Spread) {
+            return;
+        }
+        let heat = self.heat_map(in_a_hurry, planner);
+        planner.spread_spots(&heat, self.arriving.busiest_rate());
+        let env = &planner.env;
+        let is_warm = heat.diffuse_rate() >= env.limits.warm_rate.max(WARM_SHARE * planner.own().burden.rate);
+        // An election or a copy adds work, so neither is for a cluster that is short of time everywhere.
+        let has_time = !env.log.is_swamped(env.now) && !env.loads.is_mostly_congested();
+        if is_warm && has_time && planner.offers.is_empty() {
+            self.stuck_for = stuck_for.saturating_add(1);
+        }
+        if self.stuck_for > PATIENCE + LEAD_FIRST {
+            planner.give_warm_run(&heat);
+        }
+    }
+
+    /// Begins to move all the edges on, if there is a cause and a group that would cure it.
+    fn choose_successor(&mut self, planner: &mut Planner<'_>) {
+        let mut causes = self.tenure.departures(&planner.own(), &planner.scale, planner.env);
+        causes.extend((self.overloaded_for > PATIENCE).then_some(Departure::Outgrown));
+        if let Some(successor) = causes.into_iter().find_map(|cause| planner.successor(cause)) {
+            self.tenure.move_to(successor, planner.env);
+        }
+    }
+
+    /// Returns where the group's requests land, without the spots that are on offer already.
+    fn heat_map(&self, in_a_hurry: bool, planner: &Planner<'_>) -> HeatMap {
+        let (mut own, window) = (planner.own(), planner.env.limits.balance_window);
+        let offered = || self.pending.iter().map(|pending| &pending.offer).chain(&planner.offers);
+        own.rate += offered().map(|offer| offer.bid.rate).sum::<f32>();
+        let mut heat = self.heat.map(&own, window, in_a_hurry, &planner.state.nodes);
+        let is_offered = |place: &Fences| {
+            offered().filter_map(|offer| offer.spot.as_ref()).any(|spot| spot.overlaps(place))
+        };
+        heat.spots.retain(|spot| {
+            !is_offered(&spot.fences)
+                && !self.leaving.is_following(spot.fences.top(), spot.is_edge, planner.env.now)
+        });
+        heat
     }
 }
 
@@ -214,20 +376,6 @@ fn rest(relative_fullness: f32, env: &Env) -> Duration {
         .min(sync_time * env.roster.machines.len() as u32)
         .min(LONGEST_REST)
         .div_f32(relative_fullness.max(1.0))
-}
-
-/// Enters the group's load among the known ones, from where gossip takes it.
-fn report(measured: f32, is_open: bool, core: &Core, env: &mut Env) {
-    let group = core.state.group();
-    let rate = env.loads.get(group).map_or(measured, |last| last.rate + SMOOTHING * (measured - last.rate));
-    let members = env.roster.members_of(group).iter().filter_map(|&member| core.burden_of(member, env));
-    let (count, bytes) = members.fold((0, 0.0), |(count, bytes), burden| (count + 1, bytes + burden.bytes));
-    let fullness = if count == 0 { env.gauge.burden.bytes } else { bytes / count as f32 };
-    let (burden, stamp) = (env.gauge.burden, env.clock.read(env.now));
-    let load = Load { group, leader: env.me, rate, burden, fullness, is_open, stamp };
-    env.loads.put(load);
-    env.gauge.burden.rate = env.loads.rate_of(env.me);
-    env.loads.put(Load { burden: env.gauge.burden, ..load });
 }
 
 fn needs_cut(run: &Run, nodes: &Nodes) -> bool {

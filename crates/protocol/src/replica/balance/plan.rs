@@ -1,24 +1,29 @@
-//! One leader's choice of moves, cheapest first: spots, then warm runs, then cold ones.
+//! Turns what [`Placement`] decides into offers of particular runs.
 
 use rightlink_tree::{Fences, GroupId, Level};
 
-use super::Offer;
 use super::heat::{HeatMap, Spot};
 use super::runs::{self, Candidate, RunFinder};
 use crate::Moment;
 use crate::env::Env;
-use crate::load::{Bid, Load, Reason, Scale};
+use crate::load::{Bid, Departure, Load, Placement, Reason, Scale, is_worth_spreading};
 use crate::ops::handoff::Run;
 use crate::state::GroupState;
 
-const SPOTS_A_WINDOW: usize = 32;
-/// No burst makes a machine this many times as busy as another.
-const LOPSIDED: f32 = 4.0;
-/// Of one machine's groups, whose reports differ a little in age, the less busy one is chosen.
-const TIE_BREAK: f32 = 0.2;
+const SPOTS_PER_WINDOW: usize = 32;
 /// A run is worth so many times as much if it joins the receiver's extent, and if it at least leaves the giver's in one piece.
 const JOINS_EXTENT: f32 = 8.0;
 const KEEPS_EXTENT: f32 = 3.0;
+
+/// A run that a leader has chosen to give away.
+#[derive(Clone)]
+pub struct Offer {
+    pub run: Run,
+    pub receiver: GroupId,
+    pub bid: Bid,
+    /// Where the requests that will go with the run arrive now, if they are concentrated.
+    pub spot: Option<Fences>,
+}
 
 /// Each offer is entered in the known loads at once, so that the next one allows for it.
 pub struct Planner<'a> {
@@ -29,46 +34,81 @@ pub struct Planner<'a> {
 }
 
 impl Planner<'_> {
-    /// Whether any group would take even the least of this one's load, for this reason.
-    pub fn has_cause(&self, reason: Reason) -> bool {
-        match reason {
-            Reason::Filled => self.scale.is_filled(&self.own()),
-            _ => self.best_receiver(&self.bid(reason, 0.0, 0)).is_some(),
+    pub fn own(&self) -> Load {
+        self.env.loads.get(self.state.group()).expect("a leader reports before it plans")
+    }
+
+    /// Chooses the group to which all the edges should go, if `cause` holds.
+    pub fn successor(&mut self, cause: Departure) -> Option<GroupId> {
+        let own = self.own();
+        Placement::new(&self.env.loads, &self.env.roster, &self.scale).successor(
+            &own,
+            cause,
+            &mut self.env.rng,
+        )
+    }
+
+    /// Returns whether any group would take even the least of this one's load, for this reason.
+    pub fn has_cause(&mut self, reason: Reason) -> bool {
+        self.receiver(&self.bid(reason, 0.0, 0)).is_some()
+    }
+
+    /// Gives every edge to the leaders that are gathering them.
+    pub fn gather_edges(&mut self, heat: &HeatMap) {
+        for edge in heat.edges() {
+            let bid = self.bid(Reason::Gather, edge.rate, 0);
+            if let Some(receiver) = self.receiver(&bid) {
+                self.give_spot(edge, receiver.group, bid);
+            }
         }
     }
 
-    /// As it is when load first arrives, and every moment of waiting adds to a queue.
-    pub fn is_lopsided(&self) -> bool {
-        let receiver = self.best_receiver(&self.bid(Reason::Busier, 0.0, 0));
-        receiver.is_some_and(|receiver| LOPSIDED * receiver.strain() < self.own().strain())
+    /// Gives every edge to `successor`.
+    pub fn move_edges_on(&mut self, heat: &HeatMap, successor: GroupId) {
+        // The receiver judges by the whole of the load, whichever offer reaches it first.
+        let giver = self.own();
+        for edge in heat.edges() {
+            self.give_spot(
+                edge,
+                successor,
+                Bid { reason: Reason::MoveOn, giver, rate: edge.rate, bytes: 0.0 },
+            );
+        }
     }
 
-    /// Returns whether there was one to give.
-    pub fn give_heavy_edge(&mut self, heat: &HeatMap) -> bool {
-        let edge = heat.spots.iter().find(|spot| spot.is_edge);
-        edge.is_some_and(|edge| self.give_spot(edge, Reason::Filled))
-    }
-
-    pub fn give_spots(&mut self, heat: &HeatMap, only_edges: bool, may_give_busiest_edge: bool) {
-        // Where most machines are idle, a few reads a second pass for a hot leaf.
+    /// Gives away spots until the machine is back near the batch rate. The machine's busiest spot stays: it has the most clients,
+    /// and if it is too much for this machine alone, it would be for the next. An edge of `arriving_rate` is on its way here,
+    /// and is that spot if it is clearly busier than all that have been seen.
+    pub fn spread_spots(&mut self, heat: &HeatMap, arriving_rate: f32) {
+        let own = self.own();
+        let is_busiest_group =
+            self.env.loads.iter().all(|load| load.leader != own.leader || load.rate <= own.rate);
+        let staying =
+            is_busiest_group && heat.spots.first().is_some_and(|busiest| busiest.rate > arriving_rate / 2.0);
         let warm_rate = self.env.limits.warm_rate;
-        let is_worth_moving = |spot: &&Spot| spot.is_edge || (!only_edges && spot.rate >= warm_rate);
-        let mut spots: Vec<&Spot> = heat.spots.iter().filter(is_worth_moving).collect();
-        if !may_give_busiest_edge && let Some(busiest) = spots.iter().position(|spot| spot.is_edge) {
-            spots.remove(busiest);
-        }
+        let mut spots: Vec<&Spot> = heat
+            .spots
+            .iter()
+            .skip(staying.into())
+            .filter(|spot| spot.is_edge || spot.rate >= warm_rate)
+            .collect();
         // A spot that is more than half of the difference only makes the receiver the busier one. Those come last.
-        spots.retain(|spot| !(spot.rate <= self.surplus() && self.give_spot(spot, Reason::Busier)));
-        spots.iter().rev().for_each(|spot| _ = self.give_spot(spot, Reason::Busier));
+        spots.retain(|spot| !(spot.rate <= self.surplus() && self.spread_spot(spot)));
+        spots.iter().rev().for_each(|spot| _ = self.spread_spot(spot));
     }
 
-    fn give_spot(&mut self, spot: &Spot, reason: Reason) -> bool {
-        let bid = self.bid(reason, spot.rate, 0);
-        if self.offers.len() < SPOTS_A_WINDOW
-            && let Some(receiver) = self.best_receiver(&bid)
+    fn spread_spot(&mut self, spot: &Spot) -> bool {
+        let bid = self.bid(Reason::Spread, spot.rate, 0);
+        self.offers.len() < SPOTS_PER_WINDOW
+            && is_worth_spreading(&bid, &self.scale)
+            && self.receiver(&bid).is_some_and(|receiver| self.give_spot(spot, receiver.group, bid))
+    }
+
+    fn give_spot(&mut self, spot: &Spot, receiver: GroupId, bid: Bid) -> bool {
+        if self.offers.len() < SPOTS_PER_WINDOW
             && let Some(fences) = runs::of_spot(spot, self.run_bytes(), &self.state.nodes)
         {
-            self.offer(fences, receiver.group, bid);
+            self.offer(fences, receiver, bid, Some(spot.fences.clone()));
             return true;
         }
         false
@@ -76,16 +116,15 @@ impl Planner<'_> {
 
     /// Gives the run that takes the most requests with it, preferring those that leave extents long.
     pub fn give_warm_run(&mut self, heat: &HeatMap) {
-        let finder =
-            RunFinder { state: self.state, heat, max_bytes: self.run_bytes(), max_rate: self.surplus() };
+        let max_rate = self.surplus();
+        let finder = RunFinder { state: self.state, heat, max_bytes: self.run_bytes(), max_rate };
         let candidates = finder.where_warm(&mut self.env.rng);
-        self.give_best(candidates, Reason::Busier, |run| run.rate);
+        self.give_best(candidates, Reason::Spread, |run| run.rate);
     }
 
     pub fn give_cold_run(&mut self, heat: &HeatMap) {
         let own = self.own();
-        let gap =
-            own.fullness - self.best_receiver(&self.bid(Reason::Fuller, 0.0, 0)).unwrap_or(own).fullness;
+        let gap = own.fullness - self.receiver(&self.bid(Reason::Fuller, 0.0, 0)).unwrap_or(own).fullness;
         let max_bytes = self.run_bytes().min((gap / 8.0) as usize);
         let finder = RunFinder { state: self.state, heat, max_bytes, max_rate: f32::INFINITY };
         let candidates = finder.anywhere(&mut self.env.rng);
@@ -98,47 +137,55 @@ impl Planner<'_> {
             let neighbour = run.neighbour.and_then(|group| self.env.loads.get(group));
             let (receiver, tidiness) = match neighbour.filter(|load| self.scale.favours(&bid, load)) {
                 Some(neighbour) => (neighbour, JOINS_EXTENT),
-                None => (self.best_receiver(&bid)?, if run.splits_extent { 1.0 } else { KEEPS_EXTENT }),
+                None => (self.receiver(&bid)?, if run.splits_extent { 1.0 } else { KEEPS_EXTENT }),
             };
             Some((tidiness * worth(&run), run.fences, receiver.group, bid))
         };
         let best = candidates.into_iter().filter_map(judge).max_by(|a, b| a.0.total_cmp(&b.0));
         if let Some((_, fences, receiver, bid)) = best {
-            self.offer(fences, receiver, bid);
+            self.offer(fences, receiver, bid, None);
         }
     }
 
     pub fn give_interior(&mut self, run: Run, receiver: GroupId) {
         self.env.moments |= Moment::InteriorOffered;
-        self.offers.push((run, receiver, self.bid(Reason::Following, 0.0, 0)));
+        self.offers.push(Offer { run, receiver, bid: self.bid(Reason::Following, 0.0, 0), spot: None });
     }
 
-    fn offer(&mut self, fences: Fences, receiver: GroupId, bid: Bid) {
+    fn offer(&mut self, fences: Fences, receiver: GroupId, bid: Bid, spot: Option<Fences>) {
         self.env.moments |= match bid.reason {
-            Reason::Busier if bid.bytes == 0.0 => Moment::SpotOffered,
-            Reason::Busier => Moment::WarmRunOffered,
-            Reason::Filled => Moment::HeavyEdgeOffered,
-            Reason::Fuller | Reason::Following => Moment::ColdRunOffered,
+            Reason::Gather => Moment::EdgeOfferedToGather,
+            Reason::MoveOn => Moment::EdgeOfferedToSuccessor,
+            Reason::Spread if spot.is_some() => Moment::SpotOffered,
+            Reason::Spread => Moment::WarmRunOffered,
+            Reason::Fuller | Reason::Following | Reason::Scatter => Moment::ColdRunOffered,
         };
         self.env.loads.shift(self.state.group(), -bid.rate, -bid.bytes);
-        self.env.loads.shift(receiver, bid.rate, bid.bytes);
-        self.offers.push((Run { level: Level::LEAF, fences }, receiver, bid));
+        self.env.loads.promise(receiver, &bid);
+        self.offers.push(Offer { run: Run { level: Level::LEAF, fences }, receiver, bid, spot });
     }
 
-    fn best_receiver(&self, bid: &Bid) -> Option<Load> {
-        let cost = |load: &Load| match bid.reason {
-            Reason::Busier | Reason::Filled => load.burden.strain_with(bid.rate) + TIE_BREAK * load.rate,
-            _ => load.fullness,
-        };
-        let willing = self.env.loads.iter().filter(|load| self.scale.favours(bid, load));
-        willing.min_by(|a, b| cost(a).total_cmp(&cost(b)).then(a.strain().total_cmp(&b.strain())))
+    /// Chooses the receiver of an edge that is to be gathered, of requests that are to be spread, or of cold data.
+    fn receiver(&mut self, bid: &Bid) -> Option<Load> {
+        let placement = || Placement::new(&self.env.loads, &self.env.roster, &self.scale);
+        match bid.reason {
+            Reason::Gather => placement().gatherer(bid, &mut self.env.rng),
+            Reason::Spread => placement().reliever(bid, &mut self.env.rng),
+            _ => {
+                let willing = self.env.loads.iter().filter(|load| self.scale.favours(bid, load));
+                willing
+                    .min_by(|a, b| a.fullness.total_cmp(&b.fullness).then(a.strain().total_cmp(&b.strain())))
+            }
+        }
     }
 
-    /// The requests a second that would make this machine as busy as the best receiver.
+    /// Returns the requests a second that would make this machine as busy as the least busy one.
     fn surplus(&self) -> f32 {
-        let Some(receiver) = self.best_receiver(&self.bid(Reason::Busier, 0.0, 0)) else { return 0.0 };
         let own = self.own();
-        (own.strain() - receiver.strain()) / (own.burden.handicap + receiver.burden.handicap)
+        let others = self.env.loads.iter().filter(|load| load.takes_edges);
+        let gaps = others
+            .map(|other| (own.strain() - other.strain()) / (own.burden.handicap + other.burden.handicap));
+        gaps.fold(0.0, f32::max)
     }
 
     /// Leaves room for a run to grow before it is let go.
@@ -148,9 +195,5 @@ impl Planner<'_> {
 
     fn bid(&self, reason: Reason, rate: f32, bytes: usize) -> Bid {
         Bid { reason, giver: self.own(), rate, bytes: bytes as f32 }
-    }
-
-    fn own(&self) -> Load {
-        self.env.loads.get(self.state.group()).expect("a leader reports before it plans")
     }
 }

@@ -10,16 +10,44 @@ use std::time::Duration;
 use rightlink_tree::{Fences, GroupId, Level, Point};
 use rightlink_wire::FailureKind;
 
-use crate::Moment;
 use crate::admin::{AdminReply, Chore};
 use crate::env::Env;
+use crate::load::{Bid, Reason};
 use crate::ops::handoff::{Giver, Run};
 use crate::ops::{Command, Proposals};
 use crate::query::{Answer, Query};
 use crate::state::Nodes;
+use crate::{Moment, Time};
 
 /// An offer that is declined gets no answer. After this long the search asks again, and another group is drawn.
 const PATIENCE: Duration = Duration::from_millis(300);
+
+/// A range counts as a bulk load's until no write to it has been sampled for this long.
+const BULK_SILENCE: Duration = Duration::from_secs(2);
+const MAX_BULK_RANGES: usize = 256;
+
+/// The ranges of one group that a bulk load is filling, each with the time of its latest write. The load's writes
+/// look like edges, but each range is soon full, and gathering them would undo the scattering.
+#[derive(Default)]
+pub struct BulkRanges(Vec<(Fences, Time)>);
+
+impl BulkRanges {
+    pub fn add(&mut self, keys: &Fences, now: Time) {
+        if self.0.len() < MAX_BULK_RANGES {
+            self.0.push((keys.clone(), now));
+        }
+    }
+
+    /// Returns whether a write at `point` is a bulk load's.
+    pub fn note_write(&mut self, point: Point<'_>, now: Time) -> bool {
+        let range = self.0.iter_mut().find(|(keys, _)| keys.covers(point));
+        range.map(|(_, written_at)| *written_at = now).is_some()
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.0.retain(|(_, written_at)| now - *written_at < BULK_SILENCE);
+    }
+}
 
 #[derive(Default)]
 pub struct Scatterer {
@@ -70,9 +98,9 @@ impl Scatterer {
             } else if env.now - wish.query.arrived >= PATIENCE {
                 env.answer(wish.query, Answer::failed(FailureKind::Busy, "no group took the keys in time"));
             } else {
-                if is_cut
-                    && !wish.is_offered
-                    && giver.offer(wish.run.clone(), wish.receiver, None, nodes, env)
+                let own = env.loads.get(nodes.group());
+                let bid = own.map(|giver| Bid { reason: Reason::Scatter, giver, rate: 0.0, bytes: 0.0 });
+                if is_cut && !wish.is_offered && giver.offer(wish.run.clone(), wish.receiver, bid, nodes, env)
                 {
                     wish.is_offered = true;
                     env.moments |= Moment::ScatterOffered;

@@ -1,0 +1,97 @@
+//! Edges in transit: they have been given away ahead of their keys, and the keys have yet to follow.
+//!
+//! For a second or so the edge's clients still come to the giver. Their responses carry the route that they will need
+//! next, so they can connect to its leader in good time. Their requests are no longer counted there, since the
+//! receiver counts on them already.
+
+use std::time::Duration;
+
+use rightlink_tree::{Fences, GroupId, High, KeyMap, Point};
+
+use crate::Time;
+
+/// Within so many balance windows of a handoff the edge's writes have followed it, and within so many more, its reads.
+const WRITES_FOLLOW: u32 = 4;
+const READS_FOLLOW: u32 = 6;
+
+/// The last leaves of an edge that has been given away, and the range in which it will go on.
+struct Trail {
+    high: High,
+    next: Fences,
+    receiver: GroupId,
+    /// The keys should have reached `next` by this time. Later the route could be stale, and replace a newer one.
+    announce_until: Time,
+    /// The reads that follow the edge should have left too by this time.
+    until: Time,
+}
+
+/// The trails of the edges that are leaving a group, by their low keys.
+#[derive(Default)]
+pub struct LeavingEdges {
+    trails: KeyMap<Trail>,
+}
+
+impl LeavingEdges {
+    /// Notes that the edge which was at `place` will go on in `next`, which `receiver` has been given.
+    pub fn add(&mut self, place: &Fences, next: &Fences, receiver: GroupId, now: Time, window: Duration) {
+        if place.low < next.low {
+            let announce_until = now + WRITES_FOLLOW * window;
+            let until = announce_until + READS_FOLLOW * window;
+            let (high, next) = (High::Key(next.low.clone()), next.clone());
+            self.trails.insert(place.low.clone(), Trail { high, next, receiver, announce_until, until });
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.trails.retain(|trail| now < trail.until);
+    }
+
+    /// Returns whether requests for `point` are about to follow an edge that has left. If writes still arrive when they
+    /// should have followed, the cut was too far ahead, and the edge must be found and moved again.
+    #[inline]
+    pub fn is_following(&self, point: Point<'_>, is_write: bool, now: Time) -> bool {
+        self.trail_at(point).is_some_and(|trail| !is_write || now < trail.announce_until)
+    }
+
+    /// Returns the range that a client which asks for `point` will soon need, and its group.
+    #[inline]
+    pub fn coming_range(&self, point: Point<'_>, now: Time) -> Option<(&Fences, GroupId)> {
+        let trail = self.trail_at(point).filter(|trail| now < trail.announce_until)?;
+        Some((&trail.next, trail.receiver))
+    }
+
+    #[inline]
+    fn trail_at(&self, point: Point<'_>) -> Option<&Trail> {
+        if self.trails.is_empty() {
+            return None;
+        }
+        self.trails.floor(point).map(|(_, trail)| trail).filter(|trail| !trail.high.is_passed_by(point))
+    }
+}
+
+/// The edges that a group has agreed to take, each with its requests a second and the time of the agreement.
+#[derive(Default)]
+pub struct ArrivingEdges(Vec<(f32, Time)>);
+
+impl ArrivingEdges {
+    pub fn add(&mut self, rate: f32, now: Time) {
+        self.0.push((rate, now));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn busiest_rate(&self) -> f32 {
+        self.0.iter().map(|&(rate, _)| rate).fold(0.0, f32::max)
+    }
+
+    /// Estimates the requests a second that have yet to arrive, and forgets the edges that should be here by now. An
+    /// edge's requests begin to come when its keys reach the cut, and have all come once its reads have followed.
+    pub fn rate_to_come(&mut self, now: Time, window: Duration) -> f32 {
+        let age = |agreed_at: Time| (now - agreed_at).div_duration_f32(window);
+        self.0.retain(|&(_, agreed_at)| age(agreed_at) < (WRITES_FOLLOW + READS_FOLLOW) as f32);
+        let share_to_come = |agreed_at| (2.0 - age(agreed_at) / (WRITES_FOLLOW - 1) as f32).clamp(0.0, 1.0);
+        self.0.iter().map(|&(rate, agreed_at)| rate * share_to_come(agreed_at)).sum()
+    }
+}
