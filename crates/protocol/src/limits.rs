@@ -54,9 +54,9 @@ pub struct Limits {
 }
 
 impl Limits {
-    /// Returns the strain above which a leader spreads its load. The gap to the batch rate keeps edges from going to and fro.
+    /// Returns the strain above which a leader has more load than it should bear.
     pub fn most_strain(&self) -> f32 {
-        1.7 * self.batch_rate
+        crate::load::SPREAD_ABOVE * self.batch_rate
     }
 
     /// Returns the longest that right edges wait before they move on from machines that they have filled.

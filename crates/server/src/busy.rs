@@ -37,7 +37,8 @@ impl BusyMeter {
         self.read_at = now;
         let (before, after) = (std::mem::replace(&mut self.spent, running_and_waiting())?, self.spent?);
         let [ran, waited, turns] = [0, 1, 2].map(|kind| after[kind].saturating_sub(before[kind]));
-        let [running, waiting] = [ran, waited].map(|spent| Duration::from_nanos(spent).div_duration_f32(elapsed));
+        let [running, waiting] =
+            [ran, waited].map(|spent| Duration::from_nanos(spent).div_duration_f32(elapsed));
         let (share, core_wait) = ((running + waiting).min(1.0), Duration::from_nanos(waited / turns.max(1)));
         Some(Reading { share, is_starved: waited > ran, running, waiting, core_wait })
     }

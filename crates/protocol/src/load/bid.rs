@@ -3,9 +3,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Load, Loads};
+use super::{Load, Loads, SPREAD_ABOVE};
 use crate::Limits;
-use crate::roster::Settings;
+use crate::roster::Roster;
 
 /// A move must leave the receiver under less strain than the giver is under now, by this part of it.
 /// So each lowers the greater of two strains by a clear step, and none invites the move back.
@@ -17,6 +17,8 @@ const NOISE: f32 = 3.0;
 const LOPSIDED: f32 = 2.0;
 /// A leader keeps all its edges in one group while its strain is at most this many times the batch rate.
 const ONE_GROUP: f32 = 1.25;
+/// A cluster has an active leader for each so many machines, if it has the edges.
+const MACHINES_PER_LEADER: usize = 50;
 /// Fullness, as a multiple of the mean: at which edges move on, and beyond which cold data moves.
 const FILLED: f32 = 1.05;
 const OVERFULL: f32 = 1.15;
@@ -74,17 +76,22 @@ pub struct Scale {
 }
 
 impl Scale {
-    pub fn new(loads: &Loads, settings: &Settings, limits: &Limits) -> Scale {
-        let leaf = settings.leaf_limits();
+    pub fn new(loads: &Loads, roster: &Roster, limits: &Limits) -> Scale {
+        let leaf = roster.settings.leaf_limits();
         // Edges fill a few machines at a time, and even that out by moving on.
         let edge_growth = loads.iter().filter(|load| load.has_edges).map(|load| load.burden.growth);
         let one_stay = edge_growth.fold(0.0, f32::max) * limits.longest_stay().as_secs_f32();
         Scale {
-            batch_rate: limits.batch_rate,
+            batch_rate: limits.batch_rate.min(greatest_share(loads, roster).max(limits.warm_rate)),
             fullness: loads.mean(|load| load.fullness),
             slack_bytes: (SLACK_LEAVES * leaf.bytes.min(leaf.records.saturating_mul(128))) as f32,
             passing_bytes: one_stay.max(OUTGROWN_IN * loads.mean(|load| load.burden.growth)),
         }
+    }
+
+    /// Returns the strain above which a leader spreads its edges.
+    pub fn most_strain(&self) -> f32 {
+        SPREAD_ABOVE * self.batch_rate
     }
 
     /// Returns whether `receiver` should take what `bid` offers.
@@ -140,6 +147,16 @@ impl Scale {
     }
 }
 
+/// Returns the most requests a second that one leader should gather for safety's sake. A group that loses its majority
+/// refuses all its edges, so a large cluster keeps several leaders active however light its load.
+fn greatest_share(loads: &Loads, roster: &Roster) -> f32 {
+    let total: f32 = loads.iter().filter(|load| load.has_edges).map(|load| load.rate).sum();
+    match roster.machines.len() / MACHINES_PER_LEADER {
+        0 | 1 => f32::INFINITY,
+        leaders => total / leaders as f32,
+    }
+}
+
 /// Whether it is worth relieving a machine under strain `before` by putting another under `after`.
 pub fn is_clear_gain(before: f32, after: f32) -> bool {
     before - after > (GAIN * before).hypot(NOISE * before.sqrt())
@@ -149,7 +166,7 @@ pub fn is_clear_gain(before: f32, after: f32) -> bool {
 mod tests {
     use super::*;
     use crate::load::Burden;
-    use crate::load::tests::load;
+    use crate::load::tests::{load, roster};
 
     const GB: f32 = 1e9;
 
@@ -157,7 +174,7 @@ mod tests {
     fn favours(reason: Reason, giver: Load, rate: f32, receiver: Load) -> bool {
         let mut loads = Loads::default();
         (10..110).map(|number| load(number, 0.0, GB)).chain([giver]).for_each(|load| loads.hear(load));
-        let scale = Scale::new(&loads, &Settings::default(), &Limits::default());
+        let scale = Scale::new(&loads, &roster(3), &Limits::default());
         scale.favours(&Bid { reason, giver, rate, bytes: 1e6 }, &receiver)
     }
 

@@ -19,6 +19,9 @@ pub use self::gauge::{Burden, Gauge};
 pub use self::placement::{Departure, NEGLIGIBLE, Placement, is_worth_spreading, stay};
 use crate::MachineId;
 
+/// A leader spreads its load once its strain is this many times the rate to which edges are gathered. The gap keeps
+/// edges from going to and fro.
+pub const SPREAD_ABOVE: f32 = 1.7;
 /// A report older than this, in milliseconds, is of a group that may have lost its leader.
 const REPORT_LIFE: u64 = 5_000;
 /// One message passes on so many reports: of the busiest groups with edges, of others with edges, and of any.
@@ -169,6 +172,21 @@ impl Load {
 #[cfg(test)]
 pub mod tests {
     use super::*;
+    use crate::roster::{Applicant, Roster, Settings};
+    use crate::{ClusterId, Start};
+
+    pub const HOSTS: usize = 40;
+
+    /// Returns the roster of a new cluster whose machines are dealt to forty hosts, and the hosts to three zones.
+    pub fn roster(machines: usize) -> Roster {
+        let applicant = |number: usize| Applicant {
+            address: format!("host-{}:{number}", number % HOSTS).into(),
+            zone: format!("zone-{}", number % HOSTS % 3),
+            start: Start(number as u64),
+        };
+        let applicants: Vec<_> = (0..machines).map(applicant).collect();
+        Roster::found(ClusterId(1), Settings::default(), &applicants)
+    }
 
     /// A group that is the only one which its machine leads.
     pub fn load(number: u32, rate: f32, fullness: f32) -> Load {

@@ -7,11 +7,10 @@ use rightlink_wire::Stamp;
 
 use super::*;
 use crate::load::Burden;
-use crate::roster::{Applicant, Settings, is_roster_group};
-use crate::{ClusterId, Start};
+use crate::load::tests::{HOSTS, roster};
+use crate::roster::is_roster_group;
 
 const MACHINES: usize = 300;
-const HOSTS: usize = 40;
 const DEPOTS: usize = 200;
 const HOUR: Duration = Duration::from_secs(3600);
 /// Three requests in ten insert 130 bytes.
@@ -38,13 +37,7 @@ struct Cluster {
 impl Cluster {
     /// Each depot's edge begins in a group drawn at random.
     fn new(rate: f32) -> Cluster {
-        let applicant = |number: usize| Applicant {
-            address: format!("host-{}:{number}", number % HOSTS).into(),
-            zone: format!("zone-{}", number % HOSTS % 3),
-            start: Start(number as u64),
-        };
-        let applicants: Vec<_> = (0..MACHINES).map(applicant).collect();
-        let roster = Roster::found(ClusterId(1), Settings::default(), &applicants);
+        let roster = roster(MACHINES);
         let groups = roster.groups.keys().copied().filter(|&group| !is_roster_group(group)).collect();
         let mut cluster = Cluster {
             roster,
@@ -117,7 +110,7 @@ impl Cluster {
         let mut loads = self.gossip();
         for group in self.edges.keys().copied().collect::<Vec<_>>() {
             let (rates, since) = self.edges[&group].clone();
-            let scale = Scale::new(&loads, &self.roster.settings, &self.limits);
+            let scale = Scale::new(&loads, &self.roster, &self.limits);
             let (own, placement) = (loads.get(group).unwrap(), Placement::new(&loads, &self.roster, &scale));
             let (is_surplus, is_overloaded) = (
                 placement
@@ -126,7 +119,7 @@ impl Cluster {
                         &mut self.rng,
                     )
                     .is_some(),
-                own.strain() > self.limits.most_strain(),
+                own.strain() > scale.most_strain(),
             );
             let may_fill = self.now - since >= stay(rates.len() as u32, own.rate, &self.limits);
             let successor = (may_fill.then_some(Departure::Filled).into_iter().chain([Departure::Crowded]))
@@ -219,6 +212,15 @@ fn edges_gather_on_few_hosts_and_spread_again_as_the_load_grows() {
 }
 
 #[test]
+fn a_light_load_is_not_left_to_one_group_of_a_large_cluster() {
+    let mut cluster = Cluster::new(5_000.0);
+    let all = std::mem::take(&mut cluster.edges).into_values().flat_map(|(rates, _)| rates);
+    all.for_each(|rate| cluster.add_edge(cluster.groups[0], rate));
+    cluster.settle();
+    assert!((4..=8).contains(&cluster.machine_rates().len()), "{:?}", cluster.machine_rates());
+}
+
+#[test]
 fn no_leader_is_added_while_all_machines_share_a_bottleneck() {
     let mut cluster = Cluster::new(150_000.0);
     cluster.settle();
@@ -229,7 +231,7 @@ fn no_leader_is_added_while_all_machines_share_a_bottleneck() {
             .gossip()
             .iter()
             .for_each(|load| loads.put(Load { burden: Burden { is_congested, ..load.burden }, ..load }));
-        let scale = Scale::new(&loads, &cluster.roster.settings, &cluster.limits);
+        let scale = Scale::new(&loads, &cluster.roster, &cluster.limits);
         let bid = Bid { reason: Reason::Spread, giver: loads.active()[0], rate: 20_000.0, bytes: 0.0 };
         let receiver = Placement::new(&loads, &cluster.roster, &scale).reliever(&bid, &mut cluster.rng);
         assert_eq!(receiver.is_some_and(|load| load.burden.rate == 0.0), !is_congested);

@@ -31,6 +31,7 @@ use super::Core;
 use crate::Time;
 use crate::admin::Chore;
 use crate::env::Env;
+use crate::health::Condition;
 use crate::load::{Bid, Departure, Load, NEGLIGIBLE, Reason, Scale};
 use crate::ops::handoff::{Giver, Run};
 use crate::ops::{Command, Proposals};
@@ -144,7 +145,7 @@ impl Balancer {
             return true;
         }
         let Some(own) = env.loads.get(group) else { return false };
-        let scale = Scale::new(&env.loads, &env.roster.settings, &env.limits);
+        let scale = Scale::new(&env.loads, &env.roster, &env.limits);
         let has_room = bid.bytes == 0.0 || self.intake_bytes + bid.bytes <= INTAKE_BYTES;
         let own = Load { takes_edges: own.takes_edges && !self.tenure.is_moving(), ..own };
         if !has_room || !(scale.favours(bid, &own) || self.tenure.continues_move(bid)) {
@@ -250,7 +251,7 @@ impl Balancer {
 
         let is_fit = |&member: &_| match core.mates.live(member, env) {
             _ if member == env.me => env.health.is_fit(env.now),
-            mate => mate.is_some_and(|mate| !mate.ailing),
+            mate => mate.is_some_and(|mate| mate.condition < Condition::Faulty),
         };
         let has_edges = !self.arriving.is_empty() || self.heat.has_edges(&core.state.nodes);
         let is_sound = members.iter().all(is_fit);
@@ -279,7 +280,7 @@ impl Balancer {
     }
 
     fn plan(&mut self, state: &GroupState, env: &mut Env) -> Vec<Offer> {
-        let scale = Scale::new(&env.loads, &env.roster.settings, &env.limits);
+        let scale = Scale::new(&env.loads, &env.roster, &env.limits);
         let mut planner = Planner { state, env, scale, offers: Vec::new() };
         let own = planner.own();
         let is_overloaded = own.strain() > planner.env.limits.most_strain();
@@ -287,10 +288,13 @@ impl Balancer {
         let stuck_for = std::mem::take(&mut self.stuck_for);
 
         let is_flooded = own.strain() > FLOODED * planner.env.limits.most_strain();
+        let is_settled = own.has_edges && self.tenure.is_settled(planner.env) && !self.tenure.is_moving();
         if self.tenure.successor().is_none() && (is_flooded || self.overloaded_for > BURST) {
             self.spread(is_flooded, stuck_for, &mut planner);
+        } else if is_settled && !is_overloaded && own.strain() > planner.scale.most_strain() {
+            // It bears its load with ease, but has too great a share of the cluster's edges.
+            planner.spread_spots(&self.heat_map(false, &planner), self.arriving.busiest_rate());
         }
-        let is_settled = own.has_edges && self.tenure.is_settled(planner.env) && !self.tenure.is_moving();
         if is_settled && planner.offers.is_empty() {
             if planner.has_cause(Reason::Gather) {
                 planner.gather_edges(&self.heat_map(false, &planner));
