@@ -13,7 +13,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const BATCH_RATE: u32 = 1000;
 
 fn cluster(machines: u32, shortest_stay: Duration) -> Result<World, Violation> {
-    let limits = Limits { batch_rate: BATCH_RATE as f32, shortest_stay, ..Limits::default() };
+    let limits =
+        Limits { batch_rate: BATCH_RATE as f32, shortest_stay, run_bytes: 8000, ..Limits::default() };
     let settings = Settings { leaf_records: 32, ..Settings::default() };
     let mut world = World::new(Setup { machines, settings, limits, ..Setup::default() });
     world.await_groups()?;
@@ -44,8 +45,10 @@ fn edges_spread_within_seconds_of_a_flood_and_gather_again_when_it_has_passed() 
 
     load.offer(&mut world, light, 12 * SECOND)?;
     assert_eq!(leaders(&mut world, &mut load, light)?.len(), 1);
-    let steady = load.offer(&mut world, light, 10 * SECOND)?;
-    assert!(steady.handoffs <= 5 && steady.elections == 0, "{steady:?}");
+    // The slowest edges take longer to reach the cuts that were made ahead of them in the flood.
+    load.offer(&mut world, light, 15 * SECOND)?;
+    let steady = load.offer(&mut world, light, 20 * SECOND)?;
+    assert!(steady.handoffs <= 2 && steady.elections == 0, "{steady:?}");
     world.check_history()
 }
 

@@ -23,7 +23,8 @@ const MACHINES_PER_LEADER: usize = 50;
 const FILLED: f32 = 1.05;
 const OVERFULL: f32 = 1.15;
 const UNDERFULL: f32 = 0.8;
-/// Machines below this fullness do not wait for their turn with the edges, which may be an hour away.
+/// Machines with less than this fullness and less than one run do not wait for their turn with the edges, which may be
+/// an hour away.
 const EMPTY: f32 = 0.25;
 /// Differences of fewer leaves than this do not count as one machine being fuller.
 const SLACK_LEAVES: usize = 2;
@@ -71,6 +72,8 @@ pub struct Scale {
     /// The mean over the known groups.
     fullness: f32,
     slack_bytes: f32,
+    /// Machines with fewer bytes than this count as empty.
+    empty_bytes: f32,
     /// A difference in bytes that will pass without any data being copied.
     passing_bytes: f32,
 }
@@ -81,9 +84,11 @@ impl Scale {
         // Edges fill a few machines at a time, and even that out by moving on.
         let edge_growth = loads.iter().filter(|load| load.has_edges).map(|load| load.burden.growth);
         let one_stay = edge_growth.fold(0.0, f32::max) * limits.longest_stay().as_secs_f32();
+        let fullness = loads.mean(|load| load.fullness);
         Scale {
             batch_rate: limits.batch_rate.min(greatest_share(loads, roster).max(limits.warm_rate)),
-            fullness: loads.mean(|load| load.fullness),
+            fullness,
+            empty_bytes: (EMPTY * fullness).min(limits.run_bytes as f32),
             slack_bytes: (SLACK_LEAVES * leaf.bytes.min(leaf.records.saturating_mul(128))) as f32,
             passing_bytes: one_stay.max(OUTGROWN_IN * loads.mean(|load| load.burden.growth)),
         }
@@ -141,7 +146,7 @@ impl Scale {
     fn is_clearly_fuller(&self, giver: &Load, receiver: &Load) -> bool {
         let slack = self.slack_bytes + self.passing_bytes;
         let overfull = giver.fullness > OVERFULL * self.fullness + slack && receiver.fullness < self.fullness;
-        let lowest = (UNDERFULL * self.fullness - self.passing_bytes).max(EMPTY * self.fullness);
+        let lowest = (UNDERFULL * self.fullness - self.passing_bytes).max(self.empty_bytes);
         let underfull = receiver.fullness < lowest - self.slack_bytes && giver.fullness > self.fullness;
         overfull || underfull
     }

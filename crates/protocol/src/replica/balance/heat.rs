@@ -196,6 +196,12 @@ impl HeatMap {
         self.diffuse.iter().map(|(_, rate)| rate).sum()
     }
 
+    /// Returns whether any place outside the spots overlaps `fences`.
+    pub fn has_diffuse_in(&self, fences: &Fences) -> bool {
+        let first = self.diffuse.partition_point(|(place, _)| !place.high.is_above(&fences.low));
+        self.diffuse.get(first).is_some_and(|(place, _)| place.overlaps(fences))
+    }
+
     /// The requests a second, outside the spots, to the leaves inside `fences`.
     pub fn diffuse_rate_in(&self, fences: &Fences) -> f32 {
         let first = self.diffuse.partition_point(|(place, _)| place.low < fences.low);

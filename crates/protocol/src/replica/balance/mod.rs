@@ -147,7 +147,7 @@ impl Balancer {
         let Some(own) = env.loads.get(group) else { return false };
         let scale = Scale::new(&env.loads, &env.roster, &env.limits);
         let has_room = bid.bytes == 0.0 || self.intake_bytes + bid.bytes <= INTAKE_BYTES;
-        let own = Load { takes_edges: own.takes_edges && !self.tenure.is_moving(), ..own };
+        let own = Load { takes_edges: own.takes_edges && self.tenure.takes_edges(env), ..own };
         if !has_room || !(scale.favours(bid, &own) || self.tenure.continues_move(bid)) {
             return false;
         }
@@ -258,7 +258,8 @@ impl Balancer {
         self.tenure.end_window(has_edges, is_sound, env);
         // A group that lacks a member still takes edges if no group is better off, as in a cluster of three.
         let is_eligible = is_sound || env.loads.iter().all(|load| !load.is_sound || load.group == group);
-        let takes_edges = is_open && is_eligible && env.health.is_fit(env.now) && !self.tenure.is_moving();
+        let takes_edges =
+            is_open && is_eligible && env.health.is_fit(env.now) && self.tenure.takes_edges(env);
 
         let (leader, burden, stamp) = (env.me, env.gauge.burden, env.clock.read(env.now));
         let load = Load {
@@ -296,10 +297,15 @@ impl Balancer {
             planner.spread_spots(&self.heat_map(false, &planner), self.arriving.busiest_rate());
         }
         if is_settled && planner.offers.is_empty() {
-            if planner.has_cause(Reason::Gather) {
+            let is_surplus = planner.has_cause(Reason::Gather);
+            if is_surplus {
                 planner.gather_edges(&self.heat_map(false, &planner));
             }
-            if planner.offers.is_empty() && self.pending.is_empty() {
+            if !planner.offers.is_empty() {
+                self.tenure.give_way(planner.env);
+            } else if self.pending.is_empty()
+                && (!is_surplus || own.rate > NEGLIGIBLE * planner.scale.batch_rate)
+            {
                 self.choose_successor(&mut planner);
             }
         }

@@ -126,7 +126,9 @@ impl Planner<'_> {
         let own = self.own();
         let gap = own.fullness - self.receiver(&self.bid(Reason::Fuller, 0.0, 0)).unwrap_or(own).fullness;
         let max_bytes = self.run_bytes().min((gap / 8.0) as usize);
-        let finder = RunFinder { state: self.state, heat, max_bytes, max_rate: f32::INFINITY };
+        // A slow edge may not show as a spot, so a group that has edges gives no leaf that has been sampled.
+        let max_rate = if own.has_edges { 0.0 } else { f32::INFINITY };
+        let finder = RunFinder { state: self.state, heat, max_bytes, max_rate };
         let candidates = finder.anywhere(&mut self.env.rng);
         self.give_best(candidates, Reason::Fuller, |run| run.bytes as f32);
     }

@@ -74,7 +74,9 @@ impl RunFinder<'_> {
         let mut rate = 0.0;
         let (fences, bytes) = gather(leaves.take(RUN_LEAVES), self.max_bytes, |leaf| {
             rate += self.heat.diffuse_rate_in(leaf);
-            rate <= self.max_rate && !self.heat.spots.iter().any(|spot| spot.fences.overlaps(leaf))
+            let is_cold_enough =
+                if self.max_rate > 0.0 { rate <= self.max_rate } else { !self.heat.has_diffuse_in(leaf) };
+            is_cold_enough && !self.heat.spots.iter().any(|spot| spot.fences.overlaps(leaf))
         })?;
         let (is_first, is_last) = (fences.low == extent.low, fences.high == extent.high);
         let left = self.state.ledger.handoffs.forwarding(Level::LEAF, Point::Below(&fences.low));

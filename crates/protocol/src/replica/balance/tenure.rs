@@ -29,6 +29,8 @@ pub struct Tenure {
     edges_taken: u32,
     /// Until this time it is taking edges from a leader that is spreading or moving on, and gathers none away.
     filling_until: Time,
+    /// Until this time it is giving its edges to busier leaders, and takes none from those that have yet to hear of it.
+    emptying_until: Time,
     /// The group whose edges are all coming here, and until when.
     predecessor: Option<(GroupId, Time)>,
     /// The group to which all the edges are going, and until when.
@@ -43,6 +45,7 @@ impl Tenure {
             sound_at: now,
             edges_taken: 0,
             filling_until: now,
+            emptying_until: now,
             predecessor: None,
             successor: None,
         }
@@ -65,6 +68,16 @@ impl Tenure {
     /// Returns whether all the edges of one group are arriving here, or all of this one's are leaving.
     pub fn is_moving(&self) -> bool {
         self.predecessor.is_some() || self.successor.is_some()
+    }
+
+    /// Returns whether the group is free to take edges from any other.
+    pub fn takes_edges(&self, env: &Env) -> bool {
+        !self.is_moving() && env.now >= self.emptying_until
+    }
+
+    /// Notes that the group has offered edges to leaders that gather them.
+    pub fn give_way(&mut self, env: &Env) {
+        self.emptying_until = env.now + GOSSIP_DELAY * env.limits.balance_window;
     }
 
     /// Returns whether `bid` is a further edge of a move that this group has already agreed to.
