@@ -50,8 +50,7 @@ impl Connections {
         effects: &mut Vec<Effect<T>>,
     ) -> Option<Peer> {
         self.machine_mut(leader).demand.note(now, request);
-        let is_busy = self.rate.this_second.max(self.rate.last_second) >= BUSY_CLIENT;
-        if is_busy || !self.machine(leader).may_dial(now) || self.machine(leader).failures > 0 {
+        if self.is_busy() || !self.machine(leader).may_dial(now) || self.machine(leader).failures > 0 {
             return None;
         }
         let open = self.peers().filter(|(_, m)| m.is_open() && now >= m.shunned_until);
@@ -78,9 +77,16 @@ impl Connections {
         self.bequeath_demand(request, peer, heir);
         let machine = self.machine(heir);
         if machine.may_dial(now) && machine.demand.is_high(now, request) {
-            self.close_spare(now, request, effects);
+            if !self.is_busy() {
+                self.close_spare(now, request, effects);
+            }
             self.dial(now, heir, effects);
         }
+    }
+
+    /// Returns whether the client has enough operations to keep a connection to every machine that it has use for.
+    fn is_busy(&self) -> bool {
+        self.rate.this_second.max(self.rate.last_second) >= BUSY_CLIENT
     }
 
     /// Makes way for a new connection by closing the least used one, if any is idle and not in demand.
