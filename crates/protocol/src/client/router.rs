@@ -190,7 +190,7 @@ impl<T> Router<T> {
         if response.on_probation
             || matches!(&response.outcome, Outcome::Failed(failure) if failure.may_be_cut_off)
         {
-            self.connections.shun(now, peer);
+            self.connections.shun(now, peer, response.on_probation);
         }
         if let Some(slot) = self.connections.answered(now, peer, response.id, served) {
             let attempt = self.operations[slot.0].take_attempt(response.id);

@@ -44,8 +44,11 @@ const DIAL_PATIENCE: Duration = Duration::from_millis(100);
 /// The same, if another connection is open. After a failure thousands of clients dial the new leader at once.
 const BRIEF_DIAL_PATIENCE: Duration = Duration::from_millis(10);
 const DIAL_LIFE: Duration = Duration::from_secs(2);
-/// A machine that may be cut off, or is on probation, is asked to forward requests again after this long.
+/// A machine that may be cut off is asked to forward requests again after this long.
 const SHUN: Duration = Duration::from_secs(10);
+/// The same for one that is on probation. A starved machine's first term is this long, and finding out that it is still
+/// slow delays every request that is sent there meanwhile.
+const SHUN_ON_PROBATION: Duration = Duration::from_secs(120);
 const MIN_REDIAL: Duration = Duration::from_millis(20);
 const MAX_REDIAL: Duration = Duration::from_millis(500);
 
@@ -356,8 +359,8 @@ impl Connections {
     }
 
     /// Avoids a machine that answers but is of little use, because it only refuses or because it is slow.
-    pub fn shun(&mut self, now: Time, peer: Peer) {
-        self.machine_mut(peer).shunned_until = now + SHUN;
+    pub fn shun(&mut self, now: Time, peer: Peer, is_on_probation: bool) {
+        self.machine_mut(peer).shunned_until = now + if is_on_probation { SHUN_ON_PROBATION } else { SHUN };
     }
 
     pub fn forget(&mut self, peer: Peer, request: u64) {
