@@ -43,10 +43,12 @@ fn edges_spread_within_seconds_of_a_flood_and_gather_again_when_it_has_passed() 
     let spread = leaders(&mut world, &mut load, heavy)?;
     assert!((4..=8).contains(&spread.len()), "{spread:?}");
 
+    // A short lull changes nothing, since the load may return.
     load.offer(&mut world, light, 12 * SECOND)?;
+    assert!(leaders(&mut world, &mut load, light)?.len() >= 4);
+    load.offer(&mut world, light, 32 * SECOND)?;
     assert_eq!(leaders(&mut world, &mut load, light)?.len(), 1);
-    // The slowest edges take longer to reach the cuts that were made ahead of them in the flood.
-    load.offer(&mut world, light, 15 * SECOND)?;
+    load.offer(&mut world, light, 5 * SECOND)?;
     let steady = load.offer(&mut world, light, 20 * SECOND)?;
     assert!(steady.handoffs <= 2 && steady.elections == 0, "{steady:?}");
     world.check_history()

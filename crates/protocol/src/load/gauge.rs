@@ -20,8 +20,9 @@ const READING_SPAN: Duration = Duration::from_secs(1);
 const SATURATED: f32 = 0.9;
 /// A thread that waits this long for a core, on average, shares its host with more work than there are cores for.
 const LONG_CORE_WAIT: Duration = Duration::from_micros(250);
-/// A read has queued if its quorum took this much longer than two round trips at their quickest.
-const READ_QUEUEING: Duration = Duration::from_millis(4);
+/// A read has queued if its quorum took this much longer than three round trips at their quickest. Between virtual
+/// machines, rounds of several times the quickest are usual at any load.
+const READ_QUEUEING: Duration = Duration::from_millis(15);
 /// The quickest round trip is taken to grow by this factor at each reading, so that a changed network is learnt.
 const ROUND_TRIP_DRIFT: f32 = 1.005;
 /// Work must queue for this many readings in a row. By then gossip has shown whether it queues everywhere.
@@ -115,7 +116,7 @@ impl Gauge {
     pub fn handle_read_round(&mut self, waited: Duration) {
         let quickest = self.quickest_round.map_or(waited, |quickest| quickest.min(waited));
         self.quickest_round = Some(quickest);
-        self.queued_rounds += if waited > 2 * quickest + READ_QUEUEING { 1 } else { -1 };
+        self.queued_rounds += if waited > 3 * quickest + READ_QUEUEING { 1 } else { -1 };
     }
 
     /// Notes that an edge is on its way here. Its clients will connect all at once, which shows nothing about the machine.
@@ -124,9 +125,12 @@ impl Gauge {
     }
 
     /// Takes on the handicap of a machine whose load this one is taking over. Until it is known to be stronger, it
-    /// would otherwise be given more than the last could bear, at every move.
-    pub fn inherit(&mut self, giver: &Burden) {
-        self.burden.handicap = self.burden.handicap.max(giver.handicap);
+    /// would otherwise be given more than the last could bear, at every move. A giver with more requests than any
+    /// machine is meant to bear has shown nothing about the next.
+    pub fn inherit(&mut self, giver: &Burden, limits: &Limits) {
+        if giver.rate <= limits.most_strain() {
+            self.burden.handicap = self.burden.handicap.max(giver.handicap);
+        }
     }
 
     fn read_congestion(&mut self, is_widespread: bool, most_strain: f32) {
@@ -139,8 +143,13 @@ impl Gauge {
         let is_overloaded = requests_queued && !is_widespread && own.rate * MAX_HANDICAP > most_strain;
         self.congested_readings = if is_overloaded { self.congested_readings + 1 } else { 0 };
         if self.congested_readings >= READINGS_BEFORE_HANDICAP {
+            let before = own.handicap;
             own.handicap =
                 (HANDICAP_RISE * own.handicap).max(OVERSHOOT * most_strain / own.rate).min(MAX_HANDICAP);
+            // One edge that is too much for any machine would otherwise leave a trail of useless machines behind it.
+            if own.rate > most_strain {
+                own.handicap = own.handicap.min(HANDICAP_RISE.max(before));
+            }
             self.congested_readings = 0;
         } else if !own.is_congested {
             own.handicap = (own.handicap / HANDICAP_FADE).max(1.0);
@@ -172,18 +181,19 @@ mod tests {
 
     #[test]
     fn lasting_queues_earn_a_handicap_and_a_long_round_trip_does_not() {
-        assert!(handicap_after(&[3, 3, 20, 20, 20], false) * 20_000.0 > Limits::default().most_strain());
-        assert_eq!(handicap_after(&[3, 20, 20, 3, 20, 20, 3], false), 1.0);
+        assert!(handicap_after(&[3, 3, 40, 40, 40], false) * 20_000.0 > Limits::default().most_strain());
+        assert_eq!(handicap_after(&[3, 40, 40, 3, 40, 40, 3], false), 1.0);
+        assert_eq!(handicap_after(&[1, 7, 11, 8, 9, 12], false), 1.0);
         assert_eq!(handicap_after(&[160, 170, 200, 190, 180], false), 1.0);
     }
 
     #[test]
     fn queues_that_all_machines_have_earn_none() {
-        assert_eq!(handicap_after(&[3, 3, 20, 20, 20, 20, 20], true), 1.0);
+        assert_eq!(handicap_after(&[3, 3, 40, 40, 40, 40, 40], true), 1.0);
     }
 
     #[test]
     fn a_handicap_fades_once_nothing_queues() {
-        assert_eq!(handicap_after(&[&[3, 3, 20, 20, 20][..], &[3; 600]].concat(), false), 1.0);
+        assert_eq!(handicap_after(&[&[3, 3, 40, 40, 40][..], &[3; 600]].concat(), false), 1.0);
     }
 }

@@ -22,7 +22,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_tree::GroupId;
 
-use super::{Bid, Load, Loads, Reason, Scale};
+use super::{Bid, Load, Loads, Reason, SPREAD_ABOVE, Scale};
 use crate::roster::{REPLICAS, Roster};
 use crate::{Limits, MachineId};
 
@@ -173,11 +173,12 @@ impl<'a> Placement<'a> {
         rng: &mut Rng,
     ) -> Option<Load> {
         let ranked = candidates.map(|load| {
+            let is_doubtful = load.burden.is_congested || load.burden.handicap > SPREAD_ABOVE;
             let fullness = self.scale.relative_fullness(&load) + FULLNESS_JITTER * rng.f32();
             if !self.is_idle(&load) {
                 return ((true, 0, false), load.strain(), load);
             }
-            ((false, self.crowding(&load, leaving), load.burden.is_congested), fullness, load)
+            ((false, self.crowding(&load, leaving), is_doubtful), fullness, load)
         });
         ranked.min_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1))).map(|(.., load)| load)
     }
@@ -220,9 +221,11 @@ impl<'a> Placement<'a> {
     }
 }
 
-/// Returns whether an overloaded giver would be nearer the batch rate without what `bid` offers.
+/// Returns whether an overloaded giver would be nearer the batch rate without what `bid` offers. A spot that fills
+/// a leader by itself, and is most of the giver's load, would only be as much trouble elsewhere.
 pub fn is_worth_spreading(bid: &Bid, scale: &Scale) -> bool {
-    bid.giver.burden.strain_with(-bid.rate / 2.0) > scale.batch_rate
+    let is_indivisible = bid.rate > scale.batch_rate && bid.rate > 2.0 / 3.0 * bid.giver.burden.rate;
+    !is_indivisible && bid.giver.burden.strain_with(-bid.rate / 2.0) > scale.batch_rate
 }
 
 /// Returns how long a group keeps its edges, however soon they fill its machines. Each edge that moves costs a handoff,

@@ -51,6 +51,8 @@ const PATIENCE: u32 = 10;
 const LEAD_FIRST: u32 = 2;
 /// Copying leaves is not worth it for less than this share of the machine's requests.
 const WARM_SHARE: f32 = 0.2;
+/// A group with this share of the batch rate would gain little by being gathered.
+const WELL_BATCHED: f32 = 0.5;
 /// What a group takes in one window, however many offer.
 const INTAKE_BYTES: f32 = (2 << 20) as f32;
 /// An offer that is declined gets no answer. It is given up after so many windows.
@@ -153,7 +155,7 @@ impl Balancer {
         }
         if bid.is_for_spot() {
             if !own.has_edges && bid.reason != Reason::Gather {
-                env.gauge.inherit(&bid.giver.burden);
+                env.gauge.inherit(&bid.giver.burden, &env.limits);
             }
             env.gauge.expect_edge();
             self.tenure.take(bid, env);
@@ -255,6 +257,11 @@ impl Balancer {
         };
         let has_edges = !self.arriving.is_empty() || self.heat.has_edges(&core.state.nodes);
         let is_sound = members.iter().all(is_fit);
+        if !self.bulk_ranges.is_empty() {
+            self.tenure.forget_peak(env);
+        } else if has_edges && rate * env.gauge.burden.handicap >= WELL_BATCHED * env.limits.batch_rate {
+            self.tenure.note_peak(env);
+        }
         self.tenure.end_window(has_edges, is_sound, env);
         // A group that lacks a member still takes edges if no group is better off, as in a cluster of three.
         let is_eligible = is_sound || env.loads.iter().all(|load| !load.is_sound || load.group == group);
@@ -297,7 +304,7 @@ impl Balancer {
             planner.spread_spots(&self.heat_map(false, &planner), self.arriving.busiest_rate());
         }
         if is_settled && planner.offers.is_empty() {
-            let is_surplus = planner.has_cause(Reason::Gather);
+            let is_surplus = self.tenure.may_gather(planner.env) && planner.has_cause(Reason::Gather);
             if is_surplus {
                 planner.gather_edges(&self.heat_map(false, &planner));
             }

@@ -44,6 +44,10 @@ impl BulkRanges {
         range.map(|(_, written_at)| *written_at = now).is_some()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn expire(&mut self, now: Time) {
         self.0.retain(|(_, written_at)| now - *written_at < BULK_SILENCE);
     }

@@ -15,6 +15,8 @@ const MOVE_LINGER: u32 = 12;
 const GOSSIP_DELAY: u32 = 8;
 /// A group keeps its edges for so long without one of its members, which may only be restarting.
 const UNSOUND_PATIENCE: u32 = 20;
+/// A lull must last for so many of the shortest stays before edges are gathered.
+const LULL_STAYS: u32 = 3;
 /// Edges cut their stay short once their machines are fuller than the mean by this share of the disk's free space.
 const SHARE_OF_FREE_SPACE: f32 = 0.25;
 
@@ -31,6 +33,8 @@ pub struct Tenure {
     filling_until: Time,
     /// Until this time it is giving its edges to busier leaders, and takes none from those that have yet to hear of it.
     emptying_until: Time,
+    /// It was busy not long ago, and keeps its edges until this time in case the load returns.
+    lull_until: Time,
     /// The group whose edges are all coming here, and until when.
     predecessor: Option<(GroupId, Time)>,
     /// The group to which all the edges are going, and until when.
@@ -46,6 +50,7 @@ impl Tenure {
             edges_taken: 0,
             filling_until: now,
             emptying_until: now,
+            lull_until: now,
             predecessor: None,
             successor: None,
         }
@@ -68,6 +73,21 @@ impl Tenure {
     /// Returns whether all the edges of one group are arriving here, or all of this one's are leaving.
     pub fn is_moving(&self) -> bool {
         self.predecessor.is_some() || self.successor.is_some()
+    }
+
+    /// Notes that the group has enough requests to batch them.
+    pub fn note_peak(&mut self, env: &Env) {
+        self.lull_until = env.now + LULL_STAYS * env.limits.shortest_stay;
+    }
+
+    /// Notes that the group's requests are a bulk load's, which will not return.
+    pub fn forget_peak(&mut self, env: &Env) {
+        self.lull_until = env.now;
+    }
+
+    /// Returns whether the group has had few requests for long enough to give its edges to busier leaders.
+    pub fn may_gather(&self, env: &Env) -> bool {
+        env.now >= self.lull_until
     }
 
     /// Returns whether the group is free to take edges from any other.
