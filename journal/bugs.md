@@ -1057,6 +1057,7 @@ The seeds now also combine a lost majority with drains. Of 11700000..11716000, r
 
 Found by reading. A proxy closed a connection to a machine beyond 64 MiB unsent, but bounded its requests in flight only by their number. A thousand puts of 64 KiB would have overrun
 the limit again at each retry, and delayed every other client of that machine. It now also bounds their bytes (`proxy::tests::values_that_no_machine_takes_do_not_pile_up`).
+
 ## Found while cutting packets
 
 | Shown by | Fault | Fix | Test |

@@ -73,6 +73,21 @@ One depot, 2,000 scanners with their own connections, three nodes on one core ea
 
 The last run had a backlog for six seconds, and its slowest requests then took 11 to 13 ms. The figure belongs to a machine, so it starts from nothing whenever the edge moves to another.
 
+### A window that does not empty in a burst
+
+On 300 nodes with a round trip of 2.3 ms, the median through proxies was 9 ms, where two round trips would do. We put a delay of 2.2 ms into a local cluster to see what waits: three nodes, one depot,
+25,000 operations a second from six pipelined clients, data in memory, runs of 3 s on a shared Xeon. Two round trips come to about 4.6 ms there.
+
+| Entries and read rounds in flight | Lookups' median, ms | p99, ms | CPU, µs | Segments |
+|---|---|---|---|---|
+| Four, as before | 6.1, 6.1, 6.0 | 9.2, 11.1, 8.1 | 35, 37, 37 | 1.4, 1.4, 1.4 |
+| Sixteen | 5.3 | 6.5 | 66 | 2.2 |
+| Sixteen, and no confirmation waits for an acknowledgment | 5.2 | 6.4 | 69 | 2.4 |
+| **Four, and up to sixteen if they are 0.6 ms apart** | 5.7, 5.7 | 6.9, 7.8 | 44, 50 | 1.6, 1.6 |
+
+Four left in a burst, and what came next waited for the first answer. We took the last row, which is a real trade: about 0.4 ms of the median and 2 ms of the tail, for a quarter more CPU on such a network.
+Through proxies, at 15,000 a second, the median was 6.9 ms, and 6.3 with `--gather 0s` and sixteen in flight. So a proxy adds over a millisecond, half of it by gathering.
+
 ## On a quiet machine
 
 A 32-core EPYC with one real disk, `tools/measure`, three alternating runs of 3 to 5 s each, built without link-time optimization. No run had an error or a wrong answer.

@@ -37,3 +37,23 @@ fn a_read_asks_one_follower_on_a_quick_network_and_on_a_slow_one() -> Result<(),
     }
     Ok(())
 }
+
+/// A request needs two round trips: one to the leader, and one from there to a follower.
+#[test]
+fn requests_on_a_slow_network_do_not_wait_for_earlier_ones_to_be_answered() -> Result<(), Violation> {
+    let latency = Duration::from_millis(4);
+    let mut world = World::new(Setup { latency, ..Setup::default() });
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    let get = || Op::Get { key: "key".into() };
+    world.call(client, get(), Duration::from_secs(5))?;
+    for _ in 0..4000 {
+        world.submit(client, get(), Duration::from_secs(5));
+        world.run_for(Duration::from_micros(200))?;
+    }
+    let ended = world.take_all_ended();
+    let mean = ended.iter().map(|ended| ended.took).sum::<Duration>() / ended.len() as u32;
+    // With only four rounds in flight, it is over a millisecond more than the two round trips.
+    assert!(mean < 4 * latency + Duration::from_micros(600), "{mean:?}");
+    Ok(())
+}

@@ -8,8 +8,6 @@ use crate::persist::{Log, Purpose};
 use crate::query::Query;
 use crate::{Index, Limits, codec};
 
-/// Commands gather while this many entries are in flight, so the busier a group, the larger its batches.
-const ENTRIES_IN_FLIGHT: usize = 4;
 /// No command is larger than an operator's largest request, so an entry is at most this much over `entry_bytes`.
 const MAX_COMMAND_BYTES: usize = rightlink_wire::MAX_CLIENT_FRAME;
 
@@ -70,10 +68,12 @@ impl Proposals {
         self.bytes > self.queue_bytes
     }
 
-    pub fn flush(&mut self, consensus: &mut Consensus, log: &mut Log) {
+    /// Proposes what has gathered. Commands go on gathering while `window` entries are in flight, so the busier a
+    /// group, the larger its batches.
+    pub fn flush(&mut self, window: usize, consensus: &mut Consensus, log: &mut Log) {
         while !consensus.is_handing_over()
             && self.unsent.front().is_some_and(|next| {
-                (self.sent.len() < ENTRIES_IN_FLIGHT || next.commands.len() >= self.entry_bytes)
+                (self.sent.len() < window || next.commands.len() >= self.entry_bytes)
                     && log.room.claim(next.commands.len(), Purpose::Writes)
             })
         {

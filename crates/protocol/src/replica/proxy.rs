@@ -17,6 +17,7 @@ use crate::{MachineId, Moment, Term, Time};
 
 /// A follower that is this slow leaves its reads to the leader.
 const PATIENCE: Duration = Duration::from_millis(50);
+const QUESTIONS_IN_FLIGHT: usize = 4;
 
 struct Question {
     asked_at: Time,
@@ -68,7 +69,9 @@ impl Proxy {
                 break;
             }
         }
-        if let Some(round) = self.queue.begin(Question { asked_at: env.now, committed: None }) {
+        if let Some(round) =
+            self.queue.begin(Question { asked_at: env.now, committed: None }, QUESTIONS_IN_FLIGHT)
+        {
             match leader {
                 Some(leader) => {
                     core.send(leader, ReplicaMessage::AskCommitted(core.consensus.term(), round), env)

@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::query::Query;
 
 const MAX_READS: usize = 32_768;
-const ROUNDS_IN_FLIGHT: usize = 4;
 
 /// Counts the rounds of one term, so no two are ever confused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,9 +52,9 @@ impl<T> ReadQueue<T> {
         self.next.push(read);
     }
 
-    /// Begins a round, if any reads need one and there is room for it.
-    pub fn begin(&mut self, note: T) -> Option<Round> {
-        if self.next.is_empty() || self.begun.len() >= ROUNDS_IN_FLIGHT {
+    /// Begins a round, if any reads need one and fewer than `window` are in flight.
+    pub fn begin(&mut self, note: T, window: usize) -> Option<Round> {
+        if self.next.is_empty() || self.begun.len() >= window {
             return None;
         }
         self.latest.0 += 1;

@@ -44,9 +44,9 @@ impl Rounds {
         self.confirmed.get(&voter).is_some_and(|&confirmed| confirmed >= round)
     }
 
-    /// Begins a round if any reads need one. Nobody is asked about it yet.
-    pub fn begin(&mut self, core: &Core) {
-        self.queue.begin(core.consensus.committed());
+    /// Begins a round if any reads need one and fewer than `window` are in flight. Nobody is asked about it yet.
+    pub fn begin(&mut self, window: usize, core: &Core) {
+        self.queue.begin(core.consensus.committed(), window);
     }
 
     /// Returns the round that began last.

@@ -40,6 +40,12 @@ const RACE_EVERY: u32 = 64;
 /// A follower whose own clients send this many requests a second is awake and syncing all the time. Sparing it would
 /// save next to nothing, and would give up the better of two answers.
 const BUSY_RATE: f32 = 20_000.0;
+/// So many entries, and so many read rounds, may be in flight however closely they follow each other.
+const WINDOW: usize = 4;
+/// More may be, up to the wide window, if they are this far apart. With a long round trip, the first window alone
+/// would be used up in a burst, and what arrived next would wait for most of a round trip before it was even sent.
+const SPACING: Duration = Duration::from_micros(600);
+const WIDE_WINDOW: usize = 16;
 /// No more exchanges than this are timed at once. It is reached only when they are all late.
 const MAX_TIMED: usize = 32;
 
@@ -53,6 +59,8 @@ pub struct Thrifty {
     pending: VecDeque<Exchange>,
     /// The round and the entry that were the newest when the latest exchange began.
     sent: (Round, Index),
+    /// When the latest exchange began.
+    sent_at: Time,
     /// A moving average of the time in which a majority answers.
     usual: Duration,
     /// The exchanges that have begun since the last election, restart or late exchange.
@@ -84,6 +92,7 @@ impl Thrifty {
             spares: Spares::new(),
             pending: VecDeque::new(),
             sent: Default::default(),
+            sent_at: Time::ZERO,
             usual: Duration::ZERO,
             since_doubt: 0,
             must_ask: false,
@@ -108,6 +117,11 @@ impl Thrifty {
             );
         }
         env.wake_at(self.hedge_at());
+    }
+
+    /// Returns how many entries, and how many read rounds, the leader may have in flight at this moment.
+    pub fn window(&self, now: Time) -> usize {
+        if now - self.sent_at >= SPACING { WIDE_WINDOW } else { WINDOW }
     }
 
     /// Returns the time by which a message of Raft's must leave for `to`.
@@ -169,6 +183,7 @@ impl Thrifty {
             .filter(|spare| !spares.contains(spare))
             .for_each(|&spare| env.peers.expedite(spare));
         self.spares = spares;
+        self.sent_at = env.now;
         self.must_ask |= round.is_some();
         if self.pending.len() < MAX_TIMED {
             self.pending.push_back(Exchange { began_at: env.now, round, index, spares: self.spares.clone() });
