@@ -39,7 +39,7 @@ pub struct Probe {
 impl<T> Router<T> {
     /// Pings a machine that has fallen silent or still is, and decides about each operation that waits for it.
     pub(super) fn handle_silence(&mut self, now: Time, peer: Peer) {
-        if let Some(connection) = self.connections.begin_check(now, peer) {
+        if let Some(connection) = self.connections.begin_check(now, peer, self.last_request + 1) {
             self.last_request += 1;
             let ping = Request {
                 id: self.last_request,

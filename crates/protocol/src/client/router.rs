@@ -169,7 +169,8 @@ impl<T> Router<T> {
             return;
         }
         let peer = connection.peer;
-        if matches!(response.outcome, Outcome::Pong) {
+        // An older machine, which does not know pings, calls them invalid. That answers them just as well.
+        if matches!(response.outcome, Outcome::Pong) || self.connections.is_ping(peer, response.id) {
             if self.connections.handle_pong(now, peer) {
                 self.announce(now, Event::Reachable);
             }

@@ -112,6 +112,8 @@ struct Machine {
     probed: Vec<Option<GroupId>>,
     /// While it is silent, the time from which the requests that it does not lead may be retried elsewhere.
     bypassed_from: Time,
+    /// The request id of the latest ping.
+    latest_ping: Option<u64>,
     /// The requests whose answers someone is waiting for, by id.
     awaited: BTreeMap<u64, Slot>,
 }
@@ -201,6 +203,7 @@ impl Connections {
                 offload: OffloadRequest::default(),
                 probed: Vec::new(),
                 bypassed_from: Time::NEVER,
+                latest_ping: None,
                 awaited: BTreeMap::new(),
             });
             Peer(self.machines.len() as u32 - 1)
@@ -268,14 +271,19 @@ impl Connections {
 
     /// Begins a round of questions about a silent machine. Returns the connection on which to ping it, unless it has yet
     /// to answer the last ping. In that case it is bypassed, even if no probe has been answered.
-    pub fn begin_check(&mut self, now: Time, peer: Peer) -> Option<ConnectionId> {
+    pub fn begin_check(&mut self, now: Time, peer: Peer, ping: u64) -> Option<ConnectionId> {
         self.machine_mut(peer).probed.clear();
         let State::Silent { pong_due: pong_due @ None, .. } = &mut self.machine_mut(peer).state else {
             self.bypass_from(peer, now);
             return None;
         };
         *pong_due = Some(Time::NEVER);
+        self.machine_mut(peer).latest_ping = Some(ping);
         Some(self.id(peer))
+    }
+
+    pub fn is_ping(&self, peer: Peer, request: u64) -> bool {
+        self.machine(peer).latest_ping == Some(request)
     }
 
     /// Notes the answer to a ping, and returns whether the machine had been taken for unreachable.

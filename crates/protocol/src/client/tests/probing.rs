@@ -1,8 +1,8 @@
 //! What silence makes a client send, and what the retry budget lets it send again.
 
 use rightlink_tree::GroupId;
-use rightlink_wire::FailureKind::Busy;
-use rightlink_wire::Op;
+use rightlink_wire::FailureKind::{Busy, Invalid};
+use rightlink_wire::{Op, Outcome};
 
 use super::world::*;
 
@@ -119,4 +119,15 @@ fn a_key_that_has_left_the_silent_leaders_group_does_not_wait_for_the_next_probe
     (world.moods[0], world.group, world.leader) = (Mood::Serves(60_000), GroupId(2), 1);
     let ended = world.run(put("a"));
     assert!(ended.is_ok() && ended.took_ms < 150, "{} ms", ended.took_ms);
+}
+
+#[test]
+fn a_forwarder_that_does_not_know_pings_is_bypassed_all_the_same() {
+    let mut world = World::new(1, 3, 3);
+    world.answer_to_pings = Outcome::failed(Invalid, "unknown operation");
+    world.moods.fill(Mood::Serves(60_000));
+    let tag = world.submit(get("a"));
+    world.pass(10);
+    (world.moods, world.leader) = (vec![Mood::Serves(1); 3], (world.sent[0].to + 1) % 3);
+    assert!(slowest_ms(&mut world, vec![tag]) < 150);
 }

@@ -52,6 +52,7 @@ pub struct World {
     /// Every request but the pings.
     pub sent: Vec<Sent>,
     pub pings: usize,
+    pub answer_to_pings: Outcome,
     pub dials: usize,
     pub ended: BTreeMap<usize, Ended>,
     pub now: Time,
@@ -99,6 +100,7 @@ impl World {
             stamps: true,
             sent: Vec::new(),
             pings: 0,
+            answer_to_pings: Outcome::Pong,
             dials: 0,
             ended: BTreeMap::new(),
             now: Time::ZERO,
@@ -189,7 +191,10 @@ impl World {
                         self.post(
                             1,
                             id,
-                            News::Response(Box::new(Response::plain(request.id, Outcome::Pong))),
+                            News::Response(Box::new(Response::plain(
+                                request.id,
+                                self.answer_to_pings.clone(),
+                            ))),
                         );
                     }
                     return;
