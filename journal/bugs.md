@@ -1109,3 +1109,10 @@ a sync took. A slow leader now stays unless a prompt majority exists, and the wa
 Only silence counted, as the same review showed. An unreadable disk even kept its leads, and failed 7 to 19% of cold lookups. Such a machine now reports itself faulty, and is
 repaired like a silent one (`faulty_disks.rs`). In the first version a machine that had been replaced for failed reads could never return, since it had no page left to read (seed 5898).
 It now writes a page for that purpose.
+
+## A probe whose key had moved released nothing
+
+- **Symptom.** A leader that was cut off from its peers alone stalled some clients for up to a second.
+- **Found by** `tools/measure --fail split`.
+- **Cause.** The answer named another group, so the silent machine still passed for the leader of the first, and the request waited for a later probe.
+- **Fix.** Any answered probe lets such requests go elsewhere (`a_key_that_has_left_the_silent_leaders_group_does_not_wait_for_the_next_probe`).

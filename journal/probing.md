@@ -76,3 +76,33 @@ The simulated overload test failed twice more as other changes arrived.
 ## Failover in the simulator
 
 The slowest request after a pause, a cut or a power loss of the leader, under 4,000 operations a second, took 245 to 246 ms before and 246 after. Hops in that second fell from 1.58 to 1.26.
+
+## On real processes
+
+One session on a quiet 32-core EPYC, built without link-time optimisation, compared `77fe66f` with the tree as it was just before `59cc0d3`. That had the first
+version of the client's window, and did not yet gather right edges. Each build drove its own cluster.
+
+**Overload.** 60 nodes on four cores, 40 pipelined clients, one run at each rate. The old build had a fresh cluster for each.
+
+| Build | Offered | Served | Hops | Elections |
+|---|---|---|---|---|
+| Old | 50,000, 80,000, 120,000, 320,000 | 27,000, 38,000, **45,000**, 25,000 | 2.9 to 5.1 | 0 to 8 |
+| New | 150,000 | **96,000** | 1.15 | 0 |
+| New | 2, 4 and 10 times 96,000 | 98%, 108% and 131% of it | 1.09 to 1.14 | 0 |
+
+So the collapse is gone, but the peak is 2.2 times the old one, and **we wanted five**. Before the window was added, three runs on four cores of the development machine
+peaked at 223,000, 245,000 and 290,000. The old build was not swept there, and the generator was short of cores, so those give no ratio.
+
+**Failover.** Six nodes on eight cores, 9,000 clients, 200,000 a second, two runs each. This is the longest stall in ms. No request failed.
+
+| | kill -9 | Freeze | Cut | Cut from its peers alone |
+|---|---|---|---|---|
+| Old | 110, 92 | 246, 267 | 256, 262 | 310, 284 |
+| New | 87, 109 | **285, 315** | **304, 289** | **1,018, 695** |
+
+That is slower, which the simulator had not shown. Other changes lie between the two builds, and we did not separate them. A probe adds a round trip and a dial before the request
+itself goes out, which may explain the 40 ms.
+
+For the last column we found one cause. If the probe's key had moved to another group, its answer said nothing about the group that was asked after, and the request
+waited for the next probe, at 240, 480 or 960 ms. That is mended, but **not measured again on the quiet machine**. On the busy development machine, at 60,000 a second, that failure then
+stalled for 303 to 605 ms in four runs. The old client had 305 to 746 against the same servers, and 306 to 749 against the old ones, so those runs settle nothing. We did not measure a hung disk.
