@@ -164,6 +164,7 @@ impl Log {
         start: Start,
         proven: impl FnOnce() -> Vec<GroupId>,
     ) -> Option<LogBatch> {
+        self.room.release_claims();
         if self.open.is_empty() {
             return None;
         }
@@ -233,5 +234,22 @@ impl Log {
         );
         self.bytes_since_checkpoint = 0;
         self.sealed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::persist::Purpose;
+
+    /// Raft writes nothing for an append that it rejects, so no batch follows, and the leader sends the entries again.
+    #[test]
+    fn room_that_was_claimed_for_entries_that_were_not_logged_can_be_claimed_again() {
+        let mut log = Log::new(LogSeq(0), 0);
+        log.handle_room(LogSeq(0), 512 << 10);
+        assert!(log.room.claim(300 << 10, Purpose::Election));
+        assert!(!log.room.claim(300 << 10, Purpose::Election));
+        assert!(log.seal(Time::ZERO, Start(0), Vec::new).is_none());
+        assert!(log.room.claim(300 << 10, Purpose::Election));
     }
 }

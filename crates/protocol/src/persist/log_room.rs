@@ -65,10 +65,15 @@ impl LogRoom {
         fits
     }
 
+    /// Ends the claims of this turn. Their entries are in the open batch by now, unless Raft had them already or
+    /// rejected them.
+    pub fn release_claims(&mut self) {
+        self.claimed_bytes = 0;
+    }
+
     /// Deducts a batch that has just been sealed.
     pub fn spend(&mut self, batch_bytes: usize) {
         self.bytes = self.bytes.map(|bytes| bytes.saturating_sub(cost(batch_bytes)));
-        self.claimed_bytes = 0;
     }
 }
 
