@@ -104,7 +104,7 @@ fn a_log_calls_itself_full_while_it_has_room_to_start_again_though_every_block_i
     open.append_all(1..=2);
     let _ = fs::remove_file(rig.path("ballast"));
     let mut last = 2;
-    while !open.log_full.get() {
+    while !open.is_log_full() {
         small.fill();
         last += 1;
         open.append(last, noise(last, 3000));
@@ -120,10 +120,10 @@ fn a_log_calls_itself_full_while_it_has_room_to_start_again_though_every_block_i
             last += 1;
             open.append(last, noise(last, 100));
         }
-        assert!(open.log_full.get());
+        assert!(open.is_log_full());
     }
     small.make_room();
-    while open.log_full.get() {
+    while open.is_log_full() {
         open.any_event().unwrap();
     }
 }

@@ -60,7 +60,7 @@ impl Rig {
             None => options.mark_path = Some(self.mark.clone()),
         }
         let (disk, recovered) = Disk::open(&self.dir, options, move |event| drop(sender.send(event)))?;
-        Ok((Open { disk, events, full: Cell::new(false), log_full: Cell::new(false) }, recovered))
+        Ok((Open { disk, events, full: Cell::new(false), log_room: Cell::new(None) }, recovered))
     }
 
     pub fn open(&self) -> (Open, Recovered) {
@@ -123,7 +123,7 @@ pub struct Open {
     pub disk: Disk,
     pub events: Receiver<Result<DiskEvent, DiskError>>,
     pub full: Cell<bool>,
-    pub log_full: Cell<bool>,
+    pub log_room: Cell<Option<(LogSeq, u64)>>,
 }
 
 impl Open {
@@ -132,12 +132,18 @@ impl Open {
         if let Ok(DiskEvent::Full(full)) = event {
             assert_ne!(self.full.replace(full), full, "only changes are reported");
         }
-        match event {
-            Ok(DiskEvent::LogRoom { bytes, .. }) => self.log_full.set(bytes < LOG_RESERVE_BYTES),
-            Ok(DiskEvent::LogUnlimited) => self.log_full.set(false),
-            _ => {}
-        }
+        let room = match event {
+            Ok(DiskEvent::LogRoom { after, bytes }) => Some((after, bytes)),
+            Ok(DiskEvent::LogUnlimited) => None,
+            _ => return event,
+        };
+        assert_ne!(self.log_room.replace(room), room, "only changes are reported");
         event
+    }
+
+    /// Whether the log was down to its reserve at the last report.
+    pub fn is_log_full(&self) -> bool {
+        self.log_room.get().is_some_and(|(_, bytes)| bytes < LOG_RESERVE_BYTES)
     }
 
     pub fn event(&self) -> DiskEvent {

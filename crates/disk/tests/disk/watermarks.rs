@@ -27,7 +27,7 @@ impl Computer {
         let (fs, watermark_path) = (Arc::new(self.0.clone()), watermark.map(PathBuf::from));
         let options = Options { fs, watermark_path, ..Options::default() };
         let (disk, recovered) = Disk::open(dir, options, move |event| drop(sender.send(event)))?;
-        Ok((Open { disk, events, full: false.into(), log_full: false.into() }, recovered))
+        Ok((Open { disk, events, full: false.into(), log_room: None.into() }, recovered))
     }
 
     fn start(&self) -> (Open, Recovered) {
