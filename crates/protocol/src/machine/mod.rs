@@ -47,6 +47,7 @@ use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::Recovery;
 use crate::petitions::Petitions;
 use crate::query::Ask;
+use crate::replica::IncarnationDigest;
 use crate::roster::Roster;
 use crate::roster_check::RosterCheck;
 use crate::routing::{Copies, Guide, Owner, Relays, Searches, Survey};
@@ -110,7 +111,7 @@ impl Machine {
             start,
             now,
             rng: fastrand::Rng::with_seed(start.0),
-            roster_check: RosterCheck::new(now, me, &roster, !replicas.is_empty()),
+            roster_check: RosterCheck::new(now, me, &roster, &replicas),
             roster: Arc::new(roster),
             confirmed_edition: None,
             limits,
@@ -300,7 +301,10 @@ impl Machine {
     }
 
     fn poll_parts(&mut self) {
-        RosterCheck::poll(&mut self.env);
+        // A sole voter that has stood aside before its check is over never elects itself.
+        if !self.rivals.stands_aside {
+            RosterCheck::poll(&mut self.env);
+        }
         self.replicas.poll(&mut self.env, |fact| self.relays.learn(&fact, &mut self.copies));
         self.replicas.report_sought_leaders(&mut self.env);
         if let Some(roster) = self.replicas.newer_roster(&self.env) {
@@ -382,6 +386,11 @@ impl Machine {
     /// The dangerous moments that have passed since the last call.
     pub fn take_moments(&mut self) -> Moments {
         std::mem::take(&mut self.env.moments)
+    }
+
+    /// Returns a digest of the incarnations that each replica knows. Replicas whose digests differ cannot work together.
+    pub fn incarnation_digests(&self) -> impl Iterator<Item = (GroupId, IncarnationDigest)> {
+        self.replicas.iter().map(|replica| (replica.core().state.group(), replica.incarnation_digest()))
     }
 
     /// Every node of every replica as it stands, without reading the disk. A leaf that is not in memory

@@ -8,6 +8,9 @@
 //!
 //! A machine may hold only the claim of an era, from a run that was abandoned before it founded anything. Its edition
 //! keeps it from following a later recovery, but it has no history of its own. So it stands aside whenever it started.
+//!
+//! A disk that was copied while its machine was the whole cluster has a history of its own too (Rule 9). It knows of
+//! nobody who could show that it is old, and commits by itself. It stands aside when a machine that joined later calls.
 
 use std::time::Duration;
 
@@ -15,16 +18,18 @@ use rightlink_wire::{FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 
 use super::Machine;
+use crate::consensus::Payload;
 use crate::message::{Envelope, Message};
 use crate::roster::Lineage;
 use crate::{MachineId, Start, Time};
 
 /// Why a machine has stood aside, and what an operator can do. Its log, its refusals and `status` all say this.
-pub const RIVAL_HISTORIES: &str = "A loss was accepted twice, on machines that knew nothing of each other, so the \
-    cluster has two histories, and each may hold writes that the other lacks. Where they meet, the machine that started \
-    later stops serving, and keeps its data. To keep the history that is serving, stop each machine that has stood \
-    aside, move its directory away, and start it with --join. To keep the other, or to back it up first, stop the \
-    machines that are serving, and then restart those that have stood aside.";
+pub const RIVAL_HISTORIES: &str = "A loss was accepted twice, on machines that knew nothing of each other, or a \
+    machine runs on a copy of its disk from when it was alone. So the cluster has two histories, and each may hold writes \
+    that the other lacks. Where they meet, the machine that has returned stops serving, and keeps its data. To keep the \
+    history that is serving, stop each machine that has stood aside, move its directory away, and start it with --join. \
+    To keep the other, or to back it up first, stop the machines that are serving, and then restart those that have \
+    stood aside.";
 
 /// The least time between two requests to compare lineages.
 const COMPARE_EVERY: Duration = Duration::from_millis(50);
@@ -41,7 +46,7 @@ pub struct Descent {
 pub struct Rivals {
     started_at: Time,
     may_compare_at: Time,
-    stands_aside: bool,
+    pub stands_aside: bool,
 }
 
 impl Rivals {
@@ -59,6 +64,33 @@ impl Machine {
     /// Whether this machine has met a rival history, and so serves nothing until it is restarted.
     pub fn stands_aside(&self) -> bool {
         self.rivals.stands_aside
+    }
+
+    /// Stands aside if this machine takes itself for the whole cluster, and has never admitted `caller`. Nobody else could
+    /// have, so its disk is an old copy. Returns whether the caller must be ignored.
+    pub(super) fn screens_out(&mut self, caller: MachineId) -> bool {
+        if self.env.roster.machines.len() > 1 {
+            return false;
+        }
+        // One that knows that it has lost data has committed nothing since, and catches up as any other.
+        let Some(home) = self.replicas.get(self.env.roster.home()).filter(|home| !home.is_forgetful()) else {
+            return false;
+        };
+        let (consensus, roster) = (&home.core().consensus, home.core().state.ledger.roster.as_ref());
+        let is_alone =
+            consensus.membership().voters == [self.env.me] && consensus.coming_memberships().next().is_none();
+        let is_unknown = roster.is_some_and(|roster| {
+            !roster.machines.contains_key(&caller) && !roster.has_removed_machine(caller)
+        });
+        if !is_alone || !is_unknown {
+            return false;
+        }
+        // The admission may be in an entry that is not applied yet.
+        let mut unapplied = consensus.entries_after(consensus.applied().index);
+        self.rivals.stands_aside = unapplied
+            .all(|entry| matches!(entry.payload, Payload::Commands(commands) if commands.is_empty()));
+        // A proven replica is about to apply its log. One that is not needs the caller's roster, to know whom to ask.
+        self.rivals.stands_aside || home.is_proven()
     }
 
     /// Takes from an envelope of unknown lineage only what it takes to compare rosters, and asks to compare them.

@@ -305,6 +305,11 @@ impl Replica {
         self.send_owed_incarnations(env);
     }
 
+    /// Returns the digest that this replica's messages carry.
+    pub fn incarnation_digest(&self) -> IncarnationDigest {
+        self.core.incarnations.digest
+    }
+
     /// The incarnation that this replica's disk belongs to, unless it has lost data and holds none.
     pub fn incarnation(&self, me: MachineId) -> Option<Incarnation> {
         let incarnations = &self.core.incarnations;

@@ -448,6 +448,10 @@ impl Inquiry {
         // A stopped member may have returned without its holder's knowledge if the membership has changed.
         let generation = self.reports.values().map(Report::newest_generation).max().unwrap_or_default();
         self.reports.retain(|_, report| !report.is_last || report.newest_generation() == generation);
+        // A sole voter's only witnesses are the members in its roster, so that must not be an old one.
+        if env.roster_check.is_pending() && self.witnesses(core, env).voters.is_empty() {
+            return;
+        }
         let trusted = self.review_trust(core, env);
         let is_spoken_for = trusted.is_some()
             || (!self.forgetful && self.trust.has_confirmed_token(&self.reports, core, env));

@@ -1,0 +1,97 @@
+//! A disk is restored from a time when its machine was a group's only voter, after a reboot that leaves no mark.
+//! It could commit by itself, so it must not be taken for sound, and nobody may follow it.
+
+use std::time::Duration;
+
+use rightlink_protocol::{Machine, MachineId};
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Injury, Setup, World};
+use rightlink_wire::{Op, Outcome, Write};
+
+const SECOND: Duration = Duration::from_secs(1);
+const FIRST: MachineId = MachineId(1);
+
+fn put(world: &mut World, client: ClientNo, value: &'static str) -> Result<(), Violation> {
+    let write = Write::Put { key: "parcel".into(), value: value.into() };
+    world.call(client, Op::Write { id: None, write }, 5 * SECOND)?.result.expect("the put is served");
+    Ok(())
+}
+
+fn join(world: &mut World) -> Result<(), Violation> {
+    world.inject(Fault::Join)?;
+    assert!(world.run_until(10 * SECOND, |world| !world.is_joining())?);
+    Ok(())
+}
+
+/// Grows a cluster from one machine to three, and puts the first machine's copy back. That is made while it is alone,
+/// or else so long after the second has joined. The first machine is left stopped.
+fn restore_after_growth(seed: u64, copied_after: Option<Duration>) -> Result<World, Violation> {
+    let mut world = World::new(Setup { seed, machines: 1, ..Setup::default() });
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Simple(FIRST));
+    put(&mut world, client, "old")?;
+    world.run_for(SECOND)?;
+    world.inject(Fault::Backup(FIRST))?;
+    join(&mut world)?;
+    if let Some(span) = copied_after {
+        world.run_for(span)?;
+        world.inject(Fault::Backup(FIRST))?;
+    }
+    join(&mut world)?;
+    world.await_groups()?;
+    put(&mut world, client, "new")?;
+    world.inject(Fault::Crash(FIRST, Crash::PowerCut))?;
+    world.inject(Fault::Injure(FIRST, Injury::Restore))?;
+    world.run_for(SECOND * (seed % 3) as u32)?;
+    Ok(world)
+}
+
+/// Demands that the cluster has the later value, and is whole once a machine that stood aside has been emptied.
+fn demand_no_harm(mut world: World) -> Result<(), Violation> {
+    world.run_for(3 * SECOND)?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    let read = world.call(client, Op::Get { key: "parcel".into() }, 5 * SECOND)?.result;
+    assert!(matches!(&read, Ok(Outcome::Value(Some(value))) if value == "new"), "{read:?}");
+    if world.machine(FIRST).is_some_and(Machine::stands_aside) {
+        world.discard_rival_history(FIRST)?;
+    }
+    world.settle()?;
+    world.check_history()
+}
+
+#[test]
+fn a_copy_from_before_the_cluster_grew_gives_no_old_answer() -> Result<(), Violation> {
+    let spans = [0, 1, 2, 5, 10, 20, 50, 100, 200, 400].map(|millis| Some(Duration::from_millis(millis)));
+    for (seed, copied_after) in (0..).zip([None; 3].into_iter().chain(spans)) {
+        let mut world = restore_after_growth(seed, copied_after)?;
+        world.inject(Fault::Restart(FIRST))?;
+        let client = world.add_client(ClientKind::Simple(FIRST));
+        for _ in 0..100 {
+            world.submit(client, Op::Get { key: "parcel".into() }, SECOND);
+            world.run_for(SECOND / 50)?;
+        }
+        demand_no_harm(world)?;
+    }
+    Ok(())
+}
+
+/// Nothing tells it from a cluster of one while it is cut off.
+#[test]
+fn a_copy_that_has_run_alone_stands_aside_at_every_start_once_it_is_called() -> Result<(), Violation> {
+    let mut world = restore_after_growth(0, None)?;
+    let others = world.machines().split_off(1);
+    others.iter().try_for_each(|&other| world.inject(Fault::Pause(other)))?;
+    world.inject(Fault::Restart(FIRST))?;
+    assert!(world.run_until(3 * SECOND, |world| world.machine(FIRST).is_some_and(Machine::leads_any_group))?);
+    // With both, there would be an election in the term that the copy has taken, which no rule can prevent.
+    world.inject(Fault::Resume(others[0]))?;
+    for crash in [Crash::Kill, Crash::PowerCut, Crash::Kill] {
+        assert!(world.run_until(SECOND, |world| world.machine(FIRST).is_some_and(Machine::stands_aside))?);
+        world.inject(Fault::Crash(FIRST, crash))?;
+        world.inject(Fault::Restart(FIRST))?;
+    }
+    world.inject(Fault::Crash(FIRST, Crash::Kill))?;
+    let replicas = world.machine(others[0]).expect("it is up").status().replicas;
+    assert!(replicas.iter().all(|replica| !replica.hears_leader), "{replicas:?}");
+    Ok(())
+}
