@@ -176,6 +176,7 @@ and with missing volumes in 2,000. None failed. All 112 scripts passed in 60 tim
 **What the seeds never combine.** Watermarks and clean stops come only in the clusters with reboots, and a majority is never lost during a drain or while messages are dropped. A scratch variant
 of `a8cbff8` combined them. Twins with watermarks and clean stops passed in 600 seeds. A lost majority failed in 11 of 2,000, all for
 [one reason](bugs.md#a-recovery-could-not-finish-while-one-of-two-survivors-was-being-drained), and in none of 4,000 more after the fix. The variant is not in the repository.
+Twins and missing volumes were later added to a cluster with reboots, in one seed of twelve. Of 11800000..11806000, run with only that cluster, none failed.
 
 **Cost.** A seed now simulates about 23 s. In a build with no link-time optimisation, about a tenth of the time went to cloning long keys, because a `SmallVec` clones byte by byte.
 

@@ -51,3 +51,24 @@ fn reads_work_after_a_restart_though_a_burst_of_deletes_met_the_end_of_the_logs(
     assert!(matches!(read, Ok(Outcome::Value(Some(_)))), "{read:?}");
     Ok(())
 }
+
+/// The follower stops logging after about 500 KiB. The next leader needs it to take the other 250 from its reserve.
+#[test]
+fn a_full_follower_that_is_a_little_behind_lets_a_new_leader_serve_reads() -> Result<(), Violation> {
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    world.hold(Chore::Balance, 1000 * SECOND);
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    let leader = world.leader_of(FIRST_GROUP).expect("the groups are led");
+    let full = world.machines().into_iter().find(|&machine| machine != leader).expect("there are three");
+    world.inject(Fault::Disk(full, DiskHealth::LogFull))?;
+    world.run_for(SECOND)?;
+    for _ in 0..15 {
+        let write = Write::Put { key: "kept".into(), value: vec![7; 50 << 10].into() };
+        world.call(client, Op::Write { id: None, write }, SECOND)?.result.expect("two disks have room");
+    }
+    world.inject(Fault::Crash(leader, Crash::Kill))?;
+    world.run_for(3 * SECOND)?;
+    world.call(client, Op::Get { key: "kept".into() }, 5 * SECOND)?.result.expect("the lookup is served");
+    Ok(())
+}

@@ -8,7 +8,7 @@ use rightlink_protocol::admin::ProofStatus;
 use rightlink_protocol::client::Error;
 use rightlink_protocol::roster::FIRST_GROUP;
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Injury, Setup, World};
+use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Injury, Setup, TwinDisk, World};
 use rightlink_wire::{Op, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -156,5 +156,57 @@ fn a_group_refuses_if_the_disk_is_lost_that_its_other_member_takes_for_the_only_
         assert_eq!(proof, Some(ProofStatus::MajorityForgot { forgetful: true }), "seed {seed}");
         world.check_history()?;
     }
+    Ok(())
+}
+
+/// The copy has run as the start that the roster names, but so has the original, which has only been suspended.
+#[test]
+fn a_copy_of_its_founders_disk_does_not_found_a_group_that_is_being_added() -> Result<(), Violation> {
+    let mut world = three_machines(0)?;
+    // The newcomer's first groups are never founded, so the roster adds others when every machine has run for a while.
+    let newcomer = join(&mut world)?;
+    world.inject(Fault::Crash(newcomer, Crash::Kill))?;
+    world.inject(Fault::Injure(newcomer, Injury::Wipe))?;
+    world.inject(Fault::Restart(newcomer))?;
+    world.run_for(10 * SECOND)?;
+    let newest_group = |world: &World| *world.roster().groups.keys().last().expect("there are groups");
+    let stillborn = newest_group(&world);
+    for machine in world.machines() {
+        world.inject(Fault::Twin(machine, TwinDisk::Copy))?;
+        world.inject(Fault::OnTwin(machine, Box::new(Fault::Crash(machine, Crash::Kill))))?;
+    }
+    assert!(world.run_until(20 * SECOND, |world| newest_group(world) > stillborn)?);
+    let group = newest_group(&world);
+    let (founder, _) = world.roster().groups[&group].founders[0];
+    // The other machines hear of the group, and the founder's disk takes no part in it.
+    world.inject(Fault::Disk(founder, DiskHealth::Hung))?;
+    world.run_for(SECOND / 2)?;
+
+    world.inject(Fault::Suspend(founder))?;
+    world.inject(Fault::MoveAddress(founder))?;
+    world.inject(Fault::Restart(founder))?;
+    let is_led = |world: &World| world.leader_of(group).is_some();
+    assert!(!world.run_until(10 * SECOND, is_led)?, "the copy has founded the group");
+    world.machines().into_iter().try_for_each(|machine| world.inject(Fault::ScrapTwin(machine)))?;
+    world.await_drains()
+}
+
+/// A seed that went on at once would strike a second member of groups whose first has yet to learn that it is out of date.
+#[test]
+fn groups_are_not_taken_for_whole_while_a_replaced_process_believes_itself_proven() -> Result<(), Violation> {
+    let mut world = three_machines(0)?;
+    let (replaced, other) = (MachineId(1), MachineId(2));
+    world.inject(Fault::Pause(replaced))?;
+    world.inject(Fault::Twin(replaced, TwinDisk::Empty))?;
+    world.inject(Fault::MoveAddress(replaced))?;
+    world.await_groups()?;
+    world.inject(Fault::MoveAddress(replaced))?;
+    world.inject(Fault::ScrapTwin(replaced))?;
+    world.heal();
+    world.await_groups()?;
+
+    world.inject(Fault::Crash(other, Crash::Kill))?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    world.call(client, Op::Get { key: "parcel".into() }, 5 * SECOND)?.result.expect("two machines serve");
     Ok(())
 }

@@ -58,10 +58,11 @@ pub fn run_chosen(seed: u64, detail: Detail, is_chosen: impl Fn(&Plan) -> bool) 
     let (mut first_rng, mut flood_rng) = (Rng::with_seed(seed), Rng::with_seed(!seed));
     let first = (Plan::draw(&mut first_rng), first_rng);
     let flood = flood::draw(&mut flood_rng).map(|plan| (plan, flood_rng));
-    let clusters = [Some(first), flood, reboots::draw(seed), loss::draw(seed), loss::draw_with_upkeep(seed)];
+    let further = [reboots::draw, loss::draw, loss::draw_with_upkeep, reboots::draw_with_mix_ups];
+    let clusters = [Some(first), flood].into_iter().chain(further.map(|draw| draw(seed)));
     let (coverage, simulated, trace) = Default::default();
     let mut run = Run { verdict: Ok(()), coverage, simulated, trace };
-    for (plan, mut rng) in clusters.into_iter().flatten().filter(|(plan, _)| is_chosen(plan)) {
+    for (plan, mut rng) in clusters.flatten().filter(|(plan, _)| is_chosen(plan)) {
         let next = run_cluster(plan, detail, &mut rng);
         run.verdict = next.verdict;
         run.coverage.add(&next.coverage);
@@ -114,7 +115,7 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         Theme::Faults | Theme::Flood => {
             upkeep.map_or(Ok(()), |upkeep| upkeep.finish(world, &mut workload))?
         }
-        Theme::Reboots => reboots::stage(plan, world, &mut workload, rng)?,
+        Theme::Reboots | Theme::MixUps => reboots::stage(plan, world, &mut workload, rng)?,
         Theme::Outage => outage::stage(world, &mut workload, rng)?,
         Theme::Loss => loss::stage(plan, world, &mut workload, rng)?,
         Theme::BeyondPromise => {

@@ -30,6 +30,8 @@ pub enum Theme {
     Flood,
     /// Machines are stopped, copied, rebooted and restored. Only a further cluster of a seed has it.
     Reboots,
+    /// The same, with twins and missing volumes besides.
+    MixUps,
     /// After those of `Faults`, groups lose their majority for good, and an operator accepts the loss. Only a seed's
     /// further cluster has it.
     Loss,

@@ -8,14 +8,17 @@ use std::time::Duration;
 
 use enumset::EnumSet;
 use fastrand::Rng;
-use rightlink_protocol::{MachineId, Moment};
+use rightlink_protocol::{MachineId, Moment, Time};
 
+use super::mix_up::MixUp;
 use super::{CRASHES, INJURIES, Plan, Theme, Workload, millis, pick};
 use crate::world::{Crash, Fault, Injury, Strike, World};
 use crate::{Broken, Violation};
 
 const ONE_SEED_IN: u8 = 4;
 const STEPS: u32 = 24;
+/// How long the clients work before the first fault.
+const LEAD_IN: Duration = Duration::from_millis(100);
 /// The time within which two sound disks of three are promised to serve.
 const PROMISED: Duration = Duration::from_secs(10);
 const MOMENTS: [Moment; 4] =
@@ -25,8 +28,16 @@ pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 9);
     let mut plan = Plan::draw_further(ONE_SEED_IN, &mut rng, |plan| (3..=6).contains(&plan.setup.machines))?;
     plan.setup.watermarks = rng.u8(..3) == 0;
-    let (mischief, length) = (EnumSet::empty(), Duration::from_millis(100));
-    Some((Plan { theme: Theme::Reboots, mischief, length, ..plan }, rng))
+    Some((Plan { theme: Theme::Reboots, mischief: EnumSet::empty(), length: LEAD_IN, ..plan }, rng))
+}
+
+/// Draws the plan of one more such cluster, in which machines also get twins and start without their volumes.
+pub fn draw_with_mix_ups(seed: u64) -> Option<(Plan, Rng)> {
+    let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 12);
+    let suits = |plan: &Plan| (3..=5).contains(&plan.setup.machines) && !plan.upkeep;
+    let mut plan = Plan::draw_further(3 * ONE_SEED_IN, &mut rng, suits)?;
+    plan.setup.watermarks = rng.bool();
+    Some((Plan { theme: Theme::MixUps, mischief: EnumSet::empty(), length: LEAD_IN, ..plan }, rng))
 }
 
 /// Plays the faults, and leaves the cluster healed.
@@ -40,8 +51,11 @@ pub fn stage(
     if !plan.upkeep {
         demand_two_of_three(world, workload, rng)?;
     }
-    let mut mixer = Mixer { copied: BTreeSet::new(), injured: None };
+    let mut mixer = Mixer { copied: BTreeSet::new(), injured: None, mix_up: None, is_outdated: false };
     for _ in 0..STEPS {
+        if plan.theme == Theme::MixUps {
+            mixer.mix_up(world, rng)?;
+        }
         mixer.step(world, rng)?;
         workload.run_for(millis(&[0, 20, 150, 400], rng), world)?;
         if rng.u8(..6) == 0 {
@@ -49,6 +63,7 @@ pub fn stage(
             world.run_for(Duration::from_millis(2200))?;
         }
     }
+    mixer.advance_mix_up(Time::NEVER, world)?;
     world.heal();
     Ok(())
 }
@@ -79,11 +94,41 @@ fn demand_two_of_three(world: &mut World, workload: &mut Workload, rng: &mut Rng
 struct Mixer {
     copied: BTreeSet<MachineId>,
     injured: Option<MachineId>,
+    /// Its victim counts as the injured machine.
+    mix_up: Option<MixUp>,
+    /// A twin may have replaced the injured machine without its knowledge, so that it only seems to have recovered.
+    is_outdated: bool,
 }
 
 impl Mixer {
+    /// Goes on with the mix-up that is under way, or may begin one.
+    fn mix_up(&mut self, world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
+        if self.mix_up.is_none() && rng.u8(..3) == 0 {
+            let victim = *self.injured.get_or_insert_with(|| pick(&world.machines(), rng));
+            if rng.bool() {
+                // If another member is away, this leaves a token, which a copy then has too.
+                world.stop(&[victim])?;
+            }
+            self.mix_up = Some(match rng.u8(..3) {
+                0 => MixUp::missing_mount(vec![victim], world.now(), rng),
+                _ => MixUp::twin(victim, world.now(), rng),
+            });
+        }
+        self.advance_mix_up(world.now(), world)
+    }
+
+    fn advance_mix_up(&mut self, until: Time, world: &mut World) -> Result<(), Violation> {
+        if let Some(mix_up) = &mut self.mix_up {
+            self.is_outdated |= mix_up.step(until, world)?.is_some();
+        }
+        self.mix_up.take_if(|mix_up| mix_up.is_over());
+        Ok(())
+    }
+
     fn step(&mut self, world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
-        self.injured.take_if(|&mut machine| world.has_recovered(machine));
+        if self.mix_up.is_none() && !self.is_outdated {
+            self.injured.take_if(|&mut machine| world.has_recovered(machine));
+        }
         let machine = pick(&world.machines(), rng);
         if world.machine(machine).is_none() {
             return self.bring_back(machine, world, rng);
@@ -114,6 +159,7 @@ impl Mixer {
 
     fn bring_back(&mut self, machine: MachineId, world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
         if self.injured.is_none_or(|injured| injured == machine)
+            && self.mix_up.is_none()
             && self.copied.contains(&machine)
             && rng.bool()
         {

@@ -19,6 +19,8 @@ use super::watch::recency;
 use super::{Crash, Fault, Injury, World, trace};
 use crate::{Broken, Violation};
 
+/// Runs' ids ascend, as [`recency`] needs. With this step, the blocks that they choose go up and down, as real ones do.
+const RUN_ID_STEP: u64 = 2654;
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Far longer than a run takes to succeed or to give up.
@@ -88,7 +90,7 @@ impl World {
         trace!(self, Story, "operator: accept the loss of {groups:?}");
         let seeds = through.iter().map(|machine| self.hosts[machine].address.clone()).collect();
         let procedure = Procedure::new(
-            RunId(self.recovery.latest + 1),
+            RunId((self.recovery.latest + 1) * RUN_ID_STEP),
             groups.to_vec(),
             seeds,
             self.setup.recovery_grace,

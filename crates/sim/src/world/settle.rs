@@ -1,5 +1,6 @@
 //! What must come true once nothing is broken.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -114,11 +115,23 @@ impl World {
         if let Some((id, _)) = self.running().find(|(_, machine)| machine.roster().edition < roster.edition) {
             return Err(format!("an old roster is still on {id}"));
         }
+        self.check_incarnations()?;
         match self.running().find(|&(id, _)| !self.has_recovered(id)) {
             Some((id, _)) => Err(format!("the disk has not recovered on {id}")),
             None if self.is_joining() => Err("a machine is still asking to join".into()),
             None => Ok(()),
         }
+    }
+
+    /// A process that has been replaced calls itself proven until another replica tells it so.
+    fn check_incarnations(&self) -> Result<(), Unsettled> {
+        let mut digests = BTreeMap::new();
+        for (group, digest) in self.running().flat_map(|(_, machine)| machine.incarnation_digests()) {
+            if *digests.entry(group).or_insert(digest) != digest {
+                return Err(format!("the replicas know different incarnations in group {group}"));
+            }
+        }
+        Ok(())
     }
 
     fn check_quiet(&self) -> Result<(), Unsettled> {
