@@ -36,7 +36,7 @@ log counts as a voter there, so a leader now also sends learners only what it ha
 The groups of a machine that joins begin with that machine as their only voter. Restored from a copy of that time, and
 with no mark after a reboot, it had no witnesses, was proven at its first tick and elected itself beside the real
 leader. Found by reading, and staged in `sim/tests/restarts.rs`. Fix: a sole voter also needs a report from every member that the roster lists. A copy so old
-that its roster lists nobody else still cannot be told from a cluster of one.
+that its roster lists nobody else was [dealt with later](#an-old-disk-from-a-cluster-of-one-took-over-the-cluster-that-it-had-become).
 
 ## A learner's forgotten acknowledgments could count after its promotion
 
@@ -837,6 +837,8 @@ An independent reading proved each with a script.
 - **Found by** seed 244574, after an unrelated change had reshuffled it.
 - **Cause.** The roster names the start that is to found a group, and any later start of that disk could do it too. A copy is such a later start, and the original was only suspended.
 - **Fix.** Only the start that was named founds a group that is being added. If it dies first, the roster abandons that group and adds another.
+  The test is `a_copy_of_its_founders_disk_does_not_found_a_group_that_is_being_added`. A copy that is made after the founding can still lead beside its original until the group has a second voter.
+  The group has no keys by then, and the cluster settled in each of 400 timings that an independent reader tried.
 
 ## A start on an old directory condemned the real disk
 
@@ -1018,12 +1020,30 @@ The seeds now also combine a lost majority with drains. Of 11700000..11716000, r
   Sightings are now compared by place, all with all (`a_node_that_changes_between_two_pages_and_is_in_both_is_compared_as_of_each`).
 - **Seed 11714864: the test was wrong.** A drained machine left just after the loss, so only one was up. `status` rightly asked for a spare, and that cluster's operator passed over such advice. It now follows it.
 
+**Seed 9904623, at `694922a`: the test was wrong.** A twin had replaced m1, and was then scrapped. The old process still called itself proven, so the simulator took every group for whole at once.
+Two milliseconds later m1 was fenced, and it was still catching up when the seed killed two more machines. Group 3 then had one sound disk of three, and Rule 9 requires it to refuse.
+The simulator now also waits until a group's replicas know the same incarnations (`groups_are_not_taken_for_whole_while_a_replaced_process_believes_itself_proven`, which gets the same refusal without that).
+
 **Not fixed.**
 
-- Seed 9904623, at `694922a`, fails in the same way when slow writes are shortened. A machine that has just been restarted is still unproven when the seed kills a majority of another group, and a healthy leaf is refused.
 - If two claims of one era lie on different machines, a later run goes on from either. Should the other have been founded on one machine that the run does not reach, that machine is a rival although it took no write. This is argued, and not proved.
 - A stale mark can vouch for an old copy, if the disk ran under another user in between, an operator vouched for that start, and the copy meets only the voter that was silent then.
 - A machine that dies between the two confirmations of its token has spent it, so its group waits for the third member or an operator (`replica/trust.rs`).
+
+## An old disk from a cluster of one took over the cluster that it had become
+
+- **Symptom.** A cluster grew from one machine to three, and the first was rebooted on a copy of its disk from before that, with no watermark. The other two were up and sound. In 10 of 12 simulated runs
+  it led all the same: a term had two leaders, or lookups gave an overwritten value and the group never settled.
+- **Found by** an independent reading.
+- **Cause.** A sole voter's witnesses are the members in its roster, and it was proven before it had heard a newer one. The others then recorded its incarnation, and took it for their leader.
+- **Fix.** A sole voter is not proven until its machine has compared rosters. A machine that is alone in its roster, and has no mark, waits a second for callers. One that it never admitted makes it stand aside,
+  since it may have committed entries of its own. `sim/tests/sole_voters.rs` fails without any one of the three. A copy that nobody can reach still serves, as [correctness.md](../docs/correctness.md) now says.
+
+## A full log kept room for entries that it never wrote
+
+- **Symptom.** None was seen in a cluster. A follower claimed room for each append, and got it back only with its next batch. After an append that Raft rejected there is no batch, so it could refuse the entries that a new leader needed.
+- **Found by** an independent reading, and shown only by a unit test (`room_that_was_claimed_for_entries_that_were_not_logged_can_be_claimed_again`).
+- **Fix.** Claims end with the turn.
 
 ## A cold search walked right across the whole tree
 

@@ -283,3 +283,21 @@ This reader wrote none of these changes, and judged them from their diffs. Only 
 No seed was taken off the list of those that failed, and no existing script was changed. But two kinds of known failure lie outside CI, so its passing says nothing about them.
 [Seed 9700825](simulator.md#seeds-with-sizes-twins-reboots-and-recoveries) is not on that list, and neither the system nor the test was mended for it.
 At that time no test ran four scripts that showed known faults. [bugs.md](bugs.md#three-ways-in-which-a-second-process-did-harm) says what became of each.
+
+### Changes to identity, recovery and full logs, from `694922a` to `2ed06aa`
+
+This reader wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| The simulator follows the history that the operator chose last, and forgets no era (`9152e5e`) | It is stricter about two leaders in a term, which nothing excuses now. A returning machine may stand aside, but only if it is a rival. The groups of a history that was given up leave the check of the tree, and their answers are still judged. But runs were numbered 1, 2, 3, so no seed had a later era with **lower** numbers, which is what that commit made possible. Their blocks now go up and down |
+| A disk that is healed finishes its slow write at the usual pace (`9152e5e`) | The old test was wrong, because it demanded service of a disk that was still slow. Faults of slow disks are a little shorter for it |
+| The disk's tests take `LogRoom` in place of `LogFull` (`65cfff2`) | They were **weaker**, since they no longer demanded that only changes are reported. They do again |
+| A simulated full log has a finite reserve (`65cfff2`) | It is stricter. It used to take any amount |
+| The simulator's operator reverts leaves, and the history then lets those keys go back once (`1bc20d1`) | It is what the command now promises, and the same concession as a recovery's. It allows a key to go back to nothing, so only the two direct tests would notice a revert that kept no records |
+| A further cluster loses a majority among drains (`2b9a6f7`) | It only adds. The earlier clusters have no upkeep, and draw what they drew |
+| `check` compares sightings by place (`be6034c`) | The old judge was wrong. Every pair that it compared is still compared, and a node that one replica lacks is still found |
+| The operator of a lost majority starts a spare when asked (`2ed06aa`) | The old test was wrong. It is as strict, since `status` asks only when one machine is up, and the number of looks is the same |
+| Two scripts of known failures became scripts that expect what happens today (`96dff21`) | They are **weaker**, and the old ones were not wrong. An abandoned claim still makes a sound process exit, and a start without the volume still spends a token. The promise was narrowed, and the system was not changed. The new scripts do run in CI, and demand the newest value afterwards. The first limit was in no document, and [correctness.md](../docs/correctness.md#only-one-process-counts-for-a-machine) now states it |
+
+This reader changed one judge, and that is still to be checked by another: the simulator takes groups for whole only when their replicas know the same incarnations ([seed 9904623](bugs.md#what-the-last-runs-and-readings-left)).
