@@ -1033,7 +1033,7 @@ The simulator now also waits until a group's replicas know the same incarnations
 ## An old disk from a cluster of one took over the cluster that it had become
 
 - **Symptom.** A cluster grew from one machine to three, and the first was rebooted on a copy of its disk from before that, with no watermark. The other two were up and sound. In 10 of 12 simulated runs
-  it led all the same: a term had two leaders, or lookups gave an overwritten value and the group never settled.
+  it led all the same: a term had two leaders, or lookups gave an overwritten value and the group never settled. On real processes, the sound machine that we asked gave the old value too, and `status` said that all was well.
 - **Found by** an independent reading.
 - **Cause.** A sole voter's witnesses are the members in its roster, and it was proven before it had heard a newer one. The others then recorded its incarnation, and took it for their leader.
 - **Fix.** A sole voter is not proven until its machine has compared rosters. A machine that is alone in its roster, and has no mark, waits a second for callers. One that it never admitted makes it stand aside,
