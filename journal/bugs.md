@@ -1039,6 +1039,13 @@ The simulator now also waits until a group's replicas know the same incarnations
 - **Fix.** A sole voter is not proven until its machine has compared rosters. A machine that is alone in its roster, and has no mark, waits a second for callers. One that it never admitted makes it stand aside,
   since it may have committed entries of its own. `sim/tests/sole_voters.rs` fails without any one of the three. A copy that nobody can reach still serves, as [correctness.md](../docs/correctness.md) now says.
 
+## A founder's restart left a group stuck, and `status` blamed sound disks
+
+- **Symptom.** For 15 s a new group had no leader, and `status` said that all its members ran on empty or old disks. Every key was served.
+- **Found by** seeds 11830522 and 11830579.
+- **Cause.** Only the start that the roster names [may found a group](#a-copy-and-its-original-both-founded-a-new-group). If it restarted first, every replica stayed empty until the roster gave up waiting.
+- **Fix.** The founder's next start has the group abandoned at once, and `status` draws no conclusion from a group that is not born yet (`groups_whose_founder_has_restarted_are_soon_replaced_and_raise_no_alarm`).
+
 ## A full log kept room for entries that it never wrote
 
 - **Symptom.** None was seen in a cluster. A follower claimed room for each append, and got it back only with its next batch. After an append that Raft rejected there is no batch, so it could refuse the entries that a new leader needed.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use rightlink_census::diagnosis::problems;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::ProofStatus;
 use rightlink_protocol::client::Error;
@@ -167,7 +168,6 @@ fn a_copy_of_its_founders_disk_does_not_found_a_group_that_is_being_added() -> R
     let newcomer = join(&mut world)?;
     world.inject(Fault::Crash(newcomer, Crash::Kill))?;
     world.inject(Fault::Injure(newcomer, Injury::Wipe))?;
-    world.inject(Fault::Restart(newcomer))?;
     world.run_for(10 * SECOND)?;
     let newest_group = |world: &World| *world.roster().groups.keys().last().expect("there are groups");
     let stillborn = newest_group(&world);
@@ -188,7 +188,29 @@ fn a_copy_of_its_founders_disk_does_not_found_a_group_that_is_being_added() -> R
     let is_led = |world: &World| world.leader_of(group).is_some();
     assert!(!world.run_until(10 * SECOND, is_led)?, "the copy has founded the group");
     world.machines().into_iter().try_for_each(|machine| world.inject(Fault::ScrapTwin(machine)))?;
+    world.heal();
     world.await_drains()
+}
+
+/// Every replica of those groups is empty, though no disk has lost anything that mattered.
+#[test]
+fn groups_whose_founder_has_restarted_are_soon_replaced_and_raise_no_alarm() -> Result<(), Violation> {
+    let mut world = three_machines(0)?;
+    let newcomer = join(&mut world)?;
+    world.inject(Fault::Crash(newcomer, Crash::Kill))?;
+    world.inject(Fault::Injure(newcomer, Injury::Wipe))?;
+    // The roster cannot change while these disks hang.
+    let hung = [MachineId(1), MachineId(2)];
+    hung.into_iter().try_for_each(|machine| world.inject(Fault::Disk(machine, DiskHealth::Hung)))?;
+    world.inject(Fault::Restart(newcomer))?;
+    world.run_for(2 * SECOND)?;
+    let problems = problems(&world.status(World::run_for)?).join(" ");
+    assert!(!problems.contains("an empty or an old disk"), "{problems}");
+
+    world.heal();
+    world.run_for(5 * SECOND)?;
+    assert!(world.status(World::run_for)?.is_serving());
+    Ok(())
 }
 
 /// A seed that went on at once would strike a second member of groups whose first has yet to learn that it is out of date.

@@ -121,7 +121,12 @@ fn displaced_machines(census: &Census) -> impl Iterator<Item = String> {
 
 /// Where a majority of a group has lost data, the real disks may only be missing, and can still return.
 fn missing_volumes(census: &Census) -> Option<String> {
-    let has_lost = |replica: &ReplicaStatus| replica.proof == ProofStatus::MajorityForgot { forgetful: true };
+    // Every replica of a new group is empty until its founder has begun it.
+    let is_unborn =
+        |group| census.roster.groups.get(&group).is_some_and(|entry| entry.stage == Stage::Unborn);
+    let has_lost = |replica: &ReplicaStatus| {
+        replica.proof == ProofStatus::MajorityForgot { forgetful: true } && !is_unborn(replica.group)
+    };
     let machines = census.up().filter(|status| status.replicas.iter().any(has_lost));
     let names = addresses(census, machines.map(|status| status.machine));
     (!names.is_empty()).then(|| {

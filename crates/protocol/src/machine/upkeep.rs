@@ -38,6 +38,7 @@ impl Upkeep {
             self.speak_up(replicas, env);
             self.describe_machine(replicas, env);
             self.abandon_stillborn(replicas, env);
+            abandon_unfounded(replicas, env);
             self.herald.tick(replicas, env);
             let is_wanted = self.wants_confirmation || env.roster.settings.retention.is_some();
             if env.confirmed_edition.is_none() && is_wanted {
@@ -100,6 +101,20 @@ impl Upkeep {
                 env.moments |= Moment::GroupAbandoned;
                 env.petition(Change::Abandon(group));
             }
+        }
+    }
+}
+
+/// Gives up the new groups that an earlier start of this machine was to found, and of which its disk has nothing. Nobody
+/// else may found them, so there is no point in waiting.
+fn abandon_unfounded(replicas: &Replicas, env: &mut Env) {
+    for replica in replicas.iter().filter(|replica| replica.is_forgetful()) {
+        let group = replica.core().state.group();
+        let Some(entry) = env.roster.groups.get(&group).filter(|entry| entry.stage == Stage::Unborn) else {
+            continue;
+        };
+        if entry.founders.iter().any(|&(founder, start)| founder == env.me && start != env.start) {
+            env.petition(Change::Abandon(group));
         }
     }
 }
