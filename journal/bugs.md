@@ -1046,6 +1046,13 @@ The simulator now also waits until a group's replicas know the same incarnations
 - **Cause.** Only the start that the roster names [may found a group](#a-copy-and-its-original-both-founded-a-new-group). If it restarted first, every replica stayed empty until the roster gave up waiting.
 - **Fix.** The founder's next start has the group abandoned at once, and `status` draws no conclusion from a group that is not born yet (`groups_whose_founder_has_restarted_are_soon_replaced_and_raise_no_alarm`).
 
+## Puts were refused for a moment after the disks had room again
+
+- **Symptom.** A put was refused because the disks were full, 45 ms after they had been freed.
+- **Found by** seed 11840562.
+- **Cause.** The news waited for the next heartbeat, and then for the leader's next tick.
+- **Fix.** It waits for neither (`puts_are_served_as_soon_as_the_leader_can_have_heard_that_there_is_room`).
+
 ## A full log kept room for entries that it never wrote
 
 - **Symptom.** None was seen in a cluster. A follower claimed room for each append, and got it back only with its next batch. After an append that Raft rejected there is no batch, so it could refuse the entries that a new leader needed.

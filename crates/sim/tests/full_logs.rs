@@ -72,3 +72,24 @@ fn a_full_follower_that_is_a_little_behind_lets_a_new_leader_serve_reads() -> Re
     world.call(client, Op::Get { key: "kept".into() }, 5 * SECOND)?.result.expect("the lookup is served");
     Ok(())
 }
+
+/// A client does not retry after it is told that the disks are full.
+#[test]
+fn puts_are_served_as_soon_as_the_leader_can_have_heard_that_there_is_room() -> Result<(), Violation> {
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    let put = Op::Write { id: None, write: Write::Put { key: "kept".into(), value: "x".into() } };
+    for moment in 0..5 {
+        world
+            .machines()
+            .into_iter()
+            .try_for_each(|id| world.inject(Fault::Disk(id, DiskHealth::NearlyFull)))?;
+        world.run_for(SECOND + Duration::from_millis(7 * moment))?;
+        assert!(world.call(client, put.clone(), SECOND)?.result.is_err());
+        world.heal();
+        world.run_for(Duration::from_millis(5))?;
+        world.call(client, put.clone(), SECOND)?.result.expect("there is room");
+    }
+    Ok(())
+}

@@ -181,7 +181,11 @@ impl Machine {
                 env.counters.pages_read += 1;
                 env.counters.pages_damaged += u64::from(env.pages.handle_read(now, page, records));
             }
-            DiskEvent::Full(full) => env.health.disk_full = full,
+            DiskEvent::Full(full) => {
+                // Clients take a refusal for want of room as final, so leaders should hear at once that there is some.
+                env.pulse_now |= env.health.disk_full && !full;
+                env.health.disk_full = full;
+            }
             DiskEvent::LogRoom { after, bytes } => {
                 env.log.handle_room(after, bytes);
                 if env.log.room.is_low() {

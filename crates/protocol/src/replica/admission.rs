@@ -29,7 +29,7 @@ const NEED_SETTLES: Duration = Duration::from_millis(10);
 
 pub struct Admission {
     /// As of the last tick.
-    majority_has_room: bool,
+    pub majority_has_room: bool,
     majority_can_log: bool,
 }
 
