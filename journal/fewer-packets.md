@@ -104,7 +104,24 @@ A 32-core EPYC with one real disk, `tools/measure`, three alternating runs of 3 
 | 6 nodes, 100,000/s, the longest stall after a kill, ms | 33, 43, 23 | **187**, 33, 30 |
 | after a freeze | 236, 235, 233 | **304**, 229, **301** |
 
-We took the figures in bold for bursts that met a single thread, which is why a burst now lends the sockets at once. We did not prove it.
+We took the figures in bold for bursts that met a single thread, which is why a burst now lends the sockets at once. We did not prove it, and did not time failovers on that machine again.
+On a shared one, at 50,000 a second and before that change, three freezes stalled for 228 to 230 ms against 225 to 240 with the older code, and three kills for 11 to 20 ms against 15 to 132.
+
+**Everything here** (`1f2522b`). That commit also has the clients' window, probing, probation and the gathering of edges, so the differences are not ours alone. The runs were of 4 s on three nodes, and of 10 and 15 s on 90.
+
+| | `d6ffca3` | `1f2522b` | Target |
+|---|---|---|---|
+| 90 nodes, 50,000/s: segments | about 6.7, above | 4.9, 4.9, 4.9 | 4: **missed** |
+| 150,000/s, all served at 2.8 to 2.9 segments: p99 after 10 s, ms | | 15, 119, 72 | 10: **missed** |
+| 3 nodes, 9,000 scanners, 200,000/s: median; p99 | 5.1, 4.7, 4.7; 9.0, 7.1, 7.7 | 5.2, 5.3, 5.2; 9.5, 10.8, 10.7 | no slower: **missed** |
+| Pipelined, 700,000/s: median; p99 | 4.7, 4.3, 4.0; 11, 9.1, 6.8 | 5.8, 5.7, 5.7; 29, 24, 46 | no slower: **missed** |
+| TLS, 9,000 scanners, 100,000/s: p99 | 53, 25, 14, and 23, 9.4, 11 at `5ff9c7b` | 51, 200, 153 | 10: **missed** |
+
+We did not find which change slowed the three nodes. The wider window is a suspect, and so are the clients' window and the gathering of edges. Ceasing to spare busy followers did not visibly win back the 0.4 ms.
+The 90 nodes took 3.3 wake-ups an operation at 50,000 a second, nearly as many as before edges could be gathered. So we think that they were not gathered in such short runs, but we did not count the leaders.
+
+**TLS.** With 4,500 scanners at 50,000 a second on five cores, an operation cost 40 µs against 30, and the p99 was 6.6 ms. No function of TLS was above about 1% of the profile, and handshakes were 0.5% once the connections were made.
+The runs with a long tail above are those with the most forwards (1.01, 1.04 and 1.07 hops), which fits the guess in [tls.md](tls.md) that the tail is scanners shaking hands with a new leader. We changed nothing for it.
 
 ## How it is tested
 
