@@ -42,8 +42,10 @@ use crate::state::{GroupState, Nodes};
 const SMOOTHING: f32 = 0.25;
 /// A group that is overloaded for no more windows than this may only be catching up after a stall.
 const BURST: u32 = 3;
-/// No burst puts a machine under this many times the most strain. Every moment of waiting then adds to a queue.
+/// A machine is flooded if it is under this many times the most strain, and so many times that of another. No burst
+/// does that, and every moment of waiting adds to a queue.
 const FLOODED: f32 = 2.0;
+const LOPSIDED: f32 = 4.0;
 /// For how many windows a group is too busy, with no spot to give, before it looks for other relief. Until
 /// then the cause may be the reads that trail behind an edge which has left.
 const PATIENCE: u32 = 10;
@@ -81,7 +83,7 @@ pub struct Balancer {
     pending: Vec<Pending>,
     intake_bytes: f32,
     arriving: ArrivingEdges,
-    /// For how many windows it has been overloaded, and for how many with no spot to give.
+    /// For how many windows it has been overloaded while another group could help, and for how many with no spot to give.
     overloaded_for: u32,
     stuck_for: u32,
     /// When it last gave cold data. A new leader first waits until its samples show which leaves are not cold.
@@ -292,10 +294,17 @@ impl Balancer {
         let mut planner = Planner { state, env, scale, offers: Vec::new() };
         let own = planner.own();
         let is_overloaded = own.strain() > planner.env.limits.most_strain();
-        self.overloaded_for = if is_overloaded { self.overloaded_for.saturating_add(1) } else { 0 };
+        // Where all leaders are overloaded, what counts is how long this one has been the busier.
+        let is_busier = is_overloaded && planner.has_cause(Reason::Spread);
+        self.overloaded_for = if is_busier { self.overloaded_for.saturating_add(1) } else { 0 };
         let stuck_for = std::mem::take(&mut self.stuck_for);
 
-        let is_flooded = own.strain() > FLOODED * planner.env.limits.most_strain();
+        let is_flooded = own.strain() > FLOODED * planner.env.limits.most_strain()
+            && planner
+                .env
+                .loads
+                .iter()
+                .any(|load| load.takes_edges && LOPSIDED * load.strain() < own.strain());
         let is_settled = own.has_edges && self.tenure.is_settled(planner.env) && !self.tenure.is_moving();
         if self.tenure.successor().is_none() && (is_flooded || self.overloaded_for > BURST) {
             self.spread(is_flooded, stuck_for, &mut planner);
@@ -340,9 +349,6 @@ impl Balancer {
 
     /// Relieves an overloaded leader: of spots, or failing that of its lead, or failing that of runs of leaves.
     fn spread(&mut self, in_a_hurry: bool, stuck_for: u32, planner: &mut Planner<'_>) {
-        if !planner.has_cause(Reason::Spread) {
-            return;
-        }
         let heat = self.heat_map(in_a_hurry, planner);
         planner.spread_spots(&heat, self.arriving.busiest_rate());
         let env = &planner.env;
