@@ -35,6 +35,7 @@ that the work began from.
 | [two-of-three](two-of-three.md) | Proving a disk after a reboot while a member is silent: tokens and watermarks |
 | [incarnations](incarnations.md) | One process for a machine, whatever wakes, is copied or starts without its volume |
 | [balance](balance.md), [moving-an-edge](moving-an-edge.md) | Spreading load and data with no master |
+| [gathering-edges](gathering-edges.md) | Few, busy leaders in place of an even spread |
 | [bulk-load](bulk-load.md) | Giving a range away before it is filled, and hot edges to large machines |
 | [backup](backup.md), [versions](versions.md) | A backup made of scans, and two releases in one cluster |
 | [watching](watching.md) | Metrics and a console that cost next to nothing |

@@ -1,9 +1,13 @@
 # Balance without a master
 
+**This page's conclusion was wrong for requests.** It aimed at giving every machine an equal share, and reached that. But an equal share of
+Tollgate's load is too little to batch, and on 300 machines the policy collapsed at 200,000 operations a second and never stopped moving edges.
+[Gathering the edges](gathering-edges.md) has replaced its rules for edges and its handicap. The sampling, the gossip and the rules for cold data remain.
+
 **The problem.** The first policy added a group's requests and bytes into one pressure, and moved only edges. On 30 machines, 40 s of
 the standard workload left the fullest with 1.38 and 1.46 times the mean data (two runs). A load with no edge did not spread at all.
 
-**What there is now** is in [the architecture](../docs/architecture.md#one-move). Four choices shaped it.
+**The second policy** offered whatever was cheapest to any group that was clearly better off. Four choices shaped it.
 
 - *Separate reasons, not one sum.* On 30 machines, depot 1 brings 17% of the data, and a triple should hold 10%. So that edge must go
   round, although no move of it evens out requests. On paper, a sum that weighs bytes enough for that would also give an empty machine

@@ -1150,3 +1150,18 @@ It now writes a page for that purpose.
 - **Found by** `tools/measure --fail split`.
 - **Cause.** The answer named another group, so the silent machine still passed for the leader of the first, and the request waited for a later probe.
 - **Fix.** Any answered probe lets such requests go elsewhere (`a_key_that_has_left_the_silent_leaders_group_does_not_wait_for_the_next_probe`).
+
+## Clients went back to a starved machine after ten seconds
+
+- **Symptom.** Eleven seconds after a leader had lost 80% of its CPU, and its leads, the p99 rose to 58 ms for a second.
+- **Found by** `slow_machines.rs`, once gathering made the next leader busy enough to ask for reads from its followers.
+- **Cause.** A client avoided a machine on probation for ten seconds, and a starved machine's first term is two minutes.
+- **Fix.** Clients avoid it for two minutes.
+
+## Clocks that run at different rates can convict a sound machine
+
+- **Symptom.** `status` said that an idle disk was not keeping up.
+- **Found by** the basic plan of seed 2023, on a branch. Later changes reshuffled that seed, and it no longer shows this.
+- **Cause.** A heartbeat's echo adds the time for which the peer held it, by the peer's clock. That ran at 0.8 and the judges' at 1.3 and 1.4, so they
+  measured a round trip of 25 ms or more where there was none. The cause that was first named then stays for as long as the verdict does.
+- **Not fixed** with the gathering of edges. Real clocks differ far less.

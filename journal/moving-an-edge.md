@@ -34,3 +34,6 @@ grows, so we expect this to fade, but have not measured it.
 **Changed after the comparison.** The cut was at first an ordinary split, which names the leaf's version. At full speed a leaf splits
 faster than the log commits, so it is now a command that names only the key. And a guess is made only if every median is above the one
 before. Writes that stand still or jump about have no "ahead", and their leaves move whole, as hot leaves without writes do.
+
+**Changed when edges were [gathered](gathering-edges.md).** The cut is twice as far ahead, so that clients can be told of it, except at a flooded leader. The pace
+is the median of the steps between windows, since keys that are text leap whenever a digit carries.
