@@ -5,7 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use rightlink_access::{Credentials, Guard, Session};
+use rightlink_access::{Credentials, Guard, Role, Session};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::{ClusterId, codec};
 use rightlink_wire::{Hello, MAX_PEER_FRAME, Op, Outcome, Request, Response, frame};
@@ -57,6 +57,14 @@ impl Call {
             Outcome::Failed(failure) => Err(io::Error::other(failure.message)),
             _ => Err(io::Error::other("the answer does not fit the question")),
         }
+    }
+
+    /// Fails if the other side's certificate is revoked or is not a machine's. A proxy's passes the handshake too.
+    pub fn require_machine(&self, guard: Option<&Guard>) -> io::Result<()> {
+        let Some((session, guard)) = self.session.as_ref().zip(guard) else { return Ok(()) };
+        let pass = guard.issue_pass(session).map_err(io::Error::other)?;
+        let is_machine = pass.is_some_and(|pass| pass.identity().role == Role::Machine);
+        is_machine.then_some(()).ok_or_else(|| io::Error::other("its certificate is not a machine's"))
     }
 
     /// Turns the call into a connection that an event loop can serve. With TLS, `guard` judges the other side.

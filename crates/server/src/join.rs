@@ -89,6 +89,7 @@ impl Joiner {
     /// `None` if that machine cannot settle the matter, perhaps because it is waiting too.
     fn apply_to(&mut self, address: &Address) -> io::Result<Option<Notice>> {
         let mut call = Call::open(address, self.guard.as_deref().map(Guard::credentials))?;
+        call.require_machine(self.guard.as_deref())?;
         // Asking to join changes the roster, so first make sure that the data we hold would belong there.
         if let Some(owner) = self.owner {
             let Some(theirs) = call.cluster else { return Ok(None) };

@@ -1,14 +1,19 @@
 //! A caller gets through a proxy what both its own certificate and the proxy's allow, and no more.
 
-use bytes::Bytes;
+use std::io::{Read, Write as _};
+use std::net::{TcpListener, TcpStream};
+use std::process::{Command, Stdio};
+
+use bytes::{Bytes, BytesMut};
+use rightlink_client::Credentials;
 use rightlink_gateway::proto;
 use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_tree::Fences;
-use rightlink_wire::{FailureKind, Op, Outcome, SessionId, Write, WriteId};
+use rightlink_wire::{FailureKind, Hello, MAX_CLIENT_FRAME, Op, Outcome, SessionId, Write, WriteId, frame};
 
 use super::intruder::{Intruder, failure};
 use super::{admin, cert, get, issue, put, scan, start_of};
-use crate::support::{Cluster, assert_holds_exactly, key, value_of};
+use crate::support::{BINARY, Cluster, PATIENCE, assert_holds_exactly, key, value_of};
 
 const PERMISSION_DENIED: u8 = 7;
 
@@ -67,4 +72,46 @@ async fn roles_revocations_and_write_ids_hold_through_a_proxy() {
     // A new process has no list at first, and must let nobody in until it has one.
     proxy.restart().unwrap();
     while !scanner.connect().err().expect("it was let in").to_string().contains("is revoked") {}
+}
+
+/// Greets a caller as a machine would, but with these credentials. Returns whether a request followed the greetings.
+fn is_asked_anything(mut socket: TcpStream, credentials: &Credentials) -> bool {
+    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    let mut session = credentials.answer().unwrap();
+    assert!(session.shake_hands(&mut socket).unwrap());
+    let (mut greeting, mut arrived, mut heard) = (Vec::new(), Vec::new(), BytesMut::new());
+    Hello::of_machine(Some(1)).encode_frame(&mut greeting);
+    session.seal(&mut greeting);
+    socket.write_all(&greeting).and_then(|()| socket.shutdown(std::net::Shutdown::Write)).unwrap();
+    socket.read_to_end(&mut arrived).unwrap();
+    session.open(&arrived, &mut heard).unwrap();
+    std::iter::from_fn(|| frame::split(&mut heard, MAX_CLIENT_FRAME).unwrap()).count() > 1
+}
+
+/// The answer would be a roster, which the new machine believes and tells its peers.
+#[test]
+fn a_new_machine_does_not_apply_to_a_holder_of_a_proxys_key() {
+    let cluster = Cluster::up(1, "--secure");
+    let own = issue(&cluster, "newcomer", "machine --host 127.0.0.1");
+    cluster.local.kill(&[0]).unwrap();
+    for (role, is_asked) in [("machine", true), ("proxy:1", false)] {
+        let seed = TcpListener::bind("127.0.0.1:0").unwrap();
+        let holder = issue(&cluster, &role[..5], &format!("{role} --host 127.0.0.1"));
+        let mut node = Command::new(BINARY);
+        node.args([
+            "node",
+            "--listen",
+            &cluster.local.address(0),
+            "--cache-mb",
+            "8",
+            "--cluster-id",
+            "0000000000000001",
+        ]);
+        node.args(["--join", &seed.local_addr().unwrap().to_string(), "--tls"]).arg(&own);
+        let mut node =
+            node.arg("--dir").arg(cluster.dir().join(&role[..5])).stderr(Stdio::null()).spawn().unwrap();
+        let was_asked = is_asked_anything(seed.accept().unwrap().0, &Credentials::load(&holder).unwrap());
+        node.kill().and_then(|()| node.wait()).unwrap();
+        assert_eq!(was_asked, is_asked, "{role}");
+    }
 }
