@@ -301,3 +301,19 @@ This reader wrote none of these changes.
 | Two scripts of known failures became scripts that expect what happens today (`96dff21`) | They are **weaker**, and the old ones were not wrong. An abandoned claim still makes a sound process exit, and a start without the volume still spends a token. The promise was narrowed, and the system was not changed. The new scripts do run in CI, and demand the newest value afterwards. The first limit was in no document, and [correctness.md](../docs/correctness.md#only-one-process-counts-for-a-machine) now states it |
 
 This reader changed one judge, and that is still to be checked by another: the simulator takes groups for whole only when their replicas know the same incarnations ([seed 9904623](bugs.md#what-the-last-runs-and-readings-left)).
+
+### Copies as runs, thrifty replication and proxies
+
+| Change | Verdict |
+|---|---|
+| `brief-fan-out-in-a-lasting-storm` expects no relays, in place of 1,000 to 3,450 (`edffa95`) | It is stricter about splits, and the old lower bound was wrong once a split was no news. But it was **weaker** as a whole, because no test was left that bounded relays while news keeps coming. `relays_are_paid_for_by_the_tick_and_not_by_the_move` now does that for a storm of moves |
+| `brief-split-storm` and `split_storm.rs` count `moves_inside` in place of `moves_right` (`edffa95`) | They are as strict. Those are the steps that the old counter counted in these tests, and the second now also demands a forwarding fact |
+| `check` compares copies with runs, and a copy that has missed only splits is not stale (`edffa95`, `91d4559`) | It is as strict about what a copy still holds. Whatever was a contradiction is one still, and so is another home at another count of splits. Excusing a forwarding fact whose handoff was never taken only restores the old judgment |
+| `most_copies` counts the machines that have any copy of level 1 (`edffa95`) | It is a figure and no judge |
+| `monitoring.rs` and `bounds.rs` move leaves to make copies stale or large (`edffa95`) | They are as strict, and demand the same of the result. Pages of copies are now tried on level 1 instead of level 2, by the same code |
+| The model's copies hold runs, and it announces the children of every interior node (`f3ad1a3`) | It is as strict, and follows the real code. Its bound on hops and its planted flaws are the same |
+| The test of a waking proxy compares the value instead of checking the history (`6fa78b9`) | The comparison is stricter, but dropping the check was needlessly **weaker**. It now does both |
+| The test of a proxy before another cluster matches "behind this proxy" instead of "refused" (`7cc3557`) | It is as strict, since the exit code still says refused |
+| The simulator's clients can call proxies, a busy machine is also told that it is saturated, and the process tests' helpers take addresses (`0062b14`, `ddb39a4`, `5321e9a`) | They only add. No judge changed, and seeds now also meet reads that a leader has sent to its followers |
+| A planted bug and a sample file get tests (`5ff9c7b`, `e92df81`) | They only add |
+| The test of sockets that change threads is new (`1ab8727`) | It was **weaker** than it claimed, since its driver woke every 10 ms and so hid any wake-up that was lost on that side. The driver now sleeps until it is woken |

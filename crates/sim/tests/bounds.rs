@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, Move};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, Counters, Move};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Limits, MachineId, Moment, codec};
 use rightlink_sim::Violation;
@@ -200,5 +200,36 @@ fn an_operator_gets_nodes_and_copies_with_long_keys_in_small_pages() -> Result<(
             AdminReply::Nodes { next: Some(_), .. } | AdminReply::Copies { next: Some(_), .. }
         ));
     }
+    Ok(())
+}
+
+/// However many leaves move, a machine relays to one neighbour at each of its twenty ticks a second. For thirty machines
+/// that is 1,200 messages in two seconds. A tick more may fall within them, and each machine's five digests a second may
+/// each draw a repair: 1,530 in all. One message to each machine for each move would be 2,320.
+#[test]
+fn relays_are_paid_for_by_the_tick_and_not_by_the_move() -> Result<(), Violation> {
+    let settings = Settings { leaf_records: 4, ..Settings::default() };
+    let (mut world, leader, _) = cluster(Setup { machines: 30, settings, ..Setup::default() })?;
+    let key = |n: usize| format!("{n:04}");
+    perform(&mut world, leader, 10, (0..800).map(|n| put(key(n), 1)))?;
+    world.settle()?;
+    let counted = |world: &World, counter: fn(&Counters) -> u64| -> u64 {
+        world
+            .machines()
+            .into_iter()
+            .map(|id| counter(&world.machine(id).expect("it is up").status().counters))
+            .sum()
+    };
+    let before = counted(&world, |counters| counters.relays_sent);
+    for n in (0..800).step_by(10) {
+        let wish =
+            Move { level: Level::LEAF, key: Key::from(key(n).as_bytes()), neighbours: 0, to: OTHER_GROUP };
+        world.tell(leader, &AdminRequest::Move(wish));
+        world.run_for(SECOND / 40)?;
+    }
+    let relays = counted(&world, |counters| counters.relays_sent) - before;
+    world.check_tree()?;
+    let moved = world.nodes().filter(|node| node.fact.group == OTHER_GROUP).count();
+    assert!(moved == 80 && (300..=1530).contains(&relays), "{moved} moves, {relays} relays");
     Ok(())
 }

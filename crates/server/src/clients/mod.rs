@@ -163,10 +163,11 @@ mod tests {
     use crate::stream::Stream;
 
     const REQUESTS: u64 = 500;
+    const PATIENCE: Duration = Duration::from_secs(30);
 
     /// Sends one lookup after another, so that a single lost request, reply or wake-up stops it.
     fn ask_in_turn(mut socket: TcpStream) {
-        socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
         let (mut input, mut chunk) = (BytesMut::new(), [0; 256]);
         for id in 0..REQUESTS {
             let mut bytes = Vec::new();
@@ -205,11 +206,15 @@ mod tests {
         };
         let askers: Vec<_> = clients.entrances().into_iter().map(connect).collect();
 
-        let (mut requests, mut turns) = (VecDeque::new(), 0);
-        while !askers.iter().all(|asker| asker.is_finished()) {
+        let (mut requests, mut turns, mut unanswered) =
+            (VecDeque::new(), 0, askers.len() * REQUESTS as usize);
+        while unanswered > 0 {
+            let timeout = if clients.is_busy() { Duration::ZERO } else { PATIENCE };
             let mut loops: Vec<_> = clients.event_loops().chain([&mut driver]).collect();
-            EventLoop::sleep_on_all(&mut loops, Some(Duration::from_millis(10)));
+            let is_woken = EventLoop::sleep_on_all(&mut loops, Some(timeout));
+            assert!(is_woken || timeout.is_zero(), "a wake-up was lost");
             clients.receive(&mut requests);
+            unanswered -= requests.len();
             for (client, request) in requests.drain(..) {
                 clients.reply(client, Response::plain(request.id, Outcome::Value(None)));
             }
