@@ -1092,6 +1092,19 @@ The simulator now also waits until a group's replicas know the same incarnations
 Found by reading. A proxy closed a connection to a machine beyond 64 MiB unsent, but bounded its requests in flight only by their number. A thousand puts of 64 KiB would have overrun
 the limit again at each retry, and delayed every other client of that machine. It now also bounds their bytes (`proxy::tests::values_that_no_machine_takes_do_not_pile_up`).
 
+## Found by an independent reading of the proxy
+
+The first three share a cause. The list of revoked names came from whichever machine the router liked best, and the simulator, having no certificates, threw it away.
+It now keeps the list, and a test can give a proxy only some of the machines.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A proxy refused every range for as long as the only machine that it knew had no majority. That machine refused the poll for revoked names, and the proxy learned of others only from requests, which it would not pass on. A direct client of the same machine was served (Rule 5) | The refusal names the machine's neighbours | `healthy_ranges_are_served_by_a_proxy_whose_only_machine_has_no_majority` |
+| An idle proxy kept polling one machine. If that was cut off with a majority of any of its groups, even a new group of one, the list never aged. Thirty seconds after a revocation the proxy still admitted the name, and passed a write on to machines that knew better | Each answer names the members of the roster's group, and the proxy polls those in turn. It still falls back on any machine, and [security.md](../docs/security.md#proxies) says what that allows | `a_proxy_hears_of_a_revocation_although_its_own_machine_does_not` |
+| A proxy that had seen the roster of a history which was later discarded heard of no revocation again, and still reported itself ready. The kept history's version was lower for good | A machine sends its list whenever the versions differ. A lower one adds its names and removes none | `a_proxy_that_has_served_a_discarded_history_still_hears_of_revocations` |
+| A joining machine applied to any holder of a certificate for the seed's host, and would have believed the roster in its answer. Until there were proxies, only machines had such certificates | It demands a machine's, as the dialler of peers does | `a_new_machine_does_not_apply_to_a_holder_of_a_proxys_key` |
+| One connection could fill a proxy with 1,024 large puts, and every other scanner's put was then refused | A client with at most four in flight has as much room again. A backlog that is being shed still treats all clients alike | `a_flood_gets_no_modest_client_refused_until_there_are_too_many_of_those` |
+
 ## Found while cutting packets
 
 | Shown by | Fault | Fix | Test |

@@ -5,7 +5,7 @@ servers' CPU for an operation from 9,000 such connections, and 52 to 60 µs with
 network was full at 100,000 to 160,000 TCP segments a second. The busiest depot alone has 85,000 requests a second, and they all go to one leader.
 
 **What we built.** `rightlink proxy` is a machine's listener, I/O threads and gateway in front of one `Router`. Its decisions are a state machine with no I/O
-(`protocol/src/proxy.rs`), which the simulator runs too. [docs/proxies.md](../docs/proxies.md) describes it for operators.
+(`protocol/src/proxy/`), which the simulator runs too. [docs/proxies.md](../docs/proxies.md) describes it for operators.
 
 ## Decisions
 
@@ -25,6 +25,7 @@ random. We left it, and [security.md](../docs/security.md#proxies) says so.
 
 **Revocations.** The proxy polls for the list through its router, four times a second. A machine that is cut off refuses to answer, and a proxy whose list is five seconds old
 passes nothing on. The same poll binds the proxy to its cluster and is its readiness check, so there is one mechanism for all three.
+The choice of machine was later found [faulty](bugs.md#found-by-an-independent-reading-of-the-proxy), and polls now go to the members of the roster's group in turn.
 
 **Failures.** A scanner takes the proxy's answer for that of one attempt, and the proxy may have made several. `FORGOTTEN` is the trap: a client that hears it about its only attempt
 may send the write again under a new id. The proxy passes it on only if it made one attempt too, and otherwise says `UNKNOWN`.

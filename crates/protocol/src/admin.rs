@@ -67,7 +67,7 @@ pub enum AdminRequest {
         group: GroupId,
         keys: Fences,
     },
-    /// The revoked names, for a proxy that has the version `known` of them. Any machine will do.
+    /// The revoked names, for a proxy that was last given the version `known` of them. Any machine will do.
     Revocations {
         known: Option<RevocationsVersion>,
     },
@@ -142,7 +142,7 @@ pub enum AdminReply {
     Recovery(RecoveryReply),
     /// In place of a status: the machine has met a rival history, and serves nothing.
     StandsAside,
-    /// The names are left out unless their version is newer than the one that was known.
+    /// The names are left out if their version is the one that was known.
     Revocations {
         version: RevocationsVersion,
         names: Option<BTreeSet<String>>,

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
@@ -127,6 +129,7 @@ fn losing_a_proxy_costs_a_reconnection() -> Result<(), Violation> {
         world.harm_proxy(proxies[0], ProxyFault::Revive);
         world.run_for(TIMEOUT)?;
         assert_eq!(world.call(client, get("k"), TIMEOUT)?.result, Ok(Outcome::Value(Some("later".into()))));
+        world.check_history()?;
     }
     Ok(())
 }
@@ -203,4 +206,68 @@ fn a_proxy_gives_up_by_its_clients_deadline() -> Result<(), Violation> {
     world.await_groups()?;
     world.read_back(false)?;
     world.check_history()
+}
+
+/// Rule 5: the machine that a proxy is given may have lost all its own groups, and still reach every other.
+#[test]
+fn healthy_ranges_are_served_by_a_proxy_whose_only_machine_has_no_majority() -> Result<(), Violation> {
+    let (mut world, _) = cluster(7, 9)?;
+    let survivor = [MachineId(7)];
+    let running = world.add_proxy_of(&survivor);
+    world.run_for(ms(1000))?;
+    for machine in [MachineId(8), MachineId(9)] {
+        world.inject(Fault::Crash(machine, Crash::Kill))?;
+    }
+    world.run_for(2 * TIMEOUT)?;
+    let fresh = world.add_proxy_of(&survivor);
+    let direct = world.add_client(ClientKind::Smart(survivor.into()));
+    for client in [direct, world.add_client_of(&[running]), world.add_client_of(&[fresh])] {
+        let ended = world.call(client, put("k", format!("{client:?}")), TIMEOUT)?;
+        assert!(ended.result.is_ok(), "{client:?}: {ended:?}");
+    }
+    Ok(())
+}
+
+/// Two members of a group are a majority of it, so they answer a poll although they hear of no revocation.
+#[test]
+fn a_proxy_hears_of_a_revocation_although_its_own_machine_does_not() -> Result<(), Violation> {
+    for crash in [None, Some(Crash::Kill), Some(Crash::Vanish)] {
+        let ((mut world, _), stale) = (cluster(8, 9)?, [8, 9].map(MachineId));
+        let proxy = world.add_proxy_of(&stale[..1]);
+        let (inside, outside) = world.machines().into_iter().partition(|machine| stale.contains(machine));
+        let parties = |machines: Vec<_>| machines.into_iter().map(Party::Machine).collect();
+        world.inject(Fault::Cut(parties(inside), parties(outside)))?;
+        let roster = world.roster();
+        let [first, second, ..] = *roster.members_of(roster.home()) else { unreachable!() };
+        crash.into_iter().try_for_each(|crash| world.inject(Fault::Crash(first, crash)))?;
+        world.run_for(TIMEOUT)?;
+
+        for (setting, is_admitted) in
+            [(Setting::Revoke("gate".into()), false), (Setting::Reinstate("gate".into()), true)]
+        {
+            world.ask(second, &AdminRequest::Set(setting))?;
+            world.run_for(ms(1000))?;
+            let errs = |world: &World| {
+                world.proxy_admits(proxy, "gate") != is_admitted || !world.proxy_admits(proxy, "dock")
+            };
+            assert!(!world.run_until(2 * TIMEOUT, errs)?, "{crash:?}, {is_admitted}");
+        }
+    }
+    Ok(())
+}
+
+/// Rule 5: polls prefer the roster's group, and must not need it.
+#[test]
+fn a_proxy_goes_on_serving_without_the_rosters_group() -> Result<(), Violation> {
+    for crash in [Crash::Kill, Crash::Vanish] {
+        for lost in [2, 3] {
+            let (mut world, _) = cluster(9, 9)?;
+            let proxy = world.add_proxy_of(&[MachineId(9)]);
+            world.run_for(TIMEOUT)?;
+            let members = world.roster().members_of(world.roster().home()).to_vec();
+            members[..lost].iter().try_for_each(|&member| world.inject(Fault::Crash(member, crash)))?;
+            assert!(!world.run_until(4 * TIMEOUT, |world| !world.proxy_admits(proxy, "dock"))?, "{crash:?}");
+        }
+    }
+    Ok(())
 }

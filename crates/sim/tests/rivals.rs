@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{Machine, MachineId};
 use rightlink_sim::Violation;
@@ -91,5 +92,28 @@ fn the_claim_of_an_abandoned_run_makes_no_serving_machine_stand_aside() -> Resul
     world.inject(Fault::Reconnect)?;
     world.run_for(5 * SECOND)?;
     assert_eq!(standing_aside(&world), [claimant]);
+    Ok(())
+}
+
+/// The roster of the history that is kept may never reach the edition that the proxy saw in the other.
+#[test]
+fn a_proxy_that_has_served_a_discarded_history_still_hears_of_revocations() -> Result {
+    let mut world = cluster_of_five()?;
+    let (discarded, kept) = (machines([1, 2]), machines([3, 4, 5]));
+    let veteran = world.add_proxy();
+    run_only(&mut world, &discarded)?;
+    recover(&mut world, discarded[0])?;
+    world.ask(discarded[0], &AdminRequest::Set(Setting::Revoke("dock".into())))?;
+    world.run_for(SECOND)?;
+    run_only(&mut world, &kept)?;
+    recover(&mut world, kept[0])?;
+
+    let fresh = world.add_proxy();
+    world.ask(kept[0], &AdminRequest::Set(Setting::Revoke("gate".into())))?;
+    world.run_for(SECOND)?;
+    for proxy in [fresh, veteran] {
+        assert!(world.proxy_admits(proxy, "belt") && !world.proxy_admits(proxy, "gate"), "{proxy:?}");
+    }
+    assert!(!world.proxy_admits(veteran, "dock"), "an older list takes no name off");
     Ok(())
 }

@@ -116,6 +116,16 @@ impl<T> Router<T> {
         }
     }
 
+    /// Begins an operator's request that `machine` should answer, though any other will do if that one cannot. The retry
+    /// budget does not hold it back, so make only one such request at a time.
+    pub fn submit_preferring(&mut self, now: Time, machine: &Address, op: Op, deadline: Time, tag: T) {
+        let first_choice = Some(self.connections.introduce(machine));
+        let mut operation = Operation::new(now, op, deadline, Purpose::Caller(tag));
+        operation.first_choice = first_choice;
+        let slot = Slot(self.operations.insert(operation));
+        self.advance(now, slot);
+    }
+
     /// Begins or refuses the waiting operations whose turn has come.
     fn drain_backlog(&mut self, now: Time) {
         while let Some(turn) = self.backlog.next(now, self.begun(), self.window().operations) {
@@ -195,7 +205,8 @@ impl<T> Router<T> {
         }
         if let Some(slot) = self.connections.answered(now, peer, response.id, served) {
             let attempt = self.operations[slot.0].take_attempt(response.id);
-            if served {
+            // An operator's request waits for no group, so its latency is no measure for the others.
+            if served && !matches!(response.outcome, Outcome::Admin(_)) {
                 self.window.handle_served(now, peer, now - attempt.sent, self.begun());
                 self.backlog.handle_served(now, self.begun(), self.window());
             }
@@ -358,7 +369,9 @@ impl<T> Router<T> {
             Step::Try if lacks_stamp && operation.hops == 0 && now < hold_until => {
                 self.schedule(now, slot, hold_until, Some(Event::Stamp));
             }
-            Step::Try if operation.charge == Charge::Due => self.retry(now, slot),
+            Step::Try if operation.charge == Charge::Due && operation.first_choice.is_none() => {
+                self.retry(now, slot)
+            }
             Step::Try => self.try_somewhere(now, slot),
         }
     }
@@ -390,7 +403,9 @@ impl<T> Router<T> {
         {
             return self.send(now, slot, peer, Some((group, members.leader)), true);
         }
-        let members = route.map(|(_, members)| members);
+        let preferred = operation.first_choice.filter(|_| operation.hops == 0);
+        let preferred = preferred.map(|leader| Members { leader, replicas: Default::default() });
+        let members = route.map(|(_, members)| members).or(preferred.as_ref());
         let may_ask = |peer| operation.may_ask(now, peer);
         // The machines that have failed it are let back in one by one, until there is somebody to ask. With a route, only
         // the last is passed over, since the others would forward to the same leader.

@@ -108,7 +108,8 @@ impl Machine {
         }
         let mut response = Response { forwards, root_restarts, ..response(id, outcome, found, &self.env) };
         if let (Outcome::Failed(_), Some(group)) = (&response.outcome, last_group) {
-            response.route = introduction(group, &self.env).map(Box::new);
+            // This machine may be the one that is cut off, and the only one that its client knows.
+            response.route = introduction(group, self.env.roster.members_of(group), &self.env).map(Box::new);
         }
         response
     }
@@ -131,9 +132,9 @@ fn response(id: u64, outcome: Outcome, found: Option<(Box<Found>, MachineId)>, e
     Response { route, ..env.response(id, outcome) }
 }
 
-/// A route for no keys. This machine may be the one that is cut off, and the only one that its client knows.
-fn introduction(group: GroupId, env: &Env) -> Option<Route> {
-    let members = env.roster.members_of(group).iter();
-    let replicas: Vec<_> = members.filter_map(|&member| env.roster.address_of(member).cloned()).collect();
+/// A route for no keys, which only tells a client of `machines` that it can ask about `group`.
+pub(super) fn introduction(group: GroupId, machines: &[MachineId], env: &Env) -> Option<Route> {
+    let replicas: Vec<_> =
+        machines.iter().filter_map(|&machine| env.roster.address_of(machine).cloned()).collect();
     Some(Route { fences: Fences::new(&[], Some(&[])), group, leader: replicas.first()?.clone(), replicas })
 }

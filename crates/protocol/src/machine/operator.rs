@@ -1,9 +1,10 @@
 //! The machine's answers to operators' tools.
 
 use rightlink_tree::{Fences, GroupId, High, Level, MAX_KEY_BYTES};
-use rightlink_wire::{Failure, FailureKind, Outcome};
+use rightlink_wire::{Failure, FailureKind, Outcome, Response, Route};
 
 use super::Machine;
+use super::front::introduction;
 use super::rivals::refusal_while_aside;
 use crate::admin::{AdminReply, AdminRequest, CopyReport, MachineStatus, Move, RevocationsVersion};
 use crate::query::Ask;
@@ -21,6 +22,8 @@ pub(super) enum Sequel {
     Reply(AdminReply),
     /// A reply that is encoded already.
     Answer(Outcome),
+    /// The same, with a route that names other machines to ask.
+    Refer(Outcome, Option<Route>),
     /// Some group's leader must answer it.
     Search(Ask),
     /// It is answered once its leaves have been read.
@@ -33,6 +36,10 @@ impl Machine {
         match request.and_then(|request| self.obey(request, (client, id))) {
             Ok(Sequel::Reply(reply)) => self.env.reply(client, id, reply.into()),
             Ok(Sequel::Answer(outcome)) => self.env.reply(client, id, outcome),
+            Ok(Sequel::Refer(outcome, route)) => {
+                let response = Response { route: route.map(Box::new), ..self.env.response(id, outcome) };
+                self.env.replies.push((client, response));
+            }
             Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id), ask, crate::Time::NEVER),
             Ok(Sequel::Inspecting) => {}
             Err(failure) => self.env.reply(client, id, failure),
@@ -85,20 +92,28 @@ impl Machine {
                 done
             }
             AdminRequest::Recover(request) => self.recover(request)?,
-            AdminRequest::Revocations { known } => Sequel::Reply(self.revocations(known)?),
+            AdminRequest::Revocations { known } => self.revocations(known),
         })
     }
 
-    /// Answers a proxy's poll. A machine that is cut off refuses, since it would not have heard of a revocation.
-    fn revocations(&self, known: Option<RevocationsVersion>) -> Result<AdminReply, Outcome> {
+    /// Answers a proxy's poll, and names the machines to ask next: those that hold the roster.
+    ///
+    /// A machine that hears no majority refuses, since it may have missed a revocation. It may also be well, and the
+    /// only one that the proxy knows, so it names its neighbours (Rule 5).
+    fn revocations(&self, known: Option<RevocationsVersion>) -> Sequel {
+        let roster = &self.env.roster;
         if self.replicas.has_no_majority(&self.env) {
             let failure = Failure::new(FailureKind::Unavailable, "this machine is cut off from its groups");
-            return Err(Outcome::Failed(Failure { may_be_cut_off: true, ..failure }));
+            let refusal = Outcome::Failed(Failure { may_be_cut_off: true, ..failure });
+            return Sequel::Refer(
+                refusal,
+                introduction(roster.home(), self.env.overlay.neighbours(), &self.env),
+            );
         }
-        let roster = &self.env.roster;
         let version = RevocationsVersion { recoveries: roster.recoveries(), edition: roster.edition };
-        let names = (known < Some(version)).then(|| roster.settings.revoked.clone());
-        Ok(AdminReply::Revocations { version, names })
+        let names = (known != Some(version)).then(|| roster.settings.revoked.clone());
+        let holders = introduction(roster.home(), roster.members_of(roster.home()), &self.env);
+        Sequel::Refer(AdminReply::Revocations { version, names }.into(), holders)
     }
 
     fn begin_inspection(

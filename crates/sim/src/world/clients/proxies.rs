@@ -3,11 +3,11 @@
 //! To the machines and to the network a proxy is one more client, so it has a [`ClientNo`]. Its own clients reach it
 //! over *links*, which meet the same network as all other connections.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_protocol::client::{ConnectionId, Router};
 use rightlink_protocol::proxy::{Effect, Proxy};
-use rightlink_protocol::{ClientId, Time};
+use rightlink_protocol::{ClientId, MachineId, Time};
 use rightlink_wire::{Address, Request};
 
 use super::connections::Purpose;
@@ -38,6 +38,8 @@ pub struct Proxies {
 /// The computer on which one proxy runs.
 struct ProxyHost {
     address: Address,
+    /// The machines that each of its processes is given at the start.
+    machines: Vec<Address>,
     /// `None` while it is dead.
     process: Option<Process>,
 }
@@ -46,6 +48,8 @@ struct Process {
     proxy: Proxy,
     upstream: BTreeMap<ConnectionId, ConnectionNo>,
     wake_at: Time,
+    /// The names that it would shut out. The simulator has no certificates, so they have no effect.
+    revoked: BTreeSet<String>,
     /// What has arrived since it was paused, if it is.
     backlog: Option<Vec<Event>>,
 }
@@ -70,8 +74,14 @@ pub enum LinkEvent {
 impl World {
     /// Starts a proxy that knows all the machines.
     pub fn add_proxy(&mut self) -> ClientNo {
+        self.add_proxy_of(&self.machines())
+    }
+
+    /// Starts a proxy that is given only these machines.
+    pub fn add_proxy_of(&mut self, machines: &[MachineId]) -> ClientNo {
         let proxy = self.clients.add(Client::Proxy);
-        let host = ProxyHost { address: format!("p{}", proxy.0).into(), process: None };
+        let machines = machines.iter().map(|machine| self.hosts[machine].address.clone()).collect();
+        let host = ProxyHost { address: format!("p{}", proxy.0).into(), machines, process: None };
         self.clients.proxies.hosts.insert(proxy, host);
         self.harm_proxy(proxy, ProxyFault::Revive);
         proxy
@@ -85,10 +95,16 @@ impl World {
         self.clients.add(Client::Smart { router, connections: BTreeMap::new(), wake_at: Time::NEVER })
     }
 
+    /// Whether the proxy would pass on a request from a client with a certificate of this name.
+    pub fn proxy_admits(&self, proxy: ClientNo, name: &str) -> bool {
+        let process = self.clients.proxies.hosts[&proxy].process.as_ref();
+        process.is_some_and(|process| process.proxy.is_ready(self.now) && !process.revoked.contains(name))
+    }
+
     pub fn harm_proxy(&mut self, proxy: ClientNo, fault: ProxyFault) {
         trace!(self, Story, "p{} {fault:?}", proxy.0);
-        let machines: Vec<_> = self.hosts.values().map(|host| host.address.clone()).collect();
-        let process = &mut self.clients.proxies.hosts.get_mut(&proxy).expect("it is a proxy").process;
+        let ProxyHost { machines, process, .. } =
+            self.clients.proxies.hosts.get_mut(&proxy).expect("it is a proxy");
         let backlog = match (fault, process.as_mut()) {
             (ProxyFault::Kill, _) => process.take().and_then(|process| process.backlog),
             (ProxyFault::Pause, Some(running)) => {
@@ -98,9 +114,9 @@ impl World {
             (ProxyFault::Pause, None) => None,
             (ProxyFault::Revive, Some(running)) => running.backlog.take(),
             (ProxyFault::Revive, None) => {
-                let proxy = Proxy::new(self.rng.u64(..), &machines);
-                *process =
-                    Some(Process { proxy, upstream: BTreeMap::new(), wake_at: Time::ZERO, backlog: None });
+                let proxy = Proxy::new(self.rng.u64(..), machines);
+                let (upstream, revoked) = Default::default();
+                *process = Some(Process { proxy, upstream, wake_at: Time::ZERO, revoked, backlog: None });
                 None
             }
         };
@@ -201,8 +217,9 @@ impl World {
                     assert!(response.route.is_none(), "a route would lead the client away from its proxies");
                     self.send_on_link(link.0 as usize, LinkEvent::News(News::Response(response)));
                 }
-                // The simulator has no certificates.
-                Effect::Revoked(_) => {}
+                Effect::Revoked(names) => {
+                    self.process_of(proxy).expect("it has just been polled").revoked = names
+                }
             }
         }
     }

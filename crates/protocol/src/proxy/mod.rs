@@ -14,14 +14,19 @@
 //! The driver checks each client's role before it calls [`Proxy::handle_request`]. For that it needs the
 //! cluster's list of revoked names, which the proxy keeps fetching.
 
+mod revocations;
+
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use indexmap::IndexMap;
 use rightlink_wire::{Address, Failure, FailureKind, Op, Outcome, Request, Response, Write};
+use rustc_hash::FxBuildHasher;
 
-use crate::admin::{AdminReply, AdminRequest, RevocationsVersion};
+use self::revocations::{Poll, Revocations};
+use crate::admin::AdminRequest;
 use crate::client::{self, Cause, Completion, ConnectionId, Error, Router};
-use crate::{ClientId, Time, codec};
+use crate::{ClientId, MODEST_REQUESTS, Time, codec};
 
 /// The longest that the proxy works on one request, if its client allows so long. That is enough to refuse a range that has no majority, and
 /// it ends before a client closes a silent connection. A client that has more time asks again.
@@ -30,10 +35,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_IN_FLIGHT: usize = 64 * 1024;
 /// The same for the values of puts, which wait in its buffers until a machine has read them.
 const MAX_BYTES_IN_FLIGHT: usize = 64 << 20;
-/// How often the proxy asks which names are revoked.
-const REVOCATION_POLL_PERIOD: Duration = Duration::from_millis(250);
-/// With a list of revoked names that is older than this, the proxy passes nothing on.
-const REVOCATION_MAX_AGE: Duration = Duration::from_secs(5);
+/// A client with few requests in flight is refused only at this many times those bounds, so that one which floods the
+/// proxy cannot shut out the rest of its depot.
+const MODEST_FACTOR: usize = 2;
 
 /// What the driver must do. The first three concern the connections to machines, as in [`client::Effect`].
 #[derive(Debug)]
@@ -60,12 +64,9 @@ pub struct Proxy {
     router: Router<Origin>,
     /// The size of the values that the operations in the router put.
     bytes_in_flight: usize,
-    /// The version of the revoked names that the driver was last given.
-    revocations_version: Option<RevocationsVersion>,
-    /// When those names become too old to go by.
-    revocations_expire: Time,
-    /// [`Time::NEVER`] while a poll is under way.
-    next_poll: Time,
+    /// How many of those operations each client has, if it has any.
+    in_flight_of: IndexMap<ClientId, usize, FxBuildHasher>,
+    revocations: Revocations,
     /// A buffer for the router's effects.
     routed: Vec<client::Effect<Origin>>,
     /// The replies to requests that were not passed on.
@@ -78,9 +79,8 @@ impl Proxy {
         Proxy {
             router: Router::new(seed, machines),
             bytes_in_flight: 0,
-            revocations_version: None,
-            revocations_expire: Time::ZERO,
-            next_poll: Time::ZERO,
+            in_flight_of: IndexMap::default(),
+            revocations: Revocations::default(),
             routed: Vec::new(),
             own_replies: Vec::new(),
         }
@@ -88,7 +88,7 @@ impl Proxy {
 
     /// Whether the proxy has heard from the cluster lately, and so passes requests on.
     pub fn is_ready(&self, now: Time) -> bool {
-        now < self.revocations_expire
+        self.revocations.is_fresh(now)
     }
 
     /// Counts the operations that wait for the cluster.
@@ -100,10 +100,11 @@ impl Proxy {
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         let Request { id, op, time_left, .. } = request;
         let bytes = if let Op::Write { write: Write::Put { value, .. }, .. } = &op { value.len() } else { 0 };
-        if let Some(answer) = self.own_answer(now, &op, bytes) {
+        if let Some(answer) = self.own_answer(now, client, &op, bytes) {
             return self.own_replies.push(Effect::Reply(client, Response::plain(id, answer)));
         }
         self.bytes_in_flight += bytes;
+        *self.in_flight_of.entry(client).or_default() += 1;
         let deadline = now + time_left.map_or(REQUEST_TIMEOUT, |left| left.min(REQUEST_TIMEOUT));
         self.router.submit(now, op, deadline, Origin::Client { client, id, bytes });
     }
@@ -125,10 +126,13 @@ impl Proxy {
 
     /// Does the work that is due, appends the effects, and returns when it next wants to be polled.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
-        if now >= self.next_poll {
-            self.next_poll = Time::NEVER;
-            let poll = Op::from(&AdminRequest::Revocations { known: self.revocations_version });
-            self.router.submit(now, poll, now + REVOCATION_MAX_AGE, Origin::RevocationPoll(now));
+        if let Some(Poll { machine, op, deadline }) = self.revocations.begin_poll(now) {
+            match machine {
+                Some(machine) => {
+                    self.router.submit_preferring(now, machine, op, deadline, Origin::RevocationPoll(now))
+                }
+                None => self.router.submit(now, op, deadline, Origin::RevocationPoll(now)),
+            }
         }
         effects.append(&mut self.own_replies);
         let mut routed = std::mem::take(&mut self.routed);
@@ -139,20 +143,20 @@ impl Proxy {
                 client::Effect::Send(connection, request) => Some(Effect::Send(connection, request)),
                 client::Effect::Close(connection) => Some(Effect::Close(connection)),
                 client::Effect::Done(Origin::Client { client, id, bytes }, completion) => {
-                    self.bytes_in_flight -= bytes;
+                    self.release(client, bytes);
                     Some(Effect::Reply(client, self.response(now, id, completion)))
                 }
                 client::Effect::Done(Origin::RevocationPoll(began), completion) => {
-                    self.finish_poll(began, completion).map(Effect::Revoked)
+                    self.revocations.finish_poll(began, completion).map(Effect::Revoked)
                 }
             });
         }
         self.routed = routed;
-        router_due.min(self.next_poll)
+        router_due.min(self.revocations.next_poll())
     }
 
     /// Returns the answer to a request that is not to be passed on.
-    fn own_answer(&self, now: Time, op: &Op, bytes: usize) -> Option<Outcome> {
+    fn own_answer(&self, now: Time, client: ClientId, op: &Op, bytes: usize) -> Option<Outcome> {
         let (kind, reason) = if matches!(op, Op::Ping) {
             return Some(Outcome::Pong);
         } else if matches!(op, Op::Admin(request) if !suits_any_machine(request)) {
@@ -161,7 +165,7 @@ impl Proxy {
             (FailureKind::Invalid, reason)
         } else if !self.is_ready(now) {
             (FailureKind::Busy, "this proxy has not heard from the cluster lately")
-        } else if self.in_flight() >= MAX_IN_FLIGHT || self.bytes_in_flight + bytes > MAX_BYTES_IN_FLIGHT {
+        } else if !self.has_room_for(client, bytes) {
             (FailureKind::Overloaded, "this proxy has too many requests under way")
         } else {
             return None;
@@ -187,14 +191,24 @@ impl Proxy {
         }
     }
 
-    /// Takes the end of a poll, and returns the revoked names if they are newer than the last.
-    fn finish_poll(&mut self, began: Time, completion: Completion) -> Option<BTreeSet<String>> {
-        self.next_poll = began + REVOCATION_POLL_PERIOD;
-        let Ok(Outcome::Admin(reply)) = completion.result else { return None };
-        let Ok(AdminReply::Revocations { version, names }) = codec::decode(&reply) else { return None };
-        self.revocations_expire = began + REVOCATION_MAX_AGE;
-        self.revocations_version = self.revocations_version.max(Some(version));
-        names
+    /// Whether another request of this client's, with a value of this size, stays within the bounds.
+    fn has_room_for(&self, client: ClientId, bytes: usize) -> bool {
+        let fits = |factor: usize| {
+            self.in_flight() < factor * MAX_IN_FLIGHT
+                && self.bytes_in_flight + bytes <= factor * MAX_BYTES_IN_FLIGHT
+        };
+        let is_modest = || self.in_flight_of.get(&client).is_none_or(|&count| count < MODEST_REQUESTS);
+        fits(1) || (is_modest() && fits(MODEST_FACTOR))
+    }
+
+    /// Gives back the room that a request took.
+    fn release(&mut self, client: ClientId, bytes: usize) {
+        self.bytes_in_flight -= bytes;
+        let count = &mut self.in_flight_of[&client];
+        *count -= 1;
+        if *count == 0 {
+            self.in_flight_of.swap_remove(&client);
+        }
     }
 }
 
@@ -226,6 +240,12 @@ mod tests {
     use rightlink_wire::{SessionId, Stamp, WriteId};
 
     use super::*;
+    use crate::admin::{AdminReply, RevocationsVersion};
+
+    /// Returns a proxy that passes requests on, to a machine that never answers.
+    fn stalled_proxy() -> Proxy {
+        Proxy { revocations: Revocations::never_stale(), ..Proxy::new(1, &["a".into()]) }
+    }
 
     /// So far beyond the write's stamp that a client would send the write again under a new id.
     const STAMP_AFTER_RECOVERY: Stamp = Stamp(1 << 40);
@@ -245,7 +265,7 @@ mod tests {
                     Effect::Connect(connection, _) => proxy.handle_connected(now, connection),
                     Effect::Send(connection, Request { id, op: Op::Admin(_), .. }) => {
                         let version = RevocationsVersion { recoveries: Default::default(), edition: 1 };
-                        let names = proxy.revocations_version.is_none().then(BTreeSet::new);
+                        let names = (!proxy.is_ready(now)).then(BTreeSet::new);
                         let reply = AdminReply::Revocations { version, names };
                         proxy.handle_response(now, connection, Response::plain(id, reply.into()));
                     }
@@ -292,7 +312,7 @@ mod tests {
 
     #[test]
     fn values_that_no_machine_takes_do_not_pile_up() {
-        let mut proxy = Proxy { revocations_expire: Time::NEVER, ..Proxy::new(1, &["a".into()]) };
+        let mut proxy = stalled_proxy();
         let write = Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() };
         let request = Request {
             id: 1,
@@ -308,5 +328,23 @@ mod tests {
             (0..room + 10).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
             assert_eq!(proxy.own_replies.len(), 10);
         }
+    }
+
+    #[test]
+    fn a_flood_gets_no_modest_client_refused_until_there_are_too_many_of_those() {
+        let mut proxy = stalled_proxy();
+        let write = Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() };
+        let op = Op::Write { id: None, write };
+        let request = Request { id: 1, group: None, any_replica: false, time_left: None, op };
+        let mut admitted_of = |client, requests| {
+            let before = proxy.in_flight();
+            (0..requests).for_each(|_| proxy.handle_request(Time::ZERO, ClientId(client), request.clone()));
+            proxy.in_flight() - before
+        };
+        let room = MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES;
+        assert_eq!(admitted_of(0, 2 * room), room);
+        assert_eq!(admitted_of(1, room), MODEST_REQUESTS);
+        let crowd: usize = (2..5000).map(|client| admitted_of(client, 1)).sum();
+        assert_eq!(crowd, room - MODEST_REQUESTS);
     }
 }
