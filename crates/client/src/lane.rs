@@ -110,3 +110,44 @@ impl std::fmt::Debug for Lane {
         f.debug_struct("Lane").field("max_in_flight", &self.max_in_flight).finish_non_exhaustive()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// One call is served in 20 ms, and one arrives every 10 ms.
+    #[tokio::test(start_paused = true)]
+    async fn a_lasting_excess_is_refused_long_before_its_deadline() {
+        let (lane, mut calls) = (Lane::new(1), Vec::new());
+        for _ in 0..600 {
+            let lane = lane.clone();
+            calls.push(tokio::spawn(async move {
+                let began = Instant::now();
+                let Ok(permit) = lane.enter(began + Duration::from_secs(5)).await else {
+                    return Err(began.elapsed());
+                };
+                sleep(Duration::from_millis(20)).await;
+                permit.note_served(Instant::now(), Limit::NONE);
+                Ok(began.elapsed())
+            }));
+            sleep(Duration::from_millis(10)).await;
+        }
+        let ends = futures_util::future::try_join_all(calls).await.unwrap();
+        assert!(ends.iter().filter(|end| end.is_ok()).count() >= 300);
+        assert!(ends[300..].iter().all(|(Ok(took) | Err(took))| *took <= Duration::from_millis(100)));
+        assert_eq!(lane.lock().in_flight, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_is_dropped_while_it_waits_keeps_no_turn() {
+        let (lane, deadline) = (Lane::new(1), Instant::now() + Duration::from_secs(5));
+        let first = lane.enter(deadline).await.unwrap();
+        assert!(tokio::time::timeout(Duration::from_millis(1), lane.enter(deadline)).await.is_err());
+        let (second, ()) = tokio::join!(lane.enter(deadline), async { drop(first) });
+        assert!(second.is_ok());
+    }
+}
