@@ -25,6 +25,9 @@ const GROWTH: usize = 8;
 const UNUSED_WINDOW: usize = 4096;
 /// A period lasts about one round trip, so that it shows the effect of the adjustment before it, but at most this.
 const MAX_PERIOD: Duration = Duration::from_millis(250);
+/// A period goes on until it has this many answers. The least of a few delays is higher than the least of many, so
+/// a client with a small window would otherwise see a longer queue than the others do, and shrink further.
+const MIN_ANSWERS: u32 = 256;
 /// A delay that cuts have failed to shorten for this long is not a queue of this client's making.
 const REBASE_AFTER: Duration = Duration::from_millis(750);
 /// The cuts are then undone, and none is made for this long.
@@ -53,6 +56,8 @@ pub struct Window {
     limit: usize,
     machines: BTreeMap<Peer, Latencies>,
     period: Period,
+    /// When the last answer arrived.
+    answered_at: Time,
     /// When the limit was first cut and what it was before, if the delay has been above the target ever since.
     first_cut: Option<(Time, usize)>,
     congested_until: Time,
@@ -83,6 +88,7 @@ impl Window {
             limit: Limit::NONE.operations,
             machines: BTreeMap::new(),
             period: Period::new(Time::ZERO, TARGET),
+            answered_at: Time::ZERO,
             first_cut: None,
             congested_until: Time::ZERO,
             no_cuts_until: Time::ZERO,
@@ -102,9 +108,11 @@ impl Window {
         machine.answers += 1;
         self.period.answers += 1;
         self.period.total_latency += latency;
-        if now - self.period.began >= self.period.length {
+        let elapsed = now - self.period.began;
+        if elapsed >= MAX_PERIOD || (elapsed >= self.period.length && self.period.answers >= MIN_ANSWERS) {
             self.adjust(now, in_flight);
         }
+        self.answered_at = now;
     }
 
     /// Ends the period, and sets the limit from what it showed.
@@ -122,7 +130,7 @@ impl Window {
             (self.limit, self.congested_until, self.no_cuts_until) = (uncut, now, now + REST_AFTER_REBASE);
         } else if now < self.no_cuts_until {
             // Whatever made the delay may still be adding to it.
-        } else if elapsed >= 2 * length {
+        } else if now - self.answered_at >= 2 * length {
             // The machines stalled or the client was idle, so this period does not tell how fast they can answer.
         } else {
             self.first_cut.get_or_insert((now, self.limit));
