@@ -22,7 +22,8 @@ pub struct Lane {
 
 struct State {
     in_flight: usize,
-    /// The router's window, as of the last call that was served.
+    /// The router's window as of the last call that was served, if the cluster was congested. Otherwise the router
+    /// applies the window itself, because only it has a timer with which to widen one that a stall has filled.
     window: usize,
     /// A waiting call is refused by dropping its sender.
     backlog: Backlog<oneshot::Sender<Permit>>,
@@ -92,7 +93,7 @@ impl Permit {
     /// Notes that the call was served at `now`, when the router's window was as given.
     pub fn note_served(&self, now: Instant, window: Limit) {
         let state = &mut *self.0.lock();
-        state.window = window.operations;
+        state.window = if window.is_congested { window.operations } else { usize::MAX };
         state.backlog.handle_served(self.0.time_of(now), state.in_flight, window);
     }
 }

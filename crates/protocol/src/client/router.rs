@@ -32,6 +32,9 @@ pub struct Router<T> {
     /// The operations that do not fit in the window, with their deadlines and tags.
     backlog: Backlog<(Op, Time, T)>,
     window: Window,
+    /// Tests of retries set this, to have thousands of requests wait for a machine that is slow without any queue.
+    #[cfg(test)]
+    pub(super) ignores_window: bool,
     agenda: Agenda,
     pub(super) connections: Connections,
     pub(super) routes: Routes,
@@ -60,6 +63,8 @@ impl<T> Router<T> {
             operations: Slab::new(),
             backlog: Backlog::default(),
             window: Window::new(),
+            #[cfg(test)]
+            ignores_window: false,
             agenda: Agenda::default(),
             connections,
             routes: Routes::default(),
@@ -87,6 +92,10 @@ impl<T> Router<T> {
     /// How many operations it sends at once. Further ones wait, and are refused if the excess lasts. A driver that
     /// has a queue of its own should keep them there, in a [`Backlog`], so that they wait in one place only.
     pub fn window(&self) -> Limit {
+        #[cfg(test)]
+        if self.ignores_window {
+            return Limit::NONE;
+        }
         self.window.limit()
     }
 
@@ -244,12 +253,14 @@ impl<T> Router<T> {
     /// Hand over the responses that have arrived first, or a pause of the driver's will pass for silence.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect<T>>) -> Time {
         self.check_connections(now);
+        self.window.poll(now, self.begun());
         loop {
             // An operation that ends makes room for a waiting one, and one that begins may pay for another's retry.
             self.drain_backlog(now);
             let Some(slot) = self.next_due(now) else { break };
             self.advance(now, slot);
         }
+        let widen_at = self.window.poll(now, self.begun());
         let retry_at =
             self.agenda.first_awaiting_budget().map_or(Time::NEVER, |_| self.budget.available_at());
         let stranded = self.agenda.awaiting(Event::Reachable).next().is_some();
@@ -257,7 +268,11 @@ impl<T> Router<T> {
             if stranded { self.connections.dial_around(now, &mut self.effects) } else { Time::NEVER };
         effects.append(&mut self.effects);
         // An idle client needs no timer. Its connections are checked when it next has work.
-        let wake_at = redial_at.min(retry_at).min(self.connections.next_check()).min(self.backlog.wake_at());
+        let wake_at = redial_at
+            .min(retry_at)
+            .min(widen_at)
+            .min(self.connections.next_check())
+            .min(self.backlog.wake_at());
         self.agenda.earliest().map_or(Time::NEVER, |(at, _)| at.min(wake_at))
     }
 

@@ -4,8 +4,10 @@
 //! or in the network. As in CoDel, the measure is the *least* delay of a period. A slow disk, a cold page or a dead
 //! range delays some of a machine's answers, but only a standing queue delays them all.
 //!
-//! Without such a queue the window is unlimited, so it has no effect on a healthy cluster or on a failover. It never
-//! refuses anything. What does not fit waits in the [`Backlog`](super::Backlog).
+//! The window starts small, so that a sudden flood cannot fill the machines before its first late answer is back.
+//! Without a queue it doubles whenever it is in use, and also when it is full of requests that get no answer at all.
+//! So a failover or a dead range does not hold up other keys. The window never refuses anything. What does not fit
+//! waits in the [`Backlog`](super::Backlog).
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -21,21 +23,18 @@ const MIN_WINDOW: usize = 32;
 const KEPT_BY_CUT: f64 = 0.7;
 /// Near the target, a period adds this many times the square root of the window.
 const GROWTH: usize = 8;
-/// A window that is hardly used grows no further than this.
-const UNUSED_WINDOW: usize = 4096;
+/// The window of a new client. It does not grow beyond this while less than a quarter of it is used.
+const FIRST_WINDOW: usize = 256;
 /// A period lasts about one round trip, so that it shows the effect of the adjustment before it, but at most this.
 const MAX_PERIOD: Duration = Duration::from_millis(250);
 /// A period goes on until it has this many answers. The least of a few delays is higher than the least of many, so
 /// a client with a small window would otherwise see a longer queue than the others do, and shrink further.
 const MIN_ANSWERS: u32 = 256;
-/// A delay that cuts have failed to shorten for this long is not a queue of this client's making.
+/// A delay that cuts have failed to shorten for this long is not a queue of this client's making. It then
+/// becomes part of the base, until a quicker answer shows otherwise.
 const REBASE_AFTER: Duration = Duration::from_millis(750);
-/// The cuts are then undone, and none is made for this long.
-const REST_AFTER_REBASE: Duration = Duration::from_secs(2);
 /// The cluster counts as congested for this long after a cut.
 const CONGESTION_LINGERS: Duration = Duration::from_millis(500);
-/// The limit is lifted when the cluster has not been congested for this long.
-const LIFT_AFTER: Duration = Duration::from_secs(3);
 
 /// What a client's window allows at present.
 #[derive(Clone, Copy, Debug)]
@@ -47,7 +46,7 @@ pub struct Limit {
 }
 
 impl Limit {
-    /// The limit of a client that has seen no queue.
+    /// The limit of a client that has no window.
     pub const NONE: Limit = Limit { operations: usize::MAX, is_congested: false };
 }
 
@@ -56,12 +55,13 @@ pub struct Window {
     limit: usize,
     machines: BTreeMap<Peer, Latencies>,
     period: Period,
+    /// When to double the window, unless an answer comes first. It is set only while the window is nearly full.
+    widen_at: Time,
     /// When the last answer arrived.
     answered_at: Time,
-    /// When the limit was first cut and what it was before, if the delay has been above the target ever since.
-    first_cut: Option<(Time, usize)>,
+    /// When the limit was first cut, if the delay has been above the target ever since.
+    first_cut: Option<Time>,
     congested_until: Time,
-    no_cuts_until: Time,
 }
 
 /// What one machine's successful answers have shown.
@@ -85,13 +85,13 @@ struct Period {
 impl Window {
     pub fn new() -> Window {
         Window {
-            limit: Limit::NONE.operations,
+            limit: FIRST_WINDOW,
             machines: BTreeMap::new(),
             period: Period::new(Time::ZERO, TARGET),
+            widen_at: Time::NEVER,
             answered_at: Time::ZERO,
             first_cut: None,
             congested_until: Time::ZERO,
-            no_cuts_until: Time::ZERO,
         }
     }
 
@@ -112,7 +112,22 @@ impl Window {
         if elapsed >= MAX_PERIOD || (elapsed >= self.period.length && self.period.answers >= MIN_ANSWERS) {
             self.adjust(now, in_flight);
         }
-        self.answered_at = now;
+        (self.answered_at, self.widen_at) = (now, Time::NEVER);
+    }
+
+    /// Doubles a window that has been full for two round trips with nothing served, since it is then held by a stall
+    /// and not by a queue. Returns when to call it again.
+    pub fn poll(&mut self, now: Time, in_flight: usize) -> Time {
+        let is_nearly_full = |limit: usize| in_flight > limit - limit / 4;
+        if now >= self.widen_at && is_nearly_full(self.limit) {
+            (self.limit, self.widen_at) = (self.limit.saturating_mul(2), Time::NEVER);
+        }
+        self.widen_at = if is_nearly_full(self.limit) {
+            self.widen_at.min(now + 2 * self.period.length)
+        } else {
+            Time::NEVER
+        };
+        self.widen_at
     }
 
     /// Ends the period, and sets the limit from what it showed.
@@ -120,20 +135,16 @@ impl Window {
         let Period { began, length, answers, total_latency } = self.period;
         let (elapsed, latency, delay) = (now - began, total_latency / answers, self.queueing_delay());
         if delay <= TARGET {
-            self.limit = self.raised_limit(now, delay, in_flight);
+            self.limit = self.raised_limit(delay, in_flight);
             self.first_cut = None;
-        } else if let Some((_, uncut)) = self.first_cut.take_if(|(at, _)| now >= *at + latency + REBASE_AFTER)
-        {
+        } else if self.first_cut.take_if(|at| now >= *at + latency + REBASE_AFTER).is_some() {
             // The network has become slower, or other clients keep the queue whatever this one does.
             let answering = self.machines.values_mut().filter(|machine| machine.answers > 0);
             answering.for_each(|machine| machine.base = machine.least);
-            (self.limit, self.congested_until, self.no_cuts_until) = (uncut, now, now + REST_AFTER_REBASE);
-        } else if now < self.no_cuts_until {
-            // Whatever made the delay may still be adding to it.
         } else if now - self.answered_at >= 2 * length {
             // The machines stalled or the client was idle, so this period does not tell how fast they can answer.
         } else {
-            self.first_cut.get_or_insert((now, self.limit));
+            self.first_cut.get_or_insert(now);
             // By Little's law this many were in flight on average. The limit may be far above what is in use.
             let used = total_latency.div_duration_f64(elapsed);
             let kept = (1.0 - (delay - TARGET).div_duration_f64(latency)).min(KEPT_BY_CUT);
@@ -145,14 +156,11 @@ impl Window {
     }
 
     /// The limit after a period in which the queue was short enough.
-    fn raised_limit(&self, now: Time, delay: Duration, in_flight: usize) -> usize {
-        if now >= self.congested_until + LIFT_AFTER {
-            return Limit::NONE.operations;
-        }
+    fn raised_limit(&self, delay: Duration, in_flight: usize) -> usize {
         // Near the target, small windows grow faster in proportion, so clients tend toward equal shares.
         let growth = if delay <= TARGET / 4 { self.limit } else { GROWTH * self.limit.isqrt() };
         // A window that grew while it was unused would let a whole deferred backlog out at once.
-        self.limit.saturating_add(growth).min(self.limit.max(UNUSED_WINDOW).max(4 * in_flight))
+        self.limit.saturating_add(growth).min(self.limit.max(FIRST_WINDOW).max(4 * in_flight))
     }
 
     /// The delay of each machine's standing queue, averaged over the answers of this period. So one slow machine

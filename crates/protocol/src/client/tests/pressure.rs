@@ -120,11 +120,7 @@ fn an_overload_is_served_at_capacity_and_the_rest_is_refused_early_and_unsent() 
         let served = onset.served.len() + steady.served.len();
         assert!(served as u64 >= 95 * CAPACITY * 10_000 / 100, "{factor}: {served}");
         assert!(p99(&steady.served) <= 100, "{factor}: {}", p99(&steady.served));
-        // Only what was sent before the first late answer arrived may be slow. That is about 60 ms of the load.
-        assert!(
-            onset.served.iter().filter(|&&took| took > 250).count() <= (60 * factor * CAPACITY) as usize,
-            "{factor}"
-        );
+        assert!(p99(&onset.served) <= 250, "{factor}: {}", p99(&onset.served));
         assert!(steady.refused.last().is_some_and(|&slowest| slowest <= 50), "{factor}");
         assert!(steady.sent >= 4 * CAPACITY as usize * steady.batches, "{factor}: the batches fell apart");
 
@@ -183,6 +179,15 @@ fn a_loader_with_a_fixed_number_under_way_is_served_in_order_and_at_capacity() {
     let record = rig.run(8000, |unfinished| UNDER_WAY - unfinished);
     assert!(record.refused.is_empty() && record.served.len() as u64 >= 95 * CAPACITY * 8000 / 100);
     assert!(record.served.last().is_some_and(|&slowest| slowest <= 12 * UNDER_WAY / CAPACITY / 10));
+}
+
+/// Rule 5 in the client: requests for a dead range must not keep the window from the others.
+#[test]
+fn a_window_full_of_requests_that_get_no_answer_is_soon_widened() {
+    let mut rig = Rig::warm();
+    rig.capacity = 0;
+    let sent = rig.offer(2000, 1).sent;
+    assert!(sent < 2000 && sent + rig.offer(0, 200).sent >= 2000);
 }
 
 /// A scanner has one request in flight, so its excess never reaches a machine, and no machine could refuse it.

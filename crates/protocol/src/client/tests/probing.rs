@@ -29,7 +29,7 @@ fn probes(world: &World) -> usize {
 
 #[test]
 fn a_slow_leader_keeps_its_queue_and_gets_new_requests_too() {
-    let mut world = World::warm(3);
+    let mut world = World::warm(3).without_window();
     world.moods[0] = Mood::Serves(1000);
     let mut tags = queue_writes(&mut world);
     for _ in 0..900 {

@@ -131,7 +131,7 @@ fn a_scanner_stops_asking_twice_once_it_knows_that_the_cluster_is_slow() {
 
 #[test]
 fn a_deep_pipeline_on_a_slow_cluster_makes_no_retry_storm() {
-    let mut world = World::warm(3);
+    let mut world = World::warm(3).without_window();
     // Latency climbs to a second while answers keep coming, as it does when a queue builds.
     for ms in 1..=3000 {
         world.moods.fill(Mood::Serves(ms.min(1000)));
@@ -141,4 +141,23 @@ fn a_deep_pipeline_on_a_slow_cluster_makes_no_retry_storm() {
     world.pass(1000);
     assert!(world.ended.len() == 150_000 && world.ended.values().all(Ended::is_ok));
     assert!(world.sent.len() <= 150_000 * 111 / 100, "{} requests", world.sent.len());
+}
+
+/// The client cannot tell this from a queue, so it holds most of the load back. That must not add retries either.
+#[test]
+fn nor_does_one_that_is_held_back_by_its_window() {
+    let mut world = World::warm(3);
+    for ms in 1..=3000 {
+        world.moods.fill(Mood::Serves(ms.min(1000)));
+        (0..50).for_each(|_| _ = world.submit(put("a")));
+        world.pass(1);
+    }
+    world.pass(TIMEOUT_MS);
+    let sent = world.ended.values().filter(|ended| ended.completion.hops > 0).count();
+    assert!(
+        world.ended.len() == 150_000 && world.sent.len() <= sent * 111 / 100,
+        "{} for {sent}",
+        world.sent.len()
+    );
+    assert!(world.ended.values().all(|ended| ended.completion.hops > 0 || ended.is_refused()));
 }

@@ -120,6 +120,12 @@ impl World {
         world
     }
 
+    /// Has the client send everything at once, however slow the machines are.
+    pub fn without_window(mut self) -> World {
+        self.router.ignores_window = true;
+        self
+    }
+
     pub fn submit(&mut self, op: Op) -> usize {
         self.submitted += 1;
         let deadline = self.now + Duration::from_millis(TIMEOUT_MS);
