@@ -17,8 +17,11 @@ use crate::Time;
 
 /// The queueing delay that is tolerated. A queue of this length keeps the machines' batches full.
 const TARGET: Duration = Duration::from_millis(25);
-/// No cut goes below this, so that no client is shut out.
-const MIN_WINDOW: usize = 32;
+/// No cut leaves fewer than this many operations for each machine in use. With fewer, packets would carry one or
+/// two requests each, and the cluster would serve less without answering any sooner.
+const FLOOR_PER_MACHINE: usize = 32;
+/// The floor rises no higher than this, because most of a large cluster's machines get only a stray request.
+const MAX_FLOOR: usize = 512;
 /// A cut keeps at most this share of the window. Gentler cuts let clients' shares drift far apart.
 const KEPT_BY_CUT: f64 = 0.7;
 /// Near the target, a period adds this many times the square root of the window.
@@ -148,7 +151,9 @@ impl Window {
             // By Little's law this many were in flight on average. The limit may be far above what is in use.
             let used = total_latency.div_duration_f64(elapsed);
             let kept = (1.0 - (delay - TARGET).div_duration_f64(latency)).min(KEPT_BY_CUT);
-            self.limit = (((self.limit as f64).min(1.5 * used) * kept) as usize).max(MIN_WINDOW);
+            let in_use = self.machines.values().filter(|machine| machine.answers > 0).count();
+            let floor = (FLOOR_PER_MACHINE * in_use).min(MAX_FLOOR);
+            self.limit = (((self.limit as f64).min(1.5 * used) * kept) as usize).max(floor);
             self.congested_until = now + CONGESTION_LINGERS;
         }
         self.machines.values_mut().for_each(|machine| machine.answers = 0);
