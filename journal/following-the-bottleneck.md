@@ -23,7 +23,7 @@ The last line is a feedback loop. A slow answer makes a client ask a second mach
 times as much, and searches were admitted up to 65,536 with no regard for load. The profile was mostly timers in B-trees.
 
 Three brakes. A machine holds at most 4,096 searches. The I/O threads refuse requests once a queue has stood for 150 ms, and then keep it
-short (`clients/gate.rs`). A client retries a tenth of what is refused for overload, not all. After that, 2,000,000 offered gave 536,000
+short (`clients/gate.rs`, since replaced by [back pressure](back-pressure.md)). A client retries a tenth of what is refused for overload, not all. After that, 2,000,000 offered gave 536,000
 served and 1,000,000 gave 580,000, with 1.1 hops and no election.
 
 ## 2. The machine's thread waits for memory
