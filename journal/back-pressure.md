@@ -62,6 +62,16 @@ Three variants, on the 60 nodes:
 
 So on a crowded box the window does cost throughput, and these runs are too few to show what refilling by quarters gives.
 
+With the floor raised, in another sitting. Again no answer was wrong, and every failure was a clean refusal.
+
+| | Peak | Served at 2, 4 and 10 times that | p99 of those, ms | Hops | Normal after, s |
+|---|---|---|---|---|---|
+| 3 nodes, 40 pipelined clients | 721,000 | 724,000; 697,000; 621,000 (86%) | 109; 88; 108 | 1.00 | 0.2; 0.7; 0.2 |
+| 60 nodes, 40 pipelined clients | 222,000 | 246,000; 256,000; 265,000 | 545; 455; 336 | 1.06 to 1.07 | **not within the 2 s watched**; 0.4; 0.8 |
+| The same, with the windowless peak given | 236,000 | **193,000 (82%)**; 266,000; 301,000 | 713; 422; 713 | 1.03 to 1.05 | not judged |
+
+The last row began with no search, so its cluster had had only 6 s of load before the first overload. Its calm run was too slow to define *normal*. Its last run had one election.
+
 ## Limits
 
 - **The window trades throughput for latency where one round of turns takes longer than its target.** In the simulator (12 machines on 2 cores, costs fifty times the real ones, offered 16,000 and 32,000) it serves 4,100 to 6,400

@@ -1080,6 +1080,12 @@ The simulator now also waits until a group's replicas know the same incarnations
 - **Cause.** It also counted a group's search among its own leaves, and could count one write twice.
 - **Fix.** [Each kind of step has its counter](one-step-routing.md#the-counters).
 
+## A scanner's excess was never refused
+
+- **Symptom.** Offered twice what three nodes serve, scanners with connections of their own saw the median request time out, and none refused early. An outside review found it.
+- **Cause.** Only machines refused, and a scanner has one request in flight. Its excess waited in the client, in order, until each operation had almost no time left.
+- **Fix.** The client sheds a backlog that keeps growing ([back-pressure.md](back-pressure.md)). `client/tests/pressure.rs` has the test.
+
 ## `check` called a stale run a contradiction
 
 - **Symptom.** A copy had a leaf at version 4.0 in one group, and the leaf was at 4.1 in another.
