@@ -36,6 +36,7 @@ These runs are single ones, of 7 s, on a shared box, with 40 pipelined clients. 
 | No limit until the first late answer | There, at ten times the peak, 160,000 requests were out by then: p99 1,114 and 2,392 ms | The window starts at 256 (255 and 1,704 ms) |
 | Lifting the limit when cuts do not help | That was the 1,704 ms. It seems that one client's flood made the next give up too | The delay only becomes part of the base (494 and 422 ms, on a box that was badly overloaded) |
 | A floor of 32 | Sixty nodes served a fifth less than with no window (below) | 32 for each machine in use |
+| Going by delay alone | The simulator's `overload_does_not_feed_itself` failed with 1.31 hops. Its machines queue only 512 requests, so they refused before the delay reached the target, and clients retried. With a long queue, six seeds had 1.00 | A refusal cuts the window too (1.00 to 1.07 over eight seeds). This came after the figures below |
 
 ## Figures
 
@@ -75,8 +76,9 @@ The last row began with no search, so its cluster had had only 6 s of load befor
 ## Limits
 
 - **The window trades throughput for latency where one round of turns takes longer than its target.** In the simulator (12 machines on 2 cores, costs fifty times the real ones, offered 16,000 and 32,000) it serves 4,100 to 6,400
-  a second, against 8,000 to 8,700 with no window a few commits earlier.
+  a second, against 8,000 to 8,700 with no window a few commits earlier. Both were before right edges were gathered.
 - **An overload that is mild, or shorter than half the timeout, is served late and not refused.** The p99 was 1.7 to 3.2 s in the search's last steps. That is the price of refusing nothing in a cold start.
+- **A cold start that lasts longer than half the timeout is shed.** In that simulated test, a step from 1,000 to 16,000 a second failed some operations in five seeds of eight: 1, 6, 16, 149 and 3,147.
 - **One slow machine can fill a client's window**, if it has a large share of that client's requests. The others then wait too.
 - **A client that ignores delay can keep 65,536 requests queued**, where the gate allowed 4,096, and everybody waits behind them.
 - **Machines do not count what clients refuse.**

@@ -347,8 +347,11 @@ impl<T> Router<T> {
             }
             failure.kind = FailureKind::Busy;
         }
-        if failure.kind == FailureKind::Overloaded && self.overload.has_lasted(now) {
-            operation.accept_overload();
+        if failure.kind == FailureKind::Overloaded {
+            self.window.handle_overloaded();
+            if self.overload.has_lasted(now) {
+                operation.accept_overload();
+            }
         }
         let pause = operation.fail(now, attempt, failure, &mut self.rng);
         match operation.next_step(now) {

@@ -83,6 +83,8 @@ struct Period {
     length: Duration,
     answers: u32,
     total_latency: Duration,
+    /// Some machine has refused a request as overloaded.
+    has_refusal: bool,
 }
 
 impl Window {
@@ -118,6 +120,11 @@ impl Window {
         (self.answered_at, self.widen_at) = (now, Time::NEVER);
     }
 
+    /// Notes that a machine refused a request as overloaded.
+    pub fn handle_overloaded(&mut self) {
+        self.period.has_refusal = true;
+    }
+
     /// Doubles a window that has been full for two round trips with nothing served, since it is then held by a stall
     /// and not by a queue. Returns when to call it again.
     pub fn poll(&mut self, now: Time, in_flight: usize) -> Time {
@@ -135,9 +142,12 @@ impl Window {
 
     /// Ends the period, and sets the limit from what it showed.
     fn adjust(&mut self, now: Time, in_flight: usize) {
-        let Period { began, length, answers, total_latency } = self.period;
+        let Period { began, length, answers, total_latency, has_refusal } = self.period;
         let (elapsed, latency, delay) = (now - began, total_latency / answers, self.queueing_delay());
-        if delay <= TARGET {
+        // A machine's queue can be full before it is as long as the target. With no queue, a refusal has another
+        // cause, such as one group's disks, and is no reason to hold back other requests.
+        let has_overflowed = has_refusal && delay > TARGET / 4;
+        if delay <= TARGET && !has_overflowed {
             self.limit = self.raised_limit(delay, in_flight);
             self.first_cut = None;
         } else if self.first_cut.take_if(|at| now >= *at + latency + REBASE_AFTER).is_some() {
@@ -150,9 +160,9 @@ impl Window {
             self.first_cut.get_or_insert(now);
             // By Little's law this many were in flight on average. The limit may be far above what is in use.
             let used = total_latency.div_duration_f64(elapsed);
-            let kept = (1.0 - (delay - TARGET).div_duration_f64(latency)).min(KEPT_BY_CUT);
+            let kept = (1.0 - delay.saturating_sub(TARGET).div_duration_f64(latency)).min(KEPT_BY_CUT);
             let in_use = self.machines.values().filter(|machine| machine.answers > 0).count();
-            let floor = (FLOOR_PER_MACHINE * in_use).min(MAX_FLOOR);
+            let floor = (FLOOR_PER_MACHINE * if has_overflowed { 1 } else { in_use }).min(MAX_FLOOR);
             self.limit = (((self.limit as f64).min(1.5 * used) * kept) as usize).max(floor);
             self.congested_until = now + CONGESTION_LINGERS;
         }
@@ -178,6 +188,6 @@ impl Window {
 
 impl Period {
     fn new(began: Time, length: Duration) -> Period {
-        Period { began, length, answers: 0, total_latency: Duration::ZERO }
+        Period { began, length, answers: 0, total_latency: Duration::ZERO, has_refusal: false }
     }
 }
