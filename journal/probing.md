@@ -40,7 +40,7 @@ The second try after 600 ms is gone. It had let a dead range be refused within t
 its second opinion asks for it by a `locate`, so that no attempt of the write itself is open when the time is up.
 
 **The budget.** Every retry pays a token, and ten new operations earn one. Alone, that would move the 4,000 requests of a cut-off leader at the pace of
-new traffic. So a retry that succeeds, and duplicates nothing, gets its token back. Moves to a newly named leader and from a closed connection are free.
+new traffic. So a retry that succeeds, and duplicates nothing, gets its token back, and since a later reading a second one too. Moves to a newly named leader and from a closed connection are free.
 
 **A wrong guess.** We first retried at once, from the budget, whatever waited at a silent machine that was not its leader. We took such requests to be
 few. Once leaders could send reads to their followers they were not, and those retries used the whole budget in every overload. They now wait for a probe too.

@@ -1,8 +1,9 @@
 //! The retry budget: a token bucket that limits how much of a sender's traffic is sent a second time.
 //!
 //! Retries are what keeps an overload going after its cause has passed. So a client pays one token for each, and so does
-//! a machine that forwards. New requests earn a tenth of a token each, which bounds the extra load at a tenth. A retry
-//! that turns out to be needed is refunded, so a backlog that is due to a real fault is worked off in a few round trips.
+//! a machine that forwards. New requests earn a tenth of a token each, which bounds the extra load at a tenth while
+//! retries fail. One that turns out to be needed earns two tokens. So the retries double with each round trip once a real
+//! fault has passed, as in TCP's slow start, even if the fault had emptied the bucket.
 
 use std::time::Duration;
 
@@ -48,8 +49,8 @@ impl RetryBudget {
         true
     }
 
-    /// Returns the price of a retry that succeeded and duplicated no work.
+    /// Returns twice the price of a retry that succeeded and duplicated no work.
     pub fn refund(&mut self) {
-        self.credit += PRICE;
+        self.credit += 2 * PRICE;
     }
 }

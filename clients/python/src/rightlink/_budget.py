@@ -10,7 +10,7 @@ TRICKLE_S = 0.05
 
 
 class RetryBudget:
-    """All the threads of one client share it. A retry that succeeds is refunded, so a failover is not held up."""
+    """All the threads of one client share it. A retry that succeeds earns two tokens, so a failover is not held up."""
 
     def __init__(self) -> None:
         self._changed = threading.Condition()
@@ -22,7 +22,7 @@ class RetryBudget:
         self._add(EARNED_PER_CALL)
 
     def refund(self) -> None:
-        self._add(1)
+        self._add(2)
 
     def spend(self, deadline: float) -> bool:
         """Waits until it can pay for one retry. Returns false if the deadline comes first."""
@@ -41,4 +41,4 @@ class RetryBudget:
         with self._changed:
             self._tokens = min(self._tokens + tokens, RESERVE)
             if self._tokens >= 1:
-                self._changed.notify()
+                self._changed.notify(int(self._tokens))

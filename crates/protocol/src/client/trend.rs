@@ -53,10 +53,14 @@ impl Trend {
         self.rises >= STEPS
     }
 
-    /// If the backlog has lately been shrinking, how many operations would be served in `span` at that pace.
+    /// If the backlog has lately been shrinking, how many operations would be served in `span`. It goes by the quickest
+    /// of the last steps, since any one of them may span a stall.
     pub fn would_serve(&self, span: Duration) -> Option<usize> {
         let (first, last) = (self.samples.front()?, self.samples.get(STEPS)?);
-        let served = (last.served - first.served) as f64 * span.div_duration_f64(last.at - first.at);
+        let steps = self.samples.iter().zip(self.samples.iter().skip(1));
+        let paces =
+            steps.map(|(from, to)| (to.served - from.served) as f64 * span.div_duration_f64(to.at - from.at));
+        let served = paces.fold(0.0, f64::max);
         (last.unfinished < first.unfinished).then_some(served as usize)
     }
 }

@@ -237,3 +237,14 @@ fn a_request_says_how_much_time_it_has_left() {
     let Some(Effect::Send(_, request)) = effects.pop() else { panic!("it must send once it is connected") };
     assert_eq!(request.time_left, Some(Duration::from_millis(900)));
 }
+
+/// The calls come all at once, and take a second to serve. A stall in the middle says nothing about that pace.
+#[test]
+fn a_burst_that_meets_a_stall_is_served_if_there_is_still_time() {
+    let mut backlog = Backlog::default();
+    (0..1000).for_each(|call| backlog.push(at(0), at(TIMEOUT_MS), call));
+    for (call, ms) in (0..300).chain(3000..3700).enumerate() {
+        backlog.handle_served(at(ms), 1, Limit::NONE);
+        assert_eq!(backlog.next(at(ms), 0, 1), Some(Turn::Send(call)));
+    }
+}

@@ -131,3 +131,15 @@ fn a_forwarder_that_does_not_know_pings_is_bypassed_all_the_same() {
     (world.moods, world.leader) = (vec![Mood::Serves(1); 3], (world.sent[0].to + 1) % 3);
     assert!(slowest_ms(&mut world, vec![tag]) < 150);
 }
+
+/// Failed retries have emptied the budget, and no new request comes to refill it.
+#[test]
+fn a_queue_that_was_told_to_wait_is_worked_off_soon_after_service_returns() {
+    let mut world = World::warm(3);
+    world.moods.fill(Mood::Fails(Busy, 1));
+    let tags = queue_writes(&mut world);
+    world.pass(200);
+    world.moods.fill(Mood::Serves(10));
+    let slowest = slowest_ms(&mut world, tags);
+    assert!(slowest < 500, "{slowest} ms");
+}
