@@ -71,6 +71,14 @@ pub struct Env {
 }
 
 impl Env {
+    /// Begins the handling of an event. A delay is noted before anything reads the running time, which would otherwise
+    /// leap ahead by the length of a pause, and then back.
+    #[inline]
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+        self.peers.lateness.observe(now);
+    }
+
     pub fn send(&mut self, to: MachineId, message: Message) {
         self.peers.send(to, message);
     }

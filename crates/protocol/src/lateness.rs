@@ -29,6 +29,11 @@ const FADE_DIVISOR: u32 = 64;
 /// With less slack than this, a machine has not been kept from a core lately.
 pub const CALM_SLACK: Duration = Duration::from_millis(20);
 
+/// Returns the most to which one more delay can raise a machine's `slack`.
+pub fn greatest_slack_after(slack: Duration) -> Duration {
+    (MAX_GROWTH * slack + FIRST_STEP).min(MAX_SLACK)
+}
+
 /// See the [module](self).
 #[derive(Default)]
 pub struct Lateness {
@@ -45,13 +50,12 @@ impl Lateness {
         self.due_at = Some(due_at);
     }
 
-    /// Notes that the machine is running. Call it before any silence is judged.
+    /// Notes that the machine is running. Call it before the running time is read.
     pub fn observe(&mut self, now: Time) {
         let Some(due_at) = self.due_at.take_if(|due_at| *due_at <= now) else { return };
         let delay = now - (due_at + TOLERATED);
         self.lost += delay;
-        let wanted = (SLACK_PER_DELAY * delay).min(MAX_GROWTH * self.slack + FIRST_STEP).min(MAX_SLACK);
-        self.slack = self.slack.max(wanted);
+        self.slack = self.slack.max((SLACK_PER_DELAY * delay).min(greatest_slack_after(self.slack)));
     }
 
     pub fn tick(&mut self) {

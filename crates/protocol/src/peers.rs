@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rightlink_wire::Address;
 
-use crate::lateness::Lateness;
+use crate::lateness::{Lateness, greatest_slack_after};
 use crate::message::Message;
 use crate::outbox::Outbox;
 use crate::roster::Roster;
@@ -87,7 +87,6 @@ pub struct Verdict {
 
 impl Peers {
     pub fn hear(&mut self, now: Time, from: MachineId, start: Start, slack: Duration) {
-        self.lateness.observe(now);
         let peer = self.by_id.entry(from).or_default();
         if peer.start == Some(start) {
             peer.answered_at = Some(now);
@@ -104,9 +103,13 @@ impl Peers {
 
     /// How long to wait for a leader on `machine` that has fallen silent.
     pub fn patience_with(&self, machine: MachineId) -> Duration {
-        let gap = self.by_id.get(&machine).map_or(Duration::ZERO, |peer| peer.longest_gap.0);
+        let (gap, named) =
+            self.by_id.get(&machine).map(|peer| (peer.longest_gap.0, peer.slack)).unwrap_or_default();
+        // This machine's own slack stands in for a delay that the leader has had no time to name. It says no more than
+        // that about a leader which has run on time, and so does not share its cores.
+        let slack = self.slack_with(machine).min(greatest_slack_after(named));
         // A crowded computer shows in both measures.
-        (LEAST_PATIENCE + gap * 3 / 2).min(MOST_PATIENCE).max(LEAST_PATIENCE + self.slack_with(machine))
+        (LEAST_PATIENCE + gap * 3 / 2).min(MOST_PATIENCE).max(LEAST_PATIENCE + slack)
     }
 
     pub fn known(&self) -> impl Iterator<Item = MachineId> {

@@ -41,12 +41,13 @@ fn overload_does_not_feed_itself() -> Result<(), Violation> {
     let mut load = Load::new(&mut world, 8);
     load.offer(&mut world, 1000, 6 * SECOND)?;
     load.offer(&mut world, NEAR_PEAK, 2 * SECOND)?;
-    let peak = load.offer(&mut world, NEAR_PEAK, 3 * SECOND)?.goodput;
-    assert!(peak > 0.85 * f64::from(NEAR_PEAK), "the peak is only {peak}");
-    for factor in [2, 4, 10] {
-        let report = load.offer(&mut world, factor * NEAR_PEAK, 3 * SECOND)?;
-        assert!(report.goodput >= 0.85 * peak, "at {factor} times the peak of {peak}: {report:?}");
-        assert!(report.hops <= 1.2 && report.elections == 0, "at {factor} times the peak: {report:?}");
+    let reports = [1, 2, 4, 10].map(|factor| load.offer(&mut world, factor * NEAR_PEAK, 3 * SECOND));
+    let reports = reports.into_iter().collect::<Result<Vec<_>, _>>()?;
+    assert!(reports[0].goodput > 0.85 * f64::from(NEAR_PEAK), "{reports:#?}");
+    // Batches grow with the load, so the peak may well come at one of the overloads.
+    let peak = reports.iter().map(|report| report.goodput).fold(0.0, f64::max);
+    for report in &reports[1..] {
+        assert!(report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0, "{reports:#?}");
     }
     world.check_history()
 }
@@ -105,4 +106,64 @@ fn a_calm_cluster_replaces_a_silent_leader_within_a_quarter_of_a_second() -> Res
         world.check_history()?;
     }
     Ok(())
+}
+
+/// The first thing that the followers learn on waking is that their leader's connection has closed.
+#[test]
+fn followers_that_were_paused_as_their_leader_died_elect_another_at_once() -> Result<(), Violation> {
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    world.run_for(3 * SECOND)?;
+    let leader = world.leader_of(FIRST_GROUP).unwrap();
+    let followers: Vec<_> = world.machines().into_iter().filter(|&machine| machine != leader).collect();
+    followers.iter().try_for_each(|&follower| world.inject(Fault::Pause(follower)))?;
+    world.inject(Fault::Crash(leader, Crash::Kill))?;
+    world.run_for(20 * SECOND)?;
+    followers.iter().try_for_each(|&follower| world.inject(Fault::Resume(follower)))?;
+    assert!(world.run_until(SECOND, |world| world.leader_of(FIRST_GROUP).is_some())?);
+    Ok(())
+}
+
+/// Returns twelve machines on two slow cores, and eight pipelined clients whose load has been spread over them.
+fn crowded_cluster() -> Result<(World, Load), Violation> {
+    let settings = Settings { leaf_records: 64, ..Settings::default() };
+    let mut world =
+        World::new(Setup { machines: 12, settings, costs: Some(Costs::on_cores(2)), ..Setup::default() });
+    world.await_groups()?;
+    let mut load = Load::new(&mut world, 8);
+    load.offer(&mut world, 1000, 6 * SECOND)?;
+    Ok((world, load))
+}
+
+/// The machines lose their processor time step by step, until heartbeats come most of a second apart.
+#[test]
+fn machines_that_run_late_keep_their_leaders() -> Result<(), Violation> {
+    let (mut world, mut load) = crowded_cluster()?;
+    for slowdown in [5, 10, 20, 40, 80] {
+        for machine in world.machines() {
+            world.inject(Fault::Starve(machine, slowdown))?;
+        }
+        let report = load.offer(&mut world, 1000, 2 * SECOND)?;
+        assert_eq!(report.elections, 0, "at a slowdown of {slowdown}: {report:?}");
+    }
+    world.check_history()
+}
+
+/// The follower's slack comes from delays of its own. The leader's heartbeats were on time until it died.
+#[test]
+fn a_follower_that_has_stuttered_does_not_hold_up_a_failover() -> Result<(), Violation> {
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    world.hold(Chore::Balance, 1000 * SECOND);
+    let mut load = Load::new(&mut world, 8);
+    load.offer(&mut world, 1000, 3 * SECOND)?;
+    let &[leader, follower, _] = world.roster().members_of(FIRST_GROUP) else { unreachable!() };
+    for fault in [Fault::Pause, Fault::Resume].repeat(3) {
+        world.inject(fault(follower))?;
+        load.offer(&mut world, 1000, SECOND / 4)?;
+    }
+    world.inject(Fault::Crash(leader, Crash::PowerCut))?;
+    let report = load.offer(&mut world, 1000, 3 * SECOND)?;
+    assert!(report.failed == 0 && report.slowest < 2 * SECOND / 5, "{report:?}");
+    world.check_history()
 }

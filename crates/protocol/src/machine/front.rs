@@ -14,7 +14,7 @@ use crate::{ClientId, MachineId, Time};
 impl Machine {
     /// Every request gets exactly one reply.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
-        self.env.now = now;
+        self.env.set_time(now);
         self.beat.stir(now);
         let Request { id, group, any_replica, time_left, op } = request;
         if let Err(problem) = op.validate() {

@@ -166,7 +166,7 @@ impl Machine {
 
     pub fn handle_disk(&mut self, now: Time, event: DiskEvent) {
         let env = &mut self.env;
-        env.now = now;
+        env.set_time(now);
         match event {
             DiskEvent::Logged(seq) => {
                 env.log.handle_logged(seq, now);
@@ -258,8 +258,7 @@ impl Machine {
 
     /// Does the work that is due, appends the effects with the replies last, and returns when it next wants to be polled.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
-        self.env.now = now;
-        self.env.peers.lateness.observe(now);
+        self.env.set_time(now);
         if self.beat.take_tick(now) {
             self.tick();
         }
@@ -357,7 +356,7 @@ impl Machine {
     /// Ends a planned stop. Each replica that could not prove its disk after a reboot, because one of its peers is
     /// down, ceases to take part and leaves a token with another. A machine with a watermark needs no tokens.
     pub fn leave_tokens(&mut self, now: Time) {
-        self.env.now = now;
+        self.env.set_time(now);
         if self.env.health.watermark == WatermarkPlace::Nowhere {
             self.replicas.iter_mut().for_each(|replica| replica.leave_token(&mut self.env));
         }
