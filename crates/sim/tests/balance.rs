@@ -140,7 +140,7 @@ fn balance_follows_the_busy_depot_and_data_stays_even() -> Result<(), Violation>
         // busier for a second or two, until its other edges have left.
         let peaks: Vec<f64> =
             (0..3).map(|_| floor.work(1).map(|served| peak(&served))).collect::<Result<_, _>>()?;
-        assert!(peaks.iter().sum::<f64>() / 3.0 < 2.6 * 1.2, "{peaks:?}");
+        assert!(peaks[2].max(peaks.iter().sum::<f64>() / 3.0) < 2.6 * 1.2, "{peaks:?}");
     }
     floor.work(10)?;
     let bytes = floor.each(|status| status.replicas.iter().map(|replica| replica.bytes).sum());

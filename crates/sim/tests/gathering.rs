@@ -97,3 +97,16 @@ fn edges_leave_a_group_that_has_lost_a_member() -> Result<(), Violation> {
     assert!(heirs.iter().all(|heir| !mates.contains(heir)), "{heirs:?} are among {mates:?}");
     world.check_history()
 }
+
+/// Every group lacks a member, so none is a safer place than the one that the edges are in.
+#[test]
+fn edges_stay_where_they_are_while_a_zone_is_down() -> Result<(), Violation> {
+    let mut world = cluster(3, 10 * SECOND)?;
+    let mut load = Load::new(&mut world, 4).with_depots(20);
+    load.offer(&mut world, BATCH_RATE / 2, 5 * SECOND)?;
+    world.inject(Fault::Crash(MachineId(3), Crash::Kill))?;
+    load.offer(&mut world, BATCH_RATE / 2, 10 * SECOND)?;
+    let report = load.offer(&mut world, BATCH_RATE / 2, 30 * SECOND)?;
+    assert!(report.failed == 0 && report.handoffs <= 2, "{report:?}");
+    world.check_history()
+}

@@ -141,7 +141,7 @@ impl<'a> Placement<'a> {
         }
         let crowding = self.crowding(own, Some(own.group));
         let is_cure = |load: &Load| match cause {
-            Departure::Unsound => true,
+            Departure::Unsound => load.is_sound,
             // A leader that takes these edges on top of its own must pass those on. Only a heavy load is worth that.
             Departure::Filled => {
                 !self.scale.is_filled(load) && (self.is_idle(load) || own.rate > self.heavy_rate())
