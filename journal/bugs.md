@@ -1184,3 +1184,26 @@ It now writes a page for that purpose.
 - **Cause.** A heartbeat's echo adds the time for which the peer held it, by the peer's clock. That ran at 0.8 and the judges' at 1.3 and 1.4, so they
   measured a round trip of 25 ms or more where there was none. The cause that was first named then stays for as long as the verdict does.
 - **Not fixed** with the gathering of edges. Real clocks differ far less.
+
+## Found by an independent reading of probing, health and placement
+
+Each was shown in the simulator or with the client's own state machine, by a test that failed before the fix. None lost data or gave a wrong answer.
+
+| Symptom | Cause | Fix and test |
+|---|---|---|
+| A group with one faulty disk and one dead member served on, and was never repaired | The planner took two missing members for a lost majority, although a faulty one still votes | The leader's request decides, and must be made again when another member goes missing (`a_group_with_one_faulty_member_and_one_dead_is_repaired`) |
+| A group with two unreadable disks stayed on its one readable copy | The exception for a full cluster covered every kind of fault | Members that still take writes are replaced from any sound one (`two_members_that_fail_their_reads_are_both_replaced`) |
+| Followers that were paused as their leader died elected nobody on waking | A closed connection was handled before the pause was noted. The timer was set by a running time that then fell back by the whole pause | Every event notes the delay first (`followers_that_were_paused_as_their_leader_died_elect_another_at_once`) |
+| After one follower had stuttered three times, a failover took 1.6 s | It added its own slack to its wait for a leader that had always been on time | It adds no more than one delay could have brought the leader (`a_follower_that_has_stuttered_does_not_hold_up_a_failover`) |
+| While machines competed for cores, a hung disk kept its leads until it counted as faulty, and cold lookups failed | The judges abstained about everything | They still accuse a disk that has stopped (`a_hung_disk_loses_its_leads_while_machines_compete_for_cores`) |
+| The same, if one member was 33 ms further away | That member counted as slow, so no majority was prompt | A slow disk gives way to any majority of prompt disks (`a_hung_disk_loses_its_leads_although_one_member_is_far_away`) |
+| With one of three machines down, 100 edges moved in 30 s under a steady load | Edges left a group that lacked a member, for another that lacked one too | They leave only for a sound group (`edges_stay_where_they_are_while_a_zone_is_down`) |
+| After 200 ms of `BUSY`, a client needed 2 s more for 4,000 waiting writes | The failed retries had emptied the budget, and a success returned only its own token | A success earns two (`a_queue_that_was_told_to_wait_is_worked_off_soon_after_service_returns`) |
+| After a long stall, a client refused a burst that it had time to serve | It counted the stall in the pace of its answers | It goes by the quickest recent step (`a_burst_that_meets_a_stall_is_served_if_there_is_still_time`) |
+
+Two more were shown and **left**:
+
+- A leader that has itself stuttered is waited for longer, as the design intends. But its failover then misses the target of 750 ms: in the simulator it took 226 ms with no
+  pause, 624 ms after two pauses of 100 ms, and 1,245 ms after three of 150 ms.
+- Two full disks in one group are not replaced, even where other machines have room, and puts to its old ranges are refused until space is freed. Machines that share all
+  their groups hold the same data, so they tend to fill together.

@@ -6,7 +6,7 @@ use rightlink_census::diagnosis::problems;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, ClientNo, DiskHealth, Fault, Setup, World};
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Setup, World};
 use rightlink_wire::{Op, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
@@ -21,10 +21,18 @@ struct Cluster {
     inserts: usize,
 }
 
+fn setup(repair_after: Duration) -> Setup {
+    let settings = Settings { leaf_records: 4, repair_after, ..Settings::default() };
+    Setup { machines: 4, settings, cache_bytes: 0, ..Setup::default() }
+}
+
 impl Cluster {
     fn new(repair_after: Duration) -> Result<Cluster> {
-        let settings = Settings { leaf_records: 4, repair_after, ..Settings::default() };
-        let mut world = World::new(Setup { machines: 4, settings, cache_bytes: 0, ..Setup::default() });
+        Cluster::with(setup(repair_after))
+    }
+
+    fn with(setup: Setup) -> Result<Cluster> {
+        let mut world = World::new(setup);
         world.await_groups()?;
         world.hold(Chore::Balance, 1000 * SECOND);
         let client = world.add_client(ClientKind::Smart(world.machines()));
@@ -121,4 +129,69 @@ fn nothing_is_copied_when_every_disk_is_full() -> Result {
     cluster.world.run_for(5 * SECOND)?;
     assert_eq!(cluster.world.roster().edition, edition);
     Ok(())
+}
+
+/// The roster counts two of the group's three members as missing. But one of them still votes, so it can be repaired.
+#[test]
+fn a_group_with_one_faulty_member_and_one_dead_is_repaired() -> Result {
+    for fault in [DiskHealth::FailingReads, DiskHealth::NearlyFull] {
+        let mut cluster = Cluster::with(Setup { machines: 7, ..setup(4 * SECOND) })?;
+        let &[sick, dead, _] = cluster.world.roster().members_of(FIRST_GROUP) else { unreachable!() };
+        cluster.world.inject(Fault::Disk(sick, fault))?;
+        cluster.work(3 * SECOND)?;
+        assert!(cluster.world.roster().is_missing(sick));
+        cluster.world.inject(Fault::Crash(dead, Crash::Kill))?;
+        let is_repaired = |world: &World| {
+            world.roster().groups[&FIRST_GROUP].holders().all(|holder| holder != sick && holder != dead)
+        };
+        assert!(cluster.world.run_until(60 * SECOND, is_repaired)?, "{fault:?}");
+        cluster.work(SECOND)?;
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
+/// Judges abstain while processors are scarce, and that must not keep a hung disk in the lead.
+#[test]
+fn a_hung_disk_loses_its_leads_while_machines_compete_for_cores() -> Result {
+    let mut cluster = Cluster::new(60 * SECOND)?;
+    for machine in cluster.world.machines() {
+        cluster.world.tell_cpu_use(machine, 0.2, 0.6);
+    }
+    cluster.work(SECOND)?;
+    let sick = cluster.world.leader_of(FIRST_GROUP).unwrap();
+    cluster.world.inject(Fault::Disk(sick, DiskHealth::Hung))?;
+    cluster.work(2 * SECOND)?;
+    assert!(!cluster.world.machine(sick).unwrap().leads_any_group());
+    cluster.world.check_history()
+}
+
+/// A member in a distant zone is always found slow. An election that needs its vote is still far better than a hung disk.
+#[test]
+fn a_hung_disk_loses_its_leads_although_one_member_is_far_away() -> Result {
+    let mut cluster = Cluster::with(Setup { machines: 8, ..setup(60 * SECOND) })?;
+    let &[sick, far, _] = cluster.world.roster().members_of(FIRST_GROUP) else { unreachable!() };
+    cluster.world.inject(Fault::Delay(far, SECOND / 30))?;
+    cluster.work(2 * SECOND)?;
+    cluster.world.inject(Fault::Disk(sick, DiskHealth::Hung))?;
+    cluster.work(2 * SECOND)?;
+    assert!(!cluster.world.machine(sick).unwrap().leads_any_group());
+    cluster.world.check_history()
+}
+
+/// Only one copy can still be read, so no group is in more need of repair.
+#[test]
+fn two_members_that_fail_their_reads_are_both_replaced() -> Result {
+    let mut cluster = Cluster::with(Setup { machines: 6, ..setup(5 * SECOND) })?;
+    let mut sick = Vec::new();
+    // A follower reads nothing, so each fault goes to the leader of the time.
+    for _ in 0..2 {
+        let leader = cluster.world.leader_of(FIRST_GROUP).unwrap();
+        cluster.world.inject(Fault::Disk(leader, DiskHealth::FailingReads))?;
+        cluster.work(2 * SECOND)?;
+        sick.push(leader);
+    }
+    cluster.work(30 * SECOND)?;
+    assert!(cluster.world.roster().groups[&FIRST_GROUP].holders().all(|holder| !sick.contains(&holder)));
+    cluster.world.check_history()
 }

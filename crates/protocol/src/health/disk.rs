@@ -72,6 +72,11 @@ impl DiskMonitor {
         self.progress.sync_stall.max(self.backlog)
     }
 
+    /// For how long a sync, or every read, has been outstanding.
+    pub fn stall(&self) -> Duration {
+        self.progress.sync_stall.max(self.progress.read_stall)
+    }
+
     /// How long work would probably wait if there were some.
     pub fn expected_delay(&self) -> Duration {
         self.progress.sync_time.max(self.backlog)
@@ -89,8 +94,8 @@ impl DiskMonitor {
 
     /// How the disk has failed, if it has.
     pub fn fault(&self) -> Option<Symptom> {
-        let DiskProgress { sync_stall, read_stall, store_stall, fails_reads, .. } = self.progress;
-        if sync_stall.max(read_stall) >= HUNG || store_stall >= HUNG_STORE {
+        let DiskProgress { store_stall, fails_reads, .. } = self.progress;
+        if self.stall() >= HUNG || store_stall >= HUNG_STORE {
             Some(Symptom::HungDisk)
         } else {
             fails_reads.then_some(Symptom::FailingReads)

@@ -7,7 +7,8 @@
 //! A machine that is short of processor time still answers heartbeats quickly, since they go ahead of its requests. The
 //! queue of those requests is no sign either, since a sound machine has one when it is overloaded. What sets the two
 //! apart is the thread's *slowdown*: how much longer its work takes because it has to wait for a core. Where many machines
-//! are short of it at once, they are competing with each other, and then the judge abstains.
+//! are short of it at once, they are competing with each other, and then the judge abstains, except about a disk that has
+//! stopped altogether.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -28,6 +29,8 @@ const HARMFUL_WAITING: f32 = 0.3;
 const SCARCE_IF_ONE_IN: usize = 4;
 /// The judge abstains for this long afterwards. Machines work off their backlogs at different times.
 const ABSTENTION: Duration = Duration::from_secs(3);
+/// No competition for cores explains a disk that has stalled for this much longer than an outlier's latency.
+const INEXCUSABLE_STALL: Duration = Duration::from_millis(200);
 /// A peer is accused once it has been an outlier for this long. One slow sync or one lost packet takes less.
 const ENOUGH_EVIDENCE: Duration = Duration::from_millis(400);
 /// Evidence stops growing here, so that an accusation outlasts its cause by long enough to be heard, and no longer.
@@ -59,6 +62,8 @@ pub struct Vitals {
 pub struct SelfReport {
     /// How long work is waiting for its disk now. It is accused only for this, so the accusation ends with the trouble.
     pub disk_delay: Duration,
+    /// The part of that in which the disk has finished nothing. Checkpoints that are merely behind do not count.
+    pub disk_stall: Duration,
     /// How long work would wait if there were some. This is the yardstick for others. Otherwise, where all disks are
     /// slow, the machines that have something to write would stand out from those that do not.
     pub expected_disk_delay: Duration,
@@ -124,10 +129,14 @@ impl Peer {
 
     /// Whether it is much slower than a machine with the usual latency and slowdown.
     fn is_outlier(&self, now: Time, usual_latency: Duration, usual_slowdown: f32) -> bool {
-        let margin = MARGIN_PER_SLOWDOWN.mul_f32(usual_slowdown).max(LEAST_MARGIN);
-        self.response_time(now) + self.report.disk_delay > LATENCY_FACTOR * usual_latency + margin
+        self.response_time(now) + self.report.disk_delay > latency_limit(usual_latency, usual_slowdown)
             || self.report.cpu.is_starved_beside(usual_slowdown)
     }
+}
+
+/// Returns the latency beyond which a peer is an outlier.
+fn latency_limit(usual_latency: Duration, usual_slowdown: f32) -> Duration {
+    LATENCY_FACTOR * usual_latency + MARGIN_PER_SLOWDOWN.mul_f32(usual_slowdown).max(LEAST_MARGIN)
 }
 
 impl Judge {
@@ -184,15 +193,16 @@ impl Judge {
         }
         for (&id, peer) in &mut self.peers {
             let usual = latencies.median_without(id).zip(slowdowns.median_without(id));
-            let is_outlier = now >= self.abstains_until
-                && usual.is_some_and(|(latency, slowdown)| {
-                    // The judge's own network shows in every round trip. Its own disk and processor must be allowed for.
-                    peer.is_outlier(
-                        now,
-                        latency.max(own.expected_disk_delay),
-                        slowdown.max(own.cpu.slowdown()),
-                    )
-                });
+            let is_outlier = usual.is_some_and(|(latency, slowdown)| {
+                // The judge's own network shows in every round trip. Its own disk and processor must be allowed for.
+                let (latency, slowdown) =
+                    (latency.max(own.expected_disk_delay), slowdown.max(own.cpu.slowdown()));
+                if now < self.abstains_until {
+                    peer.report.disk_stall > latency_limit(latency, slowdown) + INEXCUSABLE_STALL
+                } else {
+                    peer.is_outlier(now, latency, slowdown)
+                }
+            });
             peer.evidence = if is_outlier {
                 (peer.evidence + elapsed).min(MOST_EVIDENCE)
             } else {

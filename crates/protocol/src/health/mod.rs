@@ -160,6 +160,7 @@ impl Health {
     fn self_report(&self) -> SelfReport {
         SelfReport {
             disk_delay: self.disk.delay(),
+            disk_stall: self.disk.stall(),
             expected_disk_delay: self.disk.expected_delay(),
             cpu: self.cpu,
         }

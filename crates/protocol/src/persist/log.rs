@@ -70,7 +70,7 @@ pub enum LogRecord<'a> {
 }
 
 /// With syncs this slow, a handoff or a change of leader would stop its keys for half a second.
-const SWAMPED: Duration = Duration::from_millis(100);
+pub const SWAMPED: Duration = Duration::from_millis(100);
 const LATELY: Duration = Duration::from_secs(2);
 
 pub struct Log {

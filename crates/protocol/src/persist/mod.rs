@@ -13,6 +13,6 @@ pub mod recovery;
 
 pub use cache::Cache;
 pub use lineage::Lineage;
-pub use log::{Log, LogRecord};
+pub use log::{Log, LogRecord, SWAMPED};
 pub use log_room::Purpose;
 pub use pages::{Page, Pages, Unread};

@@ -94,6 +94,7 @@ impl Succession {
 ///
 /// A leader that is merely slow stays unless the rest of the group is prompt. With a slow disk in every majority, the
 /// writes would be no quicker under another leader, and reads would stop for the several syncs that an election takes.
+/// But a voter that is only far away does not keep a slow disk in the lead.
 fn escape(core: &Core, env: &Env) -> Option<MachineId> {
     let listed = env.roster.members_of(core.state.group());
     let own = match env.health.condition(env.now) {
@@ -105,7 +106,12 @@ fn escape(core: &Core, env: &Env) -> Option<MachineId> {
     let candidates = listed.iter().filter_map(|&member| Some((member, candidate(member, core, env)?)));
     let (best, standing) =
         candidates.min_by_key(|(_, standing)| (standing.condition, !standing.is_prompt))?;
-    let is_worth_it = own >= Condition::Faulty || (standing.is_prompt && is_majority_prompt(core, env));
+    let is_election_quick = || {
+        let has_prompt_disk = |voter| core.mates.live(voter, env).is_some_and(Standing::has_prompt_disk);
+        is_majority_prompt(core, env)
+            || (env.health.is_disk_slow() && core.consensus.membership().has_majority(has_prompt_disk))
+    };
+    let is_worth_it = own >= Condition::Faulty || (standing.is_prompt && is_election_quick());
     (standing.condition < own && is_worth_it).then_some(best)
 }
 

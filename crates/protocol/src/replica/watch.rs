@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Core, membership};
+use super::{Core, Standing, membership};
 use crate::env::Env;
 use crate::health::Condition;
 use crate::roster::Change;
@@ -78,11 +78,16 @@ impl Watch {
     }
 }
 
-/// Whether `member` is silent, or has a faulty disk in a group whose majority has sound ones. A fault that most of the
-/// members share, such as a cluster that is full, would not be cured by copying the group to yet another disk.
+/// Whether `member` is silent, or has a faulty disk that a copy on another machine would make up for.
+///
+/// If most of the members have hung disks, the group can change nothing, and if most are full, so may the cluster be. But
+/// members that only fail their reads still vote, so one sound disk is enough to replace them from.
 fn is_lost(member: MachineId, core: &Core, env: &Env) -> bool {
     let is_faulty = |machine| Some(core.condition_of(machine, env)? == Condition::Faulty);
-    !env.hears(member)
-        || (is_faulty(member) == Some(true)
-            && core.consensus.membership().has_majority(|voter| is_faulty(voter) == Some(false)))
+    let (membership, is_sound) = (core.consensus.membership(), |voter| is_faulty(voter) == Some(false));
+    let can_be_replaced = || {
+        let still_writes = core.mates.live(member, env).is_some_and(Standing::keeps_up);
+        membership.has_majority(is_sound) || (still_writes && membership.voters.iter().copied().any(is_sound))
+    };
+    !env.hears(member) || (is_faulty(member) == Some(true) && can_be_replaced())
 }

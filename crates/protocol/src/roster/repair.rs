@@ -9,7 +9,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 
 use super::planner::{self, Move};
-use super::{GROUPS_LED_BY_EACH, Roster, Settings};
+use super::{GROUPS_LED_BY_EACH, GroupEntry, Roster, Settings};
 use crate::MachineId;
 
 const LONGEST_UNREPORTED: Duration = Duration::from_secs(5);
@@ -62,14 +62,30 @@ impl Roster {
         self.settings.repair_after.saturating_mul(if self.in_outage { OUTAGE_PATIENCE } else { 1 })
     }
 
+    /// How many more members than a majority the group has that are not missing.
+    pub(super) fn margin_of(&self, entry: &GroupEntry) -> isize {
+        let present = entry.members.iter().filter(|&&member| !self.is_missing(member)).count();
+        present as isize - (entry.members.len() / 2 + 1) as isize
+    }
+
     /// Whether some machine could take the seat of `member`.
     pub fn has_successor(&self, group: GroupId, member: MachineId) -> bool {
         planner::has_successor(self, group, member)
     }
 }
 
+/// A group that may thereby have lost its majority leaves the queue for repair. The roster cannot tell whether it has,
+/// since a missing member may only have a faulty disk. If the group still serves, its leader asks again.
 pub fn note_missing(roster: &mut Roster, machine: MachineId) {
-    roster.machines.entry(machine).and_modify(|entry| entry.missing = true);
+    let Some(entry) = roster.machines.get_mut(&machine).filter(|entry| !entry.missing) else { return };
+    entry.missing = true;
+    let in_doubt = roster
+        .groups
+        .iter()
+        .filter(|(_, entry)| entry.members.contains(&machine) && roster.margin_of(entry) < 0);
+    for group in in_doubt.map(|(&group, _)| group).collect::<Vec<_>>() {
+        roster.groups.entry(group).and_modify(|entry| entry.overdue.clear());
+    }
 }
 
 /// Queues the member's seat for the planner.

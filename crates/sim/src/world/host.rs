@@ -282,7 +282,7 @@ impl World {
     }
 
     /// Says in what shares of the time a machine's thread has run, and has waited for a core.
-    pub(super) fn tell_cpu_use(&mut self, id: MachineId, running: f32, waiting: f32) {
+    pub fn tell_cpu_use(&mut self, id: MachineId, running: f32, waiting: f32) {
         if let Some(process) = &mut self.host(id).process {
             process.machine.handle_cpu_use(running, waiting);
         }

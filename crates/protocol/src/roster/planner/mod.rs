@@ -93,10 +93,9 @@ fn repair(layout: &mut Layout<'_>, roster: &Roster) -> usize {
 
     let mut waiting = Vec::new();
     for (&group, entry) in roster.groups.iter().filter(|(_, entry)| !entry.overdue.is_empty()) {
-        let (members, majority) = (&entry.members, entry.members.len() / 2 + 1);
-        if let Some(failures_it_can_bear) = (members.len() - missing(members)).checked_sub(majority) {
-            waiting.extend(entry.overdue.iter().map(|&member| (failures_it_can_bear, group, member)));
-        }
+        // This is below zero for a group that serves only because a member with a faulty disk still votes.
+        let failures_it_can_bear = roster.margin_of(entry);
+        waiting.extend(entry.overdue.iter().map(|&member| (failures_it_can_bear, group, member)));
     }
     waiting.sort_unstable_by_key(|&(can_bear, group, member)| {
         (can_bear, !is_roster_group(group), group, member)
