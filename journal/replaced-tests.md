@@ -317,3 +317,23 @@ This reader changed one judge, and that is still to be checked by another: the s
 | The simulator's clients can call proxies, a busy machine is also told that it is saturated, and the process tests' helpers take addresses (`0062b14`, `ddb39a4`, `5321e9a`) | They only add. No judge changed, and seeds now also meet reads that a leader has sent to its followers |
 | A planted bug and a sample file get tests (`5ff9c7b`, `e92df81`) | They only add |
 | The test of sockets that change threads is new (`1ab8727`) | It was **weaker** than it claimed, since its driver woke every 10 ms and so hid any wake-up that was lost on that side. The driver now sleeps until it is woken |
+
+## Probing, back pressure, health, placement and gathering
+
+A reader who wrote none of these changes judged them from their diffs, and ran the old tests again where they had been replaced.
+
+| Change | Verdict |
+|---|---|
+| The overload test moved from two cores at the full costs to one at a quarter of them (`e506c67`) | It is **weaker**, and the old test was not wrong. It had failed, and its workload was changed instead of the system, as [probing.md](probing.md#what-else-fed-the-overload) admits. Run again, it served 7,274, 6,110, 8,858 and 5,460 a second at 1, 2, 4 and 10 times the load, with up to 1.41 hops. With gathering it served 6,979, 6,705, 6,367 and 8,793. **It still misses its 85%, and is not in CI** |
+| The same commit took the peak from the lowest rate, and not from the best of all | It was **weaker**, and is strict again. The system passes |
+| It also replaced `machines_that_run_late_keep_their_leaders` by a test of one late leader | The new test is sound, but has no load and no late followers. The old one passes, and is back beside it |
+| Hops count only operations that were sent (`99bd138`) | It is stricter, since unsent refusals used to lower the mean |
+| A lost request is sent again after 1,500 ms, not 600 (`4a47270`) | It is **weaker** in time, because the design dropped the second try. It gains a count of the attempts. The bounds on failover in the tests of a silent leader did not change |
+| A late answer completes a write that went out once, with three probes (`4a47270`) | It is as strict. It pins every request, as it did |
+| A repair ends whatever becomes of a full successor (`eb7da27`) | The old test pinned down a wait that was a fault. The new one keeps both its cases and adds a third. It no longer lets the successor be full for 10 s before room is made, which cannot happen now |
+| One accuser is not enough, with the link cut one way (`5ed2b2b`) | It is stricter, and keeps the old case |
+| The roster's tests count seats without the old helper (`1ca6f64`) | They are as strict. The planner's own properties are not checked while any machine is missing, which includes one that has been replaced |
+| One seed in six draws costs, and seeds draw a batch rate (`adc2b36`, `9e7256c`) | They are as strict. Neither shifts another draw, and the seeds that once failed also run without costs |
+| The busiest machine's share is the mean of three seconds, not the third alone (`9e7256c`) | It was **weaker** for that second, and now demands both. The system passes. These tests also set a batch rate of 100, without which their load would rightly be gathered |
+| The spread of reads moved from real processes to the simulator (`9e7256c`) | It keeps its bounds and its demand that moves stop, and checks the history. It no longer compares the replicas afterwards, and real processes no longer show the spread |
+| Edges must gather, where they had to spread over all groups; the drain's test deals them by hand (`9e7256c`) | The old demand is the opposite of the design. `gathering.rs` demands the spread under a heavy load. The drain's test is as strict |
