@@ -13,7 +13,7 @@ use rightlink_sim::Violation;
 use rightlink_sim::seed::{Mix, Operator, Workload};
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Injury, Setup, World};
 use rightlink_tree::{Fences, GroupId, Key, Level, MAX_VALUE_BYTES};
-use rightlink_wire::{Op, Outcome, Scan, Write};
+use rightlink_wire::{Op, Outcome, Scan, SessionId, Stamp, Write, WriteId};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
@@ -84,6 +84,28 @@ impl Stage {
             .try_for_each(|id| self.world.inject(Fault::Crash(id, Crash::Kill)))?;
         self.world.heal();
         self.world.run_for(5 * SECOND)
+    }
+
+    /// Changes the leaves of `keys` while `behind` is down, and damages them on the other machines.
+    fn lose_all_but_older_copy(&mut self, behind: MachineId, keys: &str) -> Result {
+        self.world.inject(Fault::Crash(behind, Crash::Kill))?;
+        self.fill(keys, 2, 1)?;
+        let others: Vec<_> = self.world.machines().into_iter().filter(|&id| id != behind).collect();
+        self.damage(&others, 1.0)?;
+        self.restart_all()
+    }
+
+    /// Returns a machine that does not lead `group`.
+    fn follower_of(&self, group: GroupId) -> MachineId {
+        let leader = self.world.leader_of(group);
+        self.world.machines().into_iter().find(|&id| Some(id) != leader).expect("there are three")
+    }
+
+    fn value_of(&mut self, key: Bytes) -> Result<Option<Bytes>> {
+        match self.world.call(self.client, Op::Get { key }, 3 * SECOND)?.result {
+            Ok(Outcome::Value(value)) => Ok(value),
+            other => panic!("{other:?}"),
+        }
     }
 
     /// Returns the keys that `status` advises the operator to give up.
@@ -278,4 +300,74 @@ fn leaves_that_are_given_up_keep_the_records_of_which_a_replica_that_is_behind_h
     }
     stage.world.demand_all_is_well()?;
     stage.world.check_history()
+}
+
+/// The follower has logged the repeat, and stops before it hears that it is committed.
+#[test]
+fn a_reverted_leaf_does_not_show_a_repeated_write_that_its_group_had_absorbed() -> Result {
+    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    let behind = stage.follower_of(FIRST_GROUP);
+    let leader = stage.world.leader_of(FIRST_GROUP).expect("it is led");
+    let client = stage.world.add_client(ClientKind::Simple(leader));
+    let put = |number, value: &'static str| Op::Write {
+        id: Some(WriteId { session: SessionId(7), number, stamp: Stamp(1), settled_below: 1 }),
+        write: Write::Put { key: key("m", 0), value: value.into() },
+    };
+    for op in [put(1, "old"), put(2, "new")] {
+        stage.world.call(client, op, SECOND)?.result.expect("the put is served");
+    }
+    stage.world.run_for(3 * SECOND)?;
+    // The commit needs the disk of the follower that is about to stop.
+    let third = stage.world.machines().into_iter().find(|id| ![leader, behind].contains(id));
+    stage.world.inject(Fault::Pause(third.expect("there are three")))?;
+    stage.world.call(client, put(1, "old"), SECOND)?.result.expect("the repeat is answered");
+    stage.world.inject(Fault::Resume(third.expect("there are three")))?;
+    stage.lose_all_but_older_copy(behind, "n")?;
+
+    let keys = stage.keys_to_give_up()?;
+    stage.world.revert_leaves(FIRST_GROUP, keys, &[behind])?.expect("the leaves are reverted");
+    assert_eq!(stage.value_of(key("m", 0))?, Some("new".into()));
+    Ok(())
+}
+
+/// The giver has dropped the leaf, so the follower's log holds the last copy.
+#[test]
+fn a_leaf_is_reverted_to_the_copy_in_a_takeover_that_was_logged_and_not_applied() -> Result {
+    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    stage.fill("m", 3, 1)?;
+    let receiver = GroupId(2);
+    let leaders = [FIRST_GROUP, receiver].map(|group| stage.world.leader_of(group).expect("it is led"));
+    let behind =
+        stage.world.machines().into_iter().find(|id| !leaders.contains(id)).expect("there are three");
+    let wish = Move { level: Level::LEAF, key: Key::first(), neighbours: 0, to: receiver };
+    stage.world.tell(leaders[0], &AdminRequest::Move(wish));
+    let has_leaf = |world: &World, machine| {
+        let groups = world.machine(machine).expect("it is up").inspect();
+        groups.iter().any(|(group, _, nodes)| *group == receiver && !nodes.is_empty())
+    };
+    assert!(stage.world.run_until(SECOND, |world| has_leaf(world, leaders[1]))?);
+    // Its disk finishes the write, but the news of the commit is never handled.
+    stage.world.inject(Fault::Pause(behind))?;
+    stage.world.run_for(SECOND / 10)?;
+    assert!(!has_leaf(&stage.world, behind));
+    stage.lose_all_but_older_copy(behind, "n")?;
+
+    let keys = stage.keys_to_give_up()?;
+    stage.world.revert_leaves(receiver, keys, &[behind])?.expect("the leaves are reverted");
+    assert!(stage.value_of(key("m", 0))?.is_some());
+    Ok(())
+}
+
+#[test]
+fn a_revert_of_part_of_a_leaf_is_refused() -> Result {
+    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    stage.fill("m", 3, 1)?;
+    let behind = stage.follower_of(FIRST_GROUP);
+    stage.lose_all_but_older_copy(behind, "n")?;
+
+    let keys = stage.keys_to_give_up()?;
+    let part = Fences::new(&key("m", 1), Some(&key("m", 2)));
+    assert!(stage.world.revert_leaves(FIRST_GROUP, part, &[behind])?.is_err());
+    assert_eq!(stage.keys_to_give_up()?, keys);
+    Ok(())
 }

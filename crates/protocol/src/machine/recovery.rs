@@ -49,7 +49,7 @@ impl Machine {
     }
 
     fn read_older_copy(&mut self, group: GroupId, keys: Fences) -> Result<Sequel, Outcome> {
-        let replica = self.replicas.get_mut(group);
+        let replica = self.replicas.get(group);
         let replica =
             replica.ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
         let page = replica.read_older_copy(&keys, &mut self.env);

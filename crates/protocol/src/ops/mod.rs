@@ -9,6 +9,7 @@ pub mod expire;
 pub mod handoff;
 pub mod merge;
 pub mod post;
+mod preview;
 mod proposals;
 pub mod read;
 pub mod recover;

@@ -6,12 +6,12 @@
 
 use std::sync::Arc;
 
-use rightlink_tree::{Fact, Fences, High, Key, Level, Point, Record, Records};
+use rightlink_tree::{Fact, Fences, High, Key, Level, Point, Records};
 use rightlink_wire::{FailureKind, Outcome};
 
-use super::{Applied, Command, Proposals, handoff};
+use super::{Applied, Command, Proposals, handoff, preview};
 use crate::admin::AdminReply;
-use crate::consensus::{Entry, Payload};
+use crate::consensus::Consensus;
 use crate::dated::TimeOfDay;
 use crate::env::Env;
 use crate::persist::{Pages, Unread};
@@ -21,7 +21,7 @@ use crate::recovery::{
 };
 use crate::roster::RecoveryNumber;
 use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes};
-use crate::{Index, Moment, codec};
+use crate::{Index, Moment};
 
 /// With the longest keys, so many facts take about 256 KiB.
 const FACTS_PER_PAGE: usize = 128;
@@ -103,18 +103,20 @@ fn build(header: rightlink_tree::Header, contents: Contents, at: Index) -> Node 
     }
 }
 
-/// Whether `request` is to revert a leaf that has been repaired, reverted or reshaped since the operator saw it.
+/// Whether `request` is to revert leaves that have been repaired or reverted since the operator saw them.
 pub fn is_needless_revert(request: &GroupRequest, nodes: &Nodes, pages: &Pages) -> bool {
     let GroupRequest::Revert(fences, _) = request else { return false };
-    leaf_with(fences, nodes).is_none_or(|leaf| !leaf.is_unreadable(pages))
+    !nodes.overlapping(Level::LEAF, fences).any(|leaf| leaf.is_unreadable(pages))
 }
 
 /// Gives a leaf other records. It keeps its fences and version, and stays in its handoff if it is in one.
 pub fn revert(fences: &Fences, records: Arc<Records>, at: Index, nodes: &mut Nodes) -> Applied {
-    if let Some(key) = leaf_with(fences, nodes).map(Node::key) {
-        let Node { header, duties, leaving, .. } = nodes.remove(&key);
-        nodes.insert(Node { duties, leaving, ..build(header, Contents::Records(records), at) });
-    }
+    let Some(key) = leaf_with(fences, nodes).map(Node::key) else {
+        let reason = "only whole leaves can be reverted, so use the range that `rightlink status` gives now";
+        return Applied::Done(Outcome::failed(FailureKind::Invalid, reason));
+    };
+    let Node { header, duties, leaving, .. } = nodes.remove(&key);
+    nodes.insert(Node { duties, leaving, ..build(header, Contents::Records(records), at) });
     Applied::Done(AdminReply::Done.into())
 }
 
@@ -155,35 +157,30 @@ pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outco
             let served = nodes.overlapping(*level, keys).filter(|node| !node.leaving);
             page_of_facts(served.filter_map(|node| node.header.fact(group).clip(keys)))
         }
-        Listing::Leaves(keys) => page_of_leaves(keys, &Records::default(), nodes, env)?,
+        Listing::Leaves(keys) => page_of_leaves(keys, nodes, env)?,
     };
     Ok(AdminReply::Recovery(reply).into())
 }
 
-/// Reads a page of the leaves of a replica that is behind, with the writes in the `unapplied` part of its log.
-///
-/// A follower hears late of what is committed, so those writes may have been acknowledged. The replica goes on, and so
-/// cannot apply them as that of a lost group does.
+/// Reads a page of the leaves of a replica that is behind, as they would be after the [rest of its log](preview).
 pub fn list_older_copy(
     keys: &Fences,
-    unapplied: impl Iterator<Item = Entry>,
-    nodes: &mut Nodes,
+    consensus: &Consensus,
+    state: &GroupState,
     env: &mut Env,
 ) -> Result<Outcome, Unread> {
-    let mut changes = Records::default();
-    for entry in unapplied {
-        let Payload::Commands(commands) = entry.payload else { continue };
-        let mut encoded = &commands[..];
-        while !encoded.is_empty() {
-            if let Command::Write { key, value, .. } =
-                codec::decode_next(&mut encoded).expect("a leader encoded it")
-                && keys.contains(key)
-            {
-                changes.insert(Record { key, value });
-            }
-        }
+    let beyond = state.nodes.overlapping(Level::LEAF, keys).nth(LEAVES_PER_PAGE);
+    let rest = beyond.map(|leaf| leaf.fences().low.clone());
+    let keys = Fences { low: keys.low.clone(), high: rest.clone().map_or(keys.high.clone(), High::Key) };
+    let applied = consensus.applied().index;
+    let unapplied: Vec<_> = consensus.entries_after(applied).collect();
+    let mut nodes =
+        preview::leaves_after(&keys, applied, &unapplied, state, &env.roster.settings, &env.limits);
+    let mut page = page_of_leaves(&keys, &mut nodes, env)?;
+    if let RecoveryReply::Remnants { next: next @ None, .. } = &mut page {
+        *next = rest;
     }
-    Ok(AdminReply::Recovery(page_of_leaves(keys, &changes, nodes, env)?).into())
+    Ok(AdminReply::Recovery(page).into())
 }
 
 fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {
@@ -192,13 +189,8 @@ fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {
 }
 
 /// Reads leaves until the page is full. One that is damaged is only named. The page ends early at one that is still
-/// being read, and within one that is too large for it. The `changes` are laid over the leaves' records.
-fn page_of_leaves(
-    keys: &Fences,
-    changes: &Records,
-    nodes: &mut Nodes,
-    env: &mut Env,
-) -> Result<RecoveryReply, Unread> {
+/// being read, and within one that is too large for it.
+fn page_of_leaves(keys: &Fences, nodes: &mut Nodes, env: &mut Env) -> Result<RecoveryReply, Unread> {
     let leaves = nodes.overlapping(Level::LEAF, keys).take(LEAVES_PER_PAGE);
     leaves.filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(&mut env.pages));
     let (mut remnants, mut room, mut rest) = (Vec::new(), env.limits.piece_bytes, Some(keys.clone()));
@@ -213,9 +205,7 @@ fn page_of_leaves(
         };
         match nodes.fetch(Point::At(&fences.low), &mut env.pages, &mut env.cache).expect("the leaf is here") {
             (leaf, Ok(records)) => {
-                let mut records = records.clone();
-                changes.within(&fences).for_each(|change| Arc::make_mut(&mut records).apply(change));
-                fences.high = end_of_part(&records, &fences, room);
+                fences.high = end_of_part(records, &fences, room);
                 let records = Arc::new(records.clip(&fences));
                 room = room.saturating_sub(overhead(&fences) + records.bytes());
                 remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records });
@@ -253,7 +243,7 @@ fn superseded() -> Applied {
 
 #[cfg(test)]
 mod tests {
-    use rightlink_tree::{GroupId, Header};
+    use rightlink_tree::{GroupId, Header, Record};
 
     use super::*;
     use crate::ops::expire::Expiry;

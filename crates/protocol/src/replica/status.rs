@@ -59,14 +59,8 @@ impl Replica {
     }
 
     /// Reads a page of this replica's own leaves, however far behind it is.
-    pub fn read_older_copy(&mut self, keys: &Fences, env: &mut Env) -> Result<Outcome, Unread> {
-        let Core { consensus, state, .. } = &mut self.core;
-        recover::list_older_copy(
-            keys,
-            consensus.entries_after(consensus.applied().index),
-            &mut state.nodes,
-            env,
-        )
+    pub fn read_older_copy(&self, keys: &Fences, env: &mut Env) -> Result<Outcome, Unread> {
+        recover::list_older_copy(keys, &self.core.consensus, &self.core.state, env)
     }
 
     fn repair_status(&self, env: &Env) -> RepairStatus {
