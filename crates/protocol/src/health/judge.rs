@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::clock_rate::ClockRate;
 use crate::{MachineId, Time};
 
 /// A peer is an *outlier* while its latency exceeds this many times the median of the others, plus a margin.
@@ -49,9 +50,9 @@ const FORGET_AFTER: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Vitals {
     sent_at: u64,
-    /// The `sent_at` of a heartbeat from the receiver, plus the time for which the sender has held it. The receiver
-    /// subtracts this from its clock to get the round trip, which so costs no packet of its own.
-    echo: Option<u64>,
+    /// The `sent_at` of a heartbeat from the receiver, and the time for which the sender has held it. The receiver
+    /// subtracts both from its clock to get the round trip, which so costs no packet of its own.
+    echo: Option<(u64, u64)>,
     report: SelfReport,
     /// The sender finds the receiver much slower than its other peers.
     pub(super) accuses_you: bool,
@@ -116,6 +117,7 @@ struct Peer {
     /// The `sent_at` of the heartbeat that is to be echoed next, and when that arrived.
     to_echo: Option<(Time, Time)>,
     round_trip: Duration,
+    clock_rate: ClockRate,
     report: SelfReport,
     /// For how long it has lately been an outlier.
     evidence: Duration,
@@ -124,7 +126,7 @@ struct Peer {
 impl Peer {
     /// The round trip, or the time by which its heartbeat is overdue. So a paused peer is judged while it is silent.
     fn response_time(&self, now: Time) -> Duration {
-        self.round_trip.max(now - (self.heard_at + HEARTBEAT_INTERVAL))
+        self.round_trip.max(now - (self.heard_at + self.clock_rate.to_local(HEARTBEAT_INTERVAL)))
     }
 
     /// Whether it is much slower than a machine with the usual latency and slowdown.
@@ -145,8 +147,10 @@ impl Judge {
         let mut vitals = Vitals { sent_at: now.as_micros(), echo: None, report, accuses_you: false };
         if let Some(peer) = self.peers.get_mut(&peer) {
             peer.addressed_at = now;
-            vitals.echo =
-                peer.to_echo.take().map(|(sent_at, arrived)| (sent_at + (now - arrived)).as_micros());
+            vitals.echo = peer
+                .to_echo
+                .take()
+                .map(|(sent_at, arrived)| (sent_at.as_micros(), (now - arrived).as_micros() as u64));
             vitals.accuses_you = peer.evidence >= ENOUGH_EVIDENCE;
         }
         vitals
@@ -161,8 +165,10 @@ impl Judge {
         if peer.to_echo.is_none_or(|(earlier, arrived)| sent_at < earlier + (now - arrived)) {
             peer.to_echo = Some((sent_at, now));
         }
-        if let Some(echo) = vitals.echo {
-            peer.round_trip = now - Time::from_micros(echo);
+        peer.clock_rate.observe(sent_at, now);
+        if let Some((echoed, held)) = vitals.echo {
+            let held = peer.clock_rate.to_local(Duration::from_micros(held));
+            peer.round_trip = now - (Time::from_micros(echoed) + held);
         }
     }
 
@@ -254,6 +260,46 @@ mod tests {
             }
         }
         accused
+    }
+
+    /// Runs a judge and three peers for five seconds, and returns whether the first peer was ever accused. Its clock runs at
+    /// `rate` times that of the others, and its heartbeats take `delay_ms` to arrive.
+    fn is_accused_with(rate: f64, delay_ms: u64) -> bool {
+        let (mut judge, mut peers) = (Judge::default(), [(); 3].map(|()| Judge::default()));
+        let (me, report) = (MachineId(9), SelfReport::default());
+        let (mut due, mut on_the_way, mut is_accused) = ([Time::ZERO; 3], Vec::new(), false);
+        for millis in 0..5000 {
+            let now = Time::from_micros(millis * 1000);
+            if millis % 70 == 0 {
+                judge.tick(now, report);
+            }
+            for (position, peer) in peers.iter_mut().enumerate() {
+                let (rate, delay_ms) = if position == 0 { (rate, delay_ms) } else { (1.0, 0) };
+                let (id, clock) =
+                    (MachineId(position as u32), Time::from_micros((millis as f64 * 1e3 * rate) as u64));
+                if millis % 70 == 0 {
+                    let vitals = judge.vitals_for(id, report, now);
+                    is_accused |= vitals.accuses_you;
+                    peer.handle_vitals(me, vitals, clock);
+                }
+                if clock >= due[position] {
+                    due[position] = clock + Duration::from_millis(70);
+                    on_the_way.push((millis + delay_ms, id, peer.vitals_for(me, report, clock)));
+                }
+            }
+            for (_, id, vitals) in on_the_way.extract_if(.., |(arrival, ..)| *arrival <= millis) {
+                judge.handle_vitals(id, vitals, now);
+            }
+        }
+        is_accused
+    }
+
+    #[test]
+    fn the_rate_of_a_peers_clock_neither_convicts_nor_excuses_it() {
+        for rate in [0.5, 0.57, 0.8, 1.0, 1.3, 2.0] {
+            assert!(!is_accused_with(rate, 0), "a sound peer is accused at {rate}");
+            assert!(is_accused_with(rate, 30), "a slow peer is not accused at {rate}");
+        }
     }
 
     #[test]

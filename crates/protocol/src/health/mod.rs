@@ -13,6 +13,7 @@
 //! The result is the machine's [`Condition`], which its heartbeats carry. It decides who leads and when a replica is
 //! replaced. No answer to a client depends on it.
 
+mod clock_rate;
 mod disk;
 mod judge;
 mod probation;
