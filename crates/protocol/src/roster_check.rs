@@ -7,19 +7,17 @@
 //! A restart needs nobody's leave (Rule 12), so the check also ends if nobody is left to ask, or after a timeout.
 //!
 //! The check also protects a replica that takes itself for its group's only voter, and whose disk may be a copy from
-//! before the group grew (Rule 9). Only a newer roster can name the members that would know. If the disk's roster lists
-//! nobody to ask, the machine waits out the timeout, so that any that have joined since can call it.
+//! before the group grew (Rule 9). Only a newer roster can name the members that would know. The machines in the disk's
+//! roster may all be as far behind as it is. So such a replica waits out the timeout, in which later ones can call.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
 use crate::env::Env;
 use crate::gossip::Gossiper;
 use crate::message::Message;
-use crate::persist::recovery::RecoveredReplica;
 use crate::roster::Roster;
 use crate::{MachineId, Start, Time};
 
@@ -49,27 +47,27 @@ pub struct RosterCheck {
     /// The newest edition that an answer has named. The check goes on until this machine has it.
     newest_edition: u64,
     ask_at: Time,
-    /// The check lasts until the timeout.
+    /// Holds until the timeout, even if the check ends sooner.
     awaits_callers: bool,
     is_pending: bool,
 }
 
 impl RosterCheck {
     /// A machine whose disk holds no replicas has no old group to revive, and makes no check.
-    pub fn new(
-        now: Time,
-        me: MachineId,
-        roster: &Roster,
-        replicas: &BTreeMap<GroupId, RecoveredReplica>,
-    ) -> RosterCheck {
-        let has_replicas = !replicas.is_empty();
+    pub fn new(now: Time, me: MachineId, roster: &Roster, has_replicas: bool) -> RosterCheck {
         let others = roster.machines.keys().copied().filter(|&machine| has_replicas && machine != me);
         let mut awaited: VecDeque<_> = others.collect();
         // Each machine begins with those after it, so that none is asked by all.
         awaited.rotate_left(awaited.partition_point(|&machine| machine < me));
-        let awaits_callers = awaited.is_empty() && replicas.values().any(|replica| !replica.proven);
-        let is_pending = awaits_callers || !awaited.is_empty();
-        RosterCheck { started_at: now, awaited, newest_edition: 0, ask_at: now, awaits_callers, is_pending }
+        let is_pending = !awaited.is_empty();
+        RosterCheck {
+            started_at: now,
+            awaited,
+            newest_edition: 0,
+            ask_at: now,
+            awaits_callers: true,
+            is_pending,
+        }
     }
 
     /// While this holds, the machine's replicas neither campaign nor vote.
@@ -77,16 +75,22 @@ impl RosterCheck {
         self.is_pending
     }
 
+    /// While this holds, a replica that takes itself for its group's only voter cannot be proven.
+    pub fn awaits_callers(&self) -> bool {
+        self.awaits_callers
+    }
+
     /// Ends the check if it can, and otherwise asks the next machines when that is due.
     pub fn poll(env: &mut Env) {
         let check = &mut env.roster_check;
+        let has_timed_out = env.now - check.started_at >= TIMEOUT + env.peers.lenience();
+        check.awaits_callers &= !has_timed_out;
         if !check.is_pending {
             return;
         }
         check.awaited.retain(|&machine| !env.peers.is_closed(machine));
-        let is_up_to_date =
-            !check.awaits_callers && check.awaited.is_empty() && check.newest_edition <= env.roster.edition;
-        if is_up_to_date || env.now - check.started_at >= TIMEOUT + env.peers.lenience() {
+        let is_up_to_date = check.awaited.is_empty() && check.newest_edition <= env.roster.edition;
+        if is_up_to_date || has_timed_out {
             (check.is_pending, check.awaited) = Default::default();
         } else if env.now >= check.ask_at {
             let asked: Vec<_> = check.awaited.iter().copied().take(ASKED_PER_ROUND).collect();

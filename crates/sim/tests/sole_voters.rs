@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use rightlink_protocol::roster::Settings;
 use rightlink_protocol::{Machine, MachineId};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Injury, Setup, World};
@@ -93,5 +94,43 @@ fn a_copy_that_has_run_alone_stands_aside_at_every_start_once_it_is_called() -> 
     world.inject(Fault::Crash(FIRST, Crash::Kill))?;
     let replicas = world.machine(others[0]).expect("it is up").status().replicas;
     assert!(replicas.iter().all(|replica| !replica.hears_leader), "{replicas:?}");
+    Ok(())
+}
+
+/// The second machine failed as it joined, and returns with the copy. It is sound, but knows no more than the copy does.
+#[test]
+fn a_copy_is_not_proven_by_a_machine_that_has_been_down_since_it_was_made() -> Result<(), Violation> {
+    for (seed, millis) in (0..).zip([0, 1, 2, 5, 10, 20, 50]) {
+        let settings = Settings { repair_after: 2 * SECOND, ..Settings::default() };
+        let mut world = World::new(Setup { seed, settings, machines: 1, ..Setup::default() });
+        world.await_groups()?;
+        let client = world.add_client(ClientKind::Simple(FIRST));
+        put(&mut world, client, "old")?;
+        join(&mut world)?;
+        let second = world.machines()[1];
+        world.run_for(Duration::from_millis(millis))?;
+        world.inject(Fault::Crash(second, Crash::Kill))?;
+        world.run_for(SECOND)?;
+        world.inject(Fault::Backup(FIRST))?;
+        (0..2).try_for_each(|_| join(&mut world))?;
+        world.run_for(20 * SECOND)?;
+        put(&mut world, client, "new")?;
+        world.inject(Fault::Crash(FIRST, Crash::PowerCut))?;
+        world.inject(Fault::Injure(FIRST, Injury::Restore))?;
+        world.run_for(SECOND)?;
+
+        let later = world.machines().split_off(2);
+        later.iter().try_for_each(|&machine| world.inject(Fault::Pause(machine)))?;
+        [second, FIRST].into_iter().try_for_each(|machine| world.inject(Fault::Restart(machine)))?;
+        let client = world.add_client(ClientKind::Simple(FIRST));
+        for round in 0..100 {
+            if round == 20 {
+                later.iter().try_for_each(|&machine| world.inject(Fault::Resume(machine)))?;
+            }
+            world.submit(client, Op::Get { key: "parcel".into() }, SECOND);
+            world.run_for(SECOND / 50)?;
+        }
+        demand_no_harm(world)?;
+    }
     Ok(())
 }

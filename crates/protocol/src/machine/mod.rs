@@ -111,7 +111,7 @@ impl Machine {
             start,
             now,
             rng: fastrand::Rng::with_seed(start.0),
-            roster_check: RosterCheck::new(now, me, &roster, &replicas),
+            roster_check: RosterCheck::new(now, me, &roster, !replicas.is_empty()),
             roster: Arc::new(roster),
             confirmed_edition: None,
             limits,

@@ -449,7 +449,7 @@ impl Inquiry {
         let generation = self.reports.values().map(Report::newest_generation).max().unwrap_or_default();
         self.reports.retain(|_, report| !report.is_last || report.newest_generation() == generation);
         // A sole voter's only witnesses are the members in its roster, so that must not be an old one.
-        if env.roster_check.is_pending() && self.witnesses(core, env).voters.is_empty() {
+        if env.roster_check.awaits_callers() && self.witnesses(core, env).voters.is_empty() {
             return;
         }
         let trusted = self.review_trust(core, env);
