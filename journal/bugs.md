@@ -1183,7 +1183,8 @@ It now writes a page for that purpose.
 - **Found by** the basic plan of seed 2023, on a branch. Later changes reshuffled that seed, and it no longer shows this.
 - **Cause.** A heartbeat's echo adds the time for which the peer held it, by the peer's clock. That ran at 0.8 and the judges' at 1.3 and 1.4, so they
   measured a round trip of 25 ms or more where there was none. The cause that was first named then stays for as long as the verdict does.
-- **Not fixed** with the gathering of edges. Real clocks differ far less.
+- **Fix.** The echo carries that time by itself, and the judge converts it by the rate that the peer's last heartbeats agree on (`health/clock_rate.rs`).
+  A direct test fails without it (`the_rate_of_a_peers_clock_neither_convicts_nor_excuses_it`). The seed was not run again on its branch. Real clocks differ far less.
 
 ## Found by an independent reading of probing, health and placement
 
@@ -1207,3 +1208,25 @@ Two more were shown and **left**:
   pause, 624 ms after two pauses of 100 ms, and 1,245 ms after three of 150 ms.
 - Two full disks in one group are not replaced, even where other machines have room, and puts to its old ranges are refused until space is freed. Machines that share all
   their groups hold the same data, so they tend to fill together.
+
+## A reverted leaf showed what its group had never held, or lost a run that had just arrived
+
+- **Symptom.** After `delete --unreadable`, a key had an earlier value although the older copy held the later one. In another case the leaf came back empty, although a replica's log had all of its records.
+- **Found by** an independent reading, and proved in `sim/tests/damage.rs`.
+- **Cause.** The replica that was behind laid the puts and deletes of its unapplied log over its leaves, and ignored every other rule and command. So a repeat that the group had absorbed took effect, and a takeover did not.
+- **Fix.** It applies those entries with the usual code, to a copy of the nodes that they concern (`ops/preview.rs`).
+
+## A revert of part of a leaf reported success
+
+- **Symptom.** `delete --unreadable` with a narrower range than `status` gave ended well, and the keys stayed unreadable.
+- **Found by** an independent reading (`a_revert_of_part_of_a_leaf_is_refused`).
+- **Cause.** A request that matched no leaf exactly was taken for one whose leaf had been repaired.
+- **Fix.** It is needless only if all of its keys can be read, and otherwise fails. The command tries again for a while before it gives the reason.
+
+## A machine that had long been down spoke for a sole voter's old disk
+
+- **Symptom.** A group had two leaders in one term.
+- **Found by** an independent reading (`a_copy_is_not_proven_by_a_machine_that_has_been_down_since_it_was_made`).
+- **Cause.** A sole voter waited for callers only if its roster listed nobody else. Here it listed a machine that had failed as it joined, and that returned together with the copy. Its answer ended the comparison of rosters,
+  and its report proved the disk, before the machines that had joined since were heard.
+- **Fix.** Every unproven sole voter waits out the whole second. The limit that remains is in [correctness.md](../docs/correctness.md).

@@ -337,3 +337,14 @@ A reader who wrote none of these changes judged them from their diffs, and ran t
 | The busiest machine's share is the mean of three seconds, not the third alone (`9e7256c`) | It was **weaker** for that second, and now demands both. The system passes. These tests also set a batch rate of 100, without which their load would rightly be gathered |
 | The spread of reads moved from real processes to the simulator (`9e7256c`) | It keeps its bounds and its demand that moves stop, and checks the history. It no longer compares the replicas afterwards, and real processes no longer show the spread |
 | Edges must gather, where they had to spread over all groups; the drain's test deals them by hand (`9e7256c`) | The old demand is the opposite of the design. `gathering.rs` demands the spread under a heavy load. The drain's test is as strict |
+
+## Twins among reboots, and the log's room
+
+A reader who wrote none of these changes judged them from their diffs.
+
+| Change | Verdict |
+|---|---|
+| The simulator takes groups for whole only when their replicas know the same incarnations (`4a3e39b`) | The old judge was wrong. It let a seed strike a second member while the first was still out of date, which is more than is promised. The new one adds a demand within the same time, and its direct test fails without it. Seeds no longer strike in that short interval |
+| A further cluster mixes twins with reboots, and the runs' ids take larger steps (`4a3e39b`) | They only add. The new cluster comes last and has its own random numbers, and the older theme draws what it drew |
+| The disk's tests demand that only changes of the log's room are reported (`1dcfac2`) | It is as strict as the demand that was lost. A report counts as a change if its batch differs, which is right, since the room is counted from that batch |
+| The test of a founder's copy leaves the newcomer down until its end (`f7672c4`) | It is as strict. It still fails if a later start may found a group that is being added |
