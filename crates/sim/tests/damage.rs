@@ -371,3 +371,22 @@ fn a_revert_of_part_of_a_leaf_is_refused() -> Result {
     assert_eq!(stage.keys_to_give_up()?, keys);
     Ok(())
 }
+
+#[test]
+fn an_older_copy_of_many_pages_is_brought_back_whole() -> Result {
+    const RECORDS: usize = 200;
+    let mut stage = Stage::new()?;
+    stage.fill("m", RECORDS, 1)?;
+    let behind = stage.follower_of(FIRST_GROUP);
+    stage.world.inject(Fault::Crash(behind, Crash::Kill))?;
+    stage.fill("m", RECORDS, 2)?;
+    let others: Vec<_> = stage.world.machines().into_iter().filter(|&id| id != behind).collect();
+    stage.damage(&others, 1.0)?;
+    stage.restart_all()?;
+
+    stage.world.revert_leaves(FIRST_GROUP, Fences::all(), &[behind])?.expect("the leaves are reverted");
+    for number in 0..RECORDS {
+        assert_eq!(stage.value_of(key("m", number))?, Some(vec![7].into()), "record {number}");
+    }
+    Ok(())
+}
