@@ -1230,3 +1230,9 @@ Two more were shown and **left**:
 - **Cause.** A sole voter waited for callers only if its roster listed nobody else. Here it listed a machine that had failed as it joined, and that returned together with the copy. Its answer ended the comparison of rosters,
   and its report proved the disk, before the machines that had joined since were heard.
 - **Fix.** Every unproven sole voter waits out the whole second. The limit that remains is in [correctness.md](../docs/correctness.md).
+
+## Seed 11201462 was the judge's fault that seed 9904623 had shown
+
+- **Symptom.** In an outage, a group that the seed took for healthy had no majority that could vouch for its disks. The seed ran on a branch that lacked `4a3e39b`.
+- **Cause.** The simulator took the groups for whole a millisecond before a replaced process was fenced. That machine was still rejoining when the outage struck other members.
+- **Fix.** None was needed. With only that commit's wait for equal incarnations added to the branch, the trace is the same up to that moment, and the seed passes.
