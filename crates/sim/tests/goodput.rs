@@ -167,3 +167,18 @@ fn a_follower_that_has_stuttered_does_not_hold_up_a_failover() -> Result<(), Vio
     assert!(report.failed == 0 && report.slowest < 2 * SECOND / 5, "{report:?}");
     world.check_history()
 }
+
+/// The followers campaign after 160 ms or a little more. A client probes after 120, and the machine that it asks must
+/// not wait out a whole silence of its own, which would end at 220.
+#[test]
+fn clients_find_a_new_leader_soon_after_its_election() -> Result<(), Violation> {
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    world.hold(Chore::Balance, 1000 * SECOND);
+    let mut load = Load::new(&mut world, 2);
+    load.offer(&mut world, 2000, 3 * SECOND)?;
+    world.inject(Fault::Pause(world.leader_of(FIRST_GROUP).unwrap()))?;
+    let report = load.offer(&mut world, 2000, SECOND)?;
+    assert!(report.failed == 0 && report.slowest < Duration::from_millis(215), "{report:?}");
+    world.check_history()
+}

@@ -50,7 +50,7 @@ use crate::query::Ask;
 use crate::replica::IncarnationDigest;
 use crate::roster::Roster;
 use crate::roster_check::RosterCheck;
-use crate::routing::{Copies, Guide, Owner, Relays, Searches, Survey};
+use crate::routing::{Copies, Guide, Inquirers, Owner, Relays, Searches, Survey};
 use crate::storage::{DiskEvent, DiskRequest, LogSeq, Recovered, WatermarkPlace};
 use crate::traffic::Traffic;
 use crate::transfer::envelopes::LargeEnvelopes;
@@ -92,6 +92,7 @@ pub struct Machine {
     upkeep: Upkeep,
     rivals: Rivals,
     inspections: Inspections,
+    inquirers: Inquirers,
     large_envelopes: LargeEnvelopes,
     traffic: Traffic,
     link_closed: bool,
@@ -155,6 +156,7 @@ impl Machine {
             upkeep: Upkeep::default(),
             rivals: Rivals::new(now),
             inspections: Inspections::default(),
+            inquirers: Inquirers::default(),
             large_envelopes: LargeEnvelopes::default(),
             traffic: Traffic::default(),
             link_closed: false,
@@ -310,6 +312,7 @@ impl Machine {
         }
         self.replicas.poll(&mut self.env, |fact| self.relays.learn(&fact, &mut self.copies));
         self.replicas.report_sought_leaders(&mut self.env);
+        self.inquirers.poll(|group, env| self.replicas.outlook(group, env), &mut self.env);
         if let Some(roster) = self.replicas.newer_roster(&self.env) {
             self.adopt_roster(roster);
         }

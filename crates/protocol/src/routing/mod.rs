@@ -4,6 +4,7 @@
 mod anti_entropy;
 mod copies;
 mod detour;
+mod inquirers;
 mod relay;
 mod search;
 mod searches;
@@ -12,6 +13,7 @@ mod trail;
 mod whereabouts;
 
 pub use copies::Copies;
+pub use inquirers::Inquirers;
 pub use relay::{RelayMessage, Relays};
 pub use search::Guide;
 pub use searches::{Finished, Owner, Searches};
