@@ -13,11 +13,16 @@ const AT_EASE: f32 = 0.6;
 /// a figure that is too high costs only some packets.
 const RISE: u8 = 34;
 const FALL: u8 = 2;
+/// The first rise waits for this many readings, which is about a second. That gives the balancer the time to spread a
+/// sudden load over more leaders. Scanners that dialed followers meanwhile would add their handshakes to the overload.
+const GRACE_READINGS: u8 = 4;
 
 /// The percentage of its clients that this machine asks to read from followers.
 #[derive(Default)]
 pub struct Offload {
     percent: u8,
+    /// How many readings in a row have called for a rise.
+    saturated_for: u8,
 }
 
 impl Offload {
@@ -28,7 +33,9 @@ impl Offload {
     /// Takes in the share of a recent interval in which this machine was `busy`, and whether the followers of
     /// its busiest group have time to spare.
     pub fn handle_reading(&mut self, busy: f32, followers_have_time: bool) {
-        if busy > SATURATED && followers_have_time {
+        let needs_help = busy > SATURATED && followers_have_time;
+        self.saturated_for = if needs_help { self.saturated_for.saturating_add(1) } else { 0 };
+        if needs_help && (self.percent > 0 || self.saturated_for > GRACE_READINGS) {
             self.percent = (self.percent + RISE).min(100);
         } else if busy < AT_EASE || !followers_have_time {
             self.percent = self.percent.saturating_sub(FALL);
@@ -51,7 +58,13 @@ mod tests {
         assert_eq!(percent_after(&[(0.8, true); 10]), 0);
         assert_eq!(percent_after(&[(1.0, false); 10]), 0);
         assert_eq!(percent_after(&[(1.0, true); 10]), 100);
-        assert_eq!(percent_after(&[(1.0, true), (0.7, true), (0.7, true)]), RISE);
-        assert_eq!(percent_after(&[&[(1.0, true); 3][..], &[(0.3, true); 50]].concat()), 0);
+        assert_eq!(percent_after(&[&[(1.0, true); 5][..], &[(0.7, true); 2]].concat()), RISE);
+        assert_eq!(percent_after(&[&[(1.0, true); 7][..], &[(0.3, true); 50]].concat()), 0);
+    }
+
+    #[test]
+    fn a_load_that_is_spread_within_a_second_sends_nobody_to_followers() {
+        let burst = [&[(1.0, true); 4][..], &[(0.7, false)]].concat();
+        assert_eq!(percent_after(&burst.repeat(3)), 0);
     }
 }
