@@ -1,4 +1,4 @@
-//! Reads go to followers while their leader is short of time, and only then.
+//! Reads go to followers while their leader is short of time or meets a burst, and only then.
 
 use std::time::Duration;
 
@@ -6,7 +6,8 @@ use rightlink_protocol::admin::Chore;
 use rightlink_protocol::roster::FIRST_GROUP;
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
-use rightlink_sim::world::{Setup, World};
+use rightlink_sim::world::{ClientKind, Setup, World};
+use rightlink_wire::Op;
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -49,4 +50,24 @@ fn scanners_with_connections_of_their_own_read_from_followers_when_asked() -> Re
 #[test]
 fn a_pipelined_client_reads_from_followers_only_when_asked() -> Result<(), Violation> {
     check_reads_follow_the_leaders_load(1, 12_000)
+}
+
+/// The leader would need a second to ask, and a burst can put it a tenth of a second behind before then.
+#[test]
+fn a_burst_of_reads_is_shared_with_followers_before_the_leader_asks() -> Result<(), Violation> {
+    const BURST: u64 = 2000;
+    let mut world = World::new(Setup::default());
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    let get = || Op::Get { key: "key".into() };
+    world.call(client, get(), SECOND)?;
+    for _ in 0..BURST {
+        world.submit(client, get(), 5 * SECOND);
+    }
+    world.run_for(SECOND)?;
+    for machine in world.machines() {
+        let reads = world.machine(machine).expect("it is up").status().counters.reads;
+        assert!(10 * reads > BURST, "machine {machine} served {reads}");
+    }
+    world.check_history()
 }

@@ -415,9 +415,10 @@ impl<T> Router<T> {
         {
             return self.send(now, slot, peer, Some((group, members.leader)), false);
         }
+        let window = self.window.limit();
         if let Some((group, members)) = route.filter(|_| operation.is_fresh_read())
             && let Some(peer) =
-                self.connections.follower_for_read(now, self.last_request, members, &mut self.effects)
+                self.connections.follower_for_read(now, self.last_request, members, window, &mut self.effects)
         {
             return self.send(now, slot, peer, Some((group, members.leader)), true);
         }

@@ -1,16 +1,19 @@
-//! Which follower takes a read off its leader, if the leader has asked for that. See [`crate::offload`].
+//! Which follower takes a read off its leader, if the leader has asked for that (see [`crate::offload`]) or a burst
+//! cannot wait until it does.
 
 use std::time::Duration;
 
 use super::{Connections, Peer};
 use crate::Time;
-use crate::client::Effect;
 use crate::client::routes::Members;
+use crate::client::{Effect, Limit};
 
 /// A leader's request holds for this long. A client that has not heard from it since then reads from it again.
 const REQUEST_LIFE: Duration = Duration::from_secs(2);
 /// A client that is owed this many answers by one group has enough reads to divide among all its replicas.
 const DEEP_QUEUE: usize = 8;
+/// A burst is aimed at a leader that is wanted for this many of the client's last 32 requests.
+const HOT_SHARE: u32 = 24;
 
 /// What a machine last said about reading from its followers.
 #[derive(Clone, Copy, Default)]
@@ -31,15 +34,22 @@ impl Connections {
         now: Time,
         request: u64,
         members: &Members,
+        window: Limit,
         effects: &mut Vec<Effect<T>>,
     ) -> Option<Peer> {
         let leader = self.machine(members.leader);
         let OffloadRequest { percent, heard_at } = leader.offload;
-        if percent == 0 || now - heard_at >= REQUEST_LIFE || !leader.demand.is_high(now, request) {
+        let owed = || members.replicas.iter().map(|&peer| self.machine(peer).awaited.len()).sum::<usize>();
+        // A steady load uses about a quarter of the window. In a lasting overload only the leader knows whether its
+        // followers have time.
+        let is_burst = !window.is_congested
+            && leader.demand.share(request) >= HOT_SHARE
+            && owed() >= window.operations / 2;
+        let is_asked = percent > 0 && now - heard_at < REQUEST_LIFE && leader.demand.is_high(now, request);
+        if !is_burst && !is_asked {
             return None;
         }
-        let owed = |peer| self.machine(peer).awaited.len();
-        if members.replicas.iter().copied().map(owed).sum::<usize>() >= DEEP_QUEUE {
+        if is_burst || owed() >= DEEP_QUEUE {
             return self.least_loaded(now, members, effects).filter(|&peer| peer != members.leader);
         }
         // The client's fixed number decides whether it goes and to whom, so that it needs only one more connection.
