@@ -1236,3 +1236,13 @@ Two more were shown and **left**:
 - **Symptom.** In an outage, a group that the seed took for healthy had no majority that could vouch for its disks. The seed ran on a branch that lacked `4a3e39b`.
 - **Cause.** The simulator took the groups for whole a millisecond before a replaced process was fenced. That machine was still rejoining when the outage struck other members.
 - **Fix.** None was needed. With only that commit's wait for equal incarnations added to the branch, the trace is the same up to that moment, and the seed passes.
+
+## Found by comparing a small cluster with the older build
+
+None lost data or gave a wrong answer. The figures are in [fewer-packets.md](fewer-packets.md#what-had-slowed-three-nodes) and [probing.md](probing.md#winning-back-the-failover).
+
+| Symptom | Cause | Fix and test |
+|---|---|---|
+| A sudden pipelined load was up to 120 ms behind in its first moments | Reads went to followers only once the leader had asked | A burst goes unasked (`a_burst_of_reads_is_shared_with_followers_before_the_leader_asks`) |
+| With TLS and few cores, a sudden load took a second or more to settle | Scanners were sent to followers at once, and shook hands with them | The leader waits a second (`a_load_that_is_spread_within_a_second_sends_nobody_to_followers`) |
+| A freeze stalled clients for 25 to 45 ms longer than before | A probe adds a dial and a round trip, and its machine waited 100 ms before it looked for a leader | It waits 40 ms, and the winner tells it (`clients_find_a_new_leader_soon_after_its_election`) |

@@ -56,7 +56,7 @@ With I/O threads, the machine's thread still sleeps outright. We reckoned that i
 ### Reads go to followers when the leader asks (`offload.rs`)
 
 A pipelined client used to read from followers whenever eight of its requests were open at one leader ([follower-reads.md](follower-reads.md)). That holds for most proxies, whose leaders have time to spare.
-A scanner never did. Only the leader knows whether it is the limit, so each response now names the percentage of clients that should go. It rises by a third in each quarter of a second in which the machine is
+A scanner never did. Only the leader knows whether it is the limit, so each response now names the percentage of clients that should go. After a second's wait ([below](#what-had-slowed-three-nodes)), it rises by a third in each quarter of a second in which the machine is
 more than 85% busy and a follower leads less than half as much, and falls slowly below 60%.
 
 **A wrong guess.** We first steered it by the machine's own thread, and it never engaged. With the node's core full, that thread was running or waiting 40% of the time: an I/O thread was the limit.
@@ -122,6 +122,40 @@ The 90 nodes took 3.3 wake-ups an operation at 50,000 a second, nearly as many a
 
 **TLS.** With 4,500 scanners at 50,000 a second on five cores, an operation cost 40 µs against 30, and the p99 was 6.6 ms. No function of TLS was above about 1% of the profile, and handshakes were 0.5% once the connections were made.
 The runs with a long tail above are those with the most forwards (1.01, 1.04 and 1.07 hops), which fits the guess in [tls.md](tls.md) that the tail is scanners shaking hands with a new leader. We changed nothing for it.
+
+## What had slowed three nodes
+
+We then switched one change off at a time, and looked at the slowest request of each tenth of a second. The long tails were nearly all in the **first moments of a load**, while one leader has every edge and the
+balancer has yet to spread them. In a run of four seconds that is enough to set the p99. Both causes that we found were in the new rule for follower reads.
+
+These runs are from a shared Xeon, with three nodes on five cores, the generator on three, and data in memory. Other work reached those cores at times. Series in which that starved the generator are left out, unless a cell says so.
+
+**A pipelined client was asked too late.** It used to go to followers at once, and now waited for a reading that takes a quarter of a second. Twelve such clients, 330,000 a second, p99 in ms:
+
+| | Runs of 1.5 s | Runs of 4 s |
+|---|---|---|
+| Before this work | 12, 5.1, 13 | 8.6, 4.5 |
+| Only when the leader asks | 61, 24, 38 | 20, 29 |
+| Also unasked, by the old rule of eight open requests | 8.8, 7.7, 12 | |
+| Also unasked, from 128 open requests | 7.7, 9.8, 10 | |
+| **Also unasked, from half of the window, unless that has just been cut** | 18, 16, 29, against 8.0, 33, 11 before this work (a noisier series) | 10, 7.1 |
+
+A third round of the longer runs starved the generator with all three builds. We chose the last rule although a fixed number may act sooner, because a steady load fills only a quarter of the window, whatever the
+round trip. A fixed number would send a busy proxy's reads to followers for good.
+
+**Scanners were asked too soon.** One saturated reading sent a third of them to dial a follower, and with TLS the handshakes kept the machines saturated. The first rise now waits for a second, by when the balancer has usually acted.
+
+| TLS, p99 in ms over 3 s | Before this work | Asked at once | Never asked | Asked after a second |
+|---|---|---|---|---|
+| 4,500 scanners, 50,000/s | 950, 1,597 | 1,409, 942 | 120, 132 | 195, 745 |
+| 4,000 scanners, 40,000/s | 1,040, 860, 461 | 117, 453, 42 | | 89, 218, 159 |
+| 9,000 scanners, 80,000/s, nodes on eight cores | | 53, 18, 46 | | 53, 25, 25 |
+
+So this helps only where the handshakes fill the cores, and **it does not cure the tail with TLS**. In the last row every run had requests of 76 to 134 ms in its first 0.2 s, and none above 13 ms after its first second. We take that for
+scanners that dial a leader to which their edge has moved since they connected, but did not prove it. The wait also has a price where the load cannot be spread: one depot at 100,000 a second had a p99 of 23 ms against 13, in single runs of 6 s.
+
+**Wrong guesses.** We saw no effect, beyond the noise, of the wide window, of confirmations that wait for an acknowledgment, of the clients' window or of lending the sockets late. With a real disk, eight cores and 550,000 a second pipelined, the medians
+were 4.0, 3.6 and 3.7 ms before this work, 3.8, 3.9 and 4.0 now, and 3.6, 4.1 and 4.5 without the wide window. The p99 was 27, 11 and 8.7 before, 41, 14 and 18 now, and 12, 14 and 12 without it. So **a small loss may remain**, and the wide window is not cleared of it.
 
 ## How it is tested
 

@@ -106,3 +106,25 @@ itself goes out, which may explain the 40 ms.
 For the last column we found one cause. If the probe's key had moved to another group, its answer said nothing about the group that was asked after, and the request
 waited for the next probe, at 240, 480 or 960 ms. That is mended, but **not measured again on the quiet machine**. On the busy development machine, at 60,000 a second, that failure then
 stalled for 303 to 605 ms in four runs. The old client had 305 to 746 against the same servers, and 306 to 749 against the old ones, so those runs settle nothing. We did not measure a hung disk.
+
+## Winning back the failover
+
+We logged each slow request in the generator. After a probe is answered, the scanner still has to dial the new leader and send its request, and when hundreds do so at once that takes 20 to 30 ms. The old client's request
+was already on its way. We left that as it is, and took the time from two waits that both designs had:
+
+- The client probes after 120 ms. The machine that it asked then waited 100 ms more before it looked for another leader, although an election can begin after 160. For a `locate` it now waits 40 ms. In the simulator, a busy group's stall fell from 228 to 188 ms.
+- That alone made a late election worse, 250 ms against about 245, and failed an existing test. A machine that seeks a leader asks ever less often, and it now began earlier. So the winner of an election tells those
+  that have just asked ([`inquirers.rs`](../crates/protocol/src/routing/inquirers.rs)), which gave 240 to 243 ms.
+
+Six nodes on five cores of a shared Xeon, 3,000 scanners, 50,000 a second, data in memory, alternating runs. This is the longest stall in ms, and no request failed.
+
+| | Freeze | Cut from its peers alone |
+|---|---|---|
+| Resending | 226, 230, 228 | 296, 439, 398 |
+| Probing, before these two changes (an earlier series) | 271, 252 | 239, 305 |
+| **Now** | **201, 199, 206** | **255, 252, 251** |
+
+At 70,000 a second, while other work starved the generator, the two builds had stalls of 245 to 844 and 317 to 2,578 ms, some of them before the failure. We did not repeat the runs at 200,000 a second, nor time a silent cut on real processes.
+
+**Not mended.** A leader that has lately stuttered names a slack of up to eight times its delay, and its failover is longer by that much: 1,245 ms after three pauses of 150 ms. A smaller slack would shorten that, and might bring
+back elections under overload, where single delays reached 0.9 s. We had no quiet machine on which to weigh the two.
