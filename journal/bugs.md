@@ -1246,3 +1246,11 @@ None lost data or gave a wrong answer. The figures are in [fewer-packets.md](few
 | A sudden pipelined load was up to 120 ms behind in its first moments | Reads went to followers only once the leader had asked | A burst goes unasked (`a_burst_of_reads_is_shared_with_followers_before_the_leader_asks`) |
 | With TLS and few cores, a sudden load took a second or more to settle | Scanners were sent to followers at once, and shook hands with them | The leader waits a second (`a_load_that_is_spread_within_a_second_sends_nobody_to_followers`) |
 | A freeze stalled clients for 25 to 45 ms longer than before | A probe adds a dial and a round trip, and its machine waited 100 ms before it looked for a leader | It waits 40 ms, and the winner tells it (`clients_find_a_new_leader_soon_after_its_election`) |
+
+## Edges moved on in the middle of an overload
+
+- **Symptom.** Twelve simulated machines on two cores served 9,452 a second at twice their load, and 6,286 at four times, with 38 handoffs.
+- **Found by** an independent reading, which ran a test again that had been moved to an easier workload when it failed.
+- **Wrong guess.** The simulator did not tell the balancer how long a machine waits for a core. It does now, and that changed none of those figures.
+- **Cause.** The one active leader had had its share of data, and moved all its edges on, however busy the cluster was.
+- **Fix.** While most leaders are congested, edges stay for the longest time that they ever do, five minutes, unless their disk is short of room.

@@ -324,7 +324,7 @@ A reader who wrote none of these changes judged them from their diffs, and ran t
 
 | Change | Verdict |
 |---|---|
-| The overload test moved from two cores at the full costs to one at a quarter of them (`e506c67`) | It is **weaker**, and the old test was not wrong. It had failed, and its workload was changed instead of the system, as [probing.md](probing.md#what-else-fed-the-overload) admits. Run again, it served 7,274, 6,110, 8,858 and 5,460 a second at 1, 2, 4 and 10 times the load, with up to 1.41 hops. With gathering and the window's raised floor it served 7,966, 9,452, 6,286 and 6,957. **It still misses its 85%, and is not in CI.** The fall now comes with 38 handoffs, and the test passes with balancing held, so moves during the overload are what is left to mend. The simulator does not tell the balancer how long a machine waits for a core, as the server does |
+| The overload test moved from two cores at the full costs to one at a quarter of them (`e506c67`) | It is **weaker**, and the old test was not wrong. It had failed, and its workload was changed instead of the system, as [probing.md](probing.md#what-else-fed-the-overload) admits. Run again, it served 7,274, 6,110, 8,858 and 5,460 a second at 1, 2, 4 and 10 times the load, with up to 1.41 hops. With gathering and the window's raised floor it served 7,966, 9,452, 6,286 and 6,957. That fall came with 38 handoffs. **The system has since been mended, and the test is back in CI** as `overload_does_not_feed_itself_on_slow_cores`, in the form that the reader wrote down ([bugs.md](bugs.md#edges-moved-on-in-the-middle-of-an-overload)) |
 | The same commit took the peak from the lowest rate, and not from the best of all | It was **weaker**, and is strict again. The system passes |
 | It also replaced `machines_that_run_late_keep_their_leaders` by a test of one late leader | The new test is sound, but has no load and no late followers. The old one passes, and is back beside it |
 | Hops count only operations that were sent (`99bd138`) | It is stricter, since unsent refusals used to lower the mean |

@@ -182,3 +182,20 @@ fn clients_find_a_new_leader_soon_after_its_election() -> Result<(), Violation> 
     assert!(report.failed == 0 && report.slowest < Duration::from_millis(215), "{report:?}");
     world.check_history()
 }
+
+#[test]
+fn overload_does_not_feed_itself_on_slow_cores() -> Result<(), Violation> {
+    /// The cores could handle 13,333 requests a second if nothing else cost anything.
+    const NEAR_PEAK: u32 = 8000;
+    let (mut world, mut load) = crowded_cluster()?;
+    load.offer(&mut world, NEAR_PEAK, SECOND)?;
+    let reports = [1, 2, 4, 10].map(|factor| load.offer(&mut world, factor * NEAR_PEAK, 2 * SECOND));
+    let reports = reports.into_iter().collect::<Result<Vec<_>, _>>()?;
+    // Batches grow with the load, so the peak may well come at one of the overloads.
+    let peak = reports.iter().map(|report| report.goodput).fold(0.0, f64::max);
+    assert!(peak > 0.85 * f64::from(NEAR_PEAK), "{reports:#?}");
+    for report in &reports[1..] {
+        assert!(report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0, "{reports:#?}");
+    }
+    world.check_history()
+}

@@ -266,6 +266,13 @@ impl World {
         }
     }
 
+    /// Says how long a machine's thread has lately waited for a core, each time that it had work.
+    pub(super) fn tell_core_wait(&mut self, id: MachineId, wait: Duration) {
+        if let Some(process) = &mut self.host(id).process {
+            process.machine.handle_core_wait(wait);
+        }
+    }
+
     /// Says how busy a machine's thread has been. Without a cost model, only the caller can.
     pub fn tell_busy(&mut self, id: MachineId, share: f32) {
         if let Some(process) = &mut self.host(id).process {

@@ -84,6 +84,8 @@ pub struct Thread {
     turn_ends: Time,
     /// The time that it has spent running or waiting for a core since `window_began`.
     busy: Duration,
+    /// The turns that it has taken since then, and how long it waited for a core in all.
+    core_waits: (u32, Duration),
     window_began: Time,
     cpu_use: CpuUse,
 }
@@ -145,7 +147,7 @@ impl World {
         self.agenda.add(self.now + cost, Event::Schedule);
         let length = cost * self.host(id).slowdown;
         self.thread(id).turn_ends = self.now + length;
-        self.note_busy(id, self.now + length - waiting_since);
+        self.note_busy(id, self.now - waiting_since, length);
         self.note_cpu_use(id, cost, (self.now - waiting_since) + (length - cost));
         if !self.thread(id).requests.is_empty() {
             self.ask_for_turn(id);
@@ -209,15 +211,19 @@ impl World {
         cost
     }
 
-    /// Adds to the process's busy time, and tells the machine its share whenever a window has passed.
-    fn note_busy(&mut self, id: MachineId, span: Duration) {
+    /// Adds one turn to the process's busy time. Whenever a window has passed, tells the machine its share of that
+    /// window, and its mean wait for a core.
+    fn note_busy(&mut self, id: MachineId, waited: Duration, length: Duration) {
         let now = self.now;
         let thread = self.thread(id);
-        thread.busy += span;
+        thread.busy += waited + length;
+        thread.core_waits = (thread.core_waits.0 + 1, thread.core_waits.1 + waited);
         let window = now - thread.window_began;
         if window >= BUSY_WINDOW {
             let share = std::mem::take(&mut thread.busy).div_duration_f32(window);
             thread.window_began = now;
+            let (turns, waited) = std::mem::take(&mut thread.core_waits);
+            self.tell_core_wait(id, waited / turns);
             self.tell_busy(id, share.min(1.0));
         }
     }

@@ -140,6 +140,9 @@ impl Tenure {
             .is_some_and(|free| scale.excess_bytes(own) > SHARE_OF_FREE_SPACE * free as f32);
         let stay = if is_short_of_room {
             env.limits.shortest_stay
+        } else if env.loads.is_mostly_congested() {
+            // A move costs forwards and shrinks batches, which would deepen an overload.
+            env.limits.longest_stay()
         } else {
             stay(self.edges_taken, own.rate, &env.limits)
         };
