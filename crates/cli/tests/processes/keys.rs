@@ -51,7 +51,14 @@ async fn a_scan_that_meets_a_range_that_is_down_resumes_exactly_there() {
     cluster.run("hold balance 1h").succeeds();
     // These keys end inside the time of a parcel scan's key, and each fence between them is a key itself.
     let key = |n: u64| ScanKey::bound(7, Some((1 << 50) + (n << 16))).slice(..10);
-    put_all(&cluster.client().await, &(0..40).map(|n| (key(n), Bytes::new())).collect()).await;
+    let client = cluster.client().await;
+    put_all(&client, &(0..40).map(|n| (key(n), Bytes::new())).collect()).await;
+    // A leaf splits after the writes that filled it are acknowledged. A move before that would take all the keys.
+    eventually("the middle leaf has split", async || {
+        let leaf = client.locate(key(20)).await.unwrap().path.pop().unwrap().fences;
+        ((0..40).filter(|&n| leaf.contains(&key(n))).count() <= 4).then_some(())
+    })
+    .await;
     let victims = cluster.move_leaf_apart(&key(20)).await;
     let variants = ["", "--reverse", "--hex", "--hex --reverse", "--reverse --limit 30"];
     let whole = variants.map(|flags| cluster.run(&format!("scan {flags}")).succeeds());
@@ -60,7 +67,7 @@ async fn a_scan_that_meets_a_range_that_is_down_resumes_exactly_there() {
     let begun = variants.map(|flags| cluster.run(&format!("scan {flags}")).fails(3, "has skipped nothing"));
     cluster.local_command("up").succeeds();
     for ((flags, whole), begun) in variants.into_iter().zip(whole).zip(begun) {
-        let advice = begun.stderr.split_once("Resume with ").unwrap().1.replace('\'', "");
+        let advice = begun.stderr.split_once("Resume with ").expect(&begun.stderr).1.replace('\'', "");
         let flags = flags.trim_end_matches(" --limit 30");
         let rest =
             cluster.run(&format!("scan {flags} {}", advice.trim_end().trim_end_matches('.'))).succeeds();
