@@ -1,17 +1,20 @@
-//! `check` says what it could not read. Here it reaches each machine through a relay that spoils some answers.
+//! `check` says what it could not read, and reads all the rest, however large it is.
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread;
 
-use rightlink_protocol::admin::{AdminReply, ContentsReport};
+use bytes::Bytes;
+use rightlink_protocol::admin::{AdminReply, AdminRequest, ContentsReport, Move};
 use rightlink_protocol::codec;
+use rightlink_tree::{Fences, GroupId, Level};
 use rightlink_wire::{FailureKind, Outcome, Response};
 
 use crate::support::*;
 
-/// Runs `check`, passing every answer of this node to `spoil`. Returns its run, and the name that it has for the node.
+/// Runs `check` through relays, which pass every answer of this node to `spoil`. Returns its run, and the name that it
+/// has for the node.
 fn check_with(
     cluster: &Cluster,
     node: usize,
@@ -100,4 +103,43 @@ async fn a_check_reports_damage_on_any_replica_and_copies_that_it_could_not_read
         text.contains(&format!("interior nodes on {name}.")) && !text.contains("The tree is sound."),
         "{text}"
     );
+}
+
+#[tokio::test]
+async fn a_check_finds_stale_copies_beyond_their_first_frame() {
+    const KEYS: u64 = 1200;
+    let cluster = Cluster::up(6, "--leaf-records 2");
+    cluster.run("hold balance 1h").succeeds();
+    let client = cluster.client().await;
+    let key = |n: u64| Bytes::from([&[b'k'; 1016][..], &n.to_be_bytes()].concat());
+    put_all(&client, &(0..KEYS).map(|n| (key(n), Bytes::new())).collect()).await;
+
+    // Copies consist of runs. Leaves that alternate between two groups make about 600 runs, each with two fences of 1 KiB.
+    let (leader, to) = (client.locate(key(0)).await.unwrap().route.leader, GroupId(2));
+    let mut waiting: Vec<_> = (2..KEYS - 4).step_by(4).collect();
+    eventually("the leaves alternate", async || {
+        for n in std::mem::take(&mut waiting) {
+            let located = client.locate(key(n)).await.unwrap();
+            let leaf = &located.path.last().unwrap().fences;
+            let has_split = !leaf.contains(&key(n - 2)) && !leaf.contains(&key(n + 2));
+            if located.route.group != to {
+                waiting.push(n);
+                if has_split {
+                    let wish = Move { level: Level::LEAF, key: key(n)[..].into(), neighbours: 0, to };
+                    _ = client.admin(&located.route.leader, AdminRequest::Move(wish)).await;
+                }
+            }
+        }
+        waiting.is_empty().then_some(())
+    })
+    .await;
+    cluster.converged().await;
+    let (last, request) = (key(KEYS - 1), AdminRequest::Copies { level: Level(1), keys: Fences::all() });
+    let first_frame = client.admin(&leader, request).await.unwrap();
+    assert!(matches!(first_frame, AdminReply::Copies { next: Some(next), .. } if next[..] < last[..]));
+
+    cluster.run("hold relays 1h").succeeds();
+    cluster.move_leaf_apart(&last).await;
+    let report = cluster.check();
+    assert!(report["complete"] == true && report["stale_copies"] != 0, "{report:#}");
 }
