@@ -27,19 +27,26 @@ fn probes(world: &World) -> usize {
     world.sent.iter().filter(|sent| matches!(sent.request.op, Op::Locate { .. })).count()
 }
 
-#[test]
-fn a_slow_leader_keeps_its_queue_and_gets_new_requests_too() {
-    let mut world = World::warm(3).without_window();
+/// Writes to a leader that takes a second over each answer, and returns how long the slowest write took.
+fn write_to_slow_leader(mut world: World) -> u64 {
     world.moods[0] = Mood::Serves(1000);
     let mut tags = queue_writes(&mut world);
     for _ in 0..900 {
         world.pass(1);
         tags.push(world.submit(put("a")));
     }
-    assert_eq!(slowest_ms(&mut world, tags), 1000);
+    let slowest = slowest_ms(&mut world, tags);
     assert_eq!(writes_to(0, &world), QUEUE + 900);
     // It asks again whenever the silence has doubled: after 120, 240, 480 and 960 ms.
     assert_eq!((world.sent.len() - QUEUE - 900, probes(&world), world.pings), (4, 4, 4));
+    slowest
+}
+
+#[test]
+fn a_slow_leader_keeps_its_queue_and_gets_new_requests_too() {
+    assert_eq!(write_to_slow_leader(World::warm(3).without_window()), 1000);
+    // The window holds some writes back until it has widened, and changes nothing else.
+    assert!(write_to_slow_leader(World::warm(3)) <= 1250);
 }
 
 /// The second kind of leader is cut off from its followers. It answers pings, and can commit nothing.
