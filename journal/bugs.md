@@ -1254,3 +1254,10 @@ None lost data or gave a wrong answer. The figures are in [fewer-packets.md](few
 - **Wrong guess.** The simulator did not tell the balancer how long a machine waits for a core. It does now, and that changed none of those figures.
 - **Cause.** The one active leader had had its share of data, and moved all its edges on, however busy the cluster was.
 - **Fix.** While most leaders are congested, edges stay for the longest time that they ever do, five minutes, unless their disk is short of room.
+
+## A test moved a leaf that had not split yet
+
+- **Symptom.** `a_scan_that_meets_a_range_that_is_down_resumes_exactly_there` failed once in a crowded run of CI. A scan failed before its first row, although that row should have been in a healthy group.
+- **Wrong guess.** It looked like a breach of Rule 5 by the new probing or routing. With 24 copies at once on eight cores it passed 216 times. It took 51 copies on 24 cores, half of those shared with spinning processes, to make it fail 19 times in 494.
+- **Cause.** The test was wrong. A leaf splits after the writes that filled it are acknowledged, and the test asked for its move at once. In all 19 failures, and in no other run, all forty keys had moved to the group that was then killed. So the refusal of "all keys" was right.
+- **Fix.** The test waits until the leaf that it moves has split. Its demands are the same. Under the same crowding it passed 498 times in 498.

@@ -348,3 +348,19 @@ A reader who wrote none of these changes judged them from their diffs.
 | A further cluster mixes twins with reboots, and the runs' ids take larger steps (`4a3e39b`) | They only add. The new cluster comes last and has its own random numbers, and the older theme draws what it drew |
 | The disk's tests demand that only changes of the log's room are reported (`1dcfac2`) | It is as strict as the demand that was lost. A report counts as a change if its batch differs, which is right, since the room is counted from that batch |
 | The test of a founder's copy leaves the newcomer down until its end (`f7672c4`) | It is as strict. It still fails if a later start may found a group that is being added |
+
+## The window, reads from followers, and large copies
+
+This reader wrote none of these changes.
+
+| Change | Verdict |
+|---|---|
+| The offload's test needs five readings of saturation for the first rise, not one (`75fbe25`) | It is as strict about the new rule, which reacts a second later on purpose. With the new test of a burst it pins the wait from both sides, and the fall still starts from 100% |
+| The test of a slow leader runs without the window (`e88ff33`) | It was **weaker**, since no real client runs so, and the old test was not wrong. With the window its counts of writes, probes and pings are the same, but the slowest write takes 1,222 ms instead of 1,000. It now runs both ways, and allows 1,250 ms with the window |
+| The test of a deep pipeline runs without the window, and has a twin with it (`e88ff33`) | It is as strict about retries, and **weaker** about service. The old test demanded that all 150,000 writes succeed at machines that take a second over each answer. With the window 25,306 do, and the twin lets the rest be refused unsent. The client takes such latency for a queue. The promise was narrowed, and **this is not mended** |
+| The onset of an overload is bounded by its 99th percentile (`e88ff33`) | It is stricter. About 30 ms of the capacity may be slow, where 120 to 600 ms could be |
+| The test of sockets that change threads sleeps until it is woken, and a new test bounds relays (`27abdfc`) | The first is stricter, with the same load and the same changes of thread. The second only adds, and its upper bound is below what one message for each machine and move would cost |
+| `overload_does_not_feed_itself_on_slow_cores` (`861a980`) restores the test from before `e506c67` | It is as strict. The cluster, costs, rates, spans and bounds are the same, line for line |
+| A split no longer makes a copy stale, so an outside review's script can no longer show whether `check` skips large copies (`edffa95`) | Our tests were **weaker** than that script. They showed that pages are small and that a refused page makes a check incomplete, but not that `check` reads beyond the first page. `a_check_finds_stale_copies_beyond_their_first_frame` now does, with keys of 1 KiB, and fails if `check` stops at one page |
+
+This reader changed two tests, which are still to be checked by another: the test of a slow leader above, and [the test of a resumed scan](bugs.md#a-test-moved-a-leaf-that-had-not-split-yet), which now waits for a split.
