@@ -364,3 +364,5 @@ This reader wrote none of these changes.
 | A split no longer makes a copy stale, so an outside review's script can no longer show whether `check` skips large copies (`edffa95`) | Our tests were **weaker** than that script. They showed that pages are small and that a refused page makes a check incomplete, but not that `check` reads beyond the first page. `a_check_finds_stale_copies_beyond_their_first_frame` now does, with keys of 1 KiB, and fails if `check` stops at one page |
 
 This reader changed two tests, which are still to be checked by another: the test of a slow leader above, and [the test of a resumed scan](bugs.md#a-test-moved-a-leaf-that-had-not-split-yet), which now waits for a split.
+
+Another reader then checked two of those repairs. `a83c69af` only waits for the split that the test of a resumed scan had assumed, and keeps every assertion. `b9643dab` keeps the old case as it was, and adds one. Both are as strict.
