@@ -1261,3 +1261,15 @@ None lost data or gave a wrong answer. The figures are in [fewer-packets.md](few
 - **Wrong guess.** It looked like a breach of Rule 5 by the new probing or routing. With 24 copies at once on eight cores it passed 216 times. It took 51 copies on 24 cores, half of those shared with spinning processes, to make it fail 19 times in 494.
 - **Cause.** The test was wrong. A leaf splits after the writes that filled it are acknowledged, and the test asked for its move at once. In all 19 failures, and in no other run, all forty keys had moved to the group that was then killed. So the refusal of "all keys" was right.
 - **Fix.** The test waits until the leaf that it moves has split. Its demands are the same. Under the same crowding it passed 498 times in 498.
+
+## One busy edge stayed too long to fill nine machines evenly
+
+- **Symptom.** `a_single_edge_goes_round_the_machines` failed once in CI on a crowded box. In 120 s the machines' bytes never came near their mean.
+- **Reproduced** with four copies of the test at a time, on four or six cores that they shared with busy loops. One of 8 failed before edges waited out overloads, and one of 4 after.
+- **Wrong guess.** We suspected handicaps and probation. The leaders' traces showed neither.
+- **Cause.** A stay grew with the rate, to pay for the clients' new connections. When the crowding eased, the load rose to 22,000 a second and one stay lasted for over a minute. A round of the
+  cluster takes three. Cold data was not copied meanwhile, since the edge was expected to even it out. The wait during overloads then made it worse: on a shared host every machine waits for cores, so
+  the edge stayed although its leader was idle for a quarter of the time.
+- **Fix.** A client keeps its connections, so below 64 machines the rate counts in proportion to the cluster's size (`a_busy_edge_soon_goes_round_a_small_cluster`). Edges wait out an overload only
+  while their own leader's requests queue (`waiting_for_cores_is_no_overload_while_the_thread_keeps_up`). Under the same crowding none of 16 failed, and the slowest took 37 s.
+- **Left.** Some runs before the fix passed because cold data moved in a sudden burst. We suspect that one low reading of a machine's growth removes the allowance for what edges will even out.

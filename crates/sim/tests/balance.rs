@@ -233,3 +233,15 @@ fn reads_of_data_that_never_changes_spread_over_the_leaders() -> Result<(), Viol
     assert_eq!(floor.moves(), moves, "an idle cluster is still moving things");
     floor.world.check_history()
 }
+
+/// The edge has a whole batch rate of requests, for which a large cluster would keep it in place for eight seconds.
+#[test]
+fn a_busy_edge_soon_goes_round_a_small_cluster() -> Result<(), Violation> {
+    let limits = Limits { batch_rate: REQUESTS_A_SECOND as f32, shortest_stay: SECOND, ..Limits::default() };
+    let mut floor = Floor::with_limits(9, limits)?;
+    floor.draws = vec![0];
+    floor.work(12)?;
+    let bytes = floor.each(|status| status.replicas.iter().map(|replica| replica.bytes).sum());
+    assert!(peak(&bytes) < 1.3, "{bytes:?}");
+    floor.world.check_history()
+}

@@ -88,6 +88,8 @@ pub struct Gauge {
     quickest_round: Option<Duration>,
     /// The rounds of reads since the last reading that queued, less those that did not.
     queued_rounds: i32,
+    /// Whether requests queued at the last reading. A wait for a core does not count, if the thread then keeps up.
+    requests_queued: bool,
     congested_readings: u32,
 }
 
@@ -119,6 +121,12 @@ impl Gauge {
         self.queued_rounds += if waited > 3 * quickest + READ_QUEUEING { 1 } else { -1 };
     }
 
+    /// Returns whether this machine has more requests than it keeps up with, and most other leaders are congested too.
+    /// On a host that is merely shared with other work, all of them wait for cores at any load.
+    pub fn is_overloaded_with_others(&self, loads: &Loads) -> bool {
+        self.requests_queued && loads.is_mostly_congested()
+    }
+
     /// Notes that an edge is on its way here. Its clients will connect all at once, which shows nothing about the machine.
     pub fn expect_edge(&mut self) {
         self.congested_readings = 0;
@@ -136,6 +144,7 @@ impl Gauge {
     fn read_congestion(&mut self, is_widespread: bool, most_strain: f32) {
         let own = &mut self.burden;
         let requests_queued = std::mem::take(&mut self.queued_rounds) > 0 || own.busy > SATURATED;
+        self.requests_queued = requests_queued;
         own.is_congested = requests_queued || self.core_wait > LONG_CORE_WAIT;
         self.quickest_round =
             self.quickest_round.map(|quickest| quickest.mul_f32(ROUND_TRIP_DRIFT) + Duration::from_micros(1));
@@ -190,6 +199,20 @@ mod tests {
     #[test]
     fn queues_that_all_machines_have_earn_none() {
         assert_eq!(handicap_after(&[3, 3, 40, 40, 40, 40, 40], true), 1.0);
+    }
+
+    #[test]
+    fn waiting_for_cores_is_no_overload_while_the_thread_keeps_up() {
+        let is_overloaded = |busy| {
+            let (mut loads, mut gauge) = (Loads::default(), Gauge::default());
+            let burden = Burden { is_congested: true, ..Burden::default() };
+            loads.hear(Load { burden, ..load(1, 0.0, 0.0) });
+            gauge.burden.busy = busy;
+            gauge.handle_core_wait(4 * LONG_CORE_WAIT);
+            gauge.read_congestion(true, Limits::default().most_strain());
+            gauge.is_overloaded_with_others(&loads)
+        };
+        assert_eq!([is_overloaded(0.7), is_overloaded(1.0)], [false, true]);
     }
 
     #[test]

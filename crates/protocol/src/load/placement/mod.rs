@@ -229,10 +229,14 @@ pub fn is_worth_spreading(bid: &Bid, scale: &Scale) -> bool {
 }
 
 /// Returns how long a group keeps its edges, however soon they fill its machines. Each edge that moves costs a handoff,
-/// and each of its clients a new connection, so many edges or many requests stay longer.
-pub fn stay(edges: u32, rate: f32, limits: &Limits) -> Duration {
+/// and each of its clients a new connection, so many edges or many requests stay longer. Requests count for less in a
+/// cluster of few `machines`, where the edges soon return to leaders that their clients have used before.
+pub fn stay(edges: u32, rate: f32, machines: usize, limits: &Limits) -> Duration {
     /// The clients of one batch rate of requests weigh as much as so many edges.
     const EDGES_PER_BATCH_RATE: f32 = 8.0;
-    let cost = (edges as f32).max(EDGES_PER_BATCH_RATE * rate / limits.batch_rate).max(1.0);
+    /// From this many machines on, every move is taken to need new connections.
+    const MANY_MACHINES: f32 = 64.0;
+    let reconnecting = rate * (machines as f32 / MANY_MACHINES).min(1.0);
+    let cost = (edges as f32).max(EDGES_PER_BATCH_RATE * reconnecting / limits.batch_rate).max(1.0);
     limits.shortest_stay.mul_f32(cost).min(limits.longest_stay())
 }

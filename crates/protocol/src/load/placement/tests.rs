@@ -121,7 +121,8 @@ impl Cluster {
                     .is_some(),
                 own.strain() > scale.most_strain(),
             );
-            let may_fill = self.now - since >= stay(rates.len() as u32, own.rate, &self.limits);
+            let may_fill = self.now - since
+                >= stay(rates.len() as u32, own.rate, self.roster.machines.len(), &self.limits);
             let successor = (may_fill.then_some(Departure::Filled).into_iter().chain([Departure::Crowded]))
                 .filter(|_| !is_surplus)
                 .find_map(|cause| placement.successor(&own, cause, &mut self.rng));

@@ -140,11 +140,11 @@ impl Tenure {
             .is_some_and(|free| scale.excess_bytes(own) > SHARE_OF_FREE_SPACE * free as f32);
         let stay = if is_short_of_room {
             env.limits.shortest_stay
-        } else if env.loads.is_mostly_congested() {
+        } else if env.gauge.is_overloaded_with_others(&env.loads) {
             // A move costs forwards and shrinks batches, which would deepen an overload.
             env.limits.longest_stay()
         } else {
-            stay(self.edges_taken, own.rate, &env.limits)
+            stay(self.edges_taken, own.rate, env.roster.machines.len(), &env.limits)
         };
         let causes = [
             (Departure::Unsound, is_unsound),
