@@ -252,13 +252,14 @@ def harm(report, failure):
     for second, name in enumerate(["before", "during", "after"], int(failure["at_s"]) - 1):
         p99s = [seconds[second]["p99_ms"] for seconds in spared if second < len(seconds)]
         figures[f"spared_p99_{name}_ms"] = max(p99s, default=0)
-    figures["normal_after_ms"] = max(0, last_abnormal_second(report) + 1 - failure["at_s"]) * 1000
+    figures["normal_after_ms"] = max(0, max(abnormal_seconds(report), default=-1) + 1 - failure["at_s"]) * 1000
     return figures
 
 
-def last_abnormal_second(report):
-    """The last second of the run in which some busy group was slow or failed a request, or -1."""
+def abnormal_seconds(report):
+    """The seconds of the run in which some busy group was slow or failed a request, each with its worst p99."""
     least = BUSY_SHARE * report["achieved_rate"]
     seconds = (entry for group in report["groups"].values() for entry in enumerate(group))
     busy = ((second, figures) for second, figures in seconds if figures["operations"] >= least)
-    return max((second for second, figures in busy if figures["errors"] or figures["p99_ms"] > NORMAL_P99_MS), default=-1)
+    # Of several entries for one second, the dictionary keeps the last, which is the worst.
+    return dict(sorted((second, figures["p99_ms"]) for second, figures in busy if figures["errors"] or figures["p99_ms"] > NORMAL_P99_MS))
