@@ -100,3 +100,5 @@ At 50,000 every request was answered. The rate served is lower because it is tak
 
 A sixth of the nodes then rejoined empty, and 3 s later new clients looked up about 600 old keys through them. No answer took more than one forward, but **203 lookups failed**. We did not keep their errors, and do not know
 the cause. The step came straight after an overload, on the real disk, whereas [the earlier run](one-step-routing.md#measured) had its files in memory and a light load.
+
+We ran that step three more times at `5cf4901`, without link-time optimisation, once after an overload of 100,000 a second. No lookup failed, and none took more than 2 forwards. The first run is still unexplained.
