@@ -50,6 +50,7 @@ That went on into this run's second minute, and accounts for most of its handoff
 
 **The proxied runs at the end were much worse than those at the start, and we do not know why.** The build had changed, every node had been restarted with a cold cache, overloads had gone before, and the hosts' neighbours may have changed too.
 So the two failures were measured against a background that was already failing. After the power loss, throughput fell by a fifth for under half a second and was then above the offered rate. The failures came over the following 25 s, most of them after that host's nodes had been started again.
+Each host was chosen as the busiest some seconds before it failed: about 5 for the first, and 15 for the second.
 
 ## What the tree's parts contribute
 
