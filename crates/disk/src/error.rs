@@ -13,9 +13,9 @@ pub enum DiskError {
     )]
     Locked { dir: PathBuf },
     #[error(
-        "{} has format {found}, and this release {FORMAT}. Nothing was changed. Run the release \
-         that wrote it",
-        path.display()
+        "{} has format {found}, and this release {FORMAT}. Nothing was changed. {}",
+        path.display(),
+        FORMAT.remedy_for(*found)
     )]
     Format { path: PathBuf, found: u32 },
     #[error(

@@ -44,6 +44,7 @@ use crate::context::Context;
 pub use crate::error::DiskError;
 use crate::fs::{FileSystem, OsFs};
 pub use crate::mark::mark_path;
+pub use crate::recovery::check_format;
 use crate::scrub::SmallFiles;
 use crate::store::{Job, Readers, Source};
 use crate::watermark::Watermark;

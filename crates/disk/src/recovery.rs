@@ -11,12 +11,13 @@ use std::sync::Arc;
 use rightlink_protocol::storage::Recovered;
 
 use crate::context::Context;
-use crate::error::{DiskError, Doing, Result};
-use crate::fs::{FileSystem, Lock, create_dir_durably};
+use crate::error::{DiskError, Doing, READ, Result};
+use crate::fs::{FileSystem, Lock, SECTOR_BYTES, create_dir_durably, read_whole};
 use crate::log::{self, FoundLog, Log};
 use crate::mark::MarkFile;
 use crate::note::Note;
 use crate::room::SET_ASIDE;
+use crate::seal::{Unreadable, unseal};
 use crate::stamp::{self, DiskId, Stamp};
 use crate::store::{self, FoundStore, Store};
 use crate::watermark::Watermark;
@@ -32,6 +33,18 @@ pub(crate) fn lock(fs: &dyn FileSystem, dir: &Path) -> Result<Lock> {
         Err(error) if error.kind() == ErrorKind::WouldBlock => Err(DiskError::Locked { dir: dir.to_owned() }),
         result => result.doing("lock", &path),
     }
+}
+
+/// Fails if a release of another format wrote `dir`. Unlike opening the disk, this changes nothing.
+pub fn check_format(fs: &dyn FileSystem, dir: &Path) -> Result<()> {
+    let path = dir.join(stamp::FILE);
+    let copies = read_whole(fs, &path).doing(READ, &path)?.unwrap_or_default();
+    for copy in copies.chunks(SECTOR_BYTES) {
+        if let Err(Unreadable::Format(found)) = unseal::<Stamp>(copy) {
+            return Err(DiskError::Format { path, found });
+        }
+    }
+    Ok(())
 }
 
 pub(crate) fn recover(

@@ -70,6 +70,10 @@ impl Directory {
                 _ => return Err(ServerError::NotOurs { path: self.path.clone(), entry }),
             }
         }
+        if let Contents::Orphaned(owner) = contents {
+            // Otherwise it would be given an identity of this format, which the release that wrote it refuses.
+            rightlink_disk::check_format(&OsFs, &self.path.join(owner.folder_name()))?;
+        }
         Ok(contents)
     }
 

@@ -85,8 +85,8 @@ pub enum ServerError {
     Replaced { address: String, witness: String },
 
     #[error(
-        "{path} has format {version}, and this release {FORMAT}. Nothing was changed. Run the release that \
-         wrote it."
+        "{path} has format {version}, and this release {FORMAT}. Nothing was changed. {}.",
+        FORMAT.remedy_for(*.version)
     )]
     UnknownFormat { path: PathBuf, version: u32 },
 

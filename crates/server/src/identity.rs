@@ -56,7 +56,10 @@ impl Identity {
             .and_then(|(contents, _)| contents.strip_prefix(MAGIC)?.split_first_chunk())
             .ok_or(Unreadable::Damaged)?;
         match u32::from_be_bytes(*format) {
-            format if FORMAT.reads.contains(format) => codec::decode(body).map_err(|_| Unreadable::Damaged),
+            // The checksum is right, so a body that cannot be decoded is another build's, and no damage.
+            format if FORMAT.reads.contains(format) => {
+                codec::decode(body).map_err(|_| Unreadable::Format(format))
+            }
             other => Err(Unreadable::Format(other)),
         }
     }
@@ -101,7 +104,7 @@ mod tests {
 
     #[test]
     fn a_sound_file_of_another_format_is_not_damage() {
-        for format in [FORMAT.reads.oldest - 1, FORMAT.reads.newest + 1] {
+        for format in [FORMAT.reads.oldest - 1, FORMAT.writes, FORMAT.reads.newest + 1] {
             let mut file = [&MAGIC[..], &format.to_be_bytes()].concat();
             file.extend(crc32fast::hash(&file).to_be_bytes());
             assert_eq!(Identity::decode(&file), Err(Unreadable::Format(format)));

@@ -6,7 +6,7 @@ use std::fmt;
 pub const VERSIONS: Versions = Versions { oldest: 1, newest: 1 };
 
 /// All that machines encode for each other, for operators' tools and for their disks.
-pub const FORMAT: Format = Format { writes: 5, reads: Versions { oldest: 5, newest: 5 } };
+pub const FORMAT: Format = Format { writes: 6, reads: Versions { oldest: 6, newest: 6 } };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Versions {
@@ -38,6 +38,17 @@ impl Format {
     /// Whether each can read what the other writes.
     pub const fn suits(self, other: Format) -> bool {
         self.reads.contains(other.writes) && other.reads.contains(self.writes)
+    }
+
+    /// Says what an operator can do with a directory of the format `found`, which this release cannot read.
+    pub const fn remedy_for(self, found: u32) -> &'static str {
+        if found < self.reads.oldest {
+            "Run the release that wrote it. To bring its data over, take a backup with that release \
+             (`rightlink backup`), start this one on empty directories, and run `rightlink init` and \
+             `rightlink restore`"
+        } else {
+            "Run the release that wrote it"
+        }
     }
 }
 

@@ -54,3 +54,28 @@ fn a_directory_that_a_later_release_has_written_to_is_not_taken_for_a_failed_dis
     assert!(!ran.fails(2, &format!("has format {later}")).stderr.contains("replace the disk"));
     assert_eq!(fs::read(stamp).unwrap(), forged);
 }
+
+/// The builds that wrote format 5 did not all encode it alike, so some took the directories of others for damaged.
+#[test]
+fn a_directory_of_format_5_is_refused_untouched_with_the_way_to_bring_its_data_over() {
+    let cluster = Cluster::up(1, "");
+    cluster.local.kill(&[0]).unwrap();
+    let dir = cluster.local.data_dir(0);
+    let data = fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().path()).find(|path| path.is_dir());
+    let (identity, stamp) = (dir.join("identity"), data.unwrap().join("stamp"));
+    let mut old_stamp = [5u32.to_le_bytes(), [0; 4]].concat();
+    old_stamp.splice(..0, xxhash_rust::xxh3::xxh3_64(&old_stamp).to_le_bytes());
+    old_stamp.resize(8192, 0);
+    fs::write(&stamp, &old_stamp).unwrap();
+    // The magic word, the format and their CRC-32.
+    let old_identity = b"rightlnk\0\0\0\x05\x84\xc7\x28\x0e".to_vec();
+    fs::write(&identity, &old_identity).unwrap();
+
+    for expected_identity in [Some(old_identity), None] {
+        let ran = rightlink(&format!("node --dir {} --listen {}", dir.display(), cluster.local.address(0)));
+        let said = &ran.fails(2, "has format 5").stderr;
+        assert!(said.contains("rightlink backup") && said.contains("rightlink restore"), "{said}");
+        assert_eq!((fs::read(&identity).ok(), &fs::read(&stamp).unwrap()), (expected_identity, &old_stamp));
+        let _ = fs::remove_file(&identity);
+    }
+}

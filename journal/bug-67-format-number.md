@@ -1,0 +1,26 @@
+# A directory of an earlier build was called damaged
+
+Status: fixed
+
+## How it showed
+
+An outside review started a node on a sound directory of `694922a`. The node said that its identity was missing or damaged, and waited for ever.
+
+## Cause
+
+Encodings changed while the format's number stayed at 5. An identity with a right checksum and a body that could not be decoded counted as damage.
+
+## Fix
+
+The format is now 6, and reads no earlier one. A node refuses an older directory before it writes anything, also when the identity file is
+gone, and says how to bring the data over. An identity whose checksum is right is never called damaged.
+
+## Test
+
+`versions::a_directory_of_format_5_is_refused_untouched_with_the_way_to_bring_its_data_over`, and `identity::tests::a_sound_file_of_another_format_is_not_damage`.
+Without the fix the second finds `Damaged`, and in the first the node waits to rejoin and does not exit.
+
+## Cost
+
+Format and protocol: there is no rolling upgrade from format 5. Data comes over by a backup with the old program and a restore with the new.
+The client protocol and the format of backups are unchanged.
