@@ -1,0 +1,137 @@
+"""Nodes on pretended computers, for the scripts about old disks and marks (standard library only).
+
+A computer is a private place for marks, which a reboot empties, and a directory for a watermark. Each node runs in a
+mount namespace of its own, so these scripts must run as root or in a user namespace.
+"""
+
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import time
+
+from rawclient import BIN
+from verdict import give_up
+
+MARKS = f"/dev/shm/rightlink-{os.geteuid()}"
+
+
+class Site:
+    """Machines are letters, and each has a fixed address. A process is named after the directory that it runs on."""
+
+    def __init__(self, machines="abc", watermarks=False, port=12400):
+        self.dir, self.watermarks, self.running = tempfile.mkdtemp(), watermarks, {}
+        self.address = {m: f"127.0.0.1:{port + i}" for i, m in enumerate(machines)}
+        self.all = ",".join(self.address.values())
+        os.makedirs(MARKS, mode=0o700, exist_ok=True)
+
+    def start(self, disk, computer=None, watermark=None, join=None, listen=None, mounted=True):
+        """The first letter of `disk` is the machine. Its computer is named likewise unless another is given."""
+        home = f"{self.dir}/computer-{computer or disk[0]}"
+        os.makedirs(f"{home}/marks", mode=0o700, exist_ok=True)
+        second_disk = f"{home}/second-disk" if mounted else f"{home}/bare-mount-point"
+        os.makedirs(second_disk, exist_ok=True)
+        os.makedirs(f"{self.dir}/mnt", exist_ok=True)
+        mounts = f"mount --bind {home}/marks {MARKS} && mount --bind {second_disk} {self.dir}/mnt"
+        node = [
+            BIN,
+            "node",
+            "--dir",
+            f"{self.dir}/{disk}",
+            "--listen",
+            listen or self.address[disk[0]],
+            "--advertise",
+            self.address[disk[0]],
+            "--cache-mb",
+            "32",
+            "--join",
+            join or self.all,
+        ]
+        if self.watermarks if watermark is None else watermark:
+            node += ["--watermark-dir", f"{self.dir}/mnt"]
+        self.running[disk] = subprocess.Popen(
+            ["unshare", "--mount", "sh", "-c", mounts + ' && exec "$@"', "-", *node],
+            stderr=open(f"{self.dir}/{disk}.log", "a"),
+        )
+
+    def kill(self, *disks, how=signal.SIGKILL):
+        for disk in disks:
+            self.running[disk].send_signal(how)
+        for disk in disks:
+            self.running.pop(disk).wait()
+
+    def stop(self, *disks):
+        self.kill(*disks, how=signal.SIGTERM)
+
+    def pause(self, *disks):
+        [self.running[disk].send_signal(signal.SIGSTOP) for disk in disks]
+
+    def resume(self, *disks):
+        [self.running[disk].send_signal(signal.SIGCONT) for disk in disks]
+
+    def reboot(self, *computers):
+        [shutil.rmtree(f"{self.dir}/computer-{c}/marks") for c in computers]
+
+    def log(self, disk):
+        return open(f"{self.dir}/{disk}.log", errors="replace").read()
+
+    def copy(self, source, target):
+        """Copies a directory in one instant, as a snapshot would. What was at `target` is gone."""
+        live = [process for disk, process in self.running.items() if disk == source]
+        for process in live:
+            process.send_signal(signal.SIGSTOP)
+        time.sleep(0.1)
+        shutil.rmtree(f"{self.dir}/{target}", ignore_errors=True)
+        subprocess.run(["cp", "-a", "--sparse=always", f"{self.dir}/{source}", f"{self.dir}/{target}"], check=True)
+        for process in live:
+            process.send_signal(signal.SIGCONT)
+
+    def cli(self, *args, at=None, **options):
+        cluster = ",".join(self.address[m] for m in at) if at else self.all
+        return subprocess.run([BIN, *map(str, args), "--cluster", cluster], capture_output=True, text=True, **options)
+
+    def found(self, machines=None, *flags):
+        for machine in machines or self.address:
+            self.start(machine)
+        self.until(lambda: self.cli("init", *flags, at=machines).returncode == 0, "the cluster was not founded")
+        self.until_well(machines)
+
+    def until(self, holds, complaint, seconds=30):
+        deadline = time.time() + seconds
+        while not holds():
+            if time.time() > deadline:
+                give_up(complaint)
+            time.sleep(0.2)
+
+    def verdict(self, at=None):
+        return (self.cli("status", at=at).stdout.strip().splitlines() or ["no answer"])[-1]
+
+    def is_well(self, at=None):
+        return "All is well" in self.cli("status", at=at).stdout
+
+    def until_well(self, at=None, seconds=30):
+        self.until(lambda: self.is_well(at), "the cluster did not become well", seconds)
+
+    def put(self, key, value, at=None):
+        self.until(lambda: self.cli("put", key, value, at=at).returncode == 0, f"{value} was not acknowledged")
+
+    def get(self, key, at=None, seconds=0):
+        """The value, or "absent", or "refused" if no answer came within so many seconds."""
+        deadline = time.time() + seconds
+        while True:
+            done = self.cli("get", key, "--timeout", "2s", at=at)
+            if done.returncode == 0:
+                return done.stdout.strip()
+            if done.returncode == 1:
+                return "absent"
+            if time.time() > deadline:
+                return "refused"
+            time.sleep(0.2)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.kill(*self.running)
+        shutil.rmtree(self.dir)
