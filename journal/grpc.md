@@ -32,7 +32,7 @@ Otherwise a write to a cluster that is down would end as unknown.
 Python's blocking streams have no timeout for one message, so a frozen machine would hold a scan for ever. Each stream instead has a deadline of 2.5 s, and a long
 scan opens the next from its cursor. That throws away what was read ahead, so the window is 1 MiB.
 
-`examples/rightlink.py` spoke the native protocol, and no test ran it. Python users now have the package, and `tools/audit/client.go` shows the native protocol.
+`examples/rightlink.py` spoke the native protocol, and no test ran it. Python users now have the package, and `tools/audit/recorder/client.go` shows the native protocol.
 So it went.
 
 ## Threads

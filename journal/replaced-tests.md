@@ -112,7 +112,7 @@ trace shows the old leader proposing a split that reaches nobody, and its succes
 
 ## The outside check's own corrections
 
-It corrected itself three times after failures ([its findings](../docs/promises.md#findings)). Each was then read by someone else.
+It corrected itself three times after failures ([its findings](outside-checks.md#findings)). Each was then read by someone else.
 
 | Change | Verdict | Since |
 |---|---|---|
@@ -155,7 +155,7 @@ old system, that clock was read so late that a timeout after 240 of 300 ms passe
 
 ## A fifth reading
 
-Of the last outside check's five [corrections](../docs/promises.md#findings), and of three commits. One is weaker than its promise. None can hide a lost write or a wrong answer that the documents forbid.
+Of the last outside check's five [corrections](outside-checks.md#findings), and of three commits. One is weaker than its promise. None can hide a lost write or a wrong answer that the documents forbid.
 
 | Change | Verdict |
 |---|---|

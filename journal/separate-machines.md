@@ -1,6 +1,6 @@
 # Faults on separate machines
 
-These are the first runs. [docs/promises.md](../docs/promises.md) has the last, on the final version.
+These are the first runs. [outside-checks.md](outside-checks.md) has later ones.
 
 Nine virtual machines of two cores each ran `rightlink node --cache-mb 8`, founded with `--leaf-records 16 --fanout 16`.
 A tenth ran [tools/audit](../tools/audit) (128 clients) and `rightlink bench --rate 3000 --clients 128`. The machines

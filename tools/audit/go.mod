@@ -1,3 +1,0 @@
-module rightlink/audit
-
-go 1.24
