@@ -5,6 +5,9 @@ use std::str::FromStr;
 
 use bytes::Bytes;
 use jiff::Timestamp;
+use jiff::civil::date;
+use jiff::fmt::temporal::Pieces;
+use jiff::tz::Offset;
 
 use crate::key_text::{escape, unescape};
 
@@ -44,6 +47,8 @@ pub enum KeyError {
     Time(String),
     #[error("`{0}` cannot be part of a key: times begin in 1970 and count whole microseconds")]
     TimeOutOfRange(String),
+    #[error("`{0}` is a leap second, which a key's time cannot tell from the second before it")]
+    LeapSecond(String),
 }
 
 impl ScanKey {
@@ -77,7 +82,10 @@ impl ScanKey {
         if is_number(text) {
             return text.parse().map_err(|_| KeyError::Time(text.into()));
         }
-        let nanos = text.parse::<Timestamp>().map_err(|_| KeyError::Time(text.into()))?.as_nanosecond();
+        let nanos = nanos_since_1970(text).ok_or_else(|| KeyError::Time(text.into()))?;
+        if is_leap_second(text) {
+            return Err(KeyError::LeapSecond(text.into()));
+        }
         let micros = u64::try_from(nanos / 1000).ok().filter(|_| nanos % 1000 == 0);
         micros.ok_or_else(|| KeyError::TimeOutOfRange(text.into()))
     }
@@ -102,6 +110,19 @@ impl fmt::Display for ScanKey {
         let time = to_timestamp(self.micros).map_or_else(|| self.micros.to_string(), |time| time.to_string());
         write!(f, "{}/{time}/{}", self.depot, escape(&self.parcel))
     }
+}
+
+/// Reads an RFC 3339 time. A [`Timestamp`] would not do, since it ends a day before the year 9999 does.
+fn nanos_since_1970(text: &str) -> Option<i128> {
+    let pieces = Pieces::parse(text).ok()?;
+    let local = pieces.date().to_datetime(pieces.time()?).duration_since(date(1970, 1, 1).at(0, 0, 0, 0));
+    Some((local - pieces.to_numeric_offset()?.duration_since(Offset::UTC)).as_nanos())
+}
+
+/// Says whether a valid time names second 60, which the parser reads as second 59.
+fn is_leap_second(text: &str) -> bool {
+    let clock = text.split(['T', 't', ' ']).nth(1).unwrap_or_default();
+    clock.bytes().filter(|&byte| byte != b':').skip(4).take(2).eq(*b"60")
 }
 
 /// Rust's own parser would also take a sign.
@@ -148,6 +169,19 @@ mod tests {
         );
         assert_eq!(ScanKey::parse_bound("17").unwrap(), &b"\0\0\0\x11"[..]);
         assert_eq!(ScanKey::parse_bound("17/258").unwrap(), ScanKey::bound(17, Some(258)));
+    }
+
+    #[test]
+    fn a_leap_second_is_not_taken_for_the_second_before_it() {
+        for text in ["2016-12-31T23:59:60Z", "2017-01-01 00:59:60.5+01:00", "20161231t235960Z"] {
+            assert_eq!(ScanKey::parse_time(text), Err(KeyError::LeapSecond(text.into())));
+        }
+        assert_eq!(ScanKey::parse_time("2016-12-31T23:59:59.60Z"), Ok(1_483_228_799_600_000));
+    }
+
+    #[test]
+    fn the_last_second_of_the_year_9999_is_a_time() {
+        assert_eq!(ScanKey::parse_time("9999-12-31T23:59:59Z"), Ok(253_402_300_799_000_000));
     }
 
     #[test]
