@@ -1,8 +1,12 @@
 """The package, on a cluster that is well."""
 
 import os
+import secrets
+import threading
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
+from typing import Any
 
 import pytest
 from cluster import Cluster
@@ -26,6 +30,31 @@ def test_python_and_the_program_mean_the_same_by_a_key(shared: Cluster, client: 
     assert shared.run("get", key) == "belt 4\n"
     shared.run("put", "2/1970-01-01T00:00:01Z/1ZA", "belt 2")
     assert list(client.scan(Key(2), Key(3))) == [(Key(2, 1_000_000, "1ZA"), b"belt 2"), (key, b"belt 4")]
+
+
+def test_the_program_reads_an_awkward_key_back_from_its_text(shared: Cluster, client: Client) -> None:
+    parcels = [rb"a\x41", b"\0\n\xff'", "\u0085/".encode()]
+    last_second = datetime(9999, 12, 31, 23, 59, 59, tzinfo=timezone.utc)
+    keys = [Key(7, 1, parcel) for parcel in parcels] + [Key(7, last_second, "P")]
+    for key in keys + [Key.of(text) for text in [b"k", b"a/b", b"-x", b"17"]]:
+        client.put(key, key.hex().encode())
+        assert shared.run("get", key) == key.hex() + "\n"
+
+
+def test_none_is_not_taken_for_an_empty_key_or_value(client: Client) -> None:
+    nothing: Any = None
+    first_batch = {Key(8, time, "P"): b"" for time in range(1500)}
+    misuses: list[Callable[[], object]] = [
+        lambda: client.put(nothing, b"value"),
+        lambda: client.put(Key(8, 1, "P"), nothing),
+        lambda: client.delete(nothing),
+        lambda: client.get(nothing),
+        lambda: client.put_many({**first_batch, Key(8, 1500, "P"): nothing}),
+    ]
+    for misuse in misuses:
+        with pytest.raises(TypeError, match="Nothing was changed"):
+            misuse()
+    assert (client.get(b""), list(client.scan(Key(8), Key(9)))) == (None, [])
 
 
 @pytest.mark.parametrize("reverse", [False, True])
@@ -68,3 +97,27 @@ def test_a_forked_child_does_not_repeat_its_parents_ids(monkeypatch: pytest.Monk
         monkeypatch.setattr(os, "getpid", lambda: 0)
     with session.identify([childs], stamp=1):
         assert childs.session != parents.session
+
+
+def test_no_thread_of_a_forked_child_repeats_its_parents_ids(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A second thread writes just while the first is drawing the child's session."""
+    session, parents, firsts, seconds = Session(), WriteId(), WriteId(), WriteId()
+    draw = secrets.randbelow
+
+    def write(id: WriteId) -> None:
+        with session.identify([id], stamp=1):
+            pass
+
+    def draw_after_a_second_write(bound: int) -> int:
+        monkeypatch.setattr(secrets, "randbelow", draw)
+        second = threading.Thread(target=write, args=[seconds])
+        second.start()
+        second.join()
+        return draw(bound)
+
+    write(parents)
+    monkeypatch.setattr(os, "getpid", lambda: 0)
+    monkeypatch.setattr(secrets, "randbelow", draw_after_a_second_write)
+    write(firsts)
+    assert seconds.number and parents.session not in (firsts.session, seconds.session)
+    assert (firsts.session, firsts.number) != (seconds.session, seconds.number)

@@ -7,7 +7,7 @@ from cluster import Cluster, insist, until
 from grpc import StatusCode
 from plain import REFUSED, failure, plain
 
-from rightlink import Incomplete, Key, Refused
+from rightlink import Client, Incomplete, Key, Refused
 
 
 def fill(cluster: Cluster) -> dict[Key, bytes]:
@@ -72,6 +72,12 @@ def test_a_dead_range_is_refused_while_the_others_serve() -> None:
             client.put_many(dict.fromkeys([dead[0], *healthy], b"during"))
         assert {key: type(error) for key, error in raised.value.failures.items()} == {dead[0]: Refused}
         records.update(dict.fromkeys(healthy, b"during"))
+        # However many dead keys come first, the healthy ones have their turn before the time is up.
+        neighbours = [Key.of(dead[0] + number.to_bytes(2, "big")) for number in range(900)]
+        with pytest.raises(Incomplete) as raised:
+            Client(cluster.addresses, timeout=30).put_many(dict.fromkeys([dead[0], *neighbours, *healthy], b"during"))
+        assert not raised.value.failures.keys() & healthy
+        records.update((key, b"during") for key in neighbours if key not in raised.value.failures)
         assert all(list(client.scan(key, key + b"\0")) == [(key, b"during")] for key in healthy)
         scan = client.scan()
         rows: list[tuple[Key, bytes]] = []

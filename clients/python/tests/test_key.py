@@ -22,7 +22,7 @@ def test_bounds_sort_before_the_keys_that_begin_with_them() -> None:
 
 def test_any_key_can_be_shown() -> None:
     keys = [Key(17), Key(17, 0), Key(17, EIGHT, b"\xff"), Key(17, 1 << 63, "P"), Key.of(b"k")]
-    texts = ["17", "17/1970-01-01T00:00:00Z", r"17/2027-01-01T08:00:00.000001Z/\xff", f"17/{1 << 63}/P", "b'k'"]
+    texts = ["17", "17/1970-01-01T00:00:00Z", r"17/2027-01-01T08:00:00.000001Z/\xff", f"17/{1 << 63}/P", "k"]
     assert list(map(str, keys)) == texts
 
 

@@ -1,6 +1,7 @@
 """An address leads to a machine of another cluster."""
 
 import shutil
+from typing import Any
 
 import grpc
 import pytest
@@ -29,6 +30,23 @@ def test_a_client_does_not_follow_its_address_into_another_cluster() -> None:
         with pytest.raises(Refused, match=f", not {client.cluster_id}"):
             list(client.scan())
         assert list(cluster.client().scan()) == []
+
+
+def test_a_probe_that_runs_out_of_time_does_not_hide_what_a_machine_said(
+    shared: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client = Client(shared.addresses[0], timeout=3, cluster_id="0123456789abcdef")
+    health = client._machines._all[0].health
+    answers: list[Any] = []
+    probe = health.with_call
+
+    def answer_only_once(request: Any, _: float) -> Any:
+        answers.append(probe(request, -1 if answers else PATIENCE_S))
+        return answers[-1]
+
+    monkeypatch.setattr(health, "with_call", answer_only_once)
+    with pytest.raises(Refused, match=", not 0123456789abcdef"):
+        client.get(KEY)
 
 
 def test_addresses_of_two_clusters_are_invalid_unless_the_id_says_which_is_meant() -> None:

@@ -2,12 +2,10 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 
-import grpc
-
 from . import store_pb2 as pb
 from ._errors import Error
-from ._machines import Machine, Machines
-from ._setbacks import Setbacks, failure_of
+from ._machines import Machine, Machines, Trouble
+from ._setbacks import CALL_ERRORS, Setbacks, failure_of
 
 MAX_OPERATIONS = 1000
 MAX_BYTES = 1 << 20
@@ -33,7 +31,8 @@ def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) 
     """Writes must have their ids, since those that fail are sent again, to other machines."""
     outcomes: list[Outcome] = [None] * len(batch)
     pending = {place: Setbacks(writes=not operation.HasField("get")) for place, operation in enumerate(batch)}
-    for retries, (machine, patience) in enumerate(machines.attempts(deadline)):
+    trouble = Trouble()
+    for retries, (machine, patience) in enumerate(machines.attempts(deadline, trouble)):
         results = ask(machine, [batch[place] for place in pending], patience)
         if retries and not any(result.HasField("failure") for result in results):
             machines.budget.refund()
@@ -44,16 +43,16 @@ def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) 
                 continue
             setbacks.note(result.failure)
             if setbacks.is_hopeless:
-                outcomes[place] = pending.pop(place).error(machines.trouble)
+                outcomes[place] = pending.pop(place).error(trouble.text)
         if not pending:
             break
     for place, setbacks in pending.items():
-        outcomes[place] = setbacks.error(machines.trouble)
+        outcomes[place] = setbacks.error(trouble.text)
     return outcomes
 
 
 def ask(machine: Machine, operations: list[pb.Operation], patience: float) -> Sequence[pb.OperationResult]:
     try:
         return machine.batch(pb.BatchRequest(operations=operations), patience).results
-    except grpc.RpcError as error:
+    except CALL_ERRORS as error:
         return [pb.OperationResult(failure=failure_of(error, machine.address))] * len(operations)

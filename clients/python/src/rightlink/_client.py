@@ -26,6 +26,13 @@ MAX_TIMEOUT_S = 8 * 60
 LOOKUPS_AT_ONCE = 48
 
 
+class NoStamp(Exception):
+    """Every key of a batch was refused before anything was written, each for the reason in `refusals`."""
+
+    def __init__(self, refusals: list[Error]) -> None:
+        self.refusals = refusals
+
+
 class Client:
     """A client of one cluster, which threads may share. A key is a `Key` or any other bytes.
 
@@ -64,11 +71,11 @@ class Client:
 
     def put(self, key: bytes, value: bytes) -> None:
         """Returns once the record is on two disks."""
-        value_of(*self._write([pb.Operation(put=pb.PutRequest(key=key, value=value))]))
+        value_of(*self._write([put_of(key, value)]))
 
     def delete(self, key: bytes) -> None:
         """Succeeds whether or not the key was there."""
-        value_of(*self._write([pb.Operation(delete=pb.DeleteRequest(key=key))]))
+        value_of(*self._write([pb.Operation(delete=pb.DeleteRequest(key=required(key)))]))
 
     def scan(
         self, start: bytes = b"", end: bytes | None = None, *, reverse: bool = False, limit: int | None = None
@@ -82,7 +89,7 @@ class Client:
 
     def get_many(self, keys: Iterable[bytes]) -> list[bytes | None]:
         """The values in the order of the keys."""
-        lookups = (pb.Operation(get=pb.GetRequest(key=key)) for key in keys)
+        lookups = map(lookup_of, keys)
         values: list[bytes | None] = []
         while batch := list(islice(lookups, LOOKUPS_AT_ONCE)):
             values += map(value_of, _batch.perform(self._machines, batch, time.monotonic() + self._timeout))
@@ -91,7 +98,9 @@ class Client:
     def put_many(self, records: Mapping[AnyKey, bytes]) -> None:
         """Much faster than one at a time, but not atomic: `Incomplete` names the writes that failed."""
         failures: dict[Key, Error] = {}
-        for batch in _batch.split(pb.Operation(put=pb.PutRequest(key=k, value=v)) for k, v in records.items()):
+        # All are checked before any is sent, or one record's TypeError would hide what became of the earlier ones.
+        puts = [put_of(key, value) for key, value in records.items()]
+        for batch in _batch.split(puts):
             for operation, outcome in zip(batch, self._write(batch)):
                 if isinstance(outcome, Error):
                     failures[Key.of(operation.put.key)] = outcome
@@ -111,26 +120,35 @@ class Client:
 
     def _write_with_new_ids(self, batch: list[pb.Operation], deadline: float) -> list[_batch.Outcome]:
         writes = [operation.put if operation.HasField("put") else operation.delete for operation in batch]
-        outcomes: list[_batch.Outcome] = []
-        # A stamp is fetched by way of a key. If that is refused, so is its write, but the next may fare better.
-        for first, write in enumerate(writes):
-            try:
-                stamp = self._session.stamp(lambda: self._fetch_stamp(write.key, deadline))
-            except Refused as refusal:
-                outcomes.append(refusal)
-                continue
-            with self._session.identify([write.id for write in writes[first:]], stamp):
-                outcomes += _batch.perform(self._machines, batch[first:], deadline)
-            break
+        try:
+            stamp = self._session.stamp(lambda: self._fetch_stamp([write.key for write in writes], deadline))
+        except NoStamp as failure:
+            return list(failure.refusals)
+        with self._session.identify([write.id for write in writes], stamp):
+            outcomes = _batch.perform(self._machines, batch, deadline)
         if any(outcomes):
             self._session.doubt_stamp()
         return outcomes
 
-    def _fetch_stamp(self, key: bytes, deadline: float) -> int:
-        request = pb.GetStampRequest(key=key)
-        return self._machines.read(lambda machine, patience: machine.stamp(request, patience), deadline).stamp
+    def _fetch_stamp(self, keys: list[bytes], deadline: float) -> int:
+        """A stamp is fetched by way of a key, whose range must be served. Raises `NoStamp` if none of these will do."""
+        refusals: dict[int, Error] = {}
+        place: int | None = 0
+        while place is not None:
+            request = pb.GetStampRequest(key=keys[place])
+            try:
+                return self._machines.read(lambda machine, patience: machine.stamp(request, patience), deadline).stamp
+            except Refused as refusal:
+                refusals[place] = refusal
+            if place == 0 and len(keys) > 1:
+                # One batch of lookups finds the keys that are served, however many others come before them.
+                lookups = _batch.perform(self._machines, [lookup_of(key) for key in keys[1:]], deadline)
+                refusals |= {place: outcome for place, outcome in enumerate(lookups, 1) if isinstance(outcome, Error)}
+            place = next((place for place in range(len(keys)) if place not in refusals), None)
+        raise NoStamp([refusals[place] for place in range(len(keys))])
 
     def close(self) -> None:
+        """Ends other threads' calls too. A write that was sent and not yet answered raises `OutcomeUnknown`."""
         self._machines.close()
 
     def __enter__(self) -> Client:
@@ -144,3 +162,18 @@ def value_of(outcome: _batch.Outcome) -> bytes | None:
     if isinstance(outcome, Error):
         raise outcome
     return outcome
+
+
+def put_of(key: bytes, value: bytes) -> pb.Operation:
+    return pb.Operation(put=pb.PutRequest(key=required(key), value=required(value)))
+
+
+def lookup_of(key: bytes) -> pb.Operation:
+    return pb.Operation(get=pb.GetRequest(key=required(key)))
+
+
+def required(data: bytes | None) -> bytes:
+    """Rejects `None`, which protobuf would take for empty bytes."""
+    if data is None:
+        raise TypeError("a key or a value must be bytes, not None. Nothing was changed.")
+    return data

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import re
 from collections.abc import Callable
 from datetime import datetime, timedelta, timezone
 
@@ -55,20 +56,32 @@ class Key(bytes):
         return int.from_bytes(self[start:end], "big")
 
     def __str__(self) -> str:
-        """DEPOT/TIME/PARCEL, as the `rightlink` program reads it."""
+        """DEPOT/TIME/PARCEL, as the `rightlink` program reads it. A key that is too short for that is plain text."""
+        if len(self) == DEPOT_END:
+            return str(self.depot)
         if len(self) < TIME_END:
-            return str(self.depot) if len(self) == DEPOT_END else repr(bytes(self))
+            # The program would take a slash for the end of a depot, digits for a depot, and a hyphen for a flag.
+            return escape(self, also=r"|/|^[-0-9]")
         try:
             time = self.time.isoformat().replace("+00:00", "Z")
         except OverflowError:  # A scanner's clock can be wrong by more than a datetime can say.
             time = str(self.micros)
-        return f"{self.depot}/{time}/{self.parcel}".removesuffix("" if self.parcel else "/")
+        return f"{self.depot}/{time}/{escape(self[TIME_END:])}" if len(self) > TIME_END else f"{self.depot}/{time}"
 
     def __repr__(self) -> str:
         return f"<Key {self}>"
 
     def __reduce__(self) -> tuple[Callable[[bytes], Key], tuple[bytes]]:
         return Key.of, (bytes(self),)
+
+
+def escape(data: bytes, also: str = "") -> str:
+    """Writes as `\\xNN` each byte of a backslash, a quote, a control character or anything that is not UTF-8."""
+
+    def in_hex(found: re.Match[str]) -> str:
+        return "".join(f"\\x{byte:02x}" for byte in found[0].encode(errors="surrogateescape"))
+
+    return re.sub(r"[\\'\x00-\x1f\x7f-\x9f\udc80-\udcff]" + also, in_hex, data.decode(errors="surrogateescape"))
 
 
 def micros_of(time: datetime | int) -> int:

@@ -15,7 +15,7 @@ from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 from . import store_pb2 as pb
 from ._binding import Binding, cluster_of
 from ._budget import RetryBudget
-from ._setbacks import Setbacks, failure_of
+from ._setbacks import CALL_ERRORS, Setbacks, failure_of
 
 T = TypeVar("T")
 
@@ -42,6 +42,19 @@ CHANNEL_OPTIONS = [
 
 def read_credentials(tls: Path | None) -> list[bytes]:
     return [(tls / name).read_bytes() for name in ["ca.pem", "key.pem", "cert.pem"]] if tls else []
+
+
+class Trouble:
+    """Why one call could not ask a machine."""
+
+    def __init__(self) -> None:
+        self.text = "the time ran out before any was asked."
+        self._was_said = False
+
+    def note(self, text: str, *, was_said: bool) -> None:
+        # What a machine said tells more than a silence, which the call's own deadline may have caused.
+        if was_said or not self._was_said:
+            self.text, self._was_said = text, was_said
 
 
 class Machine:
@@ -78,9 +91,9 @@ class Machines:
         random.shuffle(self._all)
         self._current = 0
         self.budget = RetryBudget()
-        self.trouble = "the time ran out before any was asked."
+        self._is_closed = False
 
-    def attempts(self, deadline: float) -> Iterator[tuple[Machine, float]]:
+    def attempts(self, deadline: float, trouble: Trouble) -> Iterator[tuple[Machine, float]]:
         """Whom to ask, and how long to wait. To take the next pair is to say that this machine failed.
 
         Each pair but the first is paid for from the retry budget. The caller refunds that if the retry succeeds.
@@ -89,11 +102,14 @@ class Machines:
         is_retry = False
         pause, patience, probe_patience = FIRST_PAUSE_S, FIRST_PATIENCE_S, PROBE_PATIENCE_S
         while (now := time.monotonic()) < deadline:
+            if self._is_closed:
+                trouble.note("the client is closed.", was_said=True)
+                return
             if self.binding.cluster_id is None and len(self._all) > 1:
                 self._compare_clusters(min(probe_patience, (deadline - now) / 2))
             place = self._current
             machine = self._renewed(place)
-            if machine.is_trusted or self._probe(machine, min(probe_patience, deadline - time.monotonic())):
+            if machine.is_trusted or self._probe(machine, min(probe_patience, deadline - time.monotonic()), trouble):
                 if is_retry and not self.budget.spend(deadline):
                     return
                 is_retry = True
@@ -110,11 +126,11 @@ class Machines:
 
     def read(self, call: Callable[[Machine, float], T], deadline: float) -> T:
         """Makes a call that changes nothing, as often as it takes."""
-        setbacks = Setbacks(writes=False)
-        for retries, (machine, patience) in enumerate(self.attempts(deadline)):
+        setbacks, trouble = Setbacks(writes=False), Trouble()
+        for retries, (machine, patience) in enumerate(self.attempts(deadline, trouble)):
             try:
                 answer = call(machine, patience)
-            except grpc.RpcError as error:
+            except CALL_ERRORS as error:
                 setbacks.note(failure_of(error, machine.address))
                 if setbacks.is_hopeless:
                     break
@@ -122,7 +138,7 @@ class Machines:
                 if retries:
                     self.budget.refund()
                 return answer
-        raise setbacks.error(self.trouble)
+        raise setbacks.error(trouble.text)
 
     def _renewed(self, place: int) -> Machine:
         """A connection ends when its certificate expires. By then there should be a new one in its files."""
@@ -143,22 +159,24 @@ class Machines:
             for machine in machines:
                 machine.channel.close()
 
-    def _probe(self, machine: Machine, patience: float) -> bool:
+    def _probe(self, machine: Machine, patience: float, trouble: Trouble) -> bool:
         """gRPC does not say whether a failed call was ever sent, so a write to a dead machine would be left in doubt."""
         try:
             health, call = machine.health.with_call(HealthCheckRequest(), patience)
             if health.status != HealthCheckResponse.SERVING or (theirs := cluster_of(call)) is None:
-                trouble = f"{machine.address} is not serving."
+                trouble.note(f"{machine.address} is not serving.", was_said=True)
+            # So the client is bound before its first real call, and every one of those names the cluster.
+            elif self.binding.accepts(theirs):
+                machine.is_trusted = True
+                return True
             else:
-                # So the client is bound before its first real call, and every one of those names the cluster.
-                machine.is_trusted = self.binding.accepts(theirs)
-                trouble = f"{machine.address} is in cluster {theirs}, not {self.binding.cluster_id}."
-        except grpc.RpcError as error:
-            trouble = failure_of(error, machine.address).message
-        if not machine.is_trusted:
-            self.trouble = trouble
-        return machine.is_trusted
+                trouble.note(f"{machine.address} is in cluster {theirs}, not {self.binding.cluster_id}.", was_said=True)
+        except CALL_ERRORS as error:
+            failure = failure_of(error, machine.address)
+            trouble.note(failure.message, was_said=failure.refused)
+        return False
 
     def close(self) -> None:
+        self._is_closed = True
         for machine in self._all:
             machine.channel.close()

@@ -3,8 +3,8 @@
 from __future__ import annotations
 
 import time
-from collections import deque
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from contextlib import suppress
 
 import grpc
 
@@ -12,52 +12,62 @@ from . import store_pb2 as pb
 from ._key import Key
 from ._machines import Machine, Machines
 
+Stream = Iterator[pb.ScanResponse]
+
 
 class Scan(Iterator[tuple[Key, bytes]]):
-    """Keys and their values. After an error it has skipped nothing, and iterating again tries from the same place."""
+    """Keys and their values. After an error it has skipped nothing, and iterating again tries from the same place.
+
+    That holds for an exception from a signal handler too, which can strike between any two calls. So the scan's place
+    is one value, which a single assignment replaces.
+    """
 
     def __init__(self, machines: Machines, request: pb.ScanRequest | None, timeout: float) -> None:
         self._machines, self._timeout = machines, timeout
-        self._rest = request
-        self._rows: deque[pb.Row] = deque()
+        # The rows of the latest page, how many of them have been returned, and the request for what follows them.
+        self._place: tuple[Sequence[pb.Row], int, pb.ScanRequest | None] = ((), 0, request)
         # Dropping a stream cancels it, so a scan that is left half read needs no closing.
-        self._stream: Iterator[pb.ScanResponse] | None = None
+        self._stream: Stream | None = None
 
     def __next__(self) -> tuple[Key, bytes]:
-        while not self._rows:
-            if self._rest is None:
+        while True:
+            rows, returned, rest = self._place
+            if returned < len(rows):
+                record = Key.of(rows[returned].key), rows[returned].value
+                self._place = (rows, returned + 1, rest)
+                return record
+            if rest is None:
                 raise StopIteration
-            page = self._next_page(self._rest)
-            self._rows.extend(page.rows)
-            self._rest = after(page, self._rest)
-        row = self._rows.popleft()
-        return Key.of(row.key), row.value
-
-    def _next_page(self, rest: pb.ScanRequest) -> pb.ScanResponse:
-        # Every stream has a deadline, or a frozen machine would hold us for ever. So a long scan takes several,
-        # and that one broke after some pages is no failure yet.
-        if self._stream is not None:
-            try:
-                return next(self._stream, pb.ScanResponse())
-            except grpc.RpcError:
-                self._stream = None
-
-        def begin(machine: Machine, patience: float) -> pb.ScanResponse:
-            stream = machine.scan(rest, patience)
-            page = next(stream, pb.ScanResponse())
+            # A stream that is interrupted may lose a page, so it is kept only once its page has been taken.
+            stream, self._stream = self._stream, None
+            page, stream = self._next_page(stream, rest)
+            self._place = (page.rows, 0, after(page, rest))
             self._stream = stream
-            return page
+
+    def _next_page(self, stream: Stream | None, rest: pb.ScanRequest) -> tuple[pb.ScanResponse, Stream]:
+        # Every stream has a deadline, or a frozen machine would hold us for ever. So a long scan takes several,
+        # and that one broke after some pages is no failure yet. Nor is its end taken for the end of the range.
+        if stream is not None:
+            with suppress(grpc.RpcError, StopIteration):
+                return next(stream), stream
+
+        def begin(machine: Machine, patience: float) -> tuple[pb.ScanResponse, Stream]:
+            stream = machine.scan(rest, patience)
+            # A machine answers a scan of an empty range with no page at all.
+            return next(stream, pb.ScanResponse()), stream
 
         return self._machines.read(begin, time.monotonic() + self._timeout)
 
 
 def after(page: pb.ScanResponse, request: pb.ScanRequest) -> pb.ScanRequest | None:
-    """What is left to read."""
+    """Returns a new request for what is left to read."""
     if not page.HasField("cursor") or 0 < request.limit <= len(page.rows):
         return None
-    if request.reverse:
-        request.end = page.cursor
+    rest = pb.ScanRequest()
+    rest.CopyFrom(request)
+    if rest.reverse:
+        rest.end = page.cursor
     else:
-        request.start = page.cursor
-    request.limit = request.limit and request.limit - len(page.rows)
-    return request
+        rest.start = page.cursor
+    rest.limit = rest.limit and rest.limit - len(page.rows)
+    return rest

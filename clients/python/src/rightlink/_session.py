@@ -1,27 +1,31 @@
 """The client's half of "a retried write applies at most once": the ids of its writes."""
 
-import os
 import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 
+from ._process import this_process
 from .store_pb2 import WriteId
 
 STAMP_LIFE_S = 60.0
 
 
+class Numbers:
+    """The numbers that one process has given to its writes, under a session id of its own."""
+
+    def __init__(self) -> None:
+        self.process = this_process()
+        self.id = secrets.randbelow((1 << 64) - 1) + 1
+        self.lock = threading.Lock()
+        self.next = 1
+        self.unsettled: set[int] = set()
+
+
 class Session:
     def __init__(self) -> None:
-        self._begin()
-
-    def _begin(self) -> None:
-        self._process = os.getpid()
-        self._id = secrets.randbelow((1 << 64) - 1) + 1
-        self._lock = threading.Lock()
-        self._next_number = 1
-        self._unsettled: set[int] = set()
+        self._numbers = Numbers()
         self._stamp = (0, float("-inf"))
 
     def stamp(self, fetch: Callable[[], int]) -> int:
@@ -39,18 +43,20 @@ class Session:
     @contextmanager
     def identify(self, ids: Sequence[WriteId], stamp: int) -> Iterator[None]:
         """Fills in the ids of some writes, which may be sent any number of times until the block ends."""
-        # A child that used its parent's ids would have its writes acknowledged as repeats, and not made.
-        if self._process != os.getpid():
-            self._begin()
-        with self._lock:
-            first = self._next_number
-            self._next_number += len(ids)
-            self._unsettled.add(first)
-            settled_below = min(self._unsettled)
-        for number, id in enumerate(ids, first):
-            id.session, id.number, id.stamp, id.settled_below = self._id, number, stamp, settled_below
+        # A child that used its parent's ids would have its writes acknowledged as repeats, and not made. Two of its
+        # threads may both get here and begin a session each, which is harmless, since neither is half made.
+        numbers = self._numbers
+        if numbers.process != this_process():
+            numbers = self._numbers = Numbers()
+        with numbers.lock:
+            first = numbers.next
+            numbers.next += len(ids)
+            numbers.unsettled.add(first)
+            settled_below = min(numbers.unsettled)
         try:
+            for number, id in enumerate(ids, first):
+                id.session, id.number, id.stamp, id.settled_below = numbers.id, number, stamp, settled_below
             yield
         finally:
-            with self._lock:
-                self._unsettled.remove(first)
+            with numbers.lock:
+                numbers.unsettled.remove(first)

@@ -1,0 +1,82 @@
+"""A call is interrupted by a signal's handler, or by another thread that closes the client."""
+
+import sys
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from types import FrameType
+from typing import Any
+
+import pytest
+from cluster import PATIENCE_S, Cluster, until
+from taps import Taps
+
+from rightlink import Client, Key, OutcomeUnknown, Refused, _scan
+from rightlink import store_pb2 as pb
+
+
+class Interruption(BaseException):
+    """Stands for whatever a signal's handler raises."""
+
+
+def records_of(depot: int) -> dict[Key, bytes]:
+    """Returns enough records for several pages."""
+    return {Key(depot, time, "P"): bytes(60_000) for time in range(20)}
+
+
+@pytest.mark.parametrize("fault", ["a page is lost in an interruption", "the stream ends early"])
+def test_a_scan_is_complete_only_when_its_pages_say_so(client: Client, fault: str) -> None:
+    records = records_of(1)
+    client.put_many(records)
+
+    def spoil(stream: Iterator[pb.ScanResponse]) -> Iterator[pb.ScanResponse]:
+        yield next(stream, pb.ScanResponse())
+        if next(stream, None) and "interruption" in fault:
+            raise Interruption
+
+    for machine in client._machines._all:
+        machine.scan = lambda rest, patience, scan=machine.scan: spoil(scan(rest, patience))  # type: ignore[misc]
+    scan, rows = client.scan(Key(1), Key(2)), []
+    for _ in records:
+        with suppress(Interruption):
+            for row in scan:
+                rows.append(row)
+    assert [key for key, _ in rows] == list(records)
+
+
+def test_a_scan_keeps_its_place_wherever_it_is_interrupted(client: Client) -> None:
+    """Python runs a signal's handler as a function begins. Each such moment of a scan is tried in turn."""
+    records = records_of(2)
+    client.put_many(records)
+    moment = calls = 0
+
+    def interrupt(frame: FrameType, *_: Any) -> None:
+        nonlocal calls
+        if frame.f_back and frame.f_back.f_code.co_filename == _scan.__file__:
+            calls += 1
+            if calls == moment:
+                raise Interruption
+
+    while moment <= calls:
+        moment, calls = moment + 1, 0
+        scan, rows = client.scan(Key(2), Key(3), limit=18), []
+        sys.settrace(interrupt)
+        with suppress(Interruption):
+            for row in scan:
+                rows.append(row)
+        sys.settrace(None)
+        assert [key for key, _ in rows + list(scan)] == list(records)[:18], f"interrupted at call {moment}"
+    assert moment > 18
+
+
+def test_closing_a_client_leaves_a_write_in_flight_unknown_and_refuses_later_calls(shared: Cluster) -> None:
+    key, value = Key(3, 1, "P"), b"its answer is held back"
+    client = Client(Taps(shared.addresses, bait=value).addresses, timeout=PATIENCE_S)
+    with ThreadPoolExecutor() as threads, shared.client() as reader:
+        put = threads.submit(client.put, key, value)
+        until("the put is applied", lambda: reader.get(key) == value)
+        client.close()
+        with pytest.raises(OutcomeUnknown):
+            put.result()
+    with pytest.raises(Refused, match="the client is closed"):
+        client.put(key, b"too late")
