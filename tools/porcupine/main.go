@@ -32,31 +32,17 @@ type line struct {
 	Invoked, Completed           int64
 }
 
-// A step on one key. A strike is a delete that may or may not happen.
+// A step on one key.
 type step struct {
-	read, write, strike bool
-	value               string
-	clears              int // +1 when a clear begins, and -1 when it ends
+	read, write bool
+	value       string
 }
 
-type register struct {
-	value  string
-	struck bool
-	clears int
-}
-
-// A running clear may strike at any time, so a read may then find the key gone.
 var model = porcupine.Model{
-	Init: func() any { return register{} },
-	Step: func(state, input, _ any) (bool, any) {
-		now, s := state.(register), input.(step)
-		legal := !s.read || s.value == now.value || s.value == "" && (now.struck || now.clears > 0)
-		if s.read || s.write {
-			now.value, now.struck = s.value, false
-		}
-		now.struck = now.struck || s.strike
-		now.clears += s.clears
-		return legal, now
+	Init: func() any { return "" },
+	Step: func(value, input, _ any) (bool, any) {
+		s := input.(step)
+		return s.write || s.value == value, s.value
 	},
 }
 
@@ -92,10 +78,9 @@ func (r registers) addScan(l line, keys []string) {
 
 func (r registers) addClear(l line, keys []string) {
 	for _, key := range between(keys, l.From, l.To) {
-		r.add(key, step{clears: 1}, l.Invoked, l.Invoked)
-		r.add(key, step{clears: -1}, l.Completed, l.Completed)
-		reached := l.Cursor == nil || key < *l.Cursor
-		r.add(key, step{write: reached, strike: !reached}, l.Invoked, l.Completed)
+		if l.Cursor == nil || key < *l.Cursor {
+			r.add(key, step{write: true}, l.Invoked, l.Completed)
+		}
 	}
 }
 

@@ -64,7 +64,10 @@ impl Role {
                 Role::Scanner(depots) | Role::Proxy(Some(depots)),
                 Op::Get { key }
                 | Op::Locate { key }
-                | Op::Write { write: Write::Put { key, .. } | Write::Delete { key }, .. },
+                | Op::Write {
+                    write: Write::Put { key, .. } | Write::PutIfAbsent { key, .. } | Write::Delete { key },
+                    ..
+                },
             ) => require(depots.run_around(key).is_some(), "may not use a key outside its depots"),
             (
                 Role::Scanner(depots) | Role::Proxy(Some(depots)),

@@ -74,7 +74,13 @@ impl<'a> Crew<'a> {
         failure.into_inner().map_or(Ok(results), Err)
     }
 
-    /// Repeats a request that is safe to repeat, through an outage that is longer than its timeout.
+    /// Returns how long an outage the job waits out.
+    pub fn patience(&self) -> Duration {
+        self.target.timeout * TIMEOUTS_OF_PATIENCE
+    }
+
+    /// Repeats a request through an outage that is longer than its timeout. A write whose outcome is unknown is not
+    /// repeated, since that would be a second write: give it [`Crew::patience`] as its timeout.
     pub async fn insist<T>(&self, request: impl AsyncFn() -> std::result::Result<T, Error>) -> Result<T> {
         self.retry(request).await.map_err(Crew::failure)
     }
@@ -84,7 +90,7 @@ impl<'a> Crew<'a> {
         &self,
         request: impl AsyncFn() -> std::result::Result<T, Error>,
     ) -> std::result::Result<T, Error> {
-        let deadline = Instant::now() + self.target.timeout * TIMEOUTS_OF_PATIENCE;
+        let deadline = Instant::now() + self.patience();
         loop {
             match request().await {
                 Err(error) if may_pass(&error) && Instant::now() < deadline => {
@@ -111,5 +117,5 @@ impl<'a> Crew<'a> {
 }
 
 fn may_pass(error: &Error) -> bool {
-    !matches!(error, Error::Invalid { .. } | Error::Refused { kind: Some(FailureKind::Denied), .. })
+    matches!(error, Error::Refused { kind, .. } if *kind != Some(FailureKind::Denied))
 }

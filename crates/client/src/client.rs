@@ -119,6 +119,16 @@ impl Client {
         self.write(None, Write::Put { key: key.into(), value: value.into() }).await
     }
 
+    /// Stores the record only if the key has none, and returns whether it did. It exists for `rightlink restore`.
+    #[doc(hidden)]
+    pub async fn put_if_absent(&self, key: Bytes, value: Bytes) -> Result<bool, Error> {
+        match self.call(Op::Write { id: None, write: Write::PutIfAbsent { key, value } }).await?.outcome {
+            Outcome::Written => Ok(true),
+            Outcome::Kept => Ok(false),
+            _ => Err(mismatch(true)),
+        }
+    }
+
     /// Succeeds whether or not the key was there.
     pub async fn delete(&self, key: impl Into<Bytes>) -> Result<(), Error> {
         self.write(None, Write::Delete { key: key.into() }).await
@@ -126,7 +136,7 @@ impl Client {
 
     /// Removes the keys in `[from, to)`, from left to right, in steps that each have the whole timeout.
     ///
-    /// It is not atomic. If a step after the first fails, the error is [`Error::Unknown`], since some keys
+    /// It is not atomic, but it removes each key at most once. If a step after the first fails, the error is [`Error::Unknown`], since some keys
     /// are gone, and it says how far the removal got.
     pub async fn clear(&self, from: impl Into<Bytes>, to: Option<Bytes>) -> Result<(), Error> {
         self.clear_with_progress(from, to, |_| {}).await

@@ -52,12 +52,11 @@ impl<'a> ByKey<'a> {
                 }
             }
             Action::Clear { from, to, cursor } => {
-                let cleared_below = self.rank_or_end(cursor);
+                let cleared = self.rank(from)..self.rank_or_end(to).min(self.rank_or_end(cursor));
                 let until =
                     if operation.status == Status::Ok { operation.timing.completed } else { u64::MAX };
-                births.each_born_by(until, &(self.rank(from)..self.rank_or_end(to)), &mut |rank| {
-                    self.effects[rank].push((id, Effect::Clear { reached: rank < cleared_below }));
-                });
+                births
+                    .each_born_by(until, &cleared, &mut |rank| self.effects[rank].push((id, Effect::Delete)));
             }
             Action::Misanswered(_) => {}
         }

@@ -49,8 +49,7 @@ fn part(accesses: &[Access], period: Interval) -> Vec<Access> {
         // One that was under way at a loss may have taken effect on either side of it, and a read may have seen either.
         Effect::Found(_) | Effect::Missed => None,
         _ if access.status == Status::Refused => Some(access),
-        effect => Some(Access {
-            effect: if let Effect::Clear { .. } = effect { Effect::Clear { reached: false } } else { effect },
+        _ => Some(Access {
             status: Status::Unknown,
             interval: Interval { end: FOREVER, ..access.interval },
             ..access

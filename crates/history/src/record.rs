@@ -107,8 +107,8 @@ impl History {
 
     /// Adds an operation, with all its retries. Each page of a scan is an operation.
     ///
-    /// A clear removes each key before its cursor at least once while it runs. It may do so more than once,
-    /// and may remove keys beyond the cursor too.
+    /// A clear removes each key before its cursor exactly once while it runs, and no other. If its outcome is
+    /// unknown, it may remove any key of its range once.
     pub fn record(&mut self, timing: Timing, op: &Op, ending: Ending<'_>) {
         assert!(timing.invoked <= timing.completed, "an operation ended before it began: {timing:?}");
         let (status, outcome) = match ending {
@@ -118,6 +118,7 @@ impl History {
         };
         let action = match (op, outcome) {
             (Op::Locate { .. } | Op::Admin(_) | Op::Ping, _) | (Op::Get { .. } | Op::Scan(_), None) => return,
+            (Op::Write { write: Write::PutIfAbsent { .. }, .. }, Some(Outcome::Kept)) => return,
             (Op::Get { key }, Some(Outcome::Value(value))) => {
                 Action::Get { key: self.intern(key), value: value.as_deref().map(Digest::of) }
             }
@@ -147,9 +148,10 @@ impl History {
 
     fn write(&mut self, write: &Write, outcome: Option<&Outcome>) -> Action {
         match (write, outcome) {
-            (Write::Put { key, value }, None | Some(Outcome::Written)) => {
-                Action::Put { key: self.intern(key), value: Digest::of(value) }
-            }
+            (
+                Write::Put { key, value } | Write::PutIfAbsent { key, value },
+                None | Some(Outcome::Written),
+            ) => Action::Put { key: self.intern(key), value: Digest::of(value) },
             (Write::Delete { key }, None | Some(Outcome::Written)) => {
                 Action::Delete { key: self.intern(key) }
             }

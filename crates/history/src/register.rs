@@ -19,10 +19,6 @@ use crate::record::{Digest, Operation, OperationId, Status};
 pub(crate) enum Effect {
     Put(Digest),
     Delete,
-    /// Deletes any number of times, and at least once if it reported that it had reached this key.
-    Clear {
-        reached: bool,
-    },
     Found(Digest),
     Missed,
 }
@@ -77,11 +73,7 @@ pub(crate) fn check(accesses: &[Access]) -> Result<(), ViolationKind> {
         let interval = access.interval;
         match access.effect {
             Effect::Missed => duties.push(Duty { interval, kind: DutyKind::Miss }),
-            Effect::Delete | Effect::Clear { .. } => match holds.clip(interval) {
-                Some(interval) => deletes.push(Delete { interval, repeats: access.effect != Effect::Delete }),
-                None if access.effect == (Effect::Clear { reached: false }) => {}
-                None => return Err(ViolationKind::StaleRead),
-            },
+            Effect::Delete => deletes.push(holds.clip(interval).ok_or(ViolationKind::StaleRead)?),
             Effect::Put(_) | Effect::Found(_) => {}
         }
     }
@@ -171,17 +163,11 @@ impl Duty {
     }
 }
 
-struct Delete {
-    interval: Interval,
-    repeats: bool,
-}
-
 struct Sweep {
     /// Deletes that have not begun, the earliest last.
-    coming: Vec<Delete>,
-    /// The ends of the deletes that have begun and are unspent, and of the clears that are running.
+    coming: Vec<Interval>,
+    /// The ends of the deletes that have begun and are unspent.
     deletes: BinaryHeap<Reverse<u64>>,
-    clears: BinaryHeap<Reverse<u64>>,
     /// `FOREVER` while the key is absent.
     last_absent: u64,
     /// A put that had begun by then can hide just before that write.
@@ -189,15 +175,9 @@ struct Sweep {
 }
 
 impl Sweep {
-    fn new(mut coming: Vec<Delete>) -> Sweep {
-        coming.sort_unstable_by_key(|delete| Reverse(delete.interval.start));
-        Sweep {
-            coming,
-            deletes: BinaryHeap::new(),
-            clears: BinaryHeap::new(),
-            last_absent: FOREVER,
-            last_write: 0,
-        }
+    fn new(mut coming: Vec<Interval>) -> Sweep {
+        coming.sort_unstable_by_key(|delete| Reverse(delete.start));
+        Sweep { coming, deletes: BinaryHeap::new(), last_absent: FOREVER, last_write: 0 }
     }
 
     fn run(mut self, mut duties: Vec<Duty>) -> Result<(), ViolationKind> {
@@ -207,8 +187,8 @@ impl Sweep {
             match kind {
                 DutyKind::Miss if self.last_absent > start => {}
                 DutyKind::Miss => {
-                    // A clear costs nothing to use. Of the deletes, spend the one that would expire first.
-                    if self.clears.is_empty() && self.deletes.pop().is_none() {
+                    // Spend the delete that would expire first.
+                    if self.deletes.pop().is_none() {
                         return Err(ViolationKind::LostWrite);
                     }
                     self.delete(now);
@@ -225,15 +205,12 @@ impl Sweep {
 
     /// Takes in the deletes that have begun, and applies those that can wait no longer.
     fn advance(&mut self, now: u64) {
-        while let Some(delete) = self.coming.pop_if(|delete| delete.interval.start < now) {
-            let heap = if delete.repeats { &mut self.clears } else { &mut self.deletes };
-            heap.push(Reverse(delete.interval.end));
+        while let Some(delete) = self.coming.pop_if(|delete| delete.start < now) {
+            self.deletes.push(Reverse(delete.end));
         }
         let mut expired = None;
-        for heap in [&mut self.deletes, &mut self.clears] {
-            while heap.peek().is_some_and(|&Reverse(end)| end <= now) {
-                expired = expired.max(heap.pop().map(|Reverse(end)| end));
-            }
+        while self.deletes.peek().is_some_and(|&Reverse(end)| end <= now) {
+            expired = self.deletes.pop().map(|Reverse(end)| end);
         }
         if let Some(end) = expired {
             self.delete(end);

@@ -71,7 +71,7 @@ fn select(accesses: &[Access], wanted: impl Fn(&Access) -> bool) -> Vec<Access> 
 }
 
 fn is_delete(access: &Access) -> bool {
-    matches!(access.effect, Effect::Delete | Effect::Clear { .. }) && access.status != Status::Refused
+    access.effect == Effect::Delete && access.status != Status::Refused
 }
 
 fn precedes(first: &Access, second: &Access) -> bool {

@@ -96,13 +96,27 @@ pub enum Write {
         from: Bytes,
         to: Option<Bytes>,
     },
+    /// Stores the record only if the key has none. It is how a backup is restored.
+    PutIfAbsent {
+        key: Bytes,
+        value: Bytes,
+    },
 }
 
 impl Write {
     /// The key by which the write is routed.
     pub fn key(&self) -> &Bytes {
         match self {
-            Write::Put { key, .. } | Write::Delete { key } | Write::Clear { from: key, .. } => key,
+            Write::Put { key, .. } | Write::PutIfAbsent { key, .. } => key,
+            Write::Delete { key } | Write::Clear { from: key, .. } => key,
+        }
+    }
+
+    /// The value that the write may store.
+    pub fn value(&self) -> Option<&Bytes> {
+        match self {
+            Write::Put { value, .. } | Write::PutIfAbsent { value, .. } => Some(value),
+            Write::Delete { .. } | Write::Clear { .. } => None,
         }
     }
 }
@@ -110,6 +124,22 @@ impl Write {
 /// A random number that a client draws once and numbers its writes under.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SessionId(pub u64);
+
+impl SessionId {
+    /// The top 16 bits of the sessions that machines keep for themselves.
+    const MACHINE_TAG: u64 = 0xa5c3;
+
+    /// A session under which a machine numbers the writes that come without an id.
+    pub fn of_machine(random: u64) -> SessionId {
+        SessionId(Self::MACHINE_TAG << 48 | random >> 16)
+    }
+
+    /// The session under which a caller's write is remembered. It is never a machine's, and applying this twice
+    /// changes nothing more.
+    pub fn of_caller(self) -> SessionId {
+        if self.0 >> 48 == Self::MACHINE_TAG { SessionId(!self.0) } else { self }
+    }
+}
 
 /// A reading of the cluster's own clock, in milliseconds since its founding. It owes nothing to the time of
 /// day. It decides only when the ids of old writes may be forgotten.
@@ -151,7 +181,7 @@ impl Op {
                 fits("key", key, MAX_KEY_BYTES)
             }
             Op::Locate { key } => fits("key", key, MAX_KEY_BYTES + 1),
-            Op::Write { write: Write::Put { key, value }, .. } => {
+            Op::Write { write: Write::Put { key, value } | Write::PutIfAbsent { key, value }, .. } => {
                 fits("key", key, MAX_KEY_BYTES).and_then(|()| fits("value", value, MAX_VALUE_BYTES))
             }
             Op::Scan(Scan { from, to, .. }) | Op::Write { write: Write::Clear { from, to }, .. } => {

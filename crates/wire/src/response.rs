@@ -68,6 +68,8 @@ pub enum Outcome {
     Failed(Failure),
     /// Answers a ping.
     Pong,
+    /// The key of a [`PutIfAbsent`](crate::Write::PutIfAbsent) had a record, which stays.
+    Kept,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ fn write_op() -> impl Strategy<Value = Op> {
     });
     let write = prop_oneof![
         (bytes(), bytes()).prop_map(|(key, value)| Write::Put { key, value }),
+        (bytes(), bytes()).prop_map(|(key, value)| Write::PutIfAbsent { key, value }),
         bytes().prop_map(|key| Write::Delete { key }),
         (bytes(), option::of(bytes())).prop_map(|(from, to)| Write::Clear { from, to }),
     ];
@@ -78,6 +79,7 @@ fn outcome() -> impl Strategy<Value = Outcome> {
     ]);
     prop_oneof![
         Just(Outcome::Written),
+        Just(Outcome::Kept),
         option::of(bytes()).prop_map(|cursor| Outcome::Cleared { cursor }),
         option::of(bytes()).prop_map(Outcome::Value),
         page.prop_map(Outcome::Page),

@@ -296,6 +296,48 @@ async fn a_flawed_backup_is_rejected_before_anything_is_written() {
     assert_holds_exactly(&cluster, &records).await;
 }
 
+/// Waits for the first record, so that the merge has found all the keys of its one part lacking. Then writes those that it
+/// comes to last.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_merge_keeps_the_puts_that_are_acknowledged_while_it_runs() {
+    let (cluster, dir, records) = (Cluster::up(1, ""), TempDir::new().unwrap(), scans(20_000));
+    fill(&cluster, &records).await;
+    cluster.run(&format!("backup {}", dir.path().display())).succeeds();
+    let (client, first) = (cluster.client().await, records.keys().next().unwrap());
+    let newer: Records = records.keys().rev().take(500).map(|key| (key.clone(), "newer".into())).collect();
+    let job = eventually("a merge was caught midway", async || {
+        client.clear(Bytes::new(), None).await.unwrap();
+        let job = Job::start(&cluster, &format!("restore {} --merge", dir.path().display()));
+        let began = std::time::Instant::now();
+        while client.get(first.clone()).await.unwrap().is_none() && began.elapsed() < PATIENCE {}
+        job.signal(Signal::STOP);
+        client.get(newer.keys().last().unwrap().clone()).await.unwrap().is_none().then_some(job)
+    })
+    .await;
+    put_all(&client, &newer).await;
+    job.signal(Signal::CONT);
+    job.succeeds();
+    assert_holds_exactly(&cluster, &records.into_iter().chain(newer).collect()).await;
+}
+
+#[tokio::test]
+async fn a_merge_says_where_it_kept_a_value_that_differs_from_the_backups() {
+    let records = scans(100);
+    let (backup, cluster) = (backup_of(&records).await, Cluster::up(1, ""));
+    let restore = format!("restore {} --merge", backup.path().display());
+    cluster.run(&restore).succeeds();
+    assert!(!cluster.run(&restore).stderr.contains("differs"));
+    let reverted: Records = records.keys().step_by(40).map(|key| (key.clone(), "reverted".into())).collect();
+    put_all(&cluster.client().await, &reverted).await;
+    let [first, last] =
+        [reverted.keys().next(), reverted.keys().last()].map(|key| ScanKey::show_key(key.unwrap()));
+    let said = cluster.run(&restore).stderr;
+    assert!(
+        said.contains(&format!("at 3 keys, from {first} to {last}, the cluster's value differs")),
+        "{said}"
+    );
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_cluster_with_other_records_is_only_merged_into_and_keeps_its_own() {
     let mut records = scans(1_000);

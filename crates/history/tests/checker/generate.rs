@@ -80,7 +80,9 @@ fn apply(map: &mut Map, op: &Op) -> Outcome {
             map.retain(|key, _| !within(key, from, &cursor.clone().or(to.clone())));
             Outcome::Cleared { cursor }
         }
-        Op::Locate { .. } | Op::Admin(_) | Op::Ping => unreachable!("never drawn"),
+        Op::Write { write: Write::PutIfAbsent { .. }, .. } | Op::Locate { .. } | Op::Admin(_) | Op::Ping => {
+            unreachable!("never drawn")
+        }
     }
 }
 

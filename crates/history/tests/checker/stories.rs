@@ -101,10 +101,10 @@ fn an_unknown_put_may_apply_late_but_only_once() {
 }
 
 #[test]
-fn a_delete_applies_once_and_a_clear_may_repeat() {
+fn a_delete_and_a_clear_each_apply_once() {
     let twice = || story().put(1..2, "k", "1").get(3..4, "k", None).put(5..6, "k", "2").get(7..8, "k", None);
     assert_eq!(twice().delete(0..9, "k").verdict(), Some(ViolationKind::LostWrite));
-    assert_eq!(twice().clear_all(0..9).verdict(), None);
+    assert_eq!(twice().clear_all(0..9).verdict(), Some(ViolationKind::LostWrite));
     let survived = story().put(0..1, "k", "1").clear_all(2..3).get(4..5, "k", Some("1"));
     assert_eq!(survived.verdict(), Some(ViolationKind::StaleRead));
 }

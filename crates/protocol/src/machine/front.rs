@@ -16,7 +16,7 @@ impl Machine {
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.set_time(now);
         self.beat.stir(now);
-        let Request { id, group, any_replica, time_left, op } = request;
+        let Request { id, group, any_replica, time_left, mut op } = request;
         if let Err(problem) = op.validate() {
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
@@ -36,6 +36,11 @@ impl Machine {
             Ok(deadline) => deadline,
             Err(refusal) => return self.env.reply(client, id, refusal),
         };
+
+        // A caller that could use up a machine's write ids would have other callers' writes taken for repeats.
+        if let Op::Write { id: Some(id), .. } = &mut op {
+            id.session = id.session.of_caller();
+        }
 
         let query = |op, knows_route| Query {
             asker: Asker::Client { client, id, knows_route },

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fences, Header, Key, Level, Point};
-use rightlink_wire::{Outcome, WriteId};
+use rightlink_wire::{FailureKind, Outcome, WriteId};
 
 use super::{Applied, split, write};
 use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes, Verdict};
@@ -24,10 +24,19 @@ pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState, l
     Applied::Done(match state.ledger.sessions.admit(id, &fences.low) {
         Verdict::New => {
             empty(&here, at, &mut state.nodes);
-            cleared(here.high.key().filter(|_| here.high < fences.high))
+            let cursor = here.high.key().filter(|_| here.high < fences.high);
+            state.ledger.sessions.note_cursor(id, &fences.low, cursor.cloned());
+            cleared(cursor)
         }
-        // How far the first attempt got is not remembered, so a repeat reports no progress.
-        Verdict::AlreadyApplied => write::repeat(id, cleared(Some(&fences.low)), state),
+        // The client goes on from the cursor under a new id, so any but the first attempt's would have it remove
+        // some keys twice, or skip them.
+        Verdict::AlreadyApplied => match state.ledger.sessions.cursor(id, &fences.low).map(cleared) {
+            Some(outcome) => write::repeat(id, &fences.low, outcome, state),
+            None => Outcome::failed(
+                FailureKind::Forgotten,
+                "the step was applied, but how far it got is forgotten",
+            ),
+        },
         Verdict::TooOld => write::too_old(state),
     })
 }

@@ -11,6 +11,7 @@ pub mod merge;
 pub mod post;
 mod preview;
 mod proposals;
+pub mod put_if_absent;
 pub mod read;
 pub mod recover;
 pub mod retire;
@@ -81,6 +82,14 @@ pub enum Command<'a> {
     EmptyLeaving(Fences),
     /// Replaces the records of the leaf that has these fences with an older copy.
     Revert(Fences, Arc<Records>),
+    /// It has no value if the key has a record at this place in the log.
+    PutIfAbsent {
+        id: WriteId,
+        #[serde(with = "serde_bytes")]
+        key: &'a [u8],
+        #[serde(with = "serde_bytes", borrow)]
+        value: Option<&'a [u8]>,
+    },
 }
 
 /// Readies the processor's cache for a few dozen commands.
@@ -89,7 +98,7 @@ pub fn prefetch(commands: &[Command<'_>], state: &mut GroupState) {
         Command::Write { id, key, .. } => Some((id.session, *key)),
         _ => None,
     });
-    state.ledger.sessions.prefetch(writes.clone().map(|(session, _)| session));
+    state.ledger.sessions.prefetch(writes.clone());
     state.nodes.prefetch(writes.map(|(_, key)| (key, Visit::Write)));
 }
 
@@ -109,6 +118,7 @@ pub enum Applied {
 pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &Limits) -> Applied {
     match command {
         Command::Write { id, key, value } => write::apply(&id, Record { key, value }, at, state),
+        Command::PutIfAbsent { id, key, value } => put_if_absent::apply(&id, key, value, at, state),
         Command::Clear { id, fences } => clear::apply(&id, &fences, at, state, limits),
         Command::ForgetSessions { before } => {
             state.ledger.sessions.forget_before(before);

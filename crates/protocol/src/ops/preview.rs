@@ -47,7 +47,9 @@ pub fn leaves_after(
 /// Returns the nodes that decide what `command` does to other leaves, to the write ids, or to the handoffs.
 fn nodes_named_by<'a>(command: &Command<'_>, nodes: &'a Nodes, limits: &Limits) -> Vec<&'a Node> {
     match command {
-        Command::Write { key, .. } => nodes.covering(Level::LEAF, Point::At(key)).into_iter().collect(),
+        Command::Write { key, .. } | Command::PutIfAbsent { key, .. } => {
+            nodes.covering(Level::LEAF, Point::At(key)).into_iter().collect()
+        }
         Command::Clear { fences, .. } => {
             nodes.overlapping(Level::LEAF, fences).take(limits.leaves_a_clear).collect()
         }

@@ -64,6 +64,12 @@ impl Proposals {
         self.bytes
     }
 
+    /// Returns the queries whose commands are not applied yet.
+    pub fn pending(&self) -> impl Iterator<Item = &Query> {
+        let unsent = self.unsent.iter().flat_map(|batch| &batch.waiters);
+        self.sent.iter().flat_map(|(_, _, waiters)| waiters).chain(unsent).flatten()
+    }
+
     pub fn is_backlog(&self) -> bool {
         self.bytes > self.queue_bytes
     }

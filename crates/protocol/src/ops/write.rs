@@ -31,7 +31,7 @@ pub fn apply(id: &WriteId, change: Record<'_>, at: Index, state: &mut GroupState
             leaf.edit(at, |leaf| change_leaf(change, leaf));
             Outcome::Written
         }
-        Verdict::AlreadyApplied => repeat(id, Outcome::Written, state),
+        Verdict::AlreadyApplied => repeat(id, change.key, Outcome::Written, state),
         Verdict::TooOld => too_old(state),
     })
 }
@@ -45,8 +45,8 @@ pub fn change_leaf(change: Record<'_>, node: &mut Node) {
 }
 
 /// Rule 8: an attempt with this id has been applied, so this one only gets its answer.
-pub fn repeat(id: &WriteId, outcome: Outcome, state: &mut GroupState) -> Outcome {
-    let moved = state.ledger.sessions.is_inherited(id);
+pub fn repeat(id: &WriteId, key: &[u8], outcome: Outcome, state: &mut GroupState) -> Outcome {
+    let moved = state.ledger.sessions.is_inherited(id, key);
     state.nodes.note(if moved { Moment::RetryAcrossMove } else { Moment::RetryAbsorbed });
     outcome
 }

@@ -20,7 +20,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use indexmap::IndexMap;
-use rightlink_wire::{Address, Failure, FailureKind, Op, Outcome, Request, Response, Write};
+use rightlink_wire::{Address, Failure, FailureKind, Op, Outcome, Request, Response};
 use rustc_hash::FxBuildHasher;
 
 use self::revocations::{Poll, Revocations};
@@ -99,7 +99,8 @@ impl Proxy {
     /// Takes a request that the client's role allows.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         let Request { id, op, time_left, .. } = request;
-        let bytes = if let Op::Write { write: Write::Put { value, .. }, .. } = &op { value.len() } else { 0 };
+        let bytes =
+            if let Op::Write { write, .. } = &op { write.value().map_or(0, |value| value.len()) } else { 0 };
         if let Some(answer) = self.own_answer(now, client, &op, bytes) {
             return self.own_replies.push(Effect::Reply(client, Response::plain(id, answer)));
         }
@@ -237,7 +238,7 @@ fn failure(error: Error, hops: u32) -> Failure {
 #[cfg(test)]
 mod tests {
     use rightlink_tree::MAX_VALUE_BYTES;
-    use rightlink_wire::{SessionId, Stamp, WriteId};
+    use rightlink_wire::{SessionId, Stamp, Write, WriteId};
 
     use super::*;
     use crate::admin::{AdminReply, RevocationsVersion};

@@ -95,7 +95,7 @@ impl Admission {
         core: &Core,
         env: &Env,
     ) -> Option<(FailureKind, &'static str)> {
-        let (needs_room, is_log_full) = (matches!(write, Write::Put { .. }), env.log.room.is_low());
+        let (needs_room, is_log_full) = (write.value().is_some(), env.log.room.is_low());
         if id.is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
             Some((FailureKind::Busy, "the write's stamp is ahead of the cluster's clock"))
         } else if !self.majority_can_log || ((needs_room || is_log_full) && !self.majority_has_room) {

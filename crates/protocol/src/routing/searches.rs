@@ -40,7 +40,7 @@ pub struct Finished {
 }
 
 pub struct Searches {
-    /// The machine numbers the writes of simple clients under a session of its own.
+    /// The machine numbers the writes of simple clients under a session of its own, which no caller can name.
     session: SessionId,
     next: SearchId,
     active: BTreeMap<SearchId, Search>,
@@ -54,7 +54,7 @@ pub struct Searches {
 impl Searches {
     pub fn new(rng: &mut fastrand::Rng) -> Searches {
         Searches {
-            session: SessionId(rng.u64(..)),
+            session: SessionId::of_machine(rng.u64(..)),
             // An answer meant for an earlier start of this machine must match no search.
             next: SearchId(rng.u64(..1 << 62)),
             active: BTreeMap::new(),

@@ -42,6 +42,9 @@ fn op_to_proto(op: Op) -> ProtoOp {
         Op::Write { write: Write::Put { key, value }, .. } => ProtoOp::Put(proto::Put { key, value }),
         Op::Write { write: Write::Delete { key }, .. } => ProtoOp::Delete(key),
         Op::Write { write: Write::Clear { from, to }, .. } => ProtoOp::Clear(proto::Range { from, to }),
+        Op::Write { write: Write::PutIfAbsent { key, value }, .. } => {
+            ProtoOp::PutIfAbsent(proto::Put { key, value })
+        }
         Op::Locate { key } => ProtoOp::Locate(key),
         Op::Admin(request) => ProtoOp::Admin(request),
         Op::Ping => ProtoOp::Ping(proto::Ping {}),
@@ -57,6 +60,9 @@ fn op_from_proto(op: ProtoOp, id: Option<WriteId>) -> Op {
         ProtoOp::Put(proto::Put { key, value }) => Op::Write { id, write: Write::Put { key, value } },
         ProtoOp::Delete(key) => Op::Write { id, write: Write::Delete { key } },
         ProtoOp::Clear(proto::Range { from, to }) => Op::Write { id, write: Write::Clear { from, to } },
+        ProtoOp::PutIfAbsent(proto::Put { key, value }) => {
+            Op::Write { id, write: Write::PutIfAbsent { key, value } }
+        }
         ProtoOp::Locate(key) => Op::Locate { key },
         ProtoOp::Admin(request) => Op::Admin(request),
         ProtoOp::Ping(proto::Ping {}) => Op::Ping,

@@ -45,6 +45,7 @@ fn required<T>(field: Option<T>, name: &str) -> Result<T, WireError> {
 fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
     match outcome {
         Outcome::Written => ProtoOutcome::Written(proto::Written {}),
+        Outcome::Kept => ProtoOutcome::Kept(proto::Kept {}),
         Outcome::Cleared { cursor } => ProtoOutcome::Cleared(proto::Cleared { cursor }),
         Outcome::Value(value) => ProtoOutcome::Value(proto::Value { value }),
         Outcome::Page(Page { rows, cursor }) => ProtoOutcome::Page(proto::Page { rows: rows.into(), cursor }),
@@ -67,6 +68,7 @@ fn outcome_to_proto(outcome: Outcome) -> ProtoOutcome {
 fn outcome_from_proto(outcome: ProtoOutcome) -> Result<Outcome, WireError> {
     Ok(match outcome {
         ProtoOutcome::Written(_) => Outcome::Written,
+        ProtoOutcome::Kept(_) => Outcome::Kept,
         ProtoOutcome::Cleared(proto::Cleared { cursor }) => Outcome::Cleared { cursor },
         ProtoOutcome::Value(proto::Value { value }) => Outcome::Value(value),
         ProtoOutcome::Page(proto::Page { rows, cursor }) => {

@@ -14,6 +14,28 @@ pub struct Difference<'a> {
     pub lacking: Vec<Record<'a>>,
     /// The first of the cluster's keys that the part has not, or has with another value.
     pub stranger: Option<Key>,
+    /// The keys that both have, with different values.
+    pub conflicts: Conflicts,
+}
+
+/// Keys that have one value in the backup and another in the cluster.
+#[derive(Default)]
+pub struct Conflicts {
+    pub count: u64,
+    /// The lowest and the highest of them.
+    pub span: Option<(Key, Key)>,
+}
+
+impl Conflicts {
+    pub fn of(key: &[u8]) -> Conflicts {
+        Conflicts { count: 1, span: Some((key.into(), key.into())) }
+    }
+
+    pub fn add(&mut self, more: Conflicts) {
+        self.count += more.count;
+        let spans = self.span.take().into_iter().chain(more.span);
+        self.span = spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)));
+    }
 }
 
 pub async fn compare<'a>(part: &'a Part, client: &Client, crew: &Crew<'_>) -> Result<Difference<'a>> {
@@ -23,8 +45,10 @@ pub async fn compare<'a>(part: &'a Part, client: &Client, crew: &Crew<'_>) -> Re
         let page = crew.insist(async || client.scan_page(scan.clone()).await).await?;
         for (key, value) in page.rows.iter() {
             difference.lacking.extend(std::iter::from_fn(|| saved.next_if(|&(saved, _)| saved < key)));
-            if saved.next_if(|&(saved, _)| saved == key) != Some((key, value)) {
+            let saved = saved.next_if(|&(saved, _)| saved == key);
+            if saved != Some((key, value)) {
                 difference.stranger.get_or_insert_with(|| key.into());
+                saved.into_iter().for_each(|_| difference.conflicts.add(Conflicts::of(key)));
             }
         }
         let Some(cursor) = page.cursor else { break };
