@@ -164,7 +164,7 @@ impl<T> Router<T> {
     /// The machine has answered the Hello, and accepted it.
     pub fn handle_connected(&mut self, now: Time, connection: ConnectionId) {
         if self.connections.is_current(connection) {
-            self.connections.opened(connection.peer);
+            self.connections.opened(now, connection.peer);
             self.announce(now, Event::Dialed(connection.peer));
             self.announce(now, Event::Reachable);
         }
@@ -207,9 +207,11 @@ impl<T> Router<T> {
         if let Some(route) = &response.route {
             self.learn(route);
         }
-        if response.on_probation
-            || matches!(&response.outcome, Outcome::Failed(failure) if failure.may_be_cut_off)
-        {
+        let may_be_cut_off = matches!(&response.outcome, Outcome::Failed(failure) if failure.may_be_cut_off);
+        if may_be_cut_off {
+            self.connections.note_cut_off(now, peer);
+        }
+        if response.on_probation || may_be_cut_off {
             self.connections.shun(now, peer, response.on_probation);
         }
         if let Some(slot) = self.connections.answered(now, peer, response.id, served) {
@@ -354,7 +356,7 @@ impl<T> Router<T> {
             }
         }
         let pause = operation.fail(now, attempt, failure, &mut self.rng);
-        match operation.next_step(now) {
+        match operation.next_step(now, &self.connections) {
             Step::Try if !pause.is_zero() => self.schedule(now, slot, now + pause, None),
             _ => self.advance(now, slot),
         }
@@ -378,7 +380,7 @@ impl<T> Router<T> {
         let operation = &self.operations[slot.0];
         let lacks_stamp = matches!(operation.op, Op::Write { id: None, .. }) && !self.session.has_stamp(now);
         let hold_until = self.fetching_stamp_until.min(operation.submitted + STAMP_WAIT);
-        match operation.next_step(now) {
+        match operation.next_step(now, &self.connections) {
             Step::GiveUp => self.give_up(now, slot),
             Step::WaitUntil(at) => self.schedule(now, slot, at, None),
             Step::Try if self.expects_answer(now, slot) => {
@@ -449,7 +451,7 @@ impl<T> Router<T> {
     /// There is nobody to ask. The cluster may be restarting, so that alone is no reason to give up.
     fn strand(&mut self, now: Time, slot: Slot) {
         let operation = &self.operations[slot.0];
-        let until = match operation.contradict_by(now) {
+        let until = match operation.dials_due(now, &self.connections) {
             Some(by) if operation.live(now).next().is_none() => by,
             _ => operation.next_overdue(now),
         };

@@ -104,6 +104,10 @@ struct Machine {
     /// Connections lost or refused since it last answered a request.
     failures: u32,
     answered_at: Time,
+    /// When it last said anything, be it only a Hello or a pong.
+    heard_at: Time,
+    /// It has said that it may be cut off, which is believed until this time.
+    cut_off_until: Time,
     shunned_until: Time,
     patience: Duration,
     demand: Demand,
@@ -197,6 +201,8 @@ impl Connections {
                 dials: 0,
                 failures: 0,
                 answered_at: Time::ZERO,
+                heard_at: Time::ZERO,
+                cut_off_until: Time::ZERO,
                 shunned_until: Time::ZERO,
                 patience: MIN_PATIENCE,
                 demand: Demand::default(),
@@ -252,6 +258,21 @@ impl Connections {
         matches!(self.machine(peer).state, State::Open { .. } | State::Silent { .. })
     }
 
+    /// Whether some connected machine has spoken since `since`, and has not lately said that it may be cut off.
+    pub fn has_witness_since(&self, now: Time, since: Time) -> bool {
+        let is_connected = |m: &Machine| !matches!(m.state, State::Closed { .. } | State::Dialing { .. });
+        self.machines.iter().any(|m| is_connected(m) && m.heard_at > since && now >= m.cut_off_until)
+    }
+
+    pub fn note_cut_off(&mut self, now: Time, peer: Peer) {
+        self.machine_mut(peer).cut_off_until = now + SHUN;
+    }
+
+    /// Whether some machine has neither taken nor refused a connection yet, although requests no longer wait for it.
+    pub fn has_slow_dial(&self) -> bool {
+        self.machines.iter().any(|m| matches!(m.state, State::Dialing { patience: None, .. }))
+    }
+
     /// Returns whether to probe for a group of a silent machine, which is done once for each [`Lapse::Silent`].
     pub fn claim_probe(&mut self, peer: Peer, group: Option<GroupId>) -> bool {
         let probed = &mut self.machine_mut(peer).probed;
@@ -288,6 +309,7 @@ impl Connections {
 
     /// Notes the answer to a ping, and returns whether the machine had been taken for unreachable.
     pub fn handle_pong(&mut self, now: Time, peer: Peer) -> bool {
+        self.machine_mut(peer).heard_at = now;
         let machine = self.machine(peer);
         let (quiet_since, check_at) = match machine.state {
             State::Silent { quiet_since, check_at, .. } => (quiet_since, check_at),
@@ -327,7 +349,8 @@ impl Connections {
         self.machine(peer).patience
     }
 
-    pub fn opened(&mut self, peer: Peer) {
+    pub fn opened(&mut self, now: Time, peer: Peer) {
+        self.machine_mut(peer).heard_at = now;
         self.set_state(peer, State::Open { quiet_since: None });
     }
 
@@ -359,7 +382,7 @@ impl Connections {
             machine.patience =
                 (2 * (now - since)).max(machine.patience / 2).clamp(MIN_PATIENCE, MAX_PATIENCE);
         }
-        (machine.failures, machine.answered_at) = (0, now);
+        (machine.failures, machine.answered_at, machine.heard_at) = (0, now, now);
         let slot = machine.awaited.remove(&request);
         let quiet_since = (!machine.awaited.is_empty()).then_some(now);
         self.set_state(peer, State::Open { quiet_since });

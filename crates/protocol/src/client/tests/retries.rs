@@ -70,6 +70,40 @@ fn but_not_if_they_say_that_they_may_be_cut_off() {
     assert!(world.run(put("a")).is_ok());
 }
 
+/// The leader is busy the first time that it is asked, and serves the second time.
+fn look_up_at_a_starved_leader(world: &mut World, busy_after_ms: u64, serves_after_ms: u64) -> Ended {
+    world.moods[0] = Mood::Fails(Busy, busy_after_ms);
+    let tag = world.submit(get("a"));
+    world.pass(0);
+    world.moods[0] = Mood::Serves(serves_after_ms);
+    world.finish(tag)
+}
+
+#[test]
+fn nor_while_a_machine_that_is_not_cut_off_is_merely_slow() {
+    for machines in [3, 30] {
+        let mut world = World::warm(machines);
+        world.moods.fill(Mood::CutOff);
+        assert!(look_up_at_a_starved_leader(&mut world, 1200, 1000).is_ok(), "with {machines} machines");
+    }
+}
+
+#[test]
+fn an_opinion_that_comes_late_leaves_the_others_time_to_contradict_it() {
+    let mut world = World::warm(3);
+    world.moods[1..].copy_from_slice(&[Mood::Fails(Unavailable, 1), Mood::Dead]);
+    assert!(look_up_at_a_starved_leader(&mut world, 1400, 500).is_ok());
+}
+
+#[test]
+fn a_machine_that_may_be_cut_off_is_believed_once_the_others_have_had_their_time_and_said_nothing() {
+    for mut world in [World::warm(3), World::new(1, 3, 3)] {
+        world.moods = vec![Mood::Frozen, Mood::Frozen, Mood::CutOff];
+        let ended = world.run(get("a"));
+        assert!(ended.is_refused() && (1800..2000).contains(&ended.took_ms), "{} ms", ended.took_ms);
+    }
+}
+
 #[test]
 fn unless_all_say_so() {
     for machines in [3, 300] {
