@@ -41,7 +41,7 @@ use crate::dated::TimeOfDay;
 use crate::env::Env;
 use crate::gossip::Gossiper;
 use crate::health::DiskProgress;
-use crate::message::Envelope;
+use crate::message::{Envelope, Message};
 use crate::persist::Cache;
 use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::Recovery;
@@ -57,8 +57,9 @@ use crate::transfer::envelopes::LargeEnvelopes;
 use crate::twins::Eviction;
 use crate::{ClientId, Index, Limits, MachineId, Moment, Moments, Start, Term, Time};
 
-/// A search that stays on this machine takes a few rounds for each level. A crash is better than a hang.
-const MAX_ROUNDS: u32 = 10_000;
+/// A search that stays on this machine takes a few rounds for each level. What is left after this many waits for
+/// the next poll, so that heartbeats and replies go out in between.
+const MAX_ROUNDS: u32 = 64;
 
 pub struct Config {
     pub me: MachineId,
@@ -96,6 +97,8 @@ pub struct Machine {
     large_envelopes: LargeEnvelopes,
     traffic: Traffic,
     link_closed: bool,
+    /// The messages to itself that the last poll had no rounds left for.
+    to_self: Vec<Message>,
     /// The edition of the roster that a recovery last had written to the log, and the batch that holds it.
     logged_roster: Option<(u64, LogSeq)>,
     beat: Beat,
@@ -160,6 +163,7 @@ impl Machine {
             large_envelopes: LargeEnvelopes::default(),
             traffic: Traffic::default(),
             link_closed: false,
+            to_self: Vec::new(),
             logged_roster: None,
             beat: Beat::new(now),
             env,
@@ -264,16 +268,7 @@ impl Machine {
         if self.beat.take_tick(now) {
             self.tick();
         }
-        for round in 0.. {
-            assert!(round < MAX_ROUNDS, "the machine is talking to itself without end");
-            self.env.wake = self.beat.due_at();
-            self.poll_parts();
-            let to_self = self.env.peers.take_queued(self.env.me);
-            if to_self.is_empty() && self.env.answered.is_empty() {
-                break;
-            }
-            to_self.into_iter().for_each(|message| self.handle_message(self.env.me, message));
-        }
+        self.run_rounds();
         if std::mem::take(&mut self.env.pulse_now) {
             self.replicas.pulse(&mut self.env);
         }
@@ -283,6 +278,22 @@ impl Machine {
         let wake = self.env.wake.min(self.env.peers.next_due());
         self.env.peers.lateness.expect(wake.max(now));
         wake
+    }
+
+    /// Polls the parts and delivers what they have for each other, until they have nothing more or the rounds are used up.
+    fn run_rounds(&mut self) {
+        for _ in 0..MAX_ROUNDS {
+            for message in std::mem::take(&mut self.to_self) {
+                self.handle_message(self.env.me, message);
+            }
+            self.env.wake = self.beat.due_at();
+            self.poll_parts();
+            self.to_self = self.env.peers.take_queued(self.env.me);
+            if self.to_self.is_empty() && self.env.answered.is_empty() {
+                return;
+            }
+        }
+        self.env.wake_at(self.env.now);
     }
 
     fn tick(&mut self) {
@@ -320,9 +331,7 @@ impl Machine {
             self.search(Owner::Errand(errand.group, errand.id), errand.ask, Time::NEVER);
         }
         self.deliver_answers();
-        let news = self.env.whereabouts.take_found()
-            | self.survey.take_news()
-            | std::mem::take(&mut self.link_closed);
+        let news = self.env.whereabouts.take_found() | std::mem::take(&mut self.link_closed);
         self.with_searches(|searches, guide| searches.poll(news, guide));
         self.deliver_finished();
         self.inspections.poll(&mut self.env);

@@ -8,6 +8,7 @@ use super::survey::{Finding, Topic};
 use super::{Guide, Target};
 use crate::Time;
 use crate::env::Env;
+use crate::query::SearchId;
 
 /// How long a search waits for the groups that a survey has not heard. One may be just about to elect a leader.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -28,19 +29,20 @@ impl Detour {
     /// `None` while the finding is on its way.
     pub fn consult(
         &mut self,
+        search: SearchId,
         dead_end: Option<GroupId>,
         level: Level,
         point: Point<'_>,
         guide: &mut Guide<'_>,
     ) -> Option<Finding> {
         let cause = self.dead_holder.or(dead_end);
-        let finding = guide.survey.find(Topic { level, cause }, point, guide.env)?;
+        let finding = guide.survey.find(Topic { level, cause }, point, search, guide.env)?;
         if finding
             .holder
             .is_some_and(|holder| Some(holder) != cause && guide.env.leader_of(holder) == Target::Down)
         {
             (self.dead_holder, self.began) = (finding.holder, None);
-            return guide.survey.find(Topic { level, cause: finding.holder }, point, guide.env);
+            return guide.survey.find(Topic { level, cause: finding.holder }, point, search, guide.env);
         }
         Some(finding)
     }

@@ -114,18 +114,17 @@ impl Searches {
             .extend(self.active.iter().filter(|(_, search)| search.waits_for(machine)).map(|(&id, _)| id));
     }
 
-    /// `news` says that a leader has been found or lost, or that a finding has come.
+    /// `news` says that a leader has been found or lost.
     pub fn poll(&mut self, news: bool, guide: &mut Guide<'_>) {
         let mut due = if news { std::mem::take(&mut self.stalled) } else { BTreeSet::new() };
         while let Some(&(_, id)) = self.timers.first().filter(|(wake, _)| *wake <= guide.env.now) {
             self.timers.pop_first();
             due.insert(id);
         }
-        for id in due {
-            if let Some(next) =
-                self.active.get_mut(&id).map(|search| search.wake_up(id, &mut self.budget, guide))
-            {
-                self.proceed(id, next, guide.env);
+        due.into_iter().for_each(|id| self.wake_up(id, guide));
+        while let Some(id) = guide.survey.next_to_wake() {
+            if self.stalled.contains(&id) {
+                self.wake_up(id, guide);
             }
         }
         if let Some(&(wake, _)) = self.timers.first() {
@@ -135,6 +134,13 @@ impl Searches {
 
     pub fn take_finished(&mut self) -> Vec<Finished> {
         std::mem::take(&mut self.finished)
+    }
+
+    fn wake_up(&mut self, id: SearchId, guide: &mut Guide<'_>) {
+        if let Some(next) = self.active.get_mut(&id).map(|search| search.wake_up(id, &mut self.budget, guide))
+        {
+            self.proceed(id, next, guide.env);
+        }
     }
 
     fn proceed(&mut self, id: SearchId, next: Next, env: &Env) {

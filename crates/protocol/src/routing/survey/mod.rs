@@ -14,10 +14,10 @@
 //! range are refused from memory, and cannot starve a healthy one.
 
 mod canvass;
+mod findings;
 mod report;
 mod surveyor;
 
-use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rightlink_tree::{Fact, Fences, GroupId, Level, Point, Version};
@@ -25,20 +25,20 @@ use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use self::canvass::Canvass;
+use self::findings::{Findings, Inquiries};
 use self::report::Holdings;
 use self::surveyor::Surveyor;
+use crate::MachineId;
 use crate::env::Env;
 use crate::message::Message;
-use crate::query::Aim;
+use crate::query::{Aim, SearchId};
 use crate::state::{GroupState, NodeKey};
-use crate::{MachineId, Time};
 
 const INQUIRE_AGAIN: Duration = Duration::from_millis(100);
 /// How long a finding is kept, since the surveyor may hear more. One that is passed on is not kept afresh.
 const LONGEST_LIFE: Duration = Duration::from_millis(200);
 /// Long enough for the searches that wait for it to see it.
 const SHORTEST_LIFE: Duration = Duration::from_millis(20);
-const FINDINGS_KEPT: usize = 1024;
 
 /// The machines that a message has passed, from the first on. Its answer goes back by them.
 type Way = Vec<MachineId>;
@@ -77,11 +77,8 @@ pub struct Finding {
 
 #[derive(Default)]
 pub struct Survey {
-    /// The oldest first, each with the end of its life.
-    kept: VecDeque<(Finding, Time)>,
-    /// One inquiry of this machine's own is open for each topic, until this time.
-    open: BTreeMap<Topic, Time>,
-    has_news: bool,
+    findings: Findings,
+    inquiries: Inquiries,
     canvass: Canvass,
     surveyor: Surveyor,
 }
@@ -99,25 +96,25 @@ impl Finding {
 }
 
 impl Survey {
-    /// `None` while it is being inquired after.
-    pub fn find(&mut self, topic: Topic, point: Point<'_>, env: &mut Env) -> Option<Finding> {
-        let finding = self.recall(topic, point, env.now).map(|(finding, _)| finding.clone());
-        if finding.is_none() && self.open.get(&topic).is_none_or(|&until| env.now >= until) {
-            self.open.insert(topic, env.now + INQUIRE_AGAIN + env.peers.lenience());
+    /// `None` while it is being inquired after. [`Survey::next_to_wake`] then names `search` once it can go on.
+    pub fn find(
+        &mut self,
+        topic: Topic,
+        point: Point<'_>,
+        search: SearchId,
+        env: &mut Env,
+    ) -> Option<Finding> {
+        let finding = self.findings.recall(topic, point, env.now).map(|(finding, _)| finding.clone());
+        let lost_at = env.now + INQUIRE_AGAIN + env.peers.lenience();
+        if finding.is_none() && self.inquiries.open(topic, point, search, lost_at) {
             send(env.me, SurveyMessage::Inquiry(topic, point.into(), Way::new()), env);
         }
         finding
     }
 
-    fn recall(&self, topic: Topic, point: Point<'_>, now: Time) -> Option<&(Finding, Time)> {
-        self.kept
-            .iter()
-            .rfind(|(kept, until)| now < *until && kept.topic == topic && kept.fences.covers(point))
-    }
-
-    /// Whether an inquiry of this machine's own has been answered since the last call.
-    pub fn take_news(&mut self) -> bool {
-        std::mem::take(&mut self.has_news)
+    /// Returns a search whose finding has come, or whose turn it is to inquire. It may have ended meanwhile.
+    pub fn next_to_wake(&mut self) -> Option<SearchId> {
+        self.inquiries.next_to_wake()
     }
 
     /// `led` are the groups that this machine can speak for.
@@ -125,8 +122,7 @@ impl Survey {
         match message {
             SurveyMessage::Inquiry(topic, aim, way) => self.handle_inquiry(topic, aim, way, env),
             SurveyMessage::Finding(finding, life, way) => {
-                self.kept.drain(..self.kept.len().saturating_sub(FINDINGS_KEPT));
-                self.kept.push_back(((*finding).clone(), env.now + life.max(SHORTEST_LIFE)));
+                self.findings.keep((*finding).clone(), env.now + life.max(SHORTEST_LIFE));
                 self.pass_back(*finding, life, way, env);
             }
             SurveyMessage::Call(began, way) => {
@@ -146,7 +142,7 @@ impl Survey {
     }
 
     fn handle_inquiry(&mut self, topic: Topic, aim: Aim, mut way: Way, env: &mut Env) {
-        if let Some((finding, until)) = self.recall(topic, aim.point(), env.now).cloned() {
+        if let Some((finding, until)) = self.findings.recall(topic, aim.point(), env.now).cloned() {
             return self.pass_back(finding, until - env.now, way, env);
         }
         if let Some(elder) = env.choose_elder() {
@@ -162,13 +158,13 @@ impl Survey {
     fn pass_back(&mut self, finding: Finding, life: Duration, mut way: Way, env: &mut Env) {
         match way.pop() {
             Some(next) => send(next, SurveyMessage::Finding(Box::new(finding), life, way), env),
-            None => self.has_news |= self.open.remove(&finding.topic).is_some(),
+            None => self.inquiries.handle_finding(&finding),
         }
     }
 
     pub fn tick(&mut self, led: &[&GroupState], env: &mut Env) {
-        self.kept.retain(|&(_, until)| env.now < until);
-        self.open.retain(|_, until| env.now - *until < LONGEST_LIFE);
+        self.findings.expire(env.now);
+        self.inquiries.expire(env.now);
         self.canvass.report(led, env);
         self.surveyor.tick(env);
     }
