@@ -6,6 +6,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - &member { series: 'rightlink_cluster_groups{job="rightlink", instance="a"}', values: 1x120 }
       - { series: 'up{job="rightlink", instance="b"}', values: 1x4 0x30 }
       - { series: 'rightlink_replica_sound{instance="a", group="1"}', values: 1x40 }
       - { series: 'rightlink_replica_sound{instance="b", group="1"}', values: 1x4 stale }
@@ -22,6 +23,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member
       - { series: 'rightlink_replica_serving{instance="a", group="1"}', values: 1x40 }
       - { series: 'rightlink_replica_silent_members{instance="a", group="1"}', values: 0x4 1x30 }
       - { series: 'rightlink_ready{instance="b"}', values: 1x4 0x30 }
@@ -37,6 +39,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member
       - { series: 'rightlink_replica_applied_index{instance="a", group="1"}', values: 1000+1000x30 }
       - { series: 'rightlink_replica_applied_index{instance="b", group="1"}', values: 800+1000x9 10000+200x20 }
     promql_expr_test:
@@ -47,6 +50,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member
       - { series: 'rightlink_replica_serving{instance="a", group="1"}', values: 1x2 0x20 }
       - { series: 'rightlink_replica_serving{instance="b", group="1"}', values: 0x2 1x2 0x20 }
       - { series: 'rightlink_replica_serving{instance="a", group="0"}', values: 1x5 0x20 }
@@ -62,6 +66,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member
       - { series: 'rightlink_replica_serving{instance="a", group="1"}', values: 1x40 }
       - { series: 'rightlink_cluster_keys_blocked{instance="a"}', values: 0x4 1x4 stale }
       - { series: 'rightlink_cluster_problems{instance="a"}', values: 0x4 1x4 stale }
@@ -80,6 +85,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member
       - { series: 'rightlink_cluster_groups{instance="a"}', values: 2x20 }
       - { series: 'rightlink_replica_serving{instance="a", group="1"}', values: 1x20 }
       - { series: 'rightlink_replica_serving{instance="b", group="2"}', values: 1x4 stale }
@@ -94,17 +100,56 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x4 stale }
+      - &member_until_4m { series: 'rightlink_cluster_groups{job="rightlink", instance="a"}', values: 1x4 stale }
     promql_expr_test:
       - { expr: *firing, eval_time: 4m, exp_samples: [] }
       - expr: *firing
         eval_time: 7m
         exp_samples:
           - { labels: '{alertname="RightlinkUnwatched"}', value: 1 }
+          - { labels: '{alertname="RightlinkAllDown"}', value: 1 }
+
+  - name: Every machine dies, and a proxy is still scraped
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x4 0x10 }
+      - *member_until_4m
+      - { series: 'up{job="rightlink-proxies", instance="p"}', values: 1x15 }
+      - { series: 'rightlink_proxy_ready{job="rightlink-proxies", instance="p"}', values: 1x4 0x10 }
+    promql_expr_test:
+      - { expr: &paging 'count by (alertname, job) (ALERTS{alertstate="firing", severity="page"})', eval_time: 4m, exp_samples: [] }
+      - expr: *paging
+        eval_time: 7m
+        exp_samples:
+          - { labels: '{alertname="RightlinkAllDown", job="rightlink"}', value: 1 }
+          - { labels: '{alertname="RightlinkProxyCutOff", job="rightlink-proxies"}', value: 1 }
+
+  - name: One cluster of two dies, and its targets go with it
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x4 stale }
+      - *member_until_4m
+      - { series: 'up{job="rightlink-test", instance="b"}', values: 1x120 }
+      - { series: 'rightlink_cluster_groups{job="rightlink-test", instance="b"}', values: 1x120 }
+    promql_expr_test:
+      - { expr: *paging, eval_time: 4m, exp_samples: [] }
+      - { expr: *paging, eval_time: 7m, exp_samples: &all_down [{ labels: '{alertname="RightlinkAllDown", job="rightlink"}', value: 1 }] }
+      - { expr: *paging, eval_time: 100m, exp_samples: *all_down }
+
+  - name: Every machine comes back without its volume, and waits to join
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member_until_4m
+    promql_expr_test:
+      - { expr: *paging, eval_time: 4m, exp_samples: [] }
+      - { expr: *paging, eval_time: 7m, exp_samples: *all_down }
 
   - name: A disk fills, and another is damaged
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member
       - { series: 'rightlink_disk_free_bytes{instance="a"}', values: 9000x60 9000-200x45 }
       - { series: 'rightlink_disk_full{instance="a"}', values: 0x99 1x20 }
       - { series: 'rightlink_pages_damaged_total{instance="b"}', values: 0x99 1x20 }
@@ -121,6 +166,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x30 }
+      - *member
       - { series: 'rightlink_disk_faulty{instance="a"}', values: 0x9 1x20 }
       - { series: 'rightlink_probation_seconds{instance="a"}', values: 0x9 10x20 }
       - { series: 'rightlink_probation_seconds{instance="b"}', values: 0x19 10x10 }
@@ -140,6 +186,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member
       - { series: 'rightlink_request_failures_total{reason="overloaded"}', values: 0x10 0+600x30 }
       - { series: 'rightlink_request_failures_total{reason="busy"}', values: 0+600x40 }
       - { series: 'rightlink_request_duration_seconds_bucket{kind="scan", le="0.01"}', values: 0+60000x10 600000x30 }
@@ -160,6 +207,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member
       - { series: 'rightlink_time_seconds{instance="a"}', values: 0+60x5 300x20 }
       - { series: 'rightlink_certificate_expiry_seconds{instance="a"}', values: 1210200x20 }
     promql_expr_test:
@@ -174,6 +222,7 @@ tests:
     interval: 1m
     input_series:
       - { series: 'up{job="rightlink", instance="a"}', values: 1x120 }
+      - *member
       - { series: 'rightlink_expiry_stopped{instance="a"}', values: 0x5 1x20 }
     promql_expr_test:
       - { expr: *firing, eval_time: 5m, exp_samples: [] }

@@ -32,6 +32,21 @@ groups:
         labels: { severity: page }
         annotations: { summary: "Prometheus reaches no machine" }
 
+      # Every other page needs a series from a living member. Looking back a day covers a job that has lost its targets.
+      - alert: RightlinkAllDown
+        expr: |
+          max by (job) (max_over_time(up{job=~"rightlink.*"}[1d]))
+            unless max by (job) (rightlink_cluster_groups or rightlink_proxy_ready)
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No member of a cluster, and no proxy, answers in the job {{ $labels.job }}" }
+
+      - alert: RightlinkProxyCutOff
+        expr: rightlink_proxy_ready == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "The proxy {{ $labels.instance }} does not hear from its cluster" }
+
       - alert: RightlinkDiskFull
         expr: rightlink_disk_full == 1
         for: 15s

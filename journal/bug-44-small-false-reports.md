@@ -10,6 +10,7 @@ An outside review listed these. Each was reported without a script.
 | `9999-12-31T23:59:59Z` was "not a time", though Python prints it | The library's timestamps end a day earlier | The time is computed from its date, clock and offset | `the_last_second_of_the_year_9999_is_a_time`, in the same file |
 | Python's `put(None, value)` wrote the empty key | Protobuf takes `None` for a field that is not set | `None` is a `TypeError`, and `put_many` checks every record before it sends any | `test_none_is_not_taken_for_an_empty_key_or_value` |
 | Python's `str(Key)`, typed back, named another key | It escaped no backslash, and showed a short key as `b'k'` | It escapes as the program does | `test_the_program_reads_an_awkward_key_back_from_its_text` |
+| The guide's wait between two machines of an upgrade ended when no machine answered | `jq -e` of version 1.6 succeeds on empty input | The loop uses `jq -n` and `input`, which fails on it | `the_documented_wait_of_an_upgrade_ends_only_when_every_machine_is_up` in `cli/tests/processes/monitoring.rs` |
 
 ## Tests that changed
 

@@ -1,4 +1,4 @@
-//! What a cluster shows of itself over HTTP and in its logs. Two tests need Prometheus and Chromium installed.
+//! What a cluster shows of itself over HTTP and in its logs. Some tests need Prometheus, Chromium or jq installed.
 
 use std::cell::OnceCell;
 use std::fs::{self, File};
@@ -209,6 +209,11 @@ async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
     let config = fs::read_to_string(format!("{SHIPPED}/prometheus.yml")).unwrap();
     let config = config.replace("10.0.0.1:7400", first).replace("10.0.0.2:7400", &cluster.local.address(1));
     let config = config.replace(": 10s", ": 2s").replace("- alerts.yml", &format!("- {SHIPPED}/alerts.yml"));
+    let proxy_tls = format!("cert issue proxy --role proxy:1 --host 127.0.0.1 --dir {}", certs.display());
+    let proxy = cluster.proxy(0, Some(Path::new(rightlink(&proxy_tls).succeeds().trim()))).await;
+    let (machines, proxies) = config.split_at(config.find("  # - job_name").unwrap());
+    let proxies = proxies.replace("# ", "").replace(r#"10.17.0.2:7400", "10.17.0.3:7400"#, proxy.address());
+    let config = format!("{machines}{proxies}");
     fs::write(certs.join("prometheus.yml"), config).unwrap();
     let promtool =
         |args: [&str; 3]| run(Command::new("promtool").current_dir(&certs).args(args), "").succeeds();
@@ -231,7 +236,7 @@ async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
     let firing = |alert: &str| query(&format!("ALERTS{{alertname=~'Rightlink{alert}',alertstate='firing'}}"));
 
     let load = Load::start(&cluster, 2, 2).await;
-    until("it scrapes three", || query("count(up == 1) == 3").len() == 1).await;
+    until("it scrapes three and the proxy", || query("count(up == 1) == 4").len() == 1).await;
     until("it knows the p99 of writes", || {
         !query("rightlink:request_duration_seconds:p99{kind='write'} > 0").is_empty()
     })
@@ -245,6 +250,11 @@ async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
     cluster.local_command("up").succeeds();
     until("the alerts end", || firing("(MachineDown|RangeRefused)").is_empty()).await;
 
+    // The proxy still answers Prometheus, which must not hide that the cluster is dead.
+    cluster.local.kill(&[0, 1, 2]).unwrap();
+    let is_raised = |alert: &str| !query(&format!("ALERTS{{alertname='Rightlink{alert}'}}")).is_empty();
+    until("two pages are on their way", || is_raised("AllDown") && is_raised("ProxyCutOff")).await;
+
     // A rule that names a series which no machine has would never fire.
     let rules = fs::read_to_string(format!("{SHIPPED}/alerts.yml")).unwrap();
     for name in
@@ -252,6 +262,25 @@ async fn prometheus_finds_the_machines_and_alerts_while_they_are_dead() {
     {
         assert!(!query(&format!("last_over_time({name}[10m])")).is_empty(), "{name}");
     }
+}
+
+#[tokio::test]
+#[ignore = "needs jq"]
+async fn the_documented_wait_of_an_upgrade_ends_only_when_every_machine_is_up() {
+    let guide = fs::read_to_string(format!("{SHIPPED}/../docs/operations.md")).unwrap();
+    let (_, wait) = guide.split_once("until rightlink status").unwrap();
+    let (condition, _) = wait.split_once("; do").unwrap();
+    let cluster = Cluster::up(3, "");
+    let would_end = || {
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &format!("{BINARY} status{condition}")]);
+        run(shell.env("RIGHTLINK_CLUSTER", cluster.local.addresses().join(",")), "").code == Some(0)
+    };
+    until("the wait ends", would_end).await;
+    cluster.local.kill(&[0]).unwrap();
+    assert!(!would_end());
+    cluster.local.kill(&[1, 2]).unwrap();
+    assert!(!would_end());
 }
 
 #[tokio::test(flavor = "multi_thread")]
