@@ -75,6 +75,7 @@ impl Member {
                     return None;
                 }
                 ProofStatus::Proven => "has no leader",
+                ProofStatus::Forked => "has another history than its leader",
                 ProofStatus::CatchingUp => "is catching up",
                 _ => "has yet to prove that its disk forgot nothing",
             };

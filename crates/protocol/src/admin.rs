@@ -307,6 +307,8 @@ pub enum ProofStatus {
         forgetful: bool,
     },
     CatchingUp,
+    /// It has applied other entries than its group's leader. Unless it is known to have lost data, it is kept as it is.
+    Forked,
 }
 
 /// What has happened on one machine since it started. Changes to the tree are counted by their leader.

@@ -122,7 +122,7 @@ fn is_stuck(proof: &ProofStatus, is_present: impl Fn(MachineId) -> bool) -> Opti
             from.iter().any(|&witness| !is_present(witness)).then(|| disk(forgetful))
         }
         ProofStatus::MajorityForgot { forgetful } => Some(disk(forgetful)),
-        ProofStatus::Proven | ProofStatus::CatchingUp => None,
+        ProofStatus::Proven | ProofStatus::CatchingUp | ProofStatus::Forked => None,
     }
 }
 

@@ -34,6 +34,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     let groups = census.groups();
     let (stopped, serving): (Vec<_>, Vec<_>) = groups.iter().partition(|group| group.is_unavailable());
     let mut problems = Vec::from_iter(rival_histories(census));
+    problems.extend(forked_replicas(census));
     problems.extend(stopped.iter().map(|group| outage(census, group)));
     problems.extend(anomalies::describe(census));
     problems.extend(missing_volumes(census));
@@ -87,6 +88,24 @@ fn rival_histories(census: &Census) -> Option<String> {
     let aside = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::StandsAside));
     let names = addresses(census, aside.map(|(&id, _)| id));
     (!names.is_empty()).then(|| format!("Standing aside: {names}. {RIVAL_HISTORIES}"))
+}
+
+fn forked_replicas(census: &Census) -> impl Iterator<Item = String> {
+    census.up().filter_map(|status| {
+        // One that has lost data is about to be rebuilt.
+        let is_kept = |replica: &&ReplicaStatus| replica.proof == ProofStatus::Forked && !replica.is_forgetful;
+        let groups: Vec<_> = status.replicas.iter().filter(is_kept).map(|replica| replica.group).collect();
+        (!groups.is_empty()).then(|| {
+            format!(
+                "{} has another history than the leader of {} ({}), and takes no part there. Either it or the others \
+                 ran on an old disk, and each may hold writes that the other lacks. To keep the history that is \
+                 serving, stop that machine, move its directory away, and start it with --join.",
+                census.address(status.machine),
+                count(groups.len(), "group"),
+                list(&groups)
+            )
+        })
+    })
 }
 
 fn empty_machines(census: &Census) -> Option<String> {

@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, ConfChangeV2, EntryType, MessageType};
 
-use super::{Entry, Kind, Membership, Payload, Position, RaftMessage};
-use crate::{Index, MachineId, Term, codec};
+use super::{Entry, Kind, Membership, Payload, Position, Prefix, RaftMessage};
+use crate::{Index, MachineId, Start, Term, codec};
 
 const KINDS: [(Kind, MessageType); 10] = [
     (Kind::Append, MessageType::MsgAppend),
@@ -30,7 +30,9 @@ pub fn machine_id(id: u64) -> Option<MachineId> {
 pub fn entry_in(index: u64, entry: Entry) -> eraftpb::Entry {
     let blank = eraftpb::Entry { term: entry.term.0, index, ..Default::default() };
     match entry.payload {
-        Payload::Commands(data) => eraftpb::Entry { data, ..blank },
+        Payload::Commands(data) => {
+            eraftpb::Entry { data, context: entry.leader.map(signature).unwrap_or_default(), ..blank }
+        }
         // The type makes the library allow one change at a time. What the change is, only we read.
         Payload::Membership(membership) => {
             let context = codec::encode(&membership).into();
@@ -40,15 +42,23 @@ pub fn entry_in(index: u64, entry: Entry) -> eraftpb::Entry {
 }
 
 pub fn entry_out(entry: &eraftpb::Entry) -> Entry {
-    let payload = match entry.entry_type {
-        EntryType::EntryNormal => Payload::Commands(entry.data.clone()),
-        _ => Payload::Membership(codec::decode(&entry.context).expect("encoded by entry_in")),
+    let (payload, leader) = match entry.entry_type {
+        EntryType::EntryNormal => {
+            let leader = entry.context.first_chunk().map(|bytes| Start(u64::from_le_bytes(*bytes)));
+            (Payload::Commands(entry.data.clone()), leader)
+        }
+        _ => (Payload::Membership(codec::decode(&entry.context).expect("encoded by entry_in")), None),
     };
-    Entry { term: Term(entry.term), payload }
+    Entry { term: Term(entry.term), payload, leader }
+}
+
+/// Returns the context of the entry with which `leader` begins a term.
+pub fn signature(leader: Start) -> Bytes {
+    Bytes::copy_from_slice(&leader.0.to_le_bytes())
 }
 
 pub fn message_in(from: MachineId, to: u64, message: RaftMessage) -> eraftpb::Message {
-    let RaftMessage { kind, term, position, committed, entries, rejected } = message;
+    let RaftMessage { kind, term, position, committed, entries, rejected, .. } = message;
     let (_, msg_type) = *KINDS.iter().find(|(ours, _)| *ours == kind).expect("every kind is listed");
     eraftpb::Message {
         msg_type,
@@ -71,7 +81,7 @@ pub fn message_in(from: MachineId, to: u64, message: RaftMessage) -> eraftpb::Me
 }
 
 /// `None` for the messages that we have no use for, such as a follower's forwarded proposal.
-pub fn message_out(message: &eraftpb::Message) -> Option<(MachineId, RaftMessage)> {
+pub fn message_out(message: &eraftpb::Message, applied: Prefix) -> Option<(MachineId, RaftMessage)> {
     let (kind, _) = *KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type)?;
     let succeeds = kind == Kind::Vote && message.context == raft::CAMPAIGN_TRANSFER;
     let ours = RaftMessage {
@@ -81,6 +91,7 @@ pub fn message_out(message: &eraftpb::Message) -> Option<(MachineId, RaftMessage
         committed: Position { term: Term(message.commit_term), index: Index(message.commit) },
         entries: message.entries.iter().map(entry_out).collect(),
         rejected: message.reject.then_some(Index(message.reject_hint)),
+        applied,
     };
     Some((machine_id(message.to)?, ours))
 }

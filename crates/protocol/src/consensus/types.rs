@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Index, MachineId, Term};
+use super::{History, Prefix};
+use crate::{Index, MachineId, Start, Term};
 
 /// A place in a log. The newer of two logs is the one whose last position compares greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +54,8 @@ impl Membership {
 pub struct Entry {
     pub term: Term,
     pub payload: Payload,
+    /// The leader's process, in the first entry of each term. See [`History`].
+    pub leader: Option<Start>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -73,6 +76,8 @@ pub struct RaftMessage {
     pub entries: Vec<Entry>,
     /// In a refused append, the index from which to try again.
     pub rejected: Option<Index>,
+    /// What the sender has applied.
+    pub applied: Prefix,
 }
 
 impl RaftMessage {
@@ -109,6 +114,7 @@ pub struct Saved {
     /// The group's state and `membership` reflect the log up to here.
     pub applied: Position,
     pub membership: Membership,
+    pub history: History,
     /// The log after `applied`.
     pub entries: Vec<Entry>,
     pub committed: Index,
@@ -118,16 +124,37 @@ impl Saved {
     pub fn founded(membership: Membership) -> Saved {
         let applied = Position { term: Term(1), index: Index::FOUNDING };
         let ballot = Ballot { term: applied.term, vote: None };
-        Saved { ballot, applied, membership, entries: Vec::new(), committed: applied.index }
+        Saved { ballot, applied, membership, committed: applied.index, ..Saved::default() }
     }
 
-    /// Takes entries from the machine's log, and says whether they follow on from those before.
-    pub fn replay(&mut self, first: Index, entries: Vec<Entry>, committed: Index) -> bool {
-        let kept = first.0.checked_sub(self.applied.index.next().0).map(|kept| kept as usize);
-        let Some(kept) = kept.filter(|&kept| kept <= self.entries.len()) else { return false };
+    /// Returns the position of the last entry.
+    pub fn last(&self) -> Position {
+        let term = self.entries.last().map_or(self.applied.term, |entry| entry.term);
+        Position { term, index: Index(self.applied.index.0 + self.entries.len() as u64) }
+    }
+
+    /// Returns how many of the entries there are up to `position`, if the log has that very entry.
+    fn entries_up_to(&self, position: Position) -> Option<usize> {
+        let count = position.index.0.checked_sub(self.applied.index.0)? as usize;
+        let term = self.entries.get(..count)?.last().map_or(self.applied.term, |entry| entry.term);
+        (term == position.term).then_some(count)
+    }
+
+    /// Takes entries from the machine's log, and says whether the entry that they came `after` is here.
+    pub fn replay(&mut self, after: Position, entries: Vec<Entry>, committed: Index) -> bool {
+        let Some(kept) = self.entries_up_to(after) else { return false };
         self.entries.truncate(kept);
         self.entries.extend(entries);
         self.committed = self.committed.max(committed);
         true
+    }
+
+    /// Takes the word of the machine's log that an entry is committed, and says whether that entry is here.
+    pub fn replay_commit(&mut self, position: Position) -> bool {
+        let fits = position.index < self.applied.index || self.entries_up_to(position).is_some();
+        if fits {
+            self.committed = self.committed.max(position.index);
+        }
+        fits
     }
 }

@@ -249,15 +249,19 @@ impl Replicas {
     pub fn tick(&mut self, env: &mut Env) {
         let dismissed = self
             .iter()
-            .filter(|replica| replica.is_dismissed(env))
+            .filter(|replica| replica.is_dismissed(env) || replica.needs_rebuilding(env))
             .map(|replica| replica.core().state.group());
         for group in dismissed.collect::<Vec<_>>() {
             let replica = self.by_group.remove(&group).expect("just seen");
+            let is_rebuilt = !replica.is_dismissed(env);
             env.log.append(&LogRecord::Dropped { group });
             self.checkpoints.remove_group(replica.into_state().nodes);
             env.moments |= Moment::ReplicaDropped;
             self.dropped.insert(group);
             self.dropped.retain(|&group| !env.roster.has_removed_group(group));
+            if is_rebuilt {
+                self.ensure(group, env);
+            }
         }
         let bytes = self.iter().map(|replica| replica.core().state.nodes.total().bytes).sum();
         env.gauge.tick(env.now, bytes, env.me, &env.loads, &env.limits);

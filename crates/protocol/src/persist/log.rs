@@ -8,7 +8,7 @@ use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::log_room::LogRoom;
-use crate::consensus::{Ballot, Entry, Membership};
+use crate::consensus::{Ballot, Entry, Membership, Position};
 use crate::replica::{IncarnationMap, Token};
 use crate::roster::Roster;
 use crate::storage::{GroupMark, LogBatch, LogSeq, Mark};
@@ -40,10 +40,10 @@ pub enum LogRecord<'a> {
         group: GroupId,
         token: Option<Token>,
     },
-    /// They replace any earlier entries from `first` on.
+    /// They replace any earlier entries beyond `after`.
     Entries {
         group: GroupId,
-        first: Index,
+        after: Position,
         entries: Cow<'a, [Entry]>,
         committed: Index,
     },
@@ -58,7 +58,7 @@ pub enum LogRecord<'a> {
     /// A change of membership has been applied here, and must be again after a restart.
     Committed {
         group: GroupId,
-        index: Index,
+        position: Position,
     },
     /// A roster that a restart must not go back behind.
     Roster(Box<Roster>),
@@ -66,6 +66,11 @@ pub enum LogRecord<'a> {
     Incarnations {
         group: GroupId,
         map: IncarnationMap,
+    },
+    /// A start found that the log does not fit the store, recorded the loss, and went on from this entry.
+    Resumed {
+        group: GroupId,
+        last: Position,
     },
 }
 

@@ -89,6 +89,10 @@ impl Recovery {
         }
         let marked: Vec<Start> = disk.mark.iter().chain(&disk.watermark).flat_map(Mark::starts).collect();
         recovery.judge(disk.mark, disk.watermark, !disk.damaged && misfits.is_empty());
+        for group in misfits {
+            let last = recovery.replica(group).saved.last();
+            recovery.log.append(&LogRecord::Resumed { group, last });
+        }
         recovery.lineage.push(start);
         // Any number of starts may reach a checkpoint and die before their first sync moves the mark.
         recovery.lineage.trim(&marked);
@@ -132,29 +136,30 @@ impl Recovery {
     fn replay(&mut self, mut batch: &[u8], misfits: &mut BTreeSet<GroupId>) {
         while !batch.is_empty() {
             match codec::decode_next(&mut batch).expect("the log checks its batches and their format") {
-                LogRecord::Started(start) => {
-                    // That start found the same misfits, recorded the loss, and went on from what did fit.
-                    misfits.clear();
-                    self.lineage.push(start);
+                LogRecord::Started(start) => self.lineage.push(start),
+                // Only a start that ran on this very store ends a misfit. One that ran on the newer store noticed nothing.
+                LogRecord::Resumed { group, last } if self.replica(group).saved.last() == last => {
+                    misfits.remove(&group);
                 }
+                LogRecord::Resumed { group, .. } => _ = misfits.insert(group),
                 LogRecord::Founded { group, membership, roster } => {
                     self.replica(group).found(membership, roster);
                 }
                 LogRecord::Ballot { group, ballot } => self.replica(group).saved.ballot = ballot,
                 LogRecord::Forgetful { group, forgetful } => self.replica(group).forgetful = forgetful,
                 LogRecord::Token { group, token } => self.replica(group).token = token,
-                // A later entry might happen to have the right index, and would then follow the wrong ones.
-                LogRecord::Entries { group, .. } if misfits.contains(&group) => {}
-                LogRecord::Entries { group, first, entries, committed } => {
-                    let fits = self.replica(group).saved.replay(first, entries.into_owned(), committed);
+                // These speak of a log that the store does not have, so they add no entry and commit none.
+                LogRecord::Entries { group, .. } | LogRecord::Committed { group, .. }
+                    if misfits.contains(&group) => {}
+                LogRecord::Entries { group, after, entries, committed } => {
+                    let fits = self.replica(group).saved.replay(after, entries.into_owned(), committed);
                     misfits.extend((!fits).then_some(group));
                 }
                 LogRecord::Installed { group, index } => {
                     misfits.extend((self.replica(group).saved.applied.index < index).then_some(group));
                 }
-                LogRecord::Committed { group, index } => {
-                    let saved = &mut self.replica(group).saved;
-                    saved.committed = saved.committed.max(index);
+                LogRecord::Committed { group, position } => {
+                    misfits.extend((!self.replica(group).saved.replay_commit(position)).then_some(group));
                 }
                 LogRecord::Incarnations { group, map } => drop(self.replica(group).incarnations.merge(&map)),
                 LogRecord::Dropped { group } => self.replica(group).reset(),
@@ -191,5 +196,41 @@ impl Recovery {
             replica.proven = !replica.forgetful && replica.token.is_none() && replica.inherits;
         }
         self.log.succeed(marks);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+    use crate::consensus::{Entry, Payload, Position};
+    use crate::roster::{Applicant, FIRST_GROUP};
+    use crate::{ClusterId, Index, Term};
+
+    /// The store is from before a snapshot, and so has a deposed leader's entries, which that snapshot discarded.
+    #[test]
+    fn a_log_that_does_not_fit_its_store_commits_nothing() {
+        let (group, at) = (FIRST_GROUP, |term, index| Position { term: Term(term), index: Index(index) });
+        let founded = Saved::founded(Membership::default()).applied;
+        let dead = Entry { term: Term(2), payload: Payload::Commands(Bytes::new()), leader: None };
+        let applicant = Applicant { address: "a:1".into(), zone: String::new(), start: Start(1) };
+        let roster = Roster::found(ClusterId(1), Settings::default(), &[applicant]);
+        for restart in [None, Some(LogRecord::Started(Start(2)))] {
+            let entries = vec![dead.clone(); 20].into();
+            let before = [
+                LogRecord::Founded { group, membership: Membership::default(), roster: None },
+                LogRecord::Entries { group, after: founded, entries, committed: founded.index },
+                LogRecord::Installed { group, index: Index(10) },
+            ];
+            let records = before
+                .into_iter()
+                .chain(restart)
+                .chain([LogRecord::Committed { group, position: at(3, 12) }]);
+            let log = records.map(|record| codec::encode(&record).into()).collect();
+            let recovery = Recovery::new(Recovered { log, ..Recovered::default() }, roster.clone(), Start(3));
+            let replica = &recovery.replicas[&group];
+            assert_eq!((replica.saved.committed, replica.forgetful), (founded.index, true));
+        }
     }
 }

@@ -192,7 +192,9 @@ impl Mender {
         self.supplies.poll(core, env);
         // Records from this replica's future would show writes that it has not applied.
         let applied = core.consensus.applied().index;
-        let usable: Vec<_> = self.replacements.extract_if(.., |leaf| leaf.as_of <= applied).collect();
+        let reached = self.replacements.extract_if(.., |leaf| leaf.as_of.index <= applied);
+        // Those of a peer with another history would show writes that the group never made.
+        let usable: Vec<_> = reached.filter(|leaf| core.consensus.has_applied(leaf.as_of)).collect();
         // There may be thousands of wounds, and a poll comes with every request.
         if std::mem::take(&mut self.has_ticked) || !usable.is_empty() {
             usable.into_iter().for_each(|leaf| replace_page(leaf, &mut core.state.nodes, env));

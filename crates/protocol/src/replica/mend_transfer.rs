@@ -13,6 +13,7 @@ use rightlink_tree::{Fences, Level, Point, Records};
 use serde::{Deserialize, Serialize};
 
 use super::{Core, ReplicaMessage};
+use crate::consensus::Prefix;
 use crate::env::Env;
 use crate::persist::Unread;
 use crate::state::read_ahead;
@@ -45,7 +46,7 @@ pub struct Replacement {
     pub page: PageId,
     pub fences: Fences,
     /// The peer had applied the log up to here.
-    pub as_of: Index,
+    pub as_of: Prefix,
     pub records: Arc<Records>,
 }
 
@@ -153,12 +154,12 @@ impl Supplies {
 impl Supply {
     /// Writes the next leaves to the stream, as far as they are in memory. It leaves out what this replica cannot give.
     fn fill(&mut self, core: &Core, env: &mut Env) {
-        let as_of = core.consensus.applied().index;
+        let as_of = core.consensus.applied_prefix();
         let first_leaf = |want: &Want| {
             core.state
                 .nodes
                 .covering(Level::LEAF, Point::At(&want.fences.low))
-                .filter(|_| as_of >= want.since)
+                .filter(|_| as_of.index >= want.since)
         };
         while self.sender.has_room() {
             let Some(want) = self.wants.pop_front() else { return self.sender.close() };

@@ -8,7 +8,7 @@ use super::mend_transfer::MendMessage;
 use super::read_queue::Round;
 use super::rejoin::{RejoinMessage, Report};
 use super::snapshot::SnapshotMessage;
-use crate::consensus::{Position, RaftMessage};
+use crate::consensus::{Position, Prefix, RaftMessage};
 use crate::env::Env;
 use crate::message::Message;
 use crate::{MachineId, Term};
@@ -21,7 +21,7 @@ pub enum ReplicaMessage {
     Confirmed(Term, Round),
     /// This is the newest term that I know. If you lead in it, what is committed?
     AskCommitted(Term, Round),
-    Committed(Round, Position),
+    Committed(Round, Position, Prefix),
     Rejoin(RejoinMessage),
     /// All that the sender knows of the members' incarnations.
     Incarnations(IncarnationMap),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use super::read_queue::{ReadQueue, Round};
 use super::{Core, ReplicaMessage, serve};
-use crate::consensus::Position;
+use crate::consensus::{Position, Prefix};
 use crate::env::Env;
 use crate::ops::read::Miss;
 use crate::planted::planted;
@@ -22,7 +22,7 @@ const QUESTIONS_IN_FLIGHT: usize = 4;
 struct Question {
     asked_at: Time,
     /// The leader's answer.
-    committed: Option<Position>,
+    committed: Option<(Position, Prefix)>,
 }
 
 /// The follower's half.
@@ -44,15 +44,15 @@ impl Proxy {
         self.queue.is_empty()
     }
 
-    pub fn handle_committed(&mut self, round: Round, committed: Position) {
+    pub fn handle_committed(&mut self, round: Round, position: Position, prefix: Prefix) {
         if let Some(question) = self.queue.note_of(round) {
-            question.committed = Some(committed);
+            question.committed = Some((position, prefix));
         }
     }
 
     /// Followers otherwise hear of a commit only with the next entry or pulse.
     pub fn hasten(&self, core: &mut Core) {
-        for committed in self.queue.rounds().filter_map(|(_, question)| question.committed) {
+        for (committed, _) in self.queue.rounds().filter_map(|(_, question)| question.committed) {
             core.consensus.learn_committed(committed);
         }
     }
@@ -89,8 +89,7 @@ impl Proxy {
 impl Question {
     /// Whether it is answered, and this replica has applied all that the leader had committed.
     fn is_settled(&self, core: &Core) -> bool {
-        let is_applied =
-            |at: Position| at.index <= core.consensus.applied().index || planted!(FollowerReadsUnapplied);
+        let is_applied = |(_, prefix)| core.consensus.has_applied(prefix) || planted!(FollowerReadsUnapplied);
         self.committed.is_some_and(is_applied) || planted!(FollowerReadsUnasked)
     }
 }
@@ -99,7 +98,8 @@ impl Question {
 pub fn tell_committed(follower: MachineId, term: Term, round: Round, core: &Core, env: &mut Env) {
     let is_majority = core.consensus.membership().has_majority(|voter| voter == follower || voter == env.me);
     if core.is_current() && term == core.consensus.term() && is_majority {
-        core.send(follower, ReplicaMessage::Committed(round, core.consensus.last_committed()), env);
+        let (position, prefix) = (core.consensus.last_committed(), core.consensus.committed_prefix());
+        core.send(follower, ReplicaMessage::Committed(round, position, prefix), env);
     }
 }
 

@@ -8,8 +8,8 @@
 //!    Then it asks them all again, because only now can nobody still be counting its old promises.
 //!    Unless it has inherited an incarnation, it claims one before these two rounds (see [`super::incarnation`]).
 //! 2. It never again votes in a term up to the highest reported.
-//! 3. It is proven once its log is as new as the newest reported. Until then it does not campaign or
-//!    confirm reads, its acknowledgments commit nothing, and it votes only for a log that is that new.
+//! 3. It is proven once its log is as new as the newest reported, and has what they had applied. Until then it does not
+//!    campaign or confirm reads, its acknowledgments commit nothing, and it votes only for a log that is that new.
 //!
 //! While a voter is silent, [`super::trust`] may let the replica go on with the reports that it has.
 
@@ -23,7 +23,7 @@ use super::token::{Departure, Deposits, Token};
 use super::trust::Trust;
 use super::{Ability, Core, ReplicaMessage};
 use crate::admin::ProofStatus;
-use crate::consensus::{Kind, Membership, Position, RaftMessage};
+use crate::consensus::{Kind, Membership, Position, Prefix, RaftMessage};
 use crate::env::Env;
 use crate::persist::LogRecord;
 use crate::planted::planted;
@@ -50,6 +50,7 @@ pub struct Report {
     term: Term,
     leads: bool,
     last: Position,
+    applied: Prefix,
     pub(super) membership: Membership,
     /// Memberships in its log that it has not applied. Another replica may have.
     coming: Vec<Membership>,
@@ -100,6 +101,7 @@ impl Report {
             term: consensus.term(),
             leads: consensus.leads(),
             last: consensus.last(),
+            applied: consensus.applied_prefix(),
             membership,
             coming,
             forgetful,
@@ -295,6 +297,9 @@ impl Proof {
         if inquiry.newest.is_none_or(|newest| core.consensus.last_synced() < newest) {
             return;
         }
+        if !inquiry.has_what_witnesses_applied(core, env) {
+            return;
+        }
         let record = LogRecord::Forgetful { group: core.state.group(), forgetful: false };
         // A newcomer is promoted once it says that it is proven. If a crash could still undo that, it would
         // come back as a voter that has lost data.
@@ -377,6 +382,14 @@ impl Inquiry {
         }
         let tolerated = tolerated_losses(memberships.map(Vec::len)).unwrap_or(voters.len() / 2);
         Witnesses { is_voter: voters.remove(&env.me), voters, nominees, tolerated }
+    }
+
+    /// Whether the log has all that the sound voters had applied. One with another history may look new enough without.
+    fn has_what_witnesses_applied(&self, core: &Core, env: &Env) -> bool {
+        let voters = self.witnesses(core, env).voters;
+        let mut sound =
+            voters.iter().filter_map(|voter| self.reports.get(voter)).filter(|report| !report.forgetful);
+        sound.all(|report| core.consensus.compare(report.applied).is_covered())
     }
 
     /// Why the reports do not suffice yet.
@@ -569,7 +582,7 @@ mod tests {
             let member = |id| {
                 (
                     id,
-                    Consensus::new(GroupId(1), id, saved.clone(), &crate::Limits::default()),
+                    Consensus::new(GroupId(1), id, Start(0), saved.clone(), &crate::Limits::default()),
                     Log::new(LogSeq(0), 0),
                 )
             };

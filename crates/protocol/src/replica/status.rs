@@ -5,7 +5,7 @@ use rightlink_wire::Outcome;
 
 use super::mates::NoHorizon;
 use super::{Core, Replica};
-use crate::admin::{Coverage, OpenHandoff, RepairStatus, ReplicaStatus};
+use crate::admin::{Coverage, OpenHandoff, ProofStatus, RepairStatus, ReplicaStatus};
 use crate::codec;
 use crate::env::Env;
 use crate::ops::recover;
@@ -27,7 +27,10 @@ impl Replica {
             leader: consensus.leader(),
             hears_leader: matches!(self.outlook(env), Outlook::Leading | Outlook::Following(_)),
             serving: leads && self.core.is_current(),
-            proof: self.proof.status(&self.core, env),
+            proof: match self.has_forked_from_leader(env) {
+                true => ProofStatus::Forked,
+                false => self.proof.status(&self.core, env),
+            },
             is_forgetful: self.is_forgetful(),
             voters: consensus.membership().voters.clone(),
             learners: consensus.membership().learners.clone(),

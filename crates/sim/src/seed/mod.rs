@@ -37,8 +37,14 @@ use crate::{Broken, Violation, catch_panic};
 const AFTERMATH: Duration = Duration::from_secs(3);
 
 const CRASHES: [Crash; 3] = [Crash::Kill, Crash::Vanish, Crash::PowerCut];
-const INJURIES: [Injury; 5] =
-    [Injury::Wipe, Injury::DamageStore, Injury::DamageLog, Injury::Restore, Injury::Restore];
+const INJURIES: [Injury; 6] = [
+    Injury::Wipe,
+    Injury::DamageStore,
+    Injury::DamageLog,
+    Injury::Restore,
+    Injury::Restore,
+    Injury::StoreGoesBack,
+];
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Run {

@@ -280,7 +280,7 @@ impl Nemesis {
         }
         let injury = pick(&INJURIES, &mut self.rng);
         self.injured.insert(victim);
-        if beyond && matches!(injury, Injury::DamageLog | Injury::Restore) {
+        if beyond && matches!(injury, Injury::DamageLog | Injury::Restore | Injury::StoreGoesBack) {
             return lose_in_sight_of_mark(victim, injury, world);
         }
         world.inject(Fault::Crash(victim, crash))?;

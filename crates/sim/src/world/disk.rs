@@ -51,12 +51,24 @@ pub struct Image {
     covered: LogSeq,
     log: VecDeque<Bytes>,
     pub damaged: bool,
+    /// What the last checkpoint replaced.
+    replaced: Option<Replaced>,
+}
+
+/// All that it takes to undo a checkpoint.
+#[derive(Clone, Default)]
+struct Replaced {
+    rows: Vec<(Vec<u8>, Option<Vec<u8>>)>,
+    pages: Vec<(PageId, Option<Bytes>)>,
+    covered: LogSeq,
+    /// The batches after `covered` that the log had by then.
+    log: Vec<Bytes>,
 }
 
 impl Image {
     pub fn blank(roster: Roster) -> Image {
         let (rows, pages, covered, log) = Default::default();
-        Image { roster, rows, pages, covered, log, damaged: false }
+        Image { roster, rows, pages, covered, log, damaged: false, replaced: None }
     }
 
     fn last(&self) -> LogSeq {
@@ -84,18 +96,39 @@ impl Image {
                 return Err(Broken::Storage.by(format!("{id:?} was written while the store held it")));
             }
         }
-        write.free.iter().for_each(|id| drop(self.pages.remove(id)));
+        let pages = write.free.iter().filter_map(|id| self.pages.remove_entry(id)).collect();
+        let mut replaced = Replaced { pages, covered: self.covered, ..Replaced::default() };
         for (key, row) in write.rows {
+            let old = match row {
+                Some(row) => self.rows.insert(key.clone(), row),
+                None => self.rows.remove(&key),
+            };
+            replaced.rows.push((key, old));
+        }
+        if let Some(covers) = write.covers {
+            replaced.log =
+                self.log.drain(..self.log.len().min((covers.0 - self.covered.0) as usize)).collect();
+            (self.covered, self.replaced) = (covers, Some(replaced));
+        }
+        Ok(())
+    }
+
+    /// Undoes the last checkpoint, and keeps the log. If that checkpoint had overtaken the log, the log has a gap.
+    pub fn take_store_back(&mut self) {
+        let Some(Replaced { rows, pages, covered, log }) = self.replaced.take() else { return };
+        for (key, row) in rows {
             match row {
                 Some(row) => self.rows.insert(key, row),
                 None => self.rows.remove(&key),
             };
         }
-        if let Some(covers) = write.covers {
-            self.log.drain(..self.log.len().min((covers.0 - self.covered.0) as usize));
-            self.covered = covers;
+        self.pages.extend(pages);
+        if covered.0 + (log.len() as u64) < self.covered.0 {
+            self.damaged |= !self.log.is_empty();
+            self.log.clear();
         }
-        Ok(())
+        self.log = log.into_iter().chain(self.log.drain(..)).collect();
+        self.covered = covered;
     }
 
     pub fn has_damaged_pages(&self) -> bool {

@@ -94,6 +94,8 @@ pub enum Injury {
     DamageLog,
     /// This share of them.
     DamagePages(f64),
+    /// The store goes back by one checkpoint, and the log does not.
+    StoreGoesBack,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -303,6 +305,7 @@ impl World {
             Injury::LoseWatermark => host.disk.watermark = None,
             Injury::Unmount => host.unmounted = Some(std::mem::replace(image, Image::blank(roster))),
             Injury::Mount => host.unmounted.take().into_iter().for_each(|real| *image = real),
+            Injury::StoreGoesBack => image.take_store_back(),
             Injury::DamageLog => image.damage_log(&mut self.rng),
             Injury::DamageStore => {
                 *image = Image::blank(image.roster.clone());

@@ -58,6 +58,16 @@ impl Disk {
         *self = Disk { watermark: self.watermark.take(), ..backup };
     }
 
+    /// Puts the store of an older copy in place of this disk's own, and keeps the log.
+    pub fn restore_store(&mut self, backup: Disk) {
+        (self.rows, self.pages, self.covered) = (backup.rows, backup.pages, backup.covered);
+    }
+
+    /// Makes every page read as damaged.
+    pub fn lose_pages(&mut self) {
+        self.pages.clear();
+    }
+
     /// Loses the mark, as a reboot does.
     pub fn lose_mark(&mut self) {
         self.watermark = None;

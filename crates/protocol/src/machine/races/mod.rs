@@ -6,6 +6,7 @@
 mod at_most_once;
 mod copies;
 mod disk;
+mod forks;
 mod incarnations;
 mod reads;
 mod recovery;

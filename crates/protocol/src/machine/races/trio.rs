@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_tree::GroupId;
+use rightlink_tree::{Fact, GroupId};
 use rightlink_wire::{Op, Outcome, Request, Write};
 
 use super::disk::Disk;
@@ -15,7 +15,8 @@ use crate::replica::ReplicaMessage;
 use crate::roster::{Applicant, FIRST_GROUP, Roster, Settings};
 use crate::routing::Copies;
 use crate::{
-    ClientId, ClusterId, Config, Effect, Envelope, Limits, Machine, MachineId, Start, Term, Time, TimeOfDay,
+    ClientId, ClusterId, Config, Effect, Envelope, Index, Limits, Machine, MachineId, Start, Term, Time,
+    TimeOfDay,
 };
 
 /// The group that holds every key. The tests look at no other.
@@ -157,6 +158,13 @@ impl Trio {
     pub fn proof(&self, id: MachineId) -> ProofStatus {
         let mut replicas = self.hosts[&id].machine.status().replicas.into_iter();
         replicas.find(|replica| replica.group == GROUP).expect("every machine has a replica").proof
+    }
+
+    /// The machine's replica, as the header of each node and the entry that last changed it.
+    pub fn nodes(&self, id: MachineId) -> Vec<(Fact, Index)> {
+        let mut replicas = self.hosts[&id].machine.inspect().into_iter();
+        let (.., nodes) = replicas.find(|(group, ..)| *group == GROUP).expect("every machine has a replica");
+        nodes.into_iter().map(|node| (node.fact, node.changed_at)).collect()
     }
 
     /// The newest leader, and then the other two.

@@ -2,7 +2,8 @@
 //!
 //! Every node knows the entry that last changed it, so only those that changed since the replica's own last
 //! entry are sent. With keys that arrive in time order that is a small part of a group, and a machine that
-//! was down for a minute does not copy gigabytes.
+//! was down for a minute does not copy gigabytes. That takes proof that the replica has applied the same entries as
+//! the leader, and not merely as many: see [`History`].
 //!
 //! A snapshot is a [stream](crate::transfer) of [`SnapshotItem`]s. The leader writes it from a copy-on-write view of
 //! its nodes ([`sender`]). The replica writes the leaves to its disk as they come. Its old state stays whole until
@@ -16,10 +17,10 @@ use serde::{Deserialize, Serialize};
 
 pub use self::receiver::Intake;
 pub use self::sender::Snapshots;
-use crate::consensus::{Membership, Position};
+use crate::Term;
+use crate::consensus::{History, Membership, Position, Prefix};
 use crate::state::{Ledger, NodeImage, Sessions};
 use crate::transfer::{Piece, Pull};
-use crate::{Index, Term};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SnapshotMessage {
@@ -35,7 +36,7 @@ pub struct Request {
     /// Drawn at random for each attempt.
     id: u64,
     /// The replica has applied the log up to here.
-    since: Index,
+    since: Prefix,
 }
 
 /// The items of a snapshot. The header comes first.
@@ -55,6 +56,7 @@ struct SnapshotHeader {
     /// The snapshot reflects the log up to here.
     as_of: Position,
     membership: Membership,
+    history: History,
     /// Its sessions are left out, and follow in batches.
     ledger: Ledger,
 }

@@ -130,7 +130,7 @@ impl IncomingSnapshot {
     fn new(leader: MachineId, core: &Core, env: &mut Env) -> IncomingSnapshot {
         IncomingSnapshot {
             leader,
-            request: Request { id: env.rng.u64(..), since: core.consensus.applied().index },
+            request: Request { id: env.rng.u64(..), since: core.consensus.applied_prefix() },
             receiver: Receiver::new(env.limits.piece_bytes, env.now),
             decoder: Decoder::default(),
             header: None,
@@ -157,7 +157,8 @@ impl IncomingSnapshot {
 
     /// Replaces the replica's state in memory with the snapshot, which must be complete.
     fn install(&mut self, core: &mut Core, env: &mut Env) {
-        let SnapshotHeader { as_of, membership, mut ledger } = *self.header.take().expect("it comes first");
+        let SnapshotHeader { as_of, membership, history, mut ledger } =
+            *self.header.take().expect("it comes first");
         let is_unchanged = |node: &Node| {
             self.unchanged.get(&node.header.level).is_some_and(|runs| runs.encloses(node.fences()))
         };
@@ -172,7 +173,7 @@ impl IncomingSnapshot {
         core.state.ledger = ledger;
         // What the old Raft had yet to write must not be lost with it.
         core.consensus.flush(&mut env.log, |_, _| {});
-        let saved = core.consensus.save_from(as_of, membership);
-        core.consensus = Consensus::new(core.state.group(), env.me, saved, &env.limits);
+        let saved = core.consensus.save_from(as_of, membership, history);
+        core.consensus = Consensus::new(core.state.group(), env.me, env.start, saved, &env.limits);
     }
 }

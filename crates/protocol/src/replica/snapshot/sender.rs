@@ -29,6 +29,8 @@ pub struct Snapshots {
 
 struct OutgoingSnapshot {
     request: Request,
+    /// The replica has the nodes that last changed at this entry or before.
+    since: Index,
     as_of: Index,
     sender: Sender<SnapshotItem>,
     /// The nodes that are still to be written.
@@ -84,7 +86,8 @@ impl Snapshots {
     ) {
         match self.outgoing.get_mut(&from).filter(|snapshot| snapshot.request == request) {
             Some(snapshot) => snapshot.sender.handle_pull(pull, env.now),
-            None if pull.stream.is_none() => {
+            // A replica with another history must empty itself first, if it may.
+            None if pull.stream.is_none() && !core.consensus.has_forked_from(request.since) => {
                 self.outgoing.insert(from, OutgoingSnapshot::new(request, pull, core, env));
             }
             None => {}
@@ -122,17 +125,19 @@ impl OutgoingSnapshot {
         let mut ledger = core.state.ledger.clone();
         let sessions = (std::mem::take(&mut ledger.sessions), usize::MAX);
         let mut sender = Sender::answering(pull, env.limits.piece_bytes, env.now, &mut env.rng);
-        sender.push(&SnapshotItem::Header(Box::new(SnapshotHeader { as_of, membership, ledger })));
+        let history = core.consensus.history().clone();
+        sender.push(&SnapshotItem::Header(Box::new(SnapshotHeader { as_of, membership, history, ledger })));
+        let since = if core.consensus.has_applied(request.since) { request.since.index } else { Index(0) };
         let nodes = Some(core.state.nodes.view(as_of.index));
-        OutgoingSnapshot { request, as_of: as_of.index, sender, nodes, sessions, send_at: env.now }
+        OutgoingSnapshot { request, since, as_of: as_of.index, sender, nodes, sessions, send_at: env.now }
     }
 
     /// Writes the next nodes to the stream: those that changed in full, and of the others only their runs.
     fn write_nodes(&mut self, nodes: &Nodes, env: &mut Env) -> ControlFlow<Pause> {
-        let OutgoingSnapshot { nodes: Some(view), sender, request, .. } = self else {
+        let OutgoingSnapshot { nodes: Some(view), sender, since, .. } = self else {
             return ControlFlow::Continue(());
         };
-        let since = if planted!(SnapshotSkipsFirstChange) { request.since.next() } else { request.since };
+        let since = if planted!(SnapshotSkipsFirstChange) { since.next() } else { *since };
         let mut unchanged = UnchangedRun::default();
         let progress = view.advance(nodes, NODES_PER_POLL, |node, source| {
             if !sender.has_room() {

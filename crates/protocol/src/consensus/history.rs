@@ -1,0 +1,82 @@
+//! Telling whether two replicas have applied the same entries, long after those have left their logs.
+//!
+//! Raft names an entry by its index and term, which is enough while every disk keeps its promises. One that has gone
+//! back can elect a second leader in a term, or apply entries that were never committed. Its state then differs from
+//! the group's at the same index, and nothing in Raft would notice.
+//!
+//! So a leader signs the first entry of its term with its process's random [`Start`](crate::Start), and each replica
+//! keeps a running hash of the first entries that it has applied. One process never writes two entries at one index
+//! in one term. So two logs with the same hash at an index have the same entries up to there.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::Entry;
+use crate::{Index, codec};
+
+/// A replica that has missed more terms than this cannot be compared, and is sent a whole snapshot.
+const TERMS_KEPT: usize = 512;
+
+/// Names the entries of a log up to an index. The default is the empty prefix, with which every log begins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prefix {
+    pub index: Index,
+    hash: u64,
+}
+
+impl Prefix {
+    /// Returns the prefix that ends with the next entry.
+    pub(super) fn followed_by(self, entry: &Entry) -> Prefix {
+        let index = self.index.next();
+        let mix = |leader| xxh3_64_with_seed(&codec::encode(&(index, entry.term, leader)), self.hash);
+        Prefix { index, hash: entry.leader.map_or(self.hash, mix) }
+    }
+}
+
+/// How another replica's applied prefix stands to this replica's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    /// This log begins with it.
+    Shared,
+    /// This log does not have it, but may yet come to.
+    Lacking,
+    /// This replica has applied other entries. At most one of the two has the group's history.
+    Forked,
+    /// It ends before the oldest term that is remembered.
+    TooOld,
+}
+
+impl Comparison {
+    /// Whether this log has the prefix, or has left it too far behind to tell.
+    pub fn is_covered(self) -> bool {
+        matches!(self, Comparison::Shared | Comparison::TooOld)
+    }
+}
+
+/// The prefixes that end with the first entry of each of the latest applied terms, oldest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct History(VecDeque<Prefix>);
+
+impl Default for History {
+    fn default() -> History {
+        History([Prefix::default()].into())
+    }
+}
+
+impl History {
+    /// Notes that the entry at `index` has been applied.
+    pub(super) fn apply(&mut self, index: Index, entry: &Entry) {
+        if entry.leader.is_some() {
+            let before = self.up_to(Index(index.0 - 1)).expect("the latest term is remembered");
+            self.0.push_back(before.followed_by(entry));
+            self.0.drain(..self.0.len().saturating_sub(TERMS_KEPT));
+        }
+    }
+
+    /// Returns the prefix that ends at `index`, which must have been applied, unless its term is forgotten.
+    pub(super) fn up_to(&self, index: Index) -> Option<Prefix> {
+        self.0.iter().rfind(|first| first.index <= index).map(|first| Prefix { index, ..*first })
+    }
+}

@@ -1,0 +1,162 @@
+//! A replica that has applied other entries than its group is found out before anyone relies on it.
+
+use rightlink_wire::{Op, Outcome, Write};
+
+use super::disk::Disk;
+use super::trio::{Packet, Trio, found, get};
+use crate::MachineId;
+use crate::admin::ProofStatus;
+use crate::consensus::Kind;
+
+const ALL: [MachineId; 3] = [MachineId(1), MachineId(2), MachineId(3)];
+const FORKED: MachineId = ALL[0];
+const OTHERS: [MachineId; 2] = [ALL[1], ALL[2]];
+/// Long enough for a checkpoint, and for a leader to trim its log.
+const SETTLE_MS: u32 = 8000;
+
+fn put_at(key: &str) -> Op {
+    Op::Write { id: None, write: Write::Put { key: key.to_owned().into(), value: "filler".into() } }
+}
+
+fn await_leader(trio: &mut Trio) -> MachineId {
+    trio.run_until(|trio| ALL.iter().any(|&id| trio.led_term(id).is_some()));
+    trio.run_ms(100);
+    trio.roles()[0]
+}
+
+/// Adds entries to the log that leave the leaf of the tests' key alone.
+fn write_elsewhere(trio: &mut Trio, leader: MachineId, entries: usize) {
+    (0..entries).for_each(|_| assert_eq!(trio.call(leader, put_at("z9")), Outcome::Written));
+}
+
+/// Returns a group whose key is in a leaf of its own.
+fn with_leaves() -> Trio {
+    let mut trio = Trio::new();
+    let leader = trio.roles()[0];
+    trio.write(leader, "old");
+    (0..10).for_each(|n| assert_eq!(trio.call(leader, put_at(&format!("z{n}"))), Outcome::Written));
+    trio.run_ms(100);
+    trio
+}
+
+/// Runs a history in which the key is "wrong", with so many elections and further entries. Then it winds the world
+/// back, and runs the true history, in which the key is "right". Returns the disk that [`FORKED`] had in the first.
+fn fork(elections: usize, entries: usize) -> (Trio, Disk) {
+    let mut trio = with_leaves();
+    let backups = ALL.map(|id| trio.disk(id).clone());
+    let run = |trio: &mut Trio, elections, value, entries| {
+        for _ in 0..elections {
+            ALL.into_iter().for_each(|id| trio.restart(id));
+            await_leader(trio);
+        }
+        let leader = trio.roles()[0];
+        trio.write(leader, value);
+        write_elsewhere(trio, leader, entries);
+        trio.run_ms(SETTLE_MS);
+    };
+    run(&mut trio, elections, "wrong", entries);
+    let forked = trio.disk(FORKED).clone();
+    ALL.into_iter().zip(backups).for_each(|(id, backup)| *trio.disk(id) = backup);
+    run(&mut trio, 1, "right", 20);
+    (trio, forked)
+}
+
+/// Reads the key from `id` for a while. It may refuse, and if it answers, then with the true value.
+fn demand_no_wrong_answer(trio: &mut Trio, id: MachineId) {
+    for _ in 0..20 {
+        let outcome = trio.call(id, get());
+        assert!(outcome == found("right") || matches!(outcome, Outcome::Failed(_)), "{outcome:?}");
+        trio.run_ms(100);
+    }
+}
+
+fn demand_true_copy(trio: &mut Trio, id: MachineId) {
+    demand_no_wrong_answer(trio, id);
+    trio.run_until(|trio| trio.proof(id) == ProofStatus::Proven);
+    trio.run_ms(500);
+    assert_eq!(trio.call(id, get()), found("right"));
+    assert!(ALL.iter().all(|&other| trio.nodes(other) == trio.nodes(id)));
+}
+
+/// The other history is shorter than the group's, as long, or longer. Its last term is the group's, or a later one.
+#[test]
+fn an_old_disk_with_another_history_is_rebuilt_whole() {
+    for (elections, entries) in [(1, 5), (1, 20), (1, 40), (4, 5), (4, 40)] {
+        let (mut trio, forked) = fork(elections, entries);
+        trio.disk(FORKED).restore(forked);
+        trio.restart(FORKED);
+        demand_true_copy(&mut trio, FORKED);
+    }
+}
+
+/// Its mark speaks for it, so it may be the others that went back, and it may have the last copy of its writes.
+#[test]
+fn a_sound_disk_with_another_history_is_kept_and_takes_no_part() {
+    for (elections, entries) in [(1, 5), (1, 20), (1, 40), (4, 5), (4, 40)] {
+        let (mut trio, forked) = fork(elections, entries);
+        *trio.disk(FORKED) = forked;
+        trio.restart(FORKED);
+        trio.run_ms(1);
+        let kept = trio.nodes(FORKED);
+        demand_no_wrong_answer(&mut trio, FORKED);
+        assert_eq!(trio.proof(FORKED), ProofStatus::Forked);
+
+        // With one other member, it makes no majority.
+        let leader = await_leader(&mut trio);
+        OTHERS.into_iter().filter(|&id| id != leader).for_each(|id| trio.suspend(id));
+        assert_ne!(trio.call(leader, put_at("z9")), Outcome::Written);
+        trio.restart(leader);
+        demand_no_wrong_answer(&mut trio, FORKED);
+        assert_eq!((trio.led_term(FORKED), trio.nodes(FORKED)), (None, kept));
+    }
+}
+
+#[test]
+fn a_page_is_not_mended_from_a_replica_with_another_history() {
+    let (mut trio, forked) = fork(1, 5);
+    *trio.disk(FORKED) = forked;
+    OTHERS.into_iter().for_each(|id| trio.disk(id).lose_pages());
+    ALL.into_iter().for_each(|id| trio.restart(id));
+    await_leader(&mut trio);
+    OTHERS.into_iter().for_each(|id| demand_no_wrong_answer(&mut trio, id));
+}
+
+/// A deposed leader has entries that were never committed, and a snapshot discards them. Its store then goes back to
+/// before the snapshot, while its log goes on from after it. The start that finds this may not be the first.
+#[test]
+fn a_store_from_before_a_snapshot_is_noticed_and_its_dead_entries_are_not_applied() {
+    for restarts_first in [false, true] {
+        let mut trio = with_leaves();
+        let deposed = trio.roles()[0];
+        trio.hold(move |packet: &Packet| packet.from == deposed && packet.is(Kind::Append));
+        for _ in 0..40 {
+            trio.submit(deposed, put_at("z0-never-committed"));
+            trio.run_ms(1);
+        }
+        trio.suspend(deposed);
+        trio.run_until(|trio| trio.roles()[0] != deposed);
+        trio.run_ms(100);
+        let leader = trio.roles()[0];
+        trio.write(leader, "right");
+        write_elsewhere(&mut trio, leader, 5);
+        trio.run_ms(SETTLE_MS);
+        // A start keeps no log from before its checkpoint, so a snapshot is needed.
+        ALL.into_iter().filter(|&id| id != deposed).for_each(|id| trio.restart(id));
+        let backup = trio.disk(deposed).clone();
+        trio.hold(|_| false);
+        trio.restart(deposed);
+        demand_true_copy(&mut trio, deposed);
+
+        if restarts_first {
+            trio.restart(deposed);
+            trio.run_ms(100);
+        }
+        let leader = await_leader(&mut trio);
+        write_elsewhere(&mut trio, leader, 5);
+        trio.run_ms(100);
+        trio.disk(deposed).restore_store(backup);
+        trio.restart(deposed);
+        assert!(matches!(trio.proof(deposed), ProofStatus::AwaitingWord { forgetful: true, .. }));
+        demand_true_copy(&mut trio, deposed);
+    }
+}
