@@ -2,7 +2,8 @@
 //! months, so each holds a [`Pass`] that can be taken away.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::SystemTime;
 
@@ -12,10 +13,16 @@ use rustls::pki_types::CertificateDer;
 use crate::credentials::lock;
 use crate::{Certificate, Credentials, Denied, Identity, Role, Session};
 
+/// Why a request on a [provisional](Pass::is_provisional) pass is refused.
+pub const UNINFORMED: &str = 
+    "this machine is starting or waiting to join a cluster, and has yet to hear which certificates are revoked";
+
 pub struct Guard {
     credentials: Credentials,
     list: Mutex<List>,
     is_open: AtomicBool,
+    /// Whether the list is one to go by. Every pass shares this.
+    is_informed: Arc<AtomicBool>,
 }
 
 #[derive(Default)]
@@ -32,16 +39,32 @@ pub struct Pass {
     /// Why it is no longer good.
     void: OnceLock<Denied>,
     hang_up: Mutex<Option<Box<dyn FnOnce() + Send>>>,
+    guard_is_informed: Arc<AtomicBool>,
 }
 
 impl Guard {
-    /// Until [`Guard::open`] it lets in only machines, since it must hear from them who is revoked.
+    /// Until [`Guard::open`] it lets in only machines that speak the native protocol, since it must hear from them who
+    /// is revoked.
     pub fn new(credentials: Credentials) -> Guard {
-        Guard { credentials, list: Mutex::default(), is_open: AtomicBool::new(false) }
+        let (list, is_open, is_informed) = Default::default();
+        Guard { credentials, list, is_open, is_informed }
     }
 
+    /// Call this after [`Guard::set_revoked`], once that has been given a list to go by.
     pub fn open(&self) {
+        self.is_informed.store(true, SeqCst);
         self.is_open.store(true, Relaxed);
+    }
+
+    /// Lets in every caller, for a machine that is in no cluster and so has nobody to hear from. Their passes are
+    /// [provisional](Pass::is_provisional).
+    pub fn open_without_list(&self) {
+        self.is_open.store(true, Relaxed);
+    }
+
+    /// Keeps new callers waiting again, until [`Guard::open`].
+    pub fn close(&self) {
+        self.is_open.store(false, Relaxed);
     }
 
     pub fn is_open(&self) -> bool {
@@ -67,11 +90,13 @@ impl Guard {
         if list.revoked.contains(&identity.name) {
             return Err(revoked(identity));
         }
-        if session.is_answered() && identity.role != Role::Machine && !self.is_open() {
+        let may_be_peer = identity.role == Role::Machine && session.is_native();
+        if session.is_answered() && !may_be_peer && !self.is_open() {
             return Ok(None);
         }
         let (edition, void, hang_up) = (session.edition.into(), OnceLock::new(), Mutex::default());
-        let pass = Arc::new(Pass { certificate, chain, edition, void, hang_up });
+        let guard_is_informed = self.is_informed.clone();
+        let pass = Arc::new(Pass { certificate, chain, edition, void, hang_up, guard_is_informed });
         list.passes.push(Arc::downgrade(&pass));
         Ok(Some(pass))
     }
@@ -114,6 +139,12 @@ impl Pass {
 
     pub fn check(&self) -> Result<(), Denied> {
         self.void.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Whether the guard has yet to hear who is revoked. No request may reach the store on such a pass. Ask this before
+    /// [`Pass::check`], since the guard voids passes before it goes by its list.
+    pub fn is_provisional(&self) -> bool {
+        !self.guard_is_informed.load(SeqCst)
     }
 
     /// [`Identity::admit`], for as long as the pass is good.

@@ -24,7 +24,7 @@ pub use authority::Authority;
 pub use certificate::{Certificate, check_name};
 pub use credentials::Credentials;
 pub use error::AccessError;
-pub use guard::{Guard, Pass};
+pub use guard::{Guard, Pass, UNINFORMED};
 pub use identity::{Denied, Identity};
 pub use role::Role;
 pub use session::Session;

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::driver::{Answer, Call, Caller, Driver};
 use crate::lane::Lane;
-use crate::{AdminConnection, Binding, Error, Pages, ScanKey, ScanRange};
+use crate::{AdminConnection, Binding, Error, Pages, Principal, ScanKey, ScanRange};
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
 const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
@@ -63,6 +63,7 @@ pub struct Client {
     timeout: Duration,
     tls: Option<Credentials>,
     binding: Binding,
+    principal: Option<Arc<dyn Principal>>,
 }
 
 impl Client {
@@ -83,7 +84,7 @@ impl Client {
         let (calls, inbox) = mpsc::unbounded_channel();
         tokio::spawn(Driver::new(Router::new(seed, &addresses), inbox, binding.clone(), tls.clone()).run());
         let lane = Lane::new(max_in_flight);
-        Ok(Client { calls, lane, timeout: timeout.min(MAX_TIMEOUT), tls, binding })
+        Ok(Client { calls, lane, timeout: timeout.min(MAX_TIMEOUT), tls, binding, principal: None })
     }
 
     /// Returns what keeps this client to its cluster, for other clients to share.
@@ -103,6 +104,12 @@ impl Client {
     /// A clone whose calls wait their turn only among themselves.
     pub fn with_own_limit(&self, max_in_flight: usize) -> Client {
         Client { lane: Lane::new(max_in_flight), ..self.clone() }
+    }
+
+    /// A clone for a program that passes on the requests of others. No further attempt is made of a call whose future has
+    /// been dropped, or whose principal has lost its rights. Each call holds `principal` until its last attempt has ended.
+    pub fn on_behalf_of(self, principal: Arc<dyn Principal>) -> Client {
+        Client { principal: Some(principal), ..self }
     }
 
     /// The value of the latest write that was acknowledged before this call, or of a later one.
@@ -230,7 +237,8 @@ impl Client {
         const STOPPED: &str = "the runtime on which this client was made has stopped";
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();
-        let caller = Caller { reply, permit: self.lane.enter(deadline).await? };
+        let permit = self.lane.enter(deadline).await?;
+        let caller = Caller { reply, permit, principal: self.principal.clone() };
         self.calls.send(Call { op, deadline, caller }).map_err(|_| Error::unanswered(STOPPED))?;
         answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)))
     }

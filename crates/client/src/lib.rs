@@ -38,6 +38,7 @@ mod driver;
 mod error;
 mod key_text;
 mod lane;
+mod principal;
 mod scan;
 mod scan_key;
 
@@ -45,6 +46,7 @@ pub use admin::{AdminConnection, admin};
 pub use binding::Binding;
 pub use client::{Client, Location, Options};
 pub use error::Error;
+pub use principal::Principal;
 pub use rightlink_access::Credentials;
 pub use rightlink_protocol::ClusterId;
 pub use rightlink_tree::Rows;

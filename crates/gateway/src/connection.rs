@@ -23,6 +23,7 @@ use tokio::sync::oneshot;
 use tokio_rustls::TlsAcceptor;
 
 use crate::tab::Tab;
+use crate::visitor::Visitor;
 
 /// For the head of an HTTP/1 request, counted from the end of the last.
 const HEAD_PATIENCE: Duration = Duration::from_secs(10);
@@ -30,16 +31,16 @@ const MAX_HEAD_BYTES: u32 = 16 * 1024;
 
 type Ended = Result<(), Box<dyn Error + Send + Sync>>;
 
-/// Every request carries its caller among its extensions, as an `Arc<Identity>`, and the caller's lane, as an
-/// `Arc<Client>`.
+/// Every request carries its caller among its extensions, as an `Arc<Identity>` and as an `Arc<Visitor>`.
 pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Arc<Client>, router: Router) {
     let WebCaller { socket, tls, share, .. } = caller;
     let identity = Arc::new(tls.as_ref().map_or_else(Identity::anyone, |(_, pass)| pass.identity().clone()));
+    let visitor = Arc::new(Visitor { pass: tls.as_ref().map(|(_, pass)| pass.clone()), lane });
     let tab = Tab::new(share);
     let (router, charged) = (TowerToHyperService::new(router), tab.clone());
     let service = service_fn(move |mut request: Request<Incoming>| {
         request.extensions_mut().insert(identity.clone());
-        request.extensions_mut().insert(lane.clone());
+        request.extensions_mut().insert(visitor.clone());
         let (request, charge) = charged.charge_request(request);
         router.call(request).map_ok(move |response| charge.pass_to(response))
     });

@@ -19,6 +19,7 @@ mod lanes;
 mod member;
 mod refusal;
 mod tab;
+mod visitor;
 
 pub use gateway::{Gateway, Options};
 pub use grpc::proto;

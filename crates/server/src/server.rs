@@ -122,8 +122,7 @@ impl Server {
         let Server { host, contents, seeds, door } = self;
         let wait = |owner| {
             let guard = host.sentry.as_ref().map(|sentry| sentry.guard.clone());
-            // Outside a cluster there is nobody to hear from.
-            guard.iter().for_each(|guard| guard.open());
+            guard.iter().for_each(|guard| guard.open_without_list());
             let (applicant, cluster) = (host.me.clone(), host.cluster.get().copied());
             let joiner = Joiner { applicant, owner, cluster, seeds, guard, driver: host.notices.clone() };
             Waiting::begin(joiner).map(Box::new).map_err(ServerError::while_trying_to("start a thread"))

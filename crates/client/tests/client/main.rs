@@ -57,6 +57,22 @@ async fn pipelined_calls_get_their_own_answers_while_connections_keep_breaking()
 }
 
 #[tokio::test]
+async fn a_call_is_not_tried_again_once_its_principal_has_lost_its_rights() {
+    /// It loses them when the machine has had one request.
+    struct Revoked(Machine);
+    impl Principal for Revoked {
+        fn has_rights(&self) -> bool {
+            self.0.state().requests == 0
+        }
+    }
+    let (machine, client) = start(0, 1).await;
+    // The first request of a new client's write only fetches a stamp.
+    let client = client.on_behalf_of(std::sync::Arc::new(Revoked(machine.clone())));
+    assert!(matches!(client.put(key(1), "forged").await, Err(Error::Refused { .. })));
+    assert!(machine.state().records.is_empty());
+}
+
+#[tokio::test]
 async fn more_bytes_than_a_socket_holds_get_through() {
     let (_machine, client) = start(0, 1000).await;
     let value = |n: u64| Bytes::from(vec![n as u8; 64 * 1024]);

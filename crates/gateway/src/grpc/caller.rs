@@ -4,18 +4,20 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_access::Identity;
-use rightlink_client::Client;
+use rightlink_access::{Identity, UNINFORMED};
+use rightlink_client::{Client, Error, FailureKind};
 use rightlink_wire::{Op, Write};
 use tonic::Request;
 
 use super::proto::Failure;
+use crate::visitor::Visitor;
 
-/// A call goes on after its caller has left, so one must not be able to ask for minutes.
+/// A call holds a place in its lane, so one must not be able to ask for minutes.
 const MAX_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Caller {
     identity: Arc<Identity>,
+    visitor: Arc<Visitor>,
     client: Client,
 }
 
@@ -23,19 +25,25 @@ impl Caller {
     pub fn of<T>(request: Request<T>) -> (Caller, T) {
         let (metadata, mut extensions, message) = request.into_parts();
         let identity = extensions.remove().expect("every connection names its caller");
-        let lane: Arc<Client> = extensions.remove().expect("every connection has its lane");
+        let visitor: Arc<Visitor> = extensions.remove().expect("every connection has its visitor");
         let patience = metadata.get("grpc-timeout").and_then(|text| parse_timeout(text.to_str().ok()?));
         let client = match patience {
             // Give up a little before the caller does, so that it hears whether anything was changed.
-            Some(patience) => lane.with_timeout((patience - patience / 10).min(MAX_TIMEOUT)),
-            None => Client::clone(&lane),
+            Some(patience) => visitor.lane.with_timeout((patience - patience / 10).min(MAX_TIMEOUT)),
+            None => Client::clone(&visitor.lane),
         };
-        (Caller { identity, client }, message)
+        (Caller { identity, client: client.on_behalf_of(visitor.clone()), visitor }, message)
     }
 
     /// The client with which to do `op`, if the caller's role allows it.
     pub fn admit(&self, op: &mut Op) -> Result<&Client, Failure> {
         self.identity.admit(op)?;
+        if let Some(pass) = &self.visitor.pass {
+            if pass.is_provisional() {
+                return Err(Error::Refused { reason: UNINFORMED.into(), kind: Some(FailureKind::Busy) }.into());
+            }
+            pass.check()?;
+        }
         Ok(&self.client)
     }
 

@@ -48,6 +48,8 @@ pub struct Router<T> {
     pub(super) last_request: u64,
     rng: Rng,
     pub(super) effects: Vec<Effect<T>>,
+    /// See [`Router::abandoning_if`].
+    is_abandoned: fn(&T) -> bool,
 }
 
 impl<T> Router<T> {
@@ -76,7 +78,14 @@ impl<T> Router<T> {
             last_request: 0,
             rng,
             effects: Vec::new(),
+            is_abandoned: |_| false,
         }
+    }
+
+    /// Asks this of an operation's tag before every attempt, and gives up if it holds. Whoever passes on others' requests
+    /// under its own name must stop once they have lost their rights.
+    pub fn abandoning_if(self, is_abandoned: fn(&T) -> bool) -> Router<T> {
+        Router { is_abandoned, ..self }
     }
 
     /// Adds a machine that may be asked if those that the router knows fail it.
@@ -385,6 +394,9 @@ impl<T> Router<T> {
             Step::WaitUntil(at) => self.schedule(now, slot, at, None),
             Step::Try if self.expects_answer(now, slot) => {
                 self.schedule(now, slot, operation.next_overdue(now), None);
+            }
+            Step::Try if matches!(&operation.purpose, Purpose::Caller(tag) if (self.is_abandoned)(tag)) => {
+                self.give_up(now, slot)
             }
             Step::Try if lacks_stamp && operation.hops == 0 && now < hold_until => {
                 self.schedule(now, slot, hold_until, Some(Event::Stamp));

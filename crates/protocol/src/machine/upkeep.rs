@@ -153,12 +153,13 @@ impl Machine {
         let env = &mut self.env;
         let known = env.peers.known().filter_map(|peer| Some((peer, env.roster.address_of(peer)?.clone())));
         let known: Vec<_> = known.collect();
-        let head = env.roster.lineage().head();
+        let (head, revoked) = (env.roster.lineage().head(), env.roster.settings.revoked.clone());
         if !edit(Arc::make_mut(&mut env.roster)) {
             return;
         }
-        if env.roster.lineage().head() != head {
-            // No restart may find a replica of this lineage beside an older roster, which a rival's could replace.
+        if env.roster.lineage().head() != head || env.roster.settings.revoked != revoked {
+            // No restart may find a replica of this lineage beside an older roster, which a rival's could replace. And a
+            // restart that cannot reach the roster's group goes by the revoked names on its disk.
             env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
         }
         for (peer, address) in known.into_iter().filter(|&(peer, _)| env.roster.has_removed_machine(peer)) {

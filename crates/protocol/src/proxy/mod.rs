@@ -17,6 +17,8 @@
 mod revocations;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use indexmap::IndexMap;
@@ -54,9 +56,17 @@ pub enum Effect {
 /// Whom an operation in the router is for.
 enum Origin {
     /// A client's request, with the id that the client gave it and the size of the value that it puts.
-    Client { client: ClientId, id: u64, bytes: usize },
+    Client { client: ClientId, id: u64, bytes: usize, has_left: Arc<AtomicBool> },
     /// The proxy's own request for the revoked names, and when it was begun.
     RevocationPoll(Time),
+}
+
+/// A client that has operations in the router.
+#[derive(Default)]
+struct Patron {
+    in_flight: usize,
+    /// Its operations share this.
+    has_left: Arc<AtomicBool>,
 }
 
 /// See the [module](self).
@@ -64,8 +74,7 @@ pub struct Proxy {
     router: Router<Origin>,
     /// The size of the values that the operations in the router put.
     bytes_in_flight: usize,
-    /// How many of those operations each client has, if it has any.
-    in_flight_of: IndexMap<ClientId, usize, FxBuildHasher>,
+    patrons: IndexMap<ClientId, Patron, FxBuildHasher>,
     revocations: Revocations,
     /// A buffer for the router's effects.
     routed: Vec<client::Effect<Origin>>,
@@ -76,10 +85,11 @@ pub struct Proxy {
 impl Proxy {
     /// The arguments are those of [`Router::new`].
     pub fn new(seed: u64, machines: &[Address]) -> Proxy {
+        let is_abandoned = |origin: &_| matches!(origin, Origin::Client { has_left, .. } if has_left.load(Relaxed));
         Proxy {
-            router: Router::new(seed, machines),
+            router: Router::new(seed, machines).abandoning_if(is_abandoned),
             bytes_in_flight: 0,
-            in_flight_of: IndexMap::default(),
+            patrons: IndexMap::default(),
             revocations: Revocations::default(),
             routed: Vec::new(),
             own_replies: Vec::new(),
@@ -105,9 +115,18 @@ impl Proxy {
             return self.own_replies.push(Effect::Reply(client, Response::plain(id, answer)));
         }
         self.bytes_in_flight += bytes;
-        *self.in_flight_of.entry(client).or_default() += 1;
+        let patron = self.patrons.entry(client).or_default();
+        patron.in_flight += 1;
+        let has_left = patron.has_left.clone();
         let deadline = now + time_left.map_or(REQUEST_TIMEOUT, |left| left.min(REQUEST_TIMEOUT));
-        self.router.submit(now, op, deadline, Origin::Client { client, id, bytes });
+        self.router.submit(now, op, deadline, Origin::Client { client, id, bytes, has_left });
+    }
+
+    /// The client's connection has ended. It may have been revoked, so nothing more is sent on its behalf.
+    pub fn handle_departure(&mut self, client: ClientId) {
+        if let Some(patron) = self.patrons.get(&client) {
+            patron.has_left.store(true, Relaxed);
+        }
     }
 
     /// See [`Router::handle_connected`].
@@ -143,7 +162,7 @@ impl Proxy {
                 client::Effect::Connect(connection, address) => Some(Effect::Connect(connection, address)),
                 client::Effect::Send(connection, request) => Some(Effect::Send(connection, request)),
                 client::Effect::Close(connection) => Some(Effect::Close(connection)),
-                client::Effect::Done(Origin::Client { client, id, bytes }, completion) => {
+                client::Effect::Done(Origin::Client { client, id, bytes, .. }, completion) => {
                     self.release(client, bytes);
                     Some(Effect::Reply(client, self.response(now, id, completion)))
                 }
@@ -198,17 +217,17 @@ impl Proxy {
             self.in_flight() < factor * MAX_IN_FLIGHT
                 && self.bytes_in_flight + bytes <= factor * MAX_BYTES_IN_FLIGHT
         };
-        let is_modest = || self.in_flight_of.get(&client).is_none_or(|&count| count < MODEST_REQUESTS);
+        let is_modest = || self.patrons.get(&client).is_none_or(|patron| patron.in_flight < MODEST_REQUESTS);
         fits(1) || (is_modest() && fits(MODEST_FACTOR))
     }
 
     /// Gives back the room that a request took.
     fn release(&mut self, client: ClientId, bytes: usize) {
         self.bytes_in_flight -= bytes;
-        let count = &mut self.in_flight_of[&client];
+        let count = &mut self.patrons[&client].in_flight;
         *count -= 1;
         if *count == 0 {
-            self.in_flight_of.swap_remove(&client);
+            self.patrons.swap_remove(&client);
         }
     }
 }
@@ -309,6 +328,35 @@ mod tests {
         };
         assert_eq!(told(forget_write_after(0)), (FailureKind::Forgotten, Some(STAMP_AFTER_RECOVERY)));
         assert_eq!(told(forget_write_after(1)), (FailureKind::Unknown, None));
+    }
+
+    #[test]
+    fn nothing_more_is_sent_for_a_client_that_has_been_shut_out() {
+        let (mut proxy, mut now, mut effects) = (stalled_proxy(), Time::ZERO, Vec::new());
+        let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
+        let op = Op::Write { id, write: Write::Delete { key: "k".into() } };
+        let request = Request { id: 1, group: None, any_replica: false, time_left: None, op };
+        proxy.handle_request(now, ClientId(1), request);
+        let mut attempts = 0;
+        while !effects.iter().any(|effect| matches!(effect, Effect::Reply(..))) {
+            for effect in effects.drain(..) {
+                match effect {
+                    Effect::Connect(connection, _) => proxy.handle_connected(now, connection),
+                    Effect::Send(connection, Request { id, op: Op::Write { .. }, .. }) => {
+                        attempts += 1;
+                        if attempts == 2 {
+                            proxy.handle_departure(ClientId(1));
+                        }
+                        let busy = Response::plain(id, Outcome::failed(FailureKind::Busy, ""));
+                        proxy.handle_response(now, connection, busy);
+                    }
+                    _ => {}
+                }
+            }
+            now = now + Duration::from_millis(1);
+            proxy.poll(now, &mut effects);
+        }
+        assert_eq!(attempts, 2);
     }
 
     #[test]

@@ -53,10 +53,22 @@ impl PolledRoom {
 
 impl Clients {
     pub fn new(io_threads: IoThreads, driver: &EventLoop, readings: &Readings) -> io::Result<Clients> {
+        Clients::reporting_departures(io_threads, driver, readings, None)
+    }
+
+    /// Each client is posted to `departed` when its connection has ended, which is after its last request was read.
+    pub fn reporting_departures(
+        io_threads: IoThreads,
+        driver: &EventLoop,
+        readings: &Readings,
+        departed: Option<Mailbox<ClientId>>,
+    ) -> io::Result<Clients> {
         let count = io_threads.count().min(MAX_ROOMS);
         let open_room = |number| {
             let events = EventLoop::new()?;
-            Ok(PolledRoom { room: Room::new(number, &events, readings.clone())?, events })
+            let mut room = Room::new(number, &events, readings.clone())?;
+            room.departed = departed.clone();
+            Ok(PolledRoom { room, events })
         };
         let inline: Vec<_> = (0..count.max(1)).map(open_room).collect::<io::Result<_>>()?;
         let shared = Arc::new(Shared::new(driver, count));

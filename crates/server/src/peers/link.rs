@@ -131,6 +131,10 @@ impl Link {
         scratch: &mut [u8],
         mut deliver: impl FnMut(Bytes),
     ) -> Result<(), LinkError> {
+        // What came with the greeting may have waited since before this machine knew who is revoked.
+        if self.stream.pass().is_some_and(|pass| pass.check().is_err()) {
+            return Err(LinkError::Closed);
+        }
         let input = self.stream.fill(scratch);
         // Even after an error: frames may have come in with the greeting.
         while let Some(frame) = self.stream.next_frame(MAX_PEER_FRAME)? {
@@ -178,5 +182,52 @@ impl Link {
 
     pub fn has_parted(&self) -> bool {
         self.heard_goodbye && self.stream.unsent_bytes() == 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::{TcpListener, TcpStream};
+    use std::thread;
+
+    use rightlink_access::{Authority, Credentials, Guard, Identity, Role};
+    use rightlink_protocol::ClusterId;
+
+    use super::*;
+
+    #[test]
+    fn envelopes_that_came_before_the_list_of_revoked_names_are_not_delivered() {
+        let dir = tempfile::tempdir().unwrap();
+        let authority = Authority::create(dir.path()).unwrap();
+        let [own, stolen] = ["own", "stolen"].map(|name| {
+            let identity = Identity { name: name.into(), role: Role::Machine };
+            let files = authority.issue(&identity, &["127.0.0.1".into()], Authority::USUAL_LIFE).unwrap();
+            Credentials::load(&files).unwrap()
+        });
+        let (guard, listener) = (Guard::new(own), TcpListener::bind("127.0.0.1:0").unwrap());
+        let address = listener.local_addr().unwrap().to_string();
+        let me = Me { cluster: ClusterId(1), machine: MachineId(1), start: Start(1), address: (*address).into() };
+        let thief = thread::spawn(move || {
+            let (mut socket, mut session) = (TcpStream::connect(&address).unwrap(), stolen.dial(&address).unwrap());
+            assert!(session.shake_hands(&mut socket).unwrap());
+            let mut bytes = Vec::new();
+            frame::write(&mut bytes, |out| out.extend(b"an envelope"));
+            session.seal(&mut bytes);
+            socket.write_all(&bytes).map(|()| socket).unwrap()
+        });
+        let (mut socket, mut session) = (listener.accept().unwrap().0, guard.credentials().answer().unwrap());
+        assert!(session.shake_hands(&mut socket).unwrap());
+        let _open = thief.join().unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let pass = guard.issue_pass(&session).unwrap().unwrap();
+        let mut stream = Stream::secure(mio::net::TcpStream::from_std(socket), session, pass);
+        // The door reads the greeting, and with it whatever follows.
+        let (now, mut scratch) = (Instant::now(), [0; 4096]);
+        stream.fill(&mut scratch).unwrap();
+
+        guard.set_revoked(&["stolen".to_owned()].into());
+        let mut link = Link::answer(now, &me, MachineId(2), Start(2), stream).unwrap();
+        assert!(link.read(now, &me, &mut scratch, |frame| panic!("it delivered {frame:?}")).is_err());
     }
 }

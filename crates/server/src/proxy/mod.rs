@@ -63,6 +63,7 @@ pub struct ProxyServer {
     door: Option<Worker>,
     proxy: Proxy,
     clients: Clients,
+    departed: Mailbox<ClientId>,
     upstream: Upstream,
     /// Only with TLS.
     sentry: Option<Sentry>,
@@ -102,7 +103,8 @@ impl ProxyServer {
         let cluster = Arc::new(cluster.map_or_else(OnceLock::new, OnceLock::from));
         let events = EventLoop::new()?;
         let notices = events.mailbox();
-        let clients = Clients::new(io_threads, &events, monitor.readings())?;
+        let departed = events.mailbox();
+        let clients = Clients::reporting_departures(io_threads, &events, monitor.readings(), Some(departed.clone()))?;
         let sentry = tls.map(Sentry::start).transpose()?;
         let guard = sentry.as_ref().map(|sentry| &sentry.guard);
         let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web };
@@ -117,6 +119,7 @@ impl ProxyServer {
             door: Some(door),
             proxy: Proxy::new(seed, &machines),
             clients,
+            departed,
             upstream: Upstream::new(&events, cluster, guard.cloned(), gather)?,
             sentry,
             monitor,
@@ -158,6 +161,9 @@ impl ProxyServer {
         let time = Time::ZERO + (now - self.epoch);
         self.handle_notices(now);
         self.upstream.receive(time, &mut self.proxy);
+        // Before the requests are taken, so that none of these clients' is still to come.
+        let mut departed = VecDeque::new();
+        self.departed.take_all(&mut departed);
         self.clients.receive(&mut self.requests);
         let taken = self.requests.len();
         for (client, request) in self.requests.drain(..) {
@@ -167,6 +173,7 @@ impl ProxyServer {
                 self.clients.reply(client, waiting::greet_again(&request));
             }
         }
+        departed.into_iter().for_each(|client| self.proxy.handle_departure(client));
 
         let proxy_due = self.epoch + (self.proxy.poll(time, &mut self.effects) - Time::ZERO);
         for effect in self.effects.drain(..) {

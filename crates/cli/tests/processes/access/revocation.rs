@@ -1,9 +1,11 @@
 //! Shutting an identity out.
 
-use rightlink_gateway::proto::GetRequest;
+use rightlink_gateway::proto::{GetRequest, PutRequest};
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_wire::FailureKind;
 
-use super::intruder::Intruder;
-use super::{cert, get, issue, log_of};
+use super::intruder::{Intruder, failure};
+use super::{admin, cert, get, issue, log_of};
 use crate::support::{Cluster, Load, assert_holds_exactly, eventually, key, until};
 
 /// Knocks without a pause from the moment at which the node starts, so as to find any gap.
@@ -50,6 +52,48 @@ async fn a_machine_that_was_down_for_a_revocation_leaves_no_gap_when_it_returns(
     cert(&cluster, "revoke stolen");
     cluster.local.start(&[2]).unwrap();
     assert_never_let_in(&thief);
+}
+
+/// A machine's certificate is let in before the list has come, since the list comes from machines.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revoked_machines_certificate_is_served_nothing_while_a_node_starts() {
+    let cluster = Cluster::up(3, "--secure");
+    let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "machine --host 127.0.0.1")));
+    cluster.local.kill(&[2]).unwrap();
+    cert(&cluster, "revoke stolen");
+    let native = thief.clone();
+    let native = std::thread::spawn(move || {
+        loop {
+            match native.connect().and_then(|mut line| line.call(&admin(&AdminRequest::Roster))) {
+                Ok(response) => assert_eq!(failure(&response), Some(FailureKind::Denied)),
+                Err(error) if error.to_string().contains("is revoked") => return,
+                Err(_) => {}
+            }
+        }
+    });
+    cluster.local.start(&[2]).unwrap();
+    while !native.is_finished() {
+        assert!(async { thief.connect_to_web().await.ok()?.status_of("/none").await.ok() }.await.is_none());
+    }
+    native.join().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_call_to_a_node_on_a_new_disk_is_not_carried_into_the_cluster() {
+    const UNAVAILABLE: &str = "14";
+    let cluster = Cluster::up(3, "--secure");
+    let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "scanner:1")));
+    cert(&cluster, "revoke stolen");
+    cluster.local.kill(&[0, 1, 2]).unwrap();
+    std::fs::remove_dir_all(cluster.local.data_dir(2)).unwrap();
+    cluster.local.start(&[2]).unwrap();
+
+    let web = eventually("it lets callers in", async || thief.connect_to_web().await.ok()).await;
+    let put = PutRequest { key: key(1), value: "forged".into(), id: None };
+    let response = web.begin("Put", &put, true).await.unwrap().await.unwrap();
+    assert_eq!(response.headers()["grpc-status"], UNAVAILABLE);
+    // It was refused for want of a list, and not after trying until its time ran out.
+    assert!(response.headers()["grpc-message"].to_str().unwrap().contains("revoked"), "{response:?}");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

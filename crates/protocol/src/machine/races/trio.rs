@@ -130,6 +130,10 @@ impl Trio {
         &mut self.host(id).disk
     }
 
+    pub fn machine(&self, id: MachineId) -> &Machine {
+        &self.hosts[&id].machine
+    }
+
     pub fn copies(&self, id: MachineId) -> &Copies {
         &self.hosts[&id].machine.copies
     }

@@ -1,0 +1,13 @@
+//! Calls that a program makes on somebody else's behalf.
+
+/// Whoever a call is really for. See [`Client::on_behalf_of`](crate::Client::on_behalf_of).
+pub trait Principal: Send + Sync {
+    /// Whether it may still have the call made. This is asked before every attempt.
+    fn has_rights(&self) -> bool;
+}
+
+impl std::fmt::Debug for dyn Principal {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Principal")
+    }
+}

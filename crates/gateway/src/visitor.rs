@@ -1,0 +1,21 @@
+//! Who is at the other end of a connection. The gateway calls the store under the machine's own name, so it is the
+//! gateway that must stop when they lose their rights.
+
+use std::sync::Arc;
+
+use rightlink_access::Pass;
+use rightlink_client::{Client, Principal};
+
+/// The caller of one connection.
+pub struct Visitor {
+    /// Only with TLS.
+    pub pass: Option<Arc<Pass>>,
+    /// Its party's. Operations keep it alive, so a party that hangs up and calls again finds the same one.
+    pub lane: Arc<Client>,
+}
+
+impl Principal for Visitor {
+    fn has_rights(&self) -> bool {
+        self.pass.as_ref().is_none_or(|pass| !pass.is_provisional() && pass.check().is_ok())
+    }
+}
