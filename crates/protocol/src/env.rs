@@ -32,6 +32,10 @@ pub struct Env {
     pub me: MachineId,
     pub start: Start,
     pub now: Time,
+    /// Counts the machine's polls. The driver sends what one has built before it begins the next.
+    pub polls: u64,
+    /// The machines to which the driver has much still to send.
+    pub congested: Vec<MachineId>,
     pub rng: fastrand::Rng,
     pub roster: Arc<Roster>,
     /// The edition that the roster's own leader has named since this start.

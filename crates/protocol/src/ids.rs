@@ -40,9 +40,24 @@ impl fmt::Display for MachineId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Start(pub u64);
 
-/// The driver's name for a client's connection. The machine only hands it back with the response.
+/// The driver's name for a client's connection. The machine hands it back with the response.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ClientId(pub u64);
+
+impl ClientId {
+    /// The driver gives the connections of one party the same number in so many of the highest bits. With zero there, the
+    /// connection is a party of its own.
+    pub const PARTY_BITS: u32 = 16;
+
+    pub fn party(self) -> PartyId {
+        let party = self.0 & !(u64::MAX >> ClientId::PARTY_BITS);
+        PartyId(if party == 0 { self.0 } else { party })
+    }
+}
+
+/// Names one caller, however many connections it has. What is scarce is shared out among these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PartyId(u64);
 
 /// A Raft term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -44,7 +44,7 @@ mod waiting;
 mod web;
 
 pub use clients::IoThreads;
-pub use door::{Party, Share};
+pub use door::{Charge, OVER_ALLOWANCE, Party, Share};
 pub use error::ServerError;
 pub use process::{LogFormat, run, run_proxy};
 pub use proxy::{ProxyMonitor, ProxyOptions, ProxyServer, ProxyStatus, UpstreamCounts};

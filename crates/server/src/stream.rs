@@ -25,6 +25,8 @@ pub struct Stream {
     /// Only a client has one.
     share: Option<Share>,
     input: BytesMut,
+    /// The most that `input` has held since it was allocated. Taking frames from it frees none of that.
+    input_peak: usize,
     output: Vec<u8>,
     /// How much of `output` the kernel has taken.
     sent: usize,
@@ -80,6 +82,7 @@ impl Stream {
             transport,
             share: None,
             input: BytesMut::new(),
+            input_peak: 0,
             output: Vec::new(),
             sent: 0,
             last_output_bytes: 0,
@@ -103,6 +106,10 @@ impl Stream {
             Transport::Plain(_) => None,
             Transport::Secure(secure) => Some(&secure.pass),
         }
+    }
+
+    pub fn share(&self) -> Option<&Share> {
+        self.share.as_ref()
     }
 
     pub fn charge_to(&mut self, share: Share) {
@@ -175,9 +182,13 @@ impl Stream {
     }
 
     pub fn next_frame(&mut self, max_len: usize) -> Result<Option<Bytes>, WireError> {
+        self.input_peak = self.input_peak.max(self.input.len());
         let frame = frame::split(&mut self.input, max_len)?;
-        if frame.is_some() && self.input.is_empty() {
-            self.input = BytesMut::new();
+        // The beginning of the next frame moves out, or one byte would keep the whole buffer of the last.
+        if self.input.len() < self.input_peak && (frame.is_none() || self.input.is_empty()) {
+            (self.input, self.input_peak) = (BytesMut::from(&self.input[..]), self.input.len());
+            // Only a charge that has grown can fail, and the next read or write finds that too.
+            let _ = self.settle_share();
         }
         Ok(frame)
     }
@@ -213,7 +224,7 @@ impl Stream {
             self.output = Vec::new();
         } else if self.sent > self.unsent_bytes() {
             // Only now, so that no more bytes are ever moved than were sent.
-            self.output.drain(..mem::take(&mut self.sent));
+            self.output = self.output[mem::take(&mut self.sent)..].to_vec();
         }
         if let Transport::Secure(secure) = &mut self.transport {
             secure.session.note_sent(before - self.output.len());
@@ -222,7 +233,27 @@ impl Stream {
     }
 
     fn settle_share(&mut self) -> io::Result<()> {
-        let buffered = self.input.len() + self.output.len();
+        let buffered = self.input.len().max(self.input_peak) + self.output.len();
         self.share.as_mut().map_or(Ok(()), |share| share.note_buffered(buffered))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[test]
+    fn the_first_byte_of_a_frame_does_not_keep_the_buffer_of_the_last() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut stream = Stream::new(TcpStream::connect(listener.local_addr().unwrap()).unwrap());
+        let mut arrived = Vec::new();
+        frame::write(&mut arrived, |out| out.resize(1 << 20, 0));
+        arrived.push(0);
+        stream.input.extend_from_slice(&arrived);
+        let large = stream.next_frame(1 << 20).unwrap().unwrap();
+        assert_eq!(stream.next_frame(1 << 20).unwrap(), None);
+        assert!(large.is_unique() && stream.input[..] == [0]);
     }
 }

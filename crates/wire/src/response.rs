@@ -120,6 +120,15 @@ pub enum FailureKind {
 }
 
 impl Outcome {
+    /// Returns the size of the part that can be large, and that a small request can ask for.
+    pub fn payload_bytes(&self) -> usize {
+        match self {
+            Outcome::Value(Some(bytes)) | Outcome::Admin(bytes) => bytes.len(),
+            Outcome::Page(page) => page.rows.packed_len(),
+            _ => 0,
+        }
+    }
+
     pub fn failed(kind: FailureKind, message: impl Into<String>) -> Outcome {
         Outcome::Failed(Failure::new(kind, message))
     }

@@ -55,7 +55,7 @@ use crate::storage::{DiskEvent, DiskRequest, LogSeq, Recovered, WatermarkPlace};
 use crate::traffic::Traffic;
 use crate::transfer::envelopes::LargeEnvelopes;
 use crate::twins::Eviction;
-use crate::{ClientId, Index, Limits, MachineId, Moment, Moments, Start, Term, Time};
+use crate::{ClientId, Index, Limits, MachineId, Moment, Moments, PartyId, Start, Term, Time};
 
 /// A search that stays on this machine takes a few rounds for each level. What is left after this many waits for
 /// the next poll, so that heartbeats and replies go out in between.
@@ -94,6 +94,8 @@ pub struct Machine {
     rivals: Rivals,
     inspections: Inspections,
     inquirers: Inquirers,
+    /// The size of the reports that each party has been given since the last poll.
+    reported_bytes: BTreeMap<PartyId, usize>,
     large_envelopes: LargeEnvelopes,
     traffic: Traffic,
     link_closed: bool,
@@ -114,6 +116,8 @@ impl Machine {
             me,
             start,
             now,
+            polls: 0,
+            congested: Vec::new(),
             rng: fastrand::Rng::with_seed(start.0),
             roster_check: RosterCheck::new(now, me, &roster, !replicas.is_empty()),
             roster: Arc::new(roster),
@@ -160,6 +164,7 @@ impl Machine {
             rivals: Rivals::new(now),
             inspections: Inspections::default(),
             inquirers: Inquirers::default(),
+            reported_bytes: BTreeMap::new(),
             large_envelopes: LargeEnvelopes::default(),
             traffic: Traffic::default(),
             link_closed: false,
@@ -225,6 +230,13 @@ impl Machine {
         self.intake = Intake::new(queue);
     }
 
+    /// The machines to which the driver has much still to send, once in each turn. The answers to their reads wait, or
+    /// heartbeats would be delayed and dropped behind them.
+    pub fn handle_congestion(&mut self, machines: impl Iterator<Item = MachineId>) {
+        self.env.congested.clear();
+        self.env.congested.extend(machines);
+    }
+
     /// The driver's measure, a few times a second, of the share of the time in which the busiest of the threads that
     /// serve requests was working. A machine that is never told asks no client to read from followers.
     pub fn handle_saturation(&mut self, share: f32) {
@@ -265,6 +277,8 @@ impl Machine {
     /// Does the work that is due, appends the effects with the replies last, and returns when it next wants to be polled.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect>) -> Time {
         self.env.set_time(now);
+        self.env.polls += 1;
+        self.reported_bytes.clear();
         if self.beat.take_tick(now) {
             self.tick();
         }

@@ -17,6 +17,9 @@ const EXTENTS_PER_PAGE: usize = 32;
 /// A machine that is cut off from more groups than this is reported all the same.
 const UNREACHABLE_GROUPS_SHOWN: usize = 8;
 
+/// A request of a few bytes can ask for a report of a megabyte. One party is given this much of those between two polls.
+const REPORT_BYTES_A_POLL: usize = 8 << 20;
+
 /// What follows from a request that is in order.
 pub(super) enum Sequel {
     Reply(AdminReply),
@@ -32,6 +35,18 @@ pub(super) enum Sequel {
 
 impl Machine {
     pub(super) fn handle_admin(&mut self, client: ClientId, id: u64, request: &[u8]) {
+        let reported = self.reported_bytes.get(&client.party()).copied().unwrap_or(0);
+        if reported >= REPORT_BYTES_A_POLL {
+            let reason = "this caller has asked for more reports at once than the machine can send. Nothing was changed.";
+            return self.env.reply(client, id, Outcome::failed(FailureKind::Overloaded, reason));
+        }
+        let earlier = self.env.replies.len();
+        self.answer_admin(client, id, request);
+        let bytes: usize = self.env.replies[earlier..].iter().map(|(_, reply)| reply.outcome.payload_bytes()).sum();
+        self.reported_bytes.insert(client.party(), reported + bytes);
+    }
+
+    fn answer_admin(&mut self, client: ClientId, id: u64, request: &[u8]) {
         let request = codec::decode(request).map_err(|_| invalid("the operator's request is malformed"));
         match request.and_then(|request| self.obey(request, (client, id))) {
             Ok(Sequel::Reply(reply)) => self.env.reply(client, id, reply.into()),

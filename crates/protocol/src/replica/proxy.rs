@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use super::read_backlog::AnswerBudget;
 use super::read_queue::{ReadQueue, Round};
 use super::{Core, ReplicaMessage, serve};
 use crate::consensus::{Position, Prefix};
@@ -28,12 +29,13 @@ struct Question {
 /// The follower's half.
 pub struct Proxy {
     queue: ReadQueue<Question>,
+    budget: AnswerBudget,
 }
 
 impl Proxy {
     pub fn new(env: &mut Env) -> Proxy {
         // An answer may still be on its way to an earlier replica of this group on this machine.
-        Proxy { queue: ReadQueue::after(Round::random(&mut env.rng)) }
+        Proxy { queue: ReadQueue::after(Round::random(&mut env.rng)), budget: AnswerBudget::default() }
     }
 
     pub fn push(&mut self, read: Query, env: &mut Env) {
@@ -62,7 +64,7 @@ impl Proxy {
         let timeout = PATIENCE + leader.map_or(Duration::ZERO, |leader| env.peers.slack_with(leader));
         while let Some(question) = self.oldest() {
             if leader.is_some() && question.is_settled(core) {
-                serve::each_read(self.queue.end_oldest(), core, |query, core| read(query, core, env));
+                serve::each_read(self.queue.end_oldest(), core, |query, core| read(query, &mut self.budget, core, env));
             } else if leader.is_none() || env.now - question.asked_at >= timeout {
                 self.queue.end_oldest().into_iter().for_each(|query| env.answer(query, Answer::NotHere));
             } else {
@@ -103,11 +105,16 @@ pub fn tell_committed(follower: MachineId, term: Term, round: Round, core: &Core
     }
 }
 
-/// Rule 1: the fences are checked only now. A read whose leaf has left, or is on disk, becomes a search.
-fn read(query: Query, core: &mut Core, env: &mut Env) {
+/// Rule 1: the fences are checked only now. A read whose leaf has left, or is on disk, becomes a search. So does one
+/// that this poll has no room to answer.
+fn read(query: Query, budget: &mut AnswerBudget, core: &mut Core, env: &mut Env) {
+    if !budget.allows(&query, env) {
+        return env.answer(query, Answer::NotHere);
+    }
     match serve::read(&query, false, &mut core.state, env) {
         Ok(outcome) => {
             env.counters.reads += 1;
+            budget.spend(&outcome, env);
             env.moments |= Moment::ReadByFollower;
             env.answer(query, Answer::Done { outcome, found: None });
         }

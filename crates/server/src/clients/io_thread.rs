@@ -9,12 +9,17 @@ use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
 use rightlink_protocol::ClientId;
-use rightlink_wire::{Request, Response};
+use rightlink_wire::{FailureKind, Outcome, Request, Response};
 
 use super::PolledRoom;
 use super::lending::CpuMeter;
 use crate::mailbox::{EventLoop, Mailbox};
 use crate::pacer::{Pacer, Tempo};
+
+/// Replies count against their party only once the thread has written them. While it is this far behind, reads lose their
+/// answers, unless those are small.
+const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
+const SMALL_REPLY_BYTES: usize = 1024;
 
 /// What the driver and all its I/O threads share.
 pub struct Shared {
@@ -59,6 +64,8 @@ pub struct IoThread {
 struct Inbox {
     /// It is bounded by the connections' windows.
     replies: Mailbox<(ClientId, Response)>,
+    /// The size of the large replies that the thread has yet to write.
+    unwritten_bytes: Arc<AtomicUsize>,
     recall: Mailbox<()>,
 }
 
@@ -66,7 +73,7 @@ impl IoThread {
     /// Starts a thread that sleeps until it is lent the room to which `events` belongs.
     pub fn spawn(number: usize, events: &EventLoop, shared: Arc<Shared>) -> io::Result<IoThread> {
         let ((loans, lent), (give_back, returns)) = (mpsc::channel(), mpsc::channel());
-        let inbox = Inbox { replies: events.mailbox(), recall: events.mailbox() };
+        let inbox = Inbox { replies: events.mailbox(), unwritten_bytes: Arc::default(), recall: events.mailbox() };
         let handle = IoThread { loans, returns, inbox: inbox.clone(), batch: VecDeque::new() };
         thread::Builder::new().name(format!("io-{number}")).spawn(move || {
             for mut polled in lent {
@@ -83,7 +90,15 @@ impl IoThread {
     }
 
     /// Queues a reply, which [`IoThread::flush`] hands to the thread.
-    pub fn reply(&mut self, client: ClientId, response: Response) {
+    pub fn reply(&mut self, client: ClientId, mut response: Response) {
+        let (bytes, unwritten) = (large_bytes(&response), &self.inbox.unwritten_bytes);
+        let is_read = matches!(response.outcome, Outcome::Value(_) | Outcome::Page(_));
+        if bytes > 0 && is_read && unwritten.load(Relaxed) > MAX_UNWRITTEN_BYTES {
+            let message = "this machine has more rows to send than it can. Nothing was changed.";
+            response.outcome = Outcome::failed(FailureKind::Overloaded, message);
+        } else if bytes > 0 {
+            unwritten.fetch_add(bytes, Relaxed);
+        }
         self.batch.push_back((client, response));
     }
 
@@ -102,6 +117,11 @@ impl IoThread {
     }
 }
 
+/// Returns the size of a reply's payload, or zero if that is small.
+fn large_bytes(response: &Response) -> usize {
+    Some(response.outcome.payload_bytes()).filter(|&bytes| bytes > SMALL_REPLY_BYTES).unwrap_or(0)
+}
+
 fn serve_until_recalled(polled: &mut PolledRoom, inbox: &Inbox, shared: &Shared) {
     let (mut requests, mut responses, mut recalls) = (VecDeque::new(), VecDeque::new(), VecDeque::new());
     let (mut pacer, mut cpu) = (Pacer::new(shared.threads), CpuMeter::new(Instant::now()));
@@ -116,8 +136,10 @@ fn serve_until_recalled(polled: &mut PolledRoom, inbox: &Inbox, shared: &Shared)
         let read = requests.len();
         shared.requests.post_all(&mut requests);
         inbox.replies.take_all(&mut responses);
+        let bytes = responses.iter().map(|(_, response)| large_bytes(response)).sum();
         polled.room.reply_to_all(&mut responses);
         polled.room.flush();
+        inbox.unwritten_bytes.fetch_sub(bytes, Relaxed);
         if !recalls.is_empty() {
             shared.connections.fetch_sub(counted, Relaxed);
             return;

@@ -29,7 +29,7 @@ use crate::stream::{Input, Stream};
 use crate::web;
 use handshakes::{Handshake, Handshakes, Progress};
 use lobby::Lobby;
-pub use quota::{Party, Share};
+pub use quota::{Charge, OVER_ALLOWANCE, Party, Share};
 use reception::{Reception, refuse_within};
 pub use reception::{Rooms, refuse};
 

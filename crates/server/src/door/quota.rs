@@ -6,6 +6,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
 
 /// Each may make us hold its handshake, which is 16 KiB at most.
@@ -13,8 +14,12 @@ const MAX_STRANGERS: usize = 8192;
 /// A party gets another connection only while it has fewer than this many for each that is still free. So one
 /// alone can have seven eighths, and there is always some left for the next.
 const HELD_PER_FREE: usize = 7;
-/// For all of a party's connections: requests that are half sent, and replies that it is slow to read.
+/// For all of a party's connections: requests that are half sent or under way, and replies that it is slow to read.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
+/// Beyond this, the party's new work is refused. That leaves room to finish the rest, and to say so.
+const ADMIT_BELOW_BYTES: usize = MAX_BUFFERED_BYTES / 4 * 3;
+/// Why work is refused for that.
+pub const OVER_ALLOWANCE: &str = "this caller has more under way on this machine than its share of the memory allows";
 /// Less than this is not worth the counting.
 const PETTY_BYTES: usize = 16 * 1024;
 
@@ -30,21 +35,37 @@ pub struct Quota {
     max_clients: usize,
     /// Clients and strangers together. Some room is always kept for strangers, who may turn out to be peers.
     max_callers: usize,
-    /// Each [`Share`] holds a clone of this and of its party's account, which is how they are counted.
+    /// Each [`Share`] holds a clone of this and of its party's `connections`, which is how they are counted.
     clients: Arc<()>,
     accounts: HashMap<Party, Arc<Account>>,
+    last_number: u16,
 }
 
 struct Account {
     party: Party,
+    number: u16,
     buffered_bytes: AtomicUsize,
+    connections: Arc<()>,
 }
 
 /// One client connection's part. Dropping it gives that back.
 pub struct Share {
     _client: Arc<()>,
+    _connection: Arc<()>,
     account: Arc<Account>,
     buffered_bytes: usize,
+}
+
+/// Memory that one piece of work holds. It counts against the party until this is dropped, even if the connection has gone.
+pub struct Charge {
+    account: Arc<Account>,
+    bytes: usize,
+}
+
+/// Bytes that are charged for until the last slice of them is dropped.
+struct Charged {
+    data: Bytes,
+    _charge: Charge,
 }
 
 impl Quota {
@@ -60,6 +81,7 @@ impl Quota {
             max_callers,
             clients: Arc::default(),
             accounts: HashMap::new(),
+            last_number: 0,
         }
     }
 
@@ -73,11 +95,14 @@ impl Quota {
             self.accounts.retain(|_, account| Arc::strong_count(account) > 1);
         }
         let account = self.accounts.entry(party).or_insert_with_key(|party| {
-            Arc::new(Account { party: party.clone(), buffered_bytes: AtomicUsize::new(0) })
+            self.last_number = self.last_number.checked_add(1).unwrap_or(1);
+            let (buffered_bytes, connections) = Default::default();
+            Arc::new(Account { party: party.clone(), number: self.last_number, buffered_bytes, connections })
         });
-        let (held, free) = (Arc::strong_count(account) - 1, self.max_clients - clients);
+        let (held, free) = (Arc::strong_count(&account.connections) - 1, self.max_clients - clients);
         (held / HELD_PER_FREE < free).then(|| Share {
             _client: self.clients.clone(),
+            _connection: account.connections.clone(),
             account: account.clone(),
             buffered_bytes: 0,
         })
@@ -91,6 +116,16 @@ impl Quota {
 impl Share {
     pub fn party(&self) -> &Party {
         &self.account.party
+    }
+
+    /// Never zero. Numbers are used again after 65,535 parties, and two that have the same one merely take turns as one.
+    pub fn party_number(&self) -> u16 {
+        self.account.number
+    }
+
+    /// Returns a charge of nothing yet.
+    pub fn open_charge(&self) -> Charge {
+        Charge { account: self.account.clone(), bytes: 0 }
     }
 
     /// Fails if the connection now holds more than before, and its party more than it may.
@@ -109,6 +144,40 @@ impl Share {
             return Err(io::Error::other("its caller leaves too much unsent or unread"));
         }
         Ok(())
+    }
+}
+
+impl Charge {
+    /// Charges for work that can still be refused, and returns whether the party has room for it.
+    pub fn admit(&mut self, bytes: usize) -> bool {
+        let add = |total: usize| Some(total + bytes).filter(|&total| total <= ADMIT_BELOW_BYTES);
+        let has_room = self.account.buffered_bytes.fetch_update(Relaxed, Relaxed, add).is_ok();
+        self.bytes += if has_room { bytes } else { 0 };
+        has_room
+    }
+
+    /// Charges for memory that is held already. If that leaves the party with more than it may have, it returns false,
+    /// and the connection must be closed.
+    pub fn add(&mut self, bytes: usize) -> bool {
+        self.bytes += bytes;
+        self.account.buffered_bytes.fetch_add(bytes, Relaxed) + bytes <= MAX_BUFFERED_BYTES
+    }
+
+    /// Makes the charge last for as long as any slice of `data` does.
+    pub fn attach_to(self, data: Bytes) -> Bytes {
+        Bytes::from_owner(Charged { data, _charge: self })
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.account.buffered_bytes.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+impl AsRef<[u8]> for Charged {
+    fn as_ref(&self) -> &[u8] {
+        &self.data
     }
 }
 
@@ -134,6 +203,19 @@ mod tests {
         assert_eq!(shares.each_ref().map(Vec::len), [16_156, 2_020, 252]);
         drop(shares);
         assert_eq!(take_all("c").len(), 16_156);
+    }
+
+    #[test]
+    fn work_is_charged_until_it_ends_though_its_connection_has_gone() {
+        let mut quota = Quota::new(1000);
+        let mut charge = quota.share_for(named("a")).unwrap().open_charge();
+        assert!(charge.admit(ADMIT_BELOW_BYTES));
+        let key = charge.attach_to("a request".into()).slice(..1);
+        let [again, other] = ["a", "b"].map(|name| quota.share_for(named(name)).unwrap());
+        assert!(!again.open_charge().admit(1));
+        assert!(other.open_charge().admit(1));
+        drop(key);
+        assert!(again.open_charge().admit(1));
     }
 
     #[test]

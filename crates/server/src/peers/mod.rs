@@ -35,6 +35,8 @@ const READ_BYTES: usize = 256 * 1024;
 const READS_PER_TURN: usize = 64;
 /// Envelopes for a peer that is this far behind are dropped. The protocol sends again what matters.
 const MAX_UNSENT_BYTES: usize = 16 << 20;
+/// Long before that, the machine builds no more answers to that peer's reads.
+const CONGESTED_BYTES: usize = 1 << 20;
 
 /// Beyond this many links, those that have been quiet for [`QUIET`] are closed, the longest quiet first.
 const WANTED_LINKS: usize = 128;
@@ -202,6 +204,18 @@ impl Peers {
         if unsent < MAX_UNSENT_BYTES {
             write_envelope(out, encode);
         }
+    }
+
+    /// Writes what the sockets have room for again, and returns the peers that are still far behind.
+    pub fn congested(&mut self) -> impl Iterator<Item = MachineId> {
+        self.links.iter_mut().filter_map(|(_, link)| {
+            let is_behind = |link: &Link| link.stream.unsent_bytes() > CONGESTED_BYTES;
+            if is_behind(link) {
+                // The next flush meets any error again, and acts on it.
+                let _ = link.stream.flush();
+            }
+            is_behind(link).then_some(link.peer)
+        })
     }
 
     /// Writes and dials, and returns when it next has something to do that no event will announce.

@@ -1,9 +1,86 @@
 //! A revoked caller stays out, and a greedy one takes only its share.
 
-use rightlink_wire::{Op, Outcome};
+use rightlink_wire::{FailureKind, Op, Outcome, Scan, Write};
 
-use super::trio::Trio;
+use super::trio::{RequestId, Trio, found, get};
 use crate::admin::{AdminRequest, Setting};
+use crate::{ClientId, MachineId};
+
+const OTHER_PARTY: ClientId = ClientId(2);
+/// The most that a machine may build for a burst of reads before any of it is sent.
+const BYTES_AT_ONCE: usize = 5 << 20;
+const PAGE_BYTES: usize = 60_000;
+
+/// A quiet cluster in which a scan of everything brings [`PAGE_BYTES`].
+fn with_large_page() -> (Trio, [MachineId; 3]) {
+    let mut trio = Trio::new();
+    let roles = trio.roles();
+    let write = Write::Put { key: "large".into(), value: vec![7; PAGE_BYTES].into() };
+    assert_eq!(trio.call(roles[0], Op::Write { id: None, write }), Outcome::Written);
+    trio.write(roles[0], "value");
+    trio.run_ms(500);
+    (trio, roles)
+}
+
+fn burst_of_scans(trio: &mut Trio, to: MachineId) -> Vec<RequestId> {
+    let scan = Scan { from: "".into(), to: None, reverse: false, max_rows: 0, max_bytes: 0 };
+    (0..1000).map(|_| trio.submit(to, Op::Scan(scan.clone()))).collect()
+}
+
+#[test]
+fn the_pages_of_a_burst_of_scans_are_built_a_few_at_a_time() {
+    for role in 0..2 {
+        let (mut trio, roles) = with_large_page();
+        let scans = burst_of_scans(&mut trio, roles[role]);
+        for _ in 0..200 {
+            let before = trio.answered_bytes(&scans);
+            trio.run_ms(1);
+            let built = trio.answered_bytes(&scans) - before;
+            assert!(built <= BYTES_AT_ONCE, "one poll built {built} bytes");
+        }
+        assert!(trio.answered_bytes(&scans) >= scans.len() * PAGE_BYTES, "some scan was not served");
+    }
+}
+
+#[test]
+fn a_burst_of_scans_does_not_keep_another_party_waiting() {
+    let (mut trio, [leader, ..]) = with_large_page();
+    let scans = burst_of_scans(&mut trio, leader);
+    let scan = Scan { from: "key".into(), to: Some("l".into()), reverse: false, max_rows: 0, max_bytes: 0 };
+    let others = [get(), Op::Scan(scan)].map(|op| trio.submit_as(OTHER_PARTY, leader, op));
+    assert_eq!(trio.wait(others[0]), found("value"));
+    assert!(matches!(trio.wait(others[1]), Outcome::Page(_)));
+    assert!(trio.answered_bytes(&scans) <= BYTES_AT_ONCE);
+}
+
+#[test]
+fn no_pages_are_built_for_a_machine_whose_link_is_congested() {
+    let (mut trio, [leader, follower, _]) = with_large_page();
+    trio.machine_mut(leader).handle_congestion([follower].into_iter());
+    let scans = burst_of_scans(&mut trio, follower);
+    trio.run_ms(100);
+    // The follower serves as many as one poll may, and forwards the rest.
+    assert!(trio.answered_bytes(&scans) <= BYTES_AT_ONCE);
+    assert_eq!(trio.call(leader, get()), found("value"));
+    trio.machine_mut(leader).handle_congestion([].into_iter());
+    assert!(scans.into_iter().all(|scan| matches!(trio.wait(scan), Outcome::Page(_))));
+}
+
+#[test]
+fn a_burst_of_reports_is_refused_to_its_party_alone() {
+    let (mut trio, [leader, ..]) = with_large_page();
+    for name in 0..500 {
+        let revoke = AdminRequest::Set(Setting::Revoke(format!("{name:060}")));
+        trio.submit(leader, Op::from(&revoke));
+    }
+    trio.run_ms(500);
+    let reports: Vec<_> = (0..1000).map(|_| trio.submit(leader, Op::from(&AdminRequest::Roster))).collect();
+    let other = trio.submit_as(OTHER_PARTY, leader, Op::from(&AdminRequest::Roster));
+    assert!(matches!(trio.wait(other), Outcome::Admin(_)));
+    let last = trio.wait(reports[999]);
+    assert!(matches!(last, Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded));
+    assert!(trio.answered_bytes(&reports) <= 2 * BYTES_AT_ONCE);
+}
 
 #[test]
 fn a_revocation_is_on_every_disk_long_before_the_next_checkpoint() {

@@ -134,6 +134,10 @@ impl Trio {
         &self.hosts[&id].machine
     }
 
+    pub fn machine_mut(&mut self, id: MachineId) -> &mut Machine {
+        &mut self.host(id).machine
+    }
+
     pub fn copies(&self, id: MachineId) -> &Copies {
         &self.hosts[&id].machine.copies
     }
@@ -256,15 +260,24 @@ impl Trio {
 
     /// Sends a client's request to a machine, which may serve a read as a follower.
     pub fn submit(&mut self, to: MachineId, op: Op) -> RequestId {
+        self.submit_as(ClientId(1), to, op)
+    }
+
+    pub fn submit_as(&mut self, client: ClientId, to: MachineId, op: Op) -> RequestId {
         self.serial += 1;
         let request = Request { id: self.serial, group: Some(GROUP), any_replica: true, time_left: None, op };
         let host = self.host(to);
-        host.machine.handle_request(host.now, ClientId(1), request);
+        host.machine.handle_request(host.now, client, request);
         RequestId(self.serial)
     }
 
     pub fn is_answered(&self, request: RequestId) -> bool {
         self.outcomes.contains_key(&request.0)
+    }
+
+    /// The size of the values, rows and reports in the answers that these requests have had so far.
+    pub fn answered_bytes(&self, requests: &[RequestId]) -> usize {
+        requests.iter().filter_map(|request| self.outcomes.get(&request.0)).map(Outcome::payload_bytes).sum()
     }
 
     /// Runs until the request is answered.

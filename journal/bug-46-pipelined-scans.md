@@ -1,0 +1,34 @@
+# A burst of scans took gigabytes, and deposed the leader
+
+Status: fixed
+
+## How it showed
+
+An outside review sent 8,000 scans, 300 KB in all, on one scanner's connection. All three machines passed 1 GB with caches of 64 MiB, and another depot's puts failed.
+
+## Cause
+
+Reads were bounded in number and not in bytes. A connection's window went by the size of its past replies, and a replica built the pages of a whole round of
+reads before the driver could send, count or discard any. Pages for a forwarding machine filled the link to it, which then dropped heartbeats.
+
+## Fix
+
+- A replica builds 2 MiB of answers in one poll. A leader's other confirmed reads wait unbuilt, parties take turns by bytes, and a read that has waited for a second is
+  refused as `OVERLOADED`. A follower forwards its excess to the leader.
+- Nothing is built for a machine whose link has more than 1 MiB unsent.
+- An I/O thread is handed at most 32 MiB of rows that it has not yet written and charged to their party. This holds in proxies too.
+- A request of more than 1 KiB is charged to its party until the last slice of its frame is dropped, and is refused if the party holds 192 MiB.
+- Operators' reports had the same fault, so a party gets 8 MiB of them between two polls.
+
+We did not charge a scan at its `max_bytes` on admission. Scans of a dead range would then use up a proxy's allowance for its healthy ranges, although they hold no memory.
+
+## Test
+
+In `machine/races/callers.rs`: `the_pages_of_a_burst_of_scans_are_built_a_few_at_a_time` (one poll built 60 MB without the fix),
+`a_burst_of_scans_does_not_keep_another_party_waiting`, `no_pages_are_built_for_a_machine_whose_link_is_congested` and
+`a_burst_of_reports_is_refused_to_its_party_alone`. Each fails without its part of the fix.
+
+## Cost
+
+A burst of more than 2 MiB takes several polls. One that would take over a second is partly refused, and clients try again. Callers behind one proxy, or one machine's gRPC gateway,
+take turns as one party, though lookups never wait behind scans. We did not measure the cost in throughput. No format changes.
