@@ -22,6 +22,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use indexmap::IndexMap;
+use rightlink_tree::MAX_KEY_BYTES;
 use rightlink_wire::{Address, Failure, FailureKind, Op, Outcome, Request, Response};
 use rustc_hash::FxBuildHasher;
 
@@ -40,6 +41,9 @@ const MAX_BYTES_IN_FLIGHT: usize = 64 << 20;
 /// A client with few requests in flight is refused only at this many times those bounds, so that one which floods the
 /// proxy cannot shut out the rest of its depot.
 const MODEST_FACTOR: usize = 2;
+/// The longest that it passes on holds two keys. A frame that outgrew its limit on the way would make the machine close a
+/// connection that all the proxy's clients share. [`Op::validate`] bounds every other request.
+const MAX_ADMIN_BYTES: usize = 4 * MAX_KEY_BYTES;
 
 /// What the driver must do. The first three concern the connections to machines, as in [`client::Effect`].
 #[derive(Debug)]
@@ -183,6 +187,8 @@ impl Proxy {
             let reason = "this is a proxy, which passes on no such request. Give --cluster the address of a \
                           machine, from `rightlink status`";
             (FailureKind::Invalid, reason)
+        } else if matches!(op, Op::Admin(request) if request.len() > MAX_ADMIN_BYTES) {
+            (FailureKind::Invalid, "the request is longer than any of its kind")
         } else if !self.is_ready(now) {
             (FailureKind::Busy, "this proxy has not heard from the cluster lately")
         } else if !self.has_room_for(client, bytes) {
@@ -357,6 +363,20 @@ mod tests {
             proxy.poll(now, &mut effects);
         }
         assert_eq!(attempts, 2);
+    }
+
+    #[test]
+    fn a_padded_request_for_the_roster_is_not_passed_on() {
+        let mut proxy = stalled_proxy();
+        let mut padded = codec::encode(&AdminRequest::Roster);
+        padded.resize(rightlink_wire::MAX_CLIENT_FRAME - 6, 0);
+        let bound = [b'k'; MAX_KEY_BYTES + 1];
+        let longest = AdminRequest::Scatter(rightlink_tree::Fences::new(&bound, Some(&bound)));
+        for (op, in_flight) in [(Op::Admin(padded.into()), 0), (Op::from(&longest), 1)] {
+            let request = Request { id: 1, group: None, any_replica: false, time_left: None, op };
+            proxy.handle_request(Time::ZERO, ClientId(1), request);
+            assert_eq!(proxy.in_flight(), in_flight);
+        }
     }
 
     #[test]
