@@ -7,6 +7,9 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 use tracing::level_filters::LevelFilter;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::{IoThreads, Options, ProxyOptions, ProxyServer, Server, ServerError, Stopper};
 
@@ -80,11 +83,14 @@ fn log_to_stderr(format: LogFormat) -> WorkerGuard {
         .finish(io::stderr());
     let level = setting("RIGHTLINK_LOG").unwrap_or(LevelFilter::INFO);
     let logger = tracing_subscriber::fmt().with_writer(writer).with_max_level(level).with_target(false);
+    // A library may warn of every odd frame that a caller sends, so libraries are heard only when debugging.
+    let of_libraries = if level > LevelFilter::INFO { level } else { LevelFilter::OFF };
+    let targets = Targets::new().with_target("rightlink", level).with_default(of_libraries);
     // A log that cannot be written must not stop the machine, and a caller's own logger is left in place.
     let logger = logger.log_internal_errors(false);
     let _ = match format {
-        LogFormat::Text => logger.try_init(),
-        LogFormat::Json => logger.json().flatten_event(true).try_init(),
+        LogFormat::Text => logger.finish().with(targets).try_init(),
+        LogFormat::Json => logger.json().flatten_event(true).finish().with(targets).try_init(),
     };
     guard
 }

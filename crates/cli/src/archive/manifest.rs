@@ -57,9 +57,20 @@ pub fn describe_gaps(parts: &[Entry]) -> Option<String> {
 
 impl fmt::Display for Origin {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        // The format has four digits for the year, and fails beyond them.
+        let year_10000 = SystemTime::UNIX_EPOCH + Duration::from_secs(253_402_300_800);
+        if !(SystemTime::UNIX_EPOCH..year_10000).contains(&self.began) {
+            return write!(f, "backup of cluster {} that began at an impossible date", self.cluster);
+        }
         let began = humantime::format_rfc3339_seconds(self.began);
         write!(f, "backup of cluster {} that began at {began}", self.cluster)
     }
+}
+
+#[test]
+fn a_date_that_cannot_be_written_is_called_impossible() {
+    let began = SystemTime::UNIX_EPOCH + Duration::from_secs(1 << 40);
+    assert!(Origin { cluster: ClusterId(1), began, retention: None }.to_string().contains("impossible date"));
 }
 
 #[test]

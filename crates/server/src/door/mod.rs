@@ -36,6 +36,8 @@ pub use reception::{Rooms, refuse};
 const LISTENER: Token = Token(0);
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
 pub const MAX_HELLO_BYTES: usize = 4096;
+/// Enough for the longest greeting, at the start of the longest record of TLS.
+const MAX_HELLO_READS: usize = 8;
 const ACCEPTS_PER_TURN: usize = 64;
 const GUARD_RETRY: Duration = Duration::from_millis(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(50);
@@ -277,7 +279,14 @@ impl Stranger {
 fn read_hello(stream: &mut Stream) -> Result<Option<Hello>, String> {
     let garbage = |error| format!("a connection must open with a greeting: {error}");
     let mut scratch = [0; MAX_HELLO_BYTES];
-    while stream.is_readable() {
+    for reads in 0.. {
+        if !stream.is_readable() {
+            break;
+        }
+        // Only a read that fills `scratch` is followed by another. TLS can carry any number of bytes that say nothing.
+        if reads == MAX_HELLO_READS {
+            return Err("too much came before the greeting".to_owned());
+        }
         if stream.fill(&mut scratch).map_err(|error| error.to_string())? == Input::Ended {
             return Err("the connection ended before its greeting did".to_owned());
         }

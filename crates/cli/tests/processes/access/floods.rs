@@ -12,7 +12,7 @@ use rightlink_local::{Host, LocalCluster};
 use rightlink_wire::{FailureKind, Response};
 
 use super::intruder::{Intruder, Line, failure};
-use super::{get, issue, put, scan, start_of};
+use super::{get, issue, log_of, put, scan, start_of};
 use crate::support::{BINARY, Cluster, eventually, key, put_all, until};
 
 /// One machine, which may open only so many files.
@@ -178,4 +178,25 @@ async fn a_request_whose_head_never_ends_is_cut_off() {
     let mut line = Line(rustls::StreamOwned::new(slow.session("http/1.1"), slow.socket().unwrap()));
     line.write(|out| out.extend(b"GET /livez HTTP/1.1\r\nPadding: ")).unwrap();
     until("it is cut off", || line.write(|out| out.push(b'x')).is_err()).await;
+}
+
+#[test]
+fn a_caller_cannot_write_into_the_log() {
+    let cluster = Cluster::up(1, "--secure");
+    let hog = Intruder::new(&cluster, 0, Some(&issue(&cluster, "hog", "scanner:1")));
+    let mut line = Line(rustls::StreamOwned::new(hog.session("h2"), hog.socket().unwrap()));
+    let ping = |flags: u8, payload: &[u8; 8]| [&[0, 0, 8, 6, flags, 0, 0, 0, 0][..], payload].concat();
+    let (preface, settings) = (b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", [0, 0, 0, 4, 0, 0, 0, 0, 0]);
+    // Answers to pings that were never sent, and then a ping whose answer shows that they have all been read.
+    let frames = [preface.to_vec(), settings.to_vec(), ping(1, &[0; 8]).repeat(2000), ping(0, b"the last")];
+    line.write(|out| out.extend(frames.concat())).unwrap();
+    let mut heard = Vec::new();
+    while !heard.ends_with(b"the last") {
+        let mut byte = [0];
+        line.0.read_exact(&mut byte).unwrap();
+        heard.extend(byte);
+    }
+    // Stopping writes out the log.
+    cluster.local.stop(&[0]).unwrap();
+    assert!(log_of(&cluster, 0).lines().count() < 100);
 }

@@ -1,0 +1,26 @@
+# Any certificate could fill the log, and a crafted manifest panicked `backup --verify`
+
+Status: fixed
+
+## How it showed
+
+An outside review wrote 80 MB a second into a node's log, by answering HTTP/2 pings that had never been sent. It also saw `backup --verify` panic on a manifest
+with a sound checksum and a date beyond the year 9999, and a stranger hold the door's thread by flooding after TLS's `close_notify`.
+
+## Cause
+
+The node logged every library's warnings, and `h2` warns of each such answer. The date's formatter fails beyond four digits. The door read from a stranger for as
+long as anything came.
+
+## Fix
+
+Libraries are logged only at the level `debug` and beyond. Such a date is shown as impossible. The door turns out a stranger after eight reads in a row that bring no greeting.
+
+## Test
+
+`a_caller_cannot_write_into_the_log` found a line for each answer without the fix, and `a_date_that_cannot_be_written_is_called_impossible` panicked.
+The door's bound has no test, since a caller shows the fault only while it outruns the door.
+
+## Cost
+
+A library's own warnings are no longer in the usual log.
