@@ -35,14 +35,15 @@ type Ended = Result<(), Box<dyn Error + Send + Sync>>;
 pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Arc<Client>, router: Router) {
     let WebCaller { socket, tls, share, .. } = caller;
     let identity = Arc::new(tls.as_ref().map_or_else(Identity::anyone, |(_, pass)| pass.identity().clone()));
-    let visitor = Arc::new(Visitor { pass: tls.as_ref().map(|(_, pass)| pass.clone()), lane });
+    let pass = tls.as_ref().map(|(_, pass)| pass.clone());
     let tab = Tab::new(share);
     let (router, charged) = (TowerToHyperService::new(router), tab.clone());
-    let service = service_fn(move |mut request: Request<Incoming>| {
+    let service = service_fn(move |request: Request<Incoming>| {
+        let (mut request, bill) = charged.charge_request(request);
+        let visitor = Visitor { pass: pass.clone(), bill: bill.clone(), lane: lane.clone() };
         request.extensions_mut().insert(identity.clone());
-        request.extensions_mut().insert(visitor.clone());
-        let (request, charge) = charged.charge_request(request);
-        router.call(request).map_ok(move |response| charge.pass_to(response))
+        request.extensions_mut().insert(Arc::new(visitor));
+        router.call(request).map_ok(move |response| bill.pass_to(response))
     });
     let converse = async {
         let socket = TcpStream::from_std(socket)?;

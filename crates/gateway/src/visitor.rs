@@ -6,11 +6,14 @@ use std::sync::Arc;
 use rightlink_access::Pass;
 use rightlink_client::{Client, Principal};
 
-/// The caller of one connection.
+use crate::tab::Bill;
+
+/// The caller of one request. The request's operations hold this until they end.
 pub struct Visitor {
     /// Only with TLS.
     pub pass: Option<Arc<Pass>>,
-    /// Its party's. Operations keep it alive, so a party that hangs up and calls again finds the same one.
+    pub bill: Arc<Bill>,
+    /// Its party's. A party that hangs up and calls again finds its earlier operations still in it.
     pub lane: Arc<Client>,
 }
 

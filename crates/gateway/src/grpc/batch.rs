@@ -17,7 +17,7 @@ pub async fn perform(caller: &Caller, request: BatchRequest) -> BatchResponse {
     let found_bytes = AtomicUsize::new(0);
     let perform = async |operation| {
         let value = caller.perform(operation::any(operation)?).await?;
-        value.map(|value| fit(value, &found_bytes)).transpose()
+        value.map(|value| fit(value, &found_bytes, caller)).transpose()
     };
     // All at once, so that those for a dead range hold up no others.
     let results = join_all(request.operations.into_iter().map(perform)).await;
@@ -28,9 +28,9 @@ pub async fn perform(caller: &Caller, request: BatchRequest) -> BatchResponse {
     BatchResponse { results: results.collect() }
 }
 
-fn fit(value: Bytes, found_bytes: &AtomicUsize) -> Result<Bytes, Failure> {
+fn fit(value: Bytes, found_bytes: &AtomicUsize, caller: &Caller) -> Result<Bytes, Failure> {
     if found_bytes.fetch_add(value.len(), Ordering::Relaxed) < MAX_FOUND_BYTES {
-        return Ok(value);
+        return caller.keep(value.len()).map(|()| value);
     }
     let message = "the batch's response is full. Ask for this key again.".into();
     Err(Failure { code: Code::ResourceExhausted.into(), message, refused: true })

@@ -47,6 +47,11 @@ impl Caller {
         Ok(&self.client)
     }
 
+    /// Charges the caller for what a read has found, which stays in memory until the response has been sent.
+    pub fn keep(&self, bytes: usize) -> Result<(), Failure> {
+        self.visitor.bill.admit(bytes).then_some(()).ok_or_else(Failure::over_allowance)
+    }
+
     /// Does a lookup, a put or a delete, and returns what a lookup found.
     pub async fn perform(&self, mut op: Op) -> Result<Option<Bytes>, Failure> {
         let client = self.admit(&mut op)?;

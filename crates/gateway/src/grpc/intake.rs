@@ -3,6 +3,8 @@
 //! An empty operation is two bytes on the wire and a hundred in memory. A batch that was counted only once it had
 //! been decoded would let a caller fill the machine's memory cheaply.
 
+use std::sync::Arc;
+
 use axum::body::{Body, to_bytes};
 use axum::extract::Request;
 use axum::middleware::Next;
@@ -11,10 +13,13 @@ use prost::Message;
 use tonic::Status;
 
 use super::proto::Failure;
+use crate::visitor::Visitor;
 
 /// What gRPC's libraries take by default.
 const MAX_BYTES: usize = 4 << 20;
 const MAX_OPERATIONS: usize = 1000;
+/// What an operation takes while it waits: its future, its timer, and its places in the lane and the router.
+const OPERATION_BYTES: usize = 2048;
 /// gRPC puts a flag and a length before each message.
 const HEADER_BYTES: usize = 5;
 
@@ -28,20 +33,24 @@ struct Outline {
 pub async fn enforce_limits(request: Request, next: Next) -> Response {
     match read(request).await {
         Ok(request) => next.run(request).await,
-        Err(reason) => Status::from(Failure::invalid(reason)).into_http(),
+        Err(failure) => Status::from(failure).into_http(),
     }
 }
 
-async fn read(request: Request) -> Result<Request, String> {
+async fn read(request: Request) -> Result<Request, Failure> {
     let (head, body) = request.into_parts();
     // Or it broke off, and then nobody is left to read the reason.
-    let too_large = |_| format!("the request is beyond the limit of {MAX_BYTES} bytes");
+    let too_large = |_| Failure::invalid(format!("the request is beyond the limit of {MAX_BYTES} bytes"));
     let body = to_bytes(body, MAX_BYTES).await.map_err(too_large)?;
     if head.uri.path().ends_with("/Batch") {
         let outline = Outline::decode(body.get(HEADER_BYTES..).unwrap_or_default());
-        let count = outline.map_err(|_| "the request is not one uncompressed batch")?.operations.len();
+        let count = outline.map_err(|_| Failure::invalid("the request is not one uncompressed batch"))?.operations.len();
         if count > MAX_OPERATIONS {
-            return Err(format!("the batch has {count} operations, and the limit is {MAX_OPERATIONS}"));
+            return Err(Failure::invalid(format!("the batch has {count} operations, and the limit is {MAX_OPERATIONS}")));
+        }
+        let visitor: &Arc<Visitor> = head.extensions.get().expect("every request has its visitor");
+        if !visitor.bill.admit(count * OPERATION_BYTES) {
+            return Err(Failure::over_allowance());
         }
     }
     Ok(Request::from_parts(head, Body::from(body)))

@@ -29,6 +29,8 @@ pub mod proto {
 }
 
 const SCHEMA: &[u8] = tonic::include_file_descriptor_set!("schema");
+/// A request for health or for a schema holds one name. tonic reserves whatever length a message claims, up to this.
+const MAX_NAME_BYTES: usize = 4096;
 
 pub(crate) fn routes(store: &Store) -> Router {
     let reflection = || {
@@ -39,6 +41,9 @@ pub(crate) fn routes(store: &Store) -> Router {
     let (current, older) = (reflection().build_v1(), reflection().build_v1alpha());
     let (current, older) = (current.expect("the schemas are sound"), older.expect("the schemas are sound"));
     let (service, health) = (StoreServer::new(service::Service), HealthServer::new(store.clone()));
+    let health = health.max_decoding_message_size(MAX_NAME_BYTES);
+    let current = current.max_decoding_message_size(MAX_NAME_BYTES);
+    let older = older.max_decoding_message_size(MAX_NAME_BYTES);
     // Not tonic's own router, which would also answer every path that is left for HTTP.
     Router::new()
         .route_service(&methods_of(&service), service)

@@ -20,6 +20,8 @@ pub async fn begin(caller: &Caller, request: ScanRequest) -> Result<Responses, S
     let mut pages = client.scan(ScanRange { from, to, reverse, limit: (limit > 0).then_some(limit) });
     // Most scans have one page. With it in hand, the headers, the rows and the trailers leave in one write.
     let first = next_response(&mut pages).await?;
+    let row_bytes = |row: &Row| size_of::<Row>() + row.key.len() + row.value.len();
+    caller.keep(first.iter().flat_map(|page| &page.rows).map(row_bytes).sum())?;
     let rest = stream::try_unfold(pages, async |mut pages| {
         Ok(next_response(&mut pages).await?.map(|response| (response, pages)))
     });

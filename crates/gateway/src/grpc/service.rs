@@ -17,7 +17,9 @@ impl store_server::Store for Service {
 
     async fn get(&self, request: Request<GetRequest>) -> Reply<GetResponse> {
         let (caller, get) = Caller::of(request);
-        Ok(Response::new(GetResponse { value: caller.perform(operation::get(get)).await? }))
+        let value = caller.perform(operation::get(get)).await?;
+        value.iter().try_for_each(|value| caller.keep(value.len()))?;
+        Ok(Response::new(GetResponse { value }))
     }
 
     async fn put(&self, request: Request<PutRequest>) -> Reply<PutResponse> {

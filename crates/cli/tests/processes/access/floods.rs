@@ -7,6 +7,7 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
 use rightlink_gateway::proto::{self, operation};
 use rightlink_local::{Host, LocalCluster};
 use rightlink_wire::{FailureKind, Response};
@@ -199,4 +200,67 @@ fn a_caller_cannot_write_into_the_log() {
     // Stopping writes out the log.
     cluster.local.stop(&[0]).unwrap();
     assert!(log_of(&cluster, 0).lines().count() < 100);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn batches_are_charged_for_their_operations_until_their_caller_leaves() {
+    const RESOURCE_EXHAUSTED: u8 = 8;
+    let cluster = Cluster::up(3, "--secure");
+    let [hog, other] =
+        ["hog", "other"].map(|name| Intruder::new(&cluster, 0, Some(&issue(&cluster, name, "scanner:1"))));
+    let (line, other) = (hog.connect_to_web().await.unwrap(), other.connect_to_web().await.unwrap());
+    // Without a majority, the operations wait for their turns.
+    cluster.local.kill(&[1, 2]).unwrap();
+    let batch_of = |request| proto::BatchRequest { operations: vec![proto::Operation { request }; 1000] };
+    let lookups = batch_of(Some(operation::Request::Get(proto::GetRequest { key: key(1) })));
+    let mut calls = Vec::new();
+    for _ in 0..190 {
+        let request = http::Request::post("https://machine/rightlink.store.v1.Store/Batch");
+        calls.push(line.begin_with(request.header("grpc-timeout", "30S"), &lookups, true).await.unwrap());
+    }
+    // A batch that is let in has its status in the trailers. One that is refused whole has it in the head.
+    let is_refused = |head: Result<http::Response<_>, _>| {
+        head.unwrap().headers().get("grpc-status").is_some_and(|code| *code == RESOURCE_EXHAUSTED.to_string())
+    };
+    let mut heads: FuturesUnordered<_> = calls.into_iter().collect();
+    while !is_refused(heads.next().await.expect("no batch was refused")) {}
+    // These operations ask for nothing, so they need no majority.
+    assert_eq!(other.call("Batch", &batch_of(None)).await.unwrap().0, 0);
+
+    drop((heads, line));
+    let line = hog.connect_to_web().await.unwrap();
+    let is_served = async || (line.call("Batch", &batch_of(None)).await.unwrap().0 == 0).then_some(());
+    eventually("its allowance is given back", is_served).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_that_are_all_headers_are_charged_for_them() {
+    let cluster = Cluster::up(1, "--secure");
+    let hog = Intruder::new(&cluster, 0, Some(&issue(&cluster, "hog", "scanner:1")));
+    let (mut held, mut is_cut_off) = (Vec::new(), false);
+    // Each connection makes the machine hold about 8 MiB.
+    while !is_cut_off {
+        assert!(held.len() < 50 * 190, "nothing bounds them");
+        let line = hog.connect_to_web().await.unwrap();
+        for _ in 0..190 {
+            let request = http::Request::post("https://machine/rightlink.store.v1.Store/Get");
+            let request = (0..450).fold(request, |request, _| request.header("a", ""));
+            held.extend(line.begin_with(request, &proto::GetRequest::default(), false).await);
+        }
+        is_cut_off = line.status_of("/none").await.is_err();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_health_watch_keeps_no_long_name() {
+    let cluster = Cluster::up(1, "--secure");
+    let hog = Intruder::new(&cluster, 0, Some(&issue(&cluster, "hog", "scanner:1")));
+    let line = hog.connect_to_web().await.unwrap();
+    for (bytes, is_refused) in [(10, false), (100_000, true)] {
+        // A watch's request has the same form as a lookup's.
+        let name = proto::GetRequest { key: vec![b'x'; bytes].into() };
+        let request = http::Request::post("https://machine/grpc.health.v1.Health/Watch");
+        let head = line.begin_with(request, &name, true).await.unwrap().await.unwrap();
+        assert_eq!(head.headers().contains_key("grpc-status"), is_refused);
+    }
 }

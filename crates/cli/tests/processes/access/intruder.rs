@@ -146,7 +146,16 @@ impl WebLine {
         message: &impl prost::Message,
         whole: bool,
     ) -> Result<ResponseFuture, h2::Error> {
-        let request = http::Request::post(format!("https://machine/rightlink.store.v1.Store/{method}"));
+        self.begin_with(http::Request::post(format!("https://machine/rightlink.store.v1.Store/{method}")), message, whole).await
+    }
+
+    /// The same, for any path and with any headers.
+    pub async fn begin_with(
+        &self,
+        request: http::request::Builder,
+        message: &impl prost::Message,
+        whole: bool,
+    ) -> Result<ResponseFuture, h2::Error> {
         let request = request.header("content-type", "application/grpc").body(()).unwrap();
         let mut body =
             [&[0][..], &(message.encoded_len() as u32).to_be_bytes(), &message.encode_to_vec()].concat();
