@@ -15,11 +15,14 @@ use super::search::{Next, Search};
 use crate::env::Env;
 use crate::query::{Answer, Ask, ErrandId, Found, SearchId, Ticket};
 use crate::retry_budget::RetryBudget;
-use crate::{ClientId, MachineId, Time};
+use crate::{ClientId, MachineId, PartyId, Time};
 
 /// A search costs several times what a request does. Beyond this many, clients are told to try again, by when
 /// the searches under way will have taught them the way.
 const MAX_SEARCHES: usize = 4096;
+/// A party gets another search only while it has fewer than this many for each that is still free. So one alone can have
+/// seven eighths, and some are always left for the next.
+const HELD_PER_FREE: usize = 7;
 /// How often a search that waits for a leader looks whether the group has gone down.
 const STALL_CHECK: Duration = Duration::from_millis(50);
 
@@ -44,6 +47,8 @@ pub struct Searches {
     session: SessionId,
     next: SearchId,
     active: BTreeMap<SearchId, Search>,
+    /// How many of those each party has, if it has any.
+    held_by: BTreeMap<PartyId, usize>,
     timers: BTreeSet<(Time, SearchId)>,
     /// Those that wait for a leader to be found, or for a finding.
     stalled: BTreeSet<SearchId>,
@@ -58,6 +63,7 @@ impl Searches {
             // An answer meant for an earlier start of this machine must match no search.
             next: SearchId(rng.u64(..1 << 62)),
             active: BTreeMap::new(),
+            held_by: BTreeMap::new(),
             timers: BTreeSet::new(),
             stalled: BTreeSet::new(),
             finished: Vec::new(),
@@ -69,7 +75,7 @@ impl Searches {
         let id = self.next;
         self.next.0 += 1;
         let mut refusal =
-            (self.active.len() >= MAX_SEARCHES && matches!(owner, Owner::Client(..))).then(|| {
+            matches!(owner, Owner::Client(client, _) if !self.has_room_for(client.party())).then(|| {
                 Outcome::failed(
                     FailureKind::Busy,
                     "this machine is forwarding more requests than it can queue",
@@ -94,11 +100,27 @@ impl Searches {
                 root_restarts: 0,
             });
         }
+        if let Owner::Client(client, _) = owner {
+            *self.held_by.entry(client.party()).or_default() += 1;
+        }
         self.budget.earn(self.active.len());
         let mut search = Search::new(owner, ask, guide.env.now, deadline);
         let next = search.advance(id, guide);
         self.active.insert(id, search);
         self.proceed(id, next, guide.env);
+    }
+
+    fn has_room_for(&self, party: PartyId) -> bool {
+        let held = self.held_by.get(&party).copied().unwrap_or(0);
+        held / HELD_PER_FREE < MAX_SEARCHES.saturating_sub(self.active.len())
+    }
+
+    fn release(&mut self, owner: Owner) {
+        if let Owner::Client(client, _) = owner
+            && let Some(held) = self.held_by.remove(&client.party()).filter(|&held| held > 1)
+        {
+            self.held_by.insert(client.party(), held - 1);
+        }
     }
 
     pub fn handle_answer(&mut self, from: MachineId, ticket: Ticket, answer: Answer, guide: &mut Guide<'_>) {
@@ -156,6 +178,7 @@ impl Searches {
             Next::End(outcome, found) => {
                 let Search { owner, last_group, forwards, root_restarts, .. } =
                     self.active.remove(&id).expect("just seen");
+                self.release(owner);
                 return self.finished.push(Finished {
                     owner,
                     outcome,

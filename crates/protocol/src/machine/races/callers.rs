@@ -1,8 +1,8 @@
 //! A revoked caller stays out, and a greedy one takes only its share.
 
-use rightlink_wire::{FailureKind, Op, Outcome, Scan, Write};
+use rightlink_wire::{FailureKind, Op, Outcome, Scan, SessionId, Stamp, Write, WriteId};
 
-use super::trio::{RequestId, Trio, found, get};
+use super::trio::{RequestId, Trio, found, get, put};
 use crate::admin::{AdminRequest, Setting};
 use crate::{ClientId, MachineId};
 
@@ -95,4 +95,16 @@ fn a_revocation_is_on_every_disk_long_before_the_next_checkpoint() {
         trio.restart(id);
         assert!(knows(&trio, id), "{id} has forgotten");
     }
+}
+
+#[test]
+fn writes_that_are_stamped_in_the_future_leave_searches_for_another_party() {
+    let mut trio = Trio::new();
+    let [_, follower, _] = trio.roles();
+    let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(1 << 40), settled_below: 1 });
+    for _ in 0..5000 {
+        trio.submit(follower, Op::Write { id, write: Write::Delete { key: "other".into() } });
+    }
+    let other = trio.submit_as(OTHER_PARTY, follower, put("value"));
+    assert_eq!(trio.wait(other), Outcome::Written);
 }
