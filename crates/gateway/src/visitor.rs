@@ -17,6 +17,13 @@ pub struct Visitor {
     pub lane: Arc<Client>,
 }
 
+impl Visitor {
+    /// Returns the client with which to do what the visitor asks.
+    pub fn client(self: &Arc<Visitor>) -> Client {
+        Client::clone(&self.lane).on_behalf_of(self.clone())
+    }
+}
+
 impl Principal for Visitor {
     fn has_rights(&self) -> bool {
         self.pass.as_ref().is_none_or(|pass| !pass.is_provisional() && pass.check().is_ok())

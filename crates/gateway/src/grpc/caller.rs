@@ -29,10 +29,10 @@ impl Caller {
         let patience = metadata.get("grpc-timeout").and_then(|text| parse_timeout(text.to_str().ok()?));
         let client = match patience {
             // Give up a little before the caller does, so that it hears whether anything was changed.
-            Some(patience) => visitor.lane.with_timeout((patience - patience / 10).min(MAX_TIMEOUT)),
-            None => Client::clone(&visitor.lane),
+            Some(patience) => visitor.client().with_timeout((patience - patience / 10).min(MAX_TIMEOUT)),
+            None => visitor.client(),
         };
-        (Caller { identity, client: client.on_behalf_of(visitor.clone()), visitor }, message)
+        (Caller { identity, visitor, client }, message)
     }
 
     /// The client with which to do `op`, if the caller's role allows it.

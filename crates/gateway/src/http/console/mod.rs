@@ -11,7 +11,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use rightlink_access::Identity;
-use rightlink_client::{Client, ScanKey};
+use rightlink_client::ScanKey;
 use rightlink_wire::Op;
 use serde::Deserialize;
 use serde_json::Value;
@@ -19,6 +19,7 @@ use serde_json::Value;
 pub use self::lookout::{Lookout, Picture};
 use super::Problem;
 use crate::gateway::Store;
+use crate::visitor::Visitor;
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const PAGE: [(&str, &str, &str); 9] = [
@@ -50,10 +51,10 @@ struct Sought {
 
 async fn path(
     Extension(caller): Extension<Arc<Identity>>,
-    Extension(lane): Extension<Arc<Client>>,
+    Extension(visitor): Extension<Arc<Visitor>>,
     Query(sought): Query<Sought>,
 ) -> Result<Json<Value>, Problem> {
     let key = ScanKey::parse_bound(&sought.key)?;
     caller.admit(&mut Op::Locate { key: key.clone() })?;
-    Ok(Json(rightlink_census::path::to_json(&lane.locate(key).await?)))
+    Ok(Json(rightlink_census::path::to_json(&visitor.client().locate(key).await?)))
 }
