@@ -14,8 +14,7 @@ use crate::credentials::lock;
 use crate::{Certificate, Credentials, Denied, Identity, Role, Session};
 
 /// Why a request on a [provisional](Pass::is_provisional) pass is refused.
-pub const UNINFORMED: &str = 
-    "this machine is starting or waiting to join a cluster, and has yet to hear which certificates are revoked";
+pub const UNINFORMED: &str = "this machine is starting or waiting to join a cluster, and has yet to hear which certificates are revoked";
 
 pub struct Guard {
     credentials: Credentials,

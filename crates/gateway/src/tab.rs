@@ -41,7 +41,8 @@ impl Tab {
     /// Charges for the request's head now, and for its body as that arrives.
     pub fn charge_request(self: &Arc<Tab>, request: Request<Incoming>) -> (Request, Arc<Bill>) {
         let bill = Arc::new(Bill { tab: self.clone(), charge: Mutex::new(self.share.open_charge()) });
-        let headers = request.headers().iter().map(|(name, value)| ENTRY_BYTES + name.as_str().len() + value.len());
+        let headers =
+            request.headers().iter().map(|(name, value)| ENTRY_BYTES + name.as_str().len() + value.len());
         let path = request.uri().path_and_query().map_or(0, |path| path.as_str().len());
         self.add(&mut bill.charge(), REQUEST_BYTES + path + headers.sum::<usize>());
         let so_far = bill.clone();

@@ -40,7 +40,9 @@ impl Caller {
         self.identity.admit(op)?;
         if let Some(pass) = &self.visitor.pass {
             if pass.is_provisional() {
-                return Err(Error::Refused { reason: UNINFORMED.into(), kind: Some(FailureKind::Busy) }.into());
+                return Err(
+                    Error::Refused { reason: UNINFORMED.into(), kind: Some(FailureKind::Busy) }.into()
+                );
             }
             pass.check()?;
         }

@@ -44,9 +44,14 @@ async fn read(request: Request) -> Result<Request, Failure> {
     let body = to_bytes(body, MAX_BYTES).await.map_err(too_large)?;
     if head.uri.path().ends_with("/Batch") {
         let outline = Outline::decode(body.get(HEADER_BYTES..).unwrap_or_default());
-        let count = outline.map_err(|_| Failure::invalid("the request is not one uncompressed batch"))?.operations.len();
+        let count = outline
+            .map_err(|_| Failure::invalid("the request is not one uncompressed batch"))?
+            .operations
+            .len();
         if count > MAX_OPERATIONS {
-            return Err(Failure::invalid(format!("the batch has {count} operations, and the limit is {MAX_OPERATIONS}")));
+            return Err(Failure::invalid(format!(
+                "the batch has {count} operations, and the limit is {MAX_OPERATIONS}"
+            )));
         }
         let visitor: &Arc<Visitor> = head.extensions.get().expect("every request has its visitor");
         if !visitor.bill.admit(count * OPERATION_BYTES) {

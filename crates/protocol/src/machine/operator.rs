@@ -42,7 +42,8 @@ impl Machine {
         }
         let earlier = self.env.replies.len();
         self.answer_admin(client, id, request);
-        let bytes: usize = self.env.replies[earlier..].iter().map(|(_, reply)| reply.outcome.payload_bytes()).sum();
+        let bytes: usize =
+            self.env.replies[earlier..].iter().map(|(_, reply)| reply.outcome.payload_bytes()).sum();
         self.reported_bytes.insert(client.party(), reported + bytes);
     }
 

@@ -89,7 +89,8 @@ pub struct Proxy {
 impl Proxy {
     /// The arguments are those of [`Router::new`].
     pub fn new(seed: u64, machines: &[Address]) -> Proxy {
-        let is_abandoned = |origin: &_| matches!(origin, Origin::Client { has_left, .. } if has_left.load(Relaxed));
+        let is_abandoned =
+            |origin: &_| matches!(origin, Origin::Client { has_left, .. } if has_left.load(Relaxed));
         Proxy {
             router: Router::new(seed, machines).abandoning_if(is_abandoned),
             bytes_in_flight: 0,

@@ -64,7 +64,9 @@ impl Proxy {
         let timeout = PATIENCE + leader.map_or(Duration::ZERO, |leader| env.peers.slack_with(leader));
         while let Some(question) = self.oldest() {
             if leader.is_some() && question.is_settled(core) {
-                serve::each_read(self.queue.end_oldest(), core, |query, core| read(query, &mut self.budget, core, env));
+                serve::each_read(self.queue.end_oldest(), core, |query, core| {
+                    read(query, &mut self.budget, core, env)
+                });
             } else if leader.is_none() || env.now - question.asked_at >= timeout {
                 self.queue.end_oldest().into_iter().for_each(|query| env.answer(query, Answer::NotHere));
             } else {

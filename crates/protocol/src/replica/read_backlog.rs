@@ -40,7 +40,8 @@ impl AnswerBudget {
     /// Returns what the answer cost.
     pub fn spend(&mut self, outcome: &Outcome, env: &Env) -> usize {
         let least = if matches!(outcome, Outcome::Page(_)) { LEAST_SCAN_BYTES } else { LEAST_READ_BYTES };
-        let (cost, earlier) = (outcome.payload_bytes().max(least), if self.poll == env.polls { self.spent } else { 0 });
+        let (cost, earlier) =
+            (outcome.payload_bytes().max(least), if self.poll == env.polls { self.spent } else { 0 });
         *self = AnswerBudget { poll: env.polls, spent: earlier + cost };
         cost
     }
@@ -94,12 +95,17 @@ impl ReadBacklog {
         if self.turns.is_empty() && self.budget.allows(&query, env) {
             return Some(query);
         }
-        let id = QueueId { source: Source::of(&query), is_for_scans: matches!(query.ask, Ask::Op(Op::Scan(_))) };
+        let id =
+            QueueId { source: Source::of(&query), is_for_scans: matches!(query.ask, Ask::Op(Op::Scan(_))) };
         let queue = self.queues.entry(id).or_default();
         if queue.is_empty() {
             self.turns.push_back(id);
         }
-        if queue.len() < MAX_READS_A_QUEUE { queue.push_back(query) } else { refuse(query, env) }
+        if queue.len() < MAX_READS_A_QUEUE {
+            queue.push_back(query)
+        } else {
+            refuse(query, env)
+        }
         None
     }
 
@@ -151,6 +157,7 @@ impl ReadBacklog {
 
 fn refuse(query: Query, env: &mut Env) {
     env.counters.refusals += 1;
-    let reason = "this caller has asked for more rows at once than the group's leader can send. Nothing was changed.";
+    let reason =
+        "this caller has asked for more rows at once than the group's leader can send. Nothing was changed.";
     env.answer(query, Answer::failed(FailureKind::Overloaded, reason));
 }

@@ -74,8 +74,8 @@ impl Searches {
     pub fn begin(&mut self, owner: Owner, mut ask: Ask, deadline: Time, guide: &mut Guide<'_>) {
         let id = self.next;
         self.next.0 += 1;
-        let mut refusal =
-            matches!(owner, Owner::Client(client, _) if !self.has_room_for(client.party())).then(|| {
+        let mut refusal = matches!(owner, Owner::Client(client, _) if !self.has_room_for(client.party()))
+            .then(|| {
                 Outcome::failed(
                     FailureKind::Busy,
                     "this machine is forwarding more requests than it can queue",

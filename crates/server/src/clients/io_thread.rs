@@ -73,7 +73,8 @@ impl IoThread {
     /// Starts a thread that sleeps until it is lent the room to which `events` belongs.
     pub fn spawn(number: usize, events: &EventLoop, shared: Arc<Shared>) -> io::Result<IoThread> {
         let ((loans, lent), (give_back, returns)) = (mpsc::channel(), mpsc::channel());
-        let inbox = Inbox { replies: events.mailbox(), unwritten_bytes: Arc::default(), recall: events.mailbox() };
+        let inbox =
+            Inbox { replies: events.mailbox(), unwritten_bytes: Arc::default(), recall: events.mailbox() };
         let handle = IoThread { loans, returns, inbox: inbox.clone(), batch: VecDeque::new() };
         thread::Builder::new().name(format!("io-{number}")).spawn(move || {
             for mut polled in lent {

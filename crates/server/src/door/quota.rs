@@ -19,7 +19,8 @@ const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// Beyond this, the party's new work is refused. That leaves room to finish the rest, and to say so.
 const ADMIT_BELOW_BYTES: usize = MAX_BUFFERED_BYTES / 4 * 3;
 /// Why work is refused for that.
-pub const OVER_ALLOWANCE: &str = "this caller has more under way on this machine than its share of the memory allows";
+pub const OVER_ALLOWANCE: &str =
+    "this caller has more under way on this machine than its share of the memory allows";
 /// Less than this is not worth the counting.
 const PETTY_BYTES: usize = 16 * 1024;
 

@@ -207,9 +207,11 @@ mod tests {
         });
         let (guard, listener) = (Guard::new(own), TcpListener::bind("127.0.0.1:0").unwrap());
         let address = listener.local_addr().unwrap().to_string();
-        let me = Me { cluster: ClusterId(1), machine: MachineId(1), start: Start(1), address: (*address).into() };
+        let me =
+            Me { cluster: ClusterId(1), machine: MachineId(1), start: Start(1), address: (*address).into() };
         let thief = thread::spawn(move || {
-            let (mut socket, mut session) = (TcpStream::connect(&address).unwrap(), stolen.dial(&address).unwrap());
+            let (mut socket, mut session) =
+                (TcpStream::connect(&address).unwrap(), stolen.dial(&address).unwrap());
             assert!(session.shake_hands(&mut socket).unwrap());
             let mut bytes = Vec::new();
             frame::write(&mut bytes, |out| out.extend(b"an envelope"));

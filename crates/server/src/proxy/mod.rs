@@ -104,7 +104,8 @@ impl ProxyServer {
         let events = EventLoop::new()?;
         let notices = events.mailbox();
         let departed = events.mailbox();
-        let clients = Clients::reporting_departures(io_threads, &events, monitor.readings(), Some(departed.clone()))?;
+        let clients =
+            Clients::reporting_departures(io_threads, &events, monitor.readings(), Some(departed.clone()))?;
         let sentry = tls.map(Sentry::start).transpose()?;
         let guard = sentry.as_ref().map(|sentry| &sentry.guard);
         let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web };

@@ -146,7 +146,12 @@ impl WebLine {
         message: &impl prost::Message,
         whole: bool,
     ) -> Result<ResponseFuture, h2::Error> {
-        self.begin_with(http::Request::post(format!("https://machine/rightlink.store.v1.Store/{method}")), message, whole).await
+        self.begin_with(
+            http::Request::post(format!("https://machine/rightlink.store.v1.Store/{method}")),
+            message,
+            whole,
+        )
+        .await
     }
 
     /// The same, for any path and with any headers.
