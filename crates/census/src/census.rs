@@ -24,6 +24,8 @@ const HUNG_AFTER: Duration = Duration::from_secs(2);
 pub struct Census {
     pub roster: Roster,
     pub machines: BTreeMap<MachineId, Presence>,
+    /// The [keepers](Roster::keepers), which are not in the cluster.
+    pub keepers: BTreeMap<MachineId, Presence>,
     /// Empty unless this census has been [compared](Census::after) with an earlier one.
     pub lags: Vec<Lag>,
     /// `None` while a group of the tree has no leader, which is a problem already.
@@ -60,6 +62,7 @@ impl Census {
         let mut census = Census {
             roster,
             machines,
+            keepers: BTreeMap::new(),
             lags: Vec::new(),
             suspicion: None,
             were_electing: Vec::new(),
@@ -80,7 +83,8 @@ impl Census {
         while census.needs_another_look() {
             tokio::time::sleep(Census::PAUSE).await;
             // A machine that has been silent twice would only make every further look wait for it.
-            let is_silent = |id| census.looks > 1 && matches!(census.machines.get(&id), Some(Presence::Down));
+            let presence = |id| census.machines.get(&id).or(census.keepers.get(&id));
+            let is_silent = |id| census.looks > 1 && matches!(presence(id), Some(Presence::Down));
             census = Census::take_without(fleet, is_silent).await?.after(&census);
         }
         Ok(census)
@@ -138,14 +142,17 @@ impl Census {
     }
 
     async fn by(fleet: &Fleet, roster: Roster, is_skipped: impl Fn(MachineId) -> bool) -> Census {
-        let (skipped, asked): (Vec<MachineId>, Vec<_>) =
-            roster.machines.keys().partition(|&&id| is_skipped(id));
-        let probes: Vec<_> = asked.into_iter().map(|id| (id, roster.machines[&id].address.clone())).collect();
+        let listed = roster.machines.iter().map(|(&id, entry)| (id, entry.address.clone()));
+        let (skipped, probes): (Vec<_>, Vec<_>) =
+            listed.chain(roster.keepers().clone()).partition(|&(id, _)| is_skipped(id));
         let probe = |(id, address): (MachineId, Address)| async move {
             (id, Presence::at(&address, id, fleet).await)
         };
         let answers = for_each(probes, probe).await.into_iter();
-        Census::new(roster, answers.chain(skipped.into_iter().map(|id| (id, Presence::Down))).collect())
+        let (machines, keepers) = answers
+            .chain(skipped.into_iter().map(|(id, _)| (id, Presence::Down)))
+            .partition(|(id, _)| roster.machines.contains_key(id));
+        Census { keepers, ..Census::new(roster, machines) }
     }
 
     pub fn up(&self) -> impl Iterator<Item = &MachineStatus> {
@@ -198,7 +205,8 @@ impl Census {
 
     /// A machine that is newer than this roster goes by its number.
     pub fn address(&self, machine: MachineId) -> Address {
-        self.roster.address_of(machine).cloned().unwrap_or_else(|| machine.to_string().into())
+        let address = self.roster.address_of(machine).or(self.roster.keepers().get(&machine));
+        address.cloned().unwrap_or_else(|| machine.to_string().into())
     }
 
     /// The address of some machine that is up, for a command that is to run as it stands.
@@ -232,6 +240,13 @@ impl Census {
 
     pub fn is_serving(&self) -> bool {
         self.groups().iter().all(|group| group.leader().is_some())
+    }
+
+    /// Whether some records may be left only on disks that no group counts on: a group of the tree has no majority, or
+    /// a recovery has yet to end.
+    pub fn may_need_old_disks(&self) -> bool {
+        let is_stopped = |group: &Group| group.is_unavailable() && !group.is_electing();
+        self.roster.recovery().is_some() || self.tree_groups().iter().any(is_stopped)
     }
 
     pub fn roster_is_serving(&self) -> bool {

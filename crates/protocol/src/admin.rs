@@ -215,6 +215,8 @@ pub struct MachineStatus {
     pub watermark: WatermarkPlace,
     pub counters: Counters,
     pub traffic: Traffic,
+    /// The lost groups of which it holds more than their recovery read. It keeps those replicas for an operator.
+    pub unsalvaged: Vec<GroupId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rightlink_tree::{Fences, GroupId};
-use rightlink_wire::{FailureKind, Outcome, Response, Route};
+use rightlink_wire::{Address, FailureKind, Outcome, Response, Route};
 
 use crate::admin::{Chore, Counters};
 use crate::clock::Clock;
@@ -30,6 +30,8 @@ use crate::{ClientId, Limits, MachineId, Moments, Start, Time};
 /// it leaves here, and [`crate::Machine`] delivers it.
 pub struct Env {
     pub me: MachineId,
+    /// Where others reach this machine, by the roster that admitted it. Later ones do not say once it has been drained.
+    pub address: Option<Address>,
     pub start: Start,
     pub now: Time,
     /// Counts the machine's polls. The driver sends what one has built before it begins the next.

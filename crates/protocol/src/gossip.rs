@@ -23,7 +23,7 @@ const ROSTER_PATIENCE: u64 = 100;
 pub struct Gossip {
     roster_edition: u64,
     /// The receiver's roster may not list the sender: one of them is long out of date.
-    address: Option<Address>,
+    pub address: Option<Address>,
     /// Of the copies that every machine holds, unless relays are suspended.
     pub digest: Option<u64>,
     loads: Vec<Load>,
@@ -64,7 +64,7 @@ impl Gossiper {
             let anyone = is_forsaken.then(|| env.rng.choice(env.roster.machines.keys().copied())).flatten();
             let neighbour = anyone.filter(|&machine| machine != env.me).unwrap_or(neighbour);
             let loads = env.loads.sample(env.me, &mut env.rng);
-            let (roster_edition, address) = (env.roster.edition, env.roster.address_of(env.me).cloned());
+            let (roster_edition, address) = (env.roster.edition, env.address.clone());
             env.send(neighbour, Message::Gossip(Gossip { roster_edition, address, digest, loads }));
             if self.rumours.is_multiple_of(RUMOURS_PER_CALL) {
                 Gossiper::call_missing_machine(env);
@@ -97,7 +97,7 @@ impl Gossiper {
     }
 
     pub fn tell_edition(to: MachineId, env: &mut Env) {
-        let (roster_edition, address) = (env.roster.edition, env.roster.address_of(env.me).cloned());
+        let (roster_edition, address) = (env.roster.edition, env.address.clone());
         env.send(to, Message::Gossip(Gossip { roster_edition, address, digest: None, loads: Vec::new() }));
     }
 

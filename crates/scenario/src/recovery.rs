@@ -1,5 +1,9 @@
 //! The commands by which a script's operator accepts a loss.
 
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rightlink_census::Presence;
 use rightlink_census::diagnosis::{Advice, advice, problems};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::recovery::Failure;
@@ -9,6 +13,9 @@ use rightlink_tree::GroupId;
 use crate::line::Line;
 use crate::stage::Stage;
 use crate::{Flop, Result, cast, malformed};
+
+/// A machine that has just returned hears of the recovery within this time.
+const TIME_TO_REPORT: Duration = Duration::from_secs(2);
 
 impl Stage {
     /// `note-advice => WORDS` runs `status`, which must advise accepting a loss, in a sentence with those words. The
@@ -22,6 +29,29 @@ impl Stage {
             }
         }
         Err(Flop::Unmet(format!("status says: {}", problems(&census).join(" "))))
+    }
+
+    /// `save-remains => N` saves every unsalvaged replica that `status` lists. They must have N different keys.
+    pub fn save_remains(&mut self, line: &mut Line<'_>) -> Result<String> {
+        self.world.run_for(TIME_TO_REPORT)?;
+        let keys: BTreeSet<_> = self.world.save_remains()?.into_iter().map(|(key, _)| key).collect();
+        if line.expectation() != Some(&keys.len().to_string()) {
+            return Err(Flop::Unmet(format!("{} keys were saved", keys.len())));
+        }
+        Ok(format!("{} saved", keys.len()))
+    }
+
+    /// `discard-history m4` empties machines that `status` says have stood aside.
+    pub fn discard_history(&mut self, line: &mut Line<'_>) -> Result<()> {
+        let census = self.world.status(World::run_for)?;
+        for machine in self.cast.machines(line, &mut self.world)? {
+            let presence = census.machines.get(&machine).or(census.keepers.get(&machine));
+            if !matches!(presence, Some(Presence::StandsAside)) {
+                return Err(Flop::Unmet(format!("status does not say that {machine} stands aside")));
+            }
+            self.world.discard_rival_history(machine)?;
+        }
+        Ok(())
     }
 
     /// The groups and machines of `accept-loss m1 m2 also=g7`, which gives up every group that is not serving, and any

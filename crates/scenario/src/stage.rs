@@ -115,6 +115,8 @@ impl Stage {
             verb @ ("accept-loss" | "begin-accept-loss") => {
                 seen = self.accept_loss(&mut line, verb == "accept-loss")?
             }
+            "save-remains" => seen = Some(self.save_remains(&mut line)?),
+            "discard-history" => self.discard_history(&mut line)?,
             "note-advice" => self.note_advice(&mut line)?,
             "drain" => {
                 let through = self.world.leader_of(self.world.roster().home());

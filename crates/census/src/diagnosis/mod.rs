@@ -6,6 +6,7 @@ mod expiry;
 mod health;
 mod lost_leaves;
 mod notes;
+mod remains;
 mod repairs;
 #[cfg(test)]
 mod tests;
@@ -21,6 +22,7 @@ use rightlink_protocol::{MachineId, RIVAL_HISTORIES};
 pub use self::advice::{Advice, advice, stopped_groups};
 pub use self::lost_leaves::LostLeaves;
 pub use self::notes::notes;
+pub use self::remains::unsalvaged;
 pub use self::repairs::{activities, obstacle};
 use crate::words::{count, list};
 use crate::{Census, Group, Lag, Presence};
@@ -39,6 +41,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(anomalies::describe(census));
     problems.extend(missing_volumes(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
+    problems.extend(remains::problems(census));
     problems.extend(displaced_machines(census));
     problems.extend(empty_machines(census));
     problems.extend(returning_machines(census));
@@ -85,7 +88,8 @@ fn stranded_keys(group: &Group) -> String {
 }
 
 fn rival_histories(census: &Census) -> Option<String> {
-    let aside = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::StandsAside));
+    let machines = census.machines.iter().chain(&census.keepers);
+    let aside = machines.filter(|(_, presence)| matches!(presence, Presence::StandsAside));
     let names = addresses(census, aside.map(|(&id, _)| id));
     (!names.is_empty()).then(|| format!("Standing aside: {names}. {RIVAL_HISTORIES}"))
 }

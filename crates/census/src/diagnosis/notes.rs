@@ -32,6 +32,7 @@ pub fn notes(census: &Census) -> Vec<String> {
         .into_iter()
         .chain(shared)
         .chain(twins(census))
+        .chain(super::remains::note(census))
         .chain(crowded_zones(census))
         .chain(health::probations(census))
         .collect()

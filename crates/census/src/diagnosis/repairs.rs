@@ -49,10 +49,17 @@ fn holding_back(census: &Census) -> Option<String> {
 fn prospect(census: &Census, groups: &[Group], machine: MachineId) -> Option<String> {
     let (roster, address) = (&census.roster, census.address(machine));
     if !groups.iter().any(|group| group.entry.holders().any(|holder| holder == machine)) {
-        return Some(format!(
-            "{address} has been replaced wherever it held keys. It will be used again if it returns. To forget it, run \
-             `rightlink drain {address}`."
-        ));
+        return Some(if census.may_need_old_disks() {
+            format!(
+                "{address} is in no group now, but its disk may have a copy of records that are not being served. If you \
+                 can, bring it back before you accept any loss."
+            )
+        } else {
+            format!(
+                "{address} has been replaced wherever it held keys. It will be used again if it returns. To forget it, \
+                 run `rightlink drain {address}`."
+            )
+        });
     }
     let seated =
         groups.iter().filter(|group| group.members.contains(&machine) && !roster.is_draining(machine));

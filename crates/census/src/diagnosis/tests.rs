@@ -45,6 +45,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         roster_edition: 1,
         recoveries: Default::default(),
         replicas: vec![replica],
+        unsalvaged: Vec::new(),
         root_level: Level::LEAF,
         runs: 0,
         cache_bytes: 0,

@@ -74,7 +74,7 @@ pub async fn drive(fleet: &Fleet, mut procedure: Procedure, mut has_plan: bool) 
 fn tell(progress: &Progress) {
     match progress {
         Progress::Silent { machine, grace } => note(format!(
-            "{machine} does not answer. Any records that only it holds will be given up for good, even if it returns. \
+            "{machine} does not answer. Any records that only it holds will be left out of the cluster, even if it returns. \
              Waiting {} s for it. Press Ctrl-C now to leave everything as it is.",
             grace.as_secs()
         )),

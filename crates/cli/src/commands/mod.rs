@@ -19,6 +19,7 @@ mod locate;
 mod node;
 mod proxy;
 mod put;
+mod remains;
 mod restore;
 mod scan;
 mod set;
@@ -118,6 +119,12 @@ pub enum Command {
     /// can lose acknowledged writes, so do it only when `rightlink status` gives you the command. It exits with 3
     /// if the disks need no word, and with 1 if groups need the word for other machines too.
     Vouch(vouch::Args),
+    /// Save or discard what a machine keeps of groups that were given up
+    ///
+    /// A replica that holds more than `vouch --accept-loss` read stays on its disk, since it may have acknowledged
+    /// writes that the cluster lacks. `rightlink status` lists it, and gives this command. It exits with 1, and the
+    /// replica stays, if some of its leaves cannot be read.
+    Remains(remains::Args),
     /// Measure the standard workload, checking every answer. Exits with 1 on a wrong one
     Bench(Box<rightlink_bench::Args>),
     /// Print a script that makes a shell complete commands and flags
@@ -151,6 +158,7 @@ impl Command {
             Command::Set(args) => block_on(set::run(target, args)),
             Command::Drain(args) => block_on(drain::run(target, args)),
             Command::Vouch(args) => block_on(vouch::run(target, args)),
+            Command::Remains(args) => block_on(remains::run(target, args)),
             Command::Bench(args) => bench::run(target, *args),
             Command::Completions(args) => completions::run(args),
             Command::Hold(args) => block_on(hold::run(target, args)),

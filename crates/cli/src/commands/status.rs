@@ -77,6 +77,7 @@ fn to_json(census: &Census) -> Value {
         "expiry_delay_ms": census.roster.settings.retention.as_ref().zip(census.clocks()).map(|(retention, now)| retention.delay(now).as_millis() as u64),
         "expiry_stopped": census.up().any(|status| status.expiry_stopped),
         "problems": diagnosis::problems(census),
+        "unsalvaged": diagnosis::unsalvaged(census).map(|(machine, groups)| json!({"address": census.address(machine), "groups": groups})).collect::<Vec<_>>(),
         "notes": diagnosis::notes(census),
         "activities": diagnosis::activities(census),
         "groups_moving": census.groups().iter().filter(|group| group.entry.reseating.is_some() || group.entry.stage != Stage::Open).count(),

@@ -110,3 +110,22 @@ async fn a_drain_is_asked_of_another_machine_if_the_first_fails() {
     fleet.ask_any(AdminRequest::Drain(leaver)).await.unwrap();
     until("it is removed", || cluster.status()["nodes"].as_array().unwrap().len() == 3).await;
 }
+
+/// Its disk may have the last copy of the stopped group, from before it was replaced there.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_silent_machine_is_not_drained_while_a_group_has_no_majority() {
+    let cluster = Cluster::up(9, SMALL);
+    let fleet = Fleet::new(vec![cluster.local.address(0).to_string().into()], Duration::from_secs(30), None);
+    let roster = fleet.any_roster().await.unwrap();
+    let is_spare = |machine: &&_| !roster.members_of(roster.home()).contains(machine);
+    let spares = |group| roster.members_of(group).iter().filter(is_spare).collect::<Vec<_>>();
+    let stopped = roster.groups.keys().copied().find(|&group| spares(group).len() >= 2).unwrap();
+    let silent =
+        roster.machines.keys().find(|machine| !roster.members_of(stopped).contains(machine)).unwrap();
+    let victims = [silent, spares(stopped)[0], spares(stopped)[1]];
+    let victims = victims.map(|&machine| cluster.node_at(roster.address_of(machine).unwrap()));
+    cluster.local.kill(&victims).unwrap();
+    until("status advises accepting a loss", || crate::recovery::advised_command(&cluster).is_some()).await;
+    cluster.run("set repair-after 1h --timeout 30s").succeeds();
+    drain(&cluster, [victims[0]]).fails(3, "may have the last copy");
+}

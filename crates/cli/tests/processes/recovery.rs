@@ -66,3 +66,45 @@ async fn two_disks_of_three_are_lost_with_the_roster_and_the_advised_command_bri
     cluster.run("put hello world").succeeds();
     assert_eq!(advised_command(&cluster), None);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_that_only_a_returning_member_has_are_saved_by_the_advised_command_and_restored() {
+    let cluster = Cluster::up(5, "--leaf-records 8 --fanout 16 --cache-mb 8");
+    cluster.run("hold balance 1h").succeeds();
+    let home = cluster.run("locate hello --json").json();
+    let members = home["replicas"].as_array().unwrap().iter();
+    let members: Vec<_> = members.map(|address| cluster.node_at(address.as_str().unwrap())).collect();
+    cluster.run("put hello world").succeeds();
+    cluster.at_rest(5).await;
+    cluster.local.kill(&members[2..]).unwrap();
+    let keys = || (0..40).map(|n| format!("parcel-{n}"));
+    for key in keys() {
+        until("the put is acknowledged", || cluster.run(&format!("put {key} scanned")).code == Some(0)).await;
+    }
+    cluster.local.kill(&members[..2]).unwrap();
+    let start = |node: usize| cluster.local_command(&format!("start --node {node}")).succeeds();
+    start(members[2]);
+    until("the loss is accepted", || {
+        advised_command(&cluster).is_some_and(|words| cluster.run(&words).code == Some(0))
+    })
+    .await;
+    assert_eq!(cluster.run("get parcel-0").code, Some(1));
+
+    start(members[0]);
+    let advice = eventually("status reports the replica", async || {
+        let status = cluster.run("status").stdout;
+        Some(status.split('`').find_map(|text| text.strip_prefix("rightlink remains "))?.to_owned())
+    });
+    let (advice, saved) = (advice.await, cluster.dir().join("saved"));
+    let address = cluster.local.address(members[0]);
+    cluster.run(&format!("remains {address} --groups 1")).fails(2, "--save");
+    cluster.run(&format!("remains {address} --groups 999 --discard")).fails(3, "no unsalvaged replica");
+    cluster.run(&format!("remains {}", advice.replace("DIR", saved.to_str().unwrap()))).succeeds();
+    assert_eq!(cluster.status()["unsalvaged"], serde_json::json!([]));
+    for backup in std::fs::read_dir(&saved).unwrap() {
+        cluster.run(&format!("restore {} --merge --partial", backup.unwrap().path().display())).succeeds();
+    }
+    for key in keys() {
+        assert_eq!(cluster.run(&format!("get {key}")).succeeds().trim(), "scanned");
+    }
+}

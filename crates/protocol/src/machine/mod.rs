@@ -109,11 +109,13 @@ pub struct Machine {
 impl Machine {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Machine {
         let Config { me, start, roster, cache_bytes, limits } = config;
+        let address = roster.address_of(me).cloned();
         let watermark = recovered.watermark_place;
         let Recovery { replicas, lineage, roster, clock, log, pages } =
             Recovery::new(recovered, roster, start);
         let mut env = Env {
             me,
+            address,
             start,
             now,
             polls: 0,
@@ -343,6 +345,9 @@ impl Machine {
         }
         for errand in std::mem::take(&mut self.env.errands) {
             self.search(Owner::Errand(errand.group, errand.id), errand.ask, Time::NEVER);
+        }
+        if self.is_removed() {
+            self.upkeep.departure.bid_farewell(&mut self.env);
         }
         self.deliver_answers();
         let news = self.env.whereabouts.take_found() | std::mem::take(&mut self.link_closed);

@@ -174,6 +174,7 @@ impl Machine {
             roster_edition: self.env.roster.edition,
             recoveries: self.env.roster.recoveries(),
             replicas: self.replicas.iter().map(|replica| replica.status(&self.env)).collect(),
+            unsalvaged: self.replicas.unsalvaged(&self.env).collect(),
             root_level: self.copies.root_level(),
             runs: self.copies.runs() as u64,
             cache_bytes: self.env.cache.bytes() as u64,

@@ -21,6 +21,8 @@ impl Machine {
             RecoveryRequest::Live(group, request) => Sequel::Search(Ask::Recover(group, Box::new(request))),
             RecoveryRequest::Remains(group, keys) => self.read_remains(group, keys)?,
             RecoveryRequest::OlderCopy(group, keys) => self.read_older_copy(group, keys)?,
+            RecoveryRequest::NoteSalvage(read) => Sequel::Search(Ask::Roster(Change::NoteSalvage(read))),
+            RecoveryRequest::Discard(group) => self.discard(group)?,
         })
     }
 
@@ -33,6 +35,11 @@ impl Machine {
         if self.env.roster.is_rival_of(roster.edition, roster.lineage()) {
             return Err(invalid(
                 "this machine descends from another recovery, of which this one has not heard",
+            ));
+        }
+        if roster.has_overlooked_machine(self.env.me) {
+            return Err(invalid(
+                "this machine was admitted by a roster of which this recovery has not heard",
             ));
         }
         let wanted = roster.edition;
@@ -48,6 +55,17 @@ impl Machine {
         Ok(Sequel::Reply(AdminReply::Done))
     }
 
+    /// Drops an unsalvaged replica. If the machine crashes before that is synced, the replica is reported again.
+    fn discard(&mut self, group: GroupId) -> Result<Sequel, Outcome> {
+        match self.replicas.get(group).map(|replica| replica.is_unsalvaged(&self.env)) {
+            Some(true) => self.replicas.drop_replica(group, &mut self.env),
+            Some(false) => return Err(invalid(format!("the replica of group {group} is not unsalvaged"))),
+            // The request was sent twice.
+            None => {}
+        }
+        Ok(Sequel::Reply(AdminReply::Done))
+    }
+
     fn read_older_copy(&mut self, group: GroupId, keys: Fences) -> Result<Sequel, Outcome> {
         let replica = self.replicas.get(group);
         let replica =
@@ -58,7 +76,8 @@ impl Machine {
     }
 
     fn read_remains(&mut self, group: GroupId, keys: Fences) -> Result<Sequel, Outcome> {
-        let replica = self.replicas.get_mut(group).filter(|_| self.env.roster.is_salvaging(group));
+        let replica =
+            self.replicas.get_mut(group).filter(|_| self.env.roster.salvaged_up_to(group).is_some());
         let replica =
             replica.ok_or_else(|| invalid(format!("this machine has no remains of group {group}")))?;
         let busy =

@@ -63,7 +63,7 @@ impl Replicas {
         self.get_mut(group).filter(|replica| !replica.is_halted())
     }
 
-    fn active(&self) -> impl Iterator<Item = &Replica> {
+    pub fn active(&self) -> impl Iterator<Item = &Replica> {
         self.iter().filter(|replica| !replica.is_halted())
     }
 
@@ -246,19 +246,29 @@ impl Replicas {
         self.iter_mut().for_each(|replica| replica.handle_checkpoint_durable(env));
     }
 
+    /// The lost groups of which this machine holds more than their recovery read.
+    pub fn unsalvaged(&self, env: &Env) -> impl Iterator<Item = GroupId> {
+        self.by_group.iter().filter(|(_, replica)| replica.is_unsalvaged(env)).map(|(&group, _)| group)
+    }
+
+    /// Destroys a replica.
+    pub fn drop_replica(&mut self, group: GroupId, env: &mut Env) {
+        let replica = self.by_group.remove(&group).expect("the machine has the replica");
+        env.log.append(&LogRecord::Dropped { group });
+        self.checkpoints.remove_group(replica.into_state().nodes);
+        env.moments |= Moment::ReplicaDropped;
+        self.dropped.insert(group);
+        self.dropped.retain(|&group| !env.roster.has_removed_group(group));
+    }
+
     pub fn tick(&mut self, env: &mut Env) {
         let dismissed = self
             .iter()
             .filter(|replica| replica.is_dismissed(env) || replica.needs_rebuilding(env))
             .map(|replica| replica.core().state.group());
         for group in dismissed.collect::<Vec<_>>() {
-            let replica = self.by_group.remove(&group).expect("just seen");
-            let is_rebuilt = !replica.is_dismissed(env);
-            env.log.append(&LogRecord::Dropped { group });
-            self.checkpoints.remove_group(replica.into_state().nodes);
-            env.moments |= Moment::ReplicaDropped;
-            self.dropped.insert(group);
-            self.dropped.retain(|&group| !env.roster.has_removed_group(group));
+            let is_rebuilt = !self.by_group[&group].is_dismissed(env);
+            self.drop_replica(group, env);
             if is_rebuilt {
                 self.ensure(group, env);
             }

@@ -9,6 +9,9 @@
 //! A machine may hold only the claim of an era, from a run that was abandoned before it founded anything. Its edition
 //! keeps it from following a later recovery, but it has no history of its own. So it stands aside whenever it started.
 //!
+//! A machine that a recovery [overlooked](crate::roster::Roster::has_overlooked_machine) always stands aside too. It may
+//! belong to a whole cluster of which the recovery found only one forgotten disk.
+//!
 //! A disk that was copied while its machine was the whole cluster has a history of its own too (Rule 9). It knows of
 //! nobody who could show that it is old, and commits by itself. It stands aside when a machine that joined later calls.
 
@@ -24,9 +27,10 @@ use crate::roster::Lineage;
 use crate::{MachineId, Start, Time};
 
 /// Why a machine has stood aside, and what an operator can do. Its log, its refusals and `status` all say this.
-pub const RIVAL_HISTORIES: &str = "A loss was accepted twice, on machines that knew nothing of each other, or a \
-    machine runs on a copy of its disk from when it was alone. So the cluster has two histories, and each may hold writes \
-    that the other lacks. Where they meet, the machine that has returned stops serving, and keeps its data. To keep the \
+pub const RIVAL_HISTORIES: &str = "A loss was accepted twice, on machines that knew nothing of each other, or on \
+    disks from before some machines joined, or a machine runs on a copy of its disk from when it was alone. So the \
+    cluster has two histories, and each may hold writes that the other lacks. Where they meet, the machine that has \
+    returned stops serving, and keeps its data. To keep the \
     history that is serving, stop each machine that has stood aside, move its directory away, and start it with --join. \
     To keep the other, or to back it up first, stop the machines that are serving, and then restart those that have \
     stood aside.";

@@ -7,7 +7,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 
 use super::Machine;
-use super::farewell::{self, Herald};
+use super::farewell::{Departure, Herald};
 use super::replicas::Replicas;
 use crate::env::Env;
 use crate::health::Condition;
@@ -26,6 +26,7 @@ pub struct Upkeep {
     content_with: u64,
     unborn_since: BTreeMap<GroupId, Time>,
     herald: Herald,
+    pub departure: Departure,
     wants_confirmation: bool,
     /// The zone with which this process was started, if its driver has said.
     zone: Option<String>,
@@ -40,6 +41,7 @@ impl Upkeep {
             self.abandon_stillborn(replicas, env);
             abandon_unfounded(replicas, env);
             self.herald.tick(replicas, env);
+            self.departure.tick(replicas, env);
             let is_wanted = self.wants_confirmation || env.roster.settings.retention.is_some();
             if env.confirmed_edition.is_none() && is_wanted {
                 env.doubt_if_silent(env.roster.home(), 2 * REPEAT);
@@ -136,12 +138,18 @@ impl Machine {
 
     pub(super) fn adopt_roster(&mut self, roster: Roster) {
         let own = &self.env.roster;
-        if roster.edition > own.edition && !own.is_rival_of(roster.edition, roster.lineage()) {
-            self.edit_roster(|own| {
-                *own = roster;
-                true
-            });
+        if roster.edition <= own.edition || own.is_rival_of(roster.edition, roster.lineage()) {
+            return;
         }
+        if roster.has_overlooked_machine(self.env.me) {
+            // No operator has given this machine up, so it keeps its own history. A mere claim has none to conflict with.
+            self.rivals.stands_aside |= !roster.is_claim();
+            return;
+        }
+        self.edit_roster(|own| {
+            *own = roster;
+            true
+        });
     }
 
     pub(super) fn amend_roster(&mut self, amendment: Amendment) {
@@ -153,13 +161,15 @@ impl Machine {
         let env = &mut self.env;
         let known = env.peers.known().filter_map(|peer| Some((peer, env.roster.address_of(peer)?.clone())));
         let known: Vec<_> = known.collect();
-        let (head, revoked) = (env.roster.lineage().head(), env.roster.settings.revoked.clone());
+        let history = |roster: &Roster| (roster.lineage().head(), roster.home(), roster.recoveries());
+        let (before, revoked) = (history(&env.roster), env.roster.settings.revoked.clone());
         if !edit(Arc::make_mut(&mut env.roster)) {
             return;
         }
-        if env.roster.lineage().head() != head || env.roster.settings.revoked != revoked {
-            // No restart may find a replica of this lineage beside an older roster, which a rival's could replace. And a
-            // restart that cannot reach the roster's group goes by the revoked names on its disk.
+        if history(&env.roster) != before || env.roster.settings.revoked != revoked {
+            // No restart may find a replica of this lineage beside an older roster, which a rival's could replace. Nor may
+            // it take a group for live whose replica has applied its whole log. And a restart that cannot reach the
+            // roster's group goes by the revoked names on its disk.
             env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
         }
         for (peer, address) in known.into_iter().filter(|&(peer, _)| env.roster.has_removed_machine(peer)) {
@@ -168,14 +178,12 @@ impl Machine {
         env.whereabouts.forget_removed(&env.roster);
         env.overlay.follow_roster(&env.roster, env.me);
         self.gossiper.announce_roster(env);
-        if env.roster.has_removed_machine(env.me) {
-            farewell::bid(env);
-        }
         self.replicas.follow_roster(env);
     }
 
-    /// Whether the machine has been drained and removed. Nothing on its disk is of use to the cluster any more.
+    /// Whether the machine has been drained and removed, and has dropped every replica. Each was proved to be elsewhere,
+    /// so nothing on its disk is of use any more.
     pub fn is_removed(&self) -> bool {
-        self.env.roster.has_removed_machine(self.env.me)
+        self.env.roster.has_removed_machine(self.env.me) && self.replicas.iter().next().is_none()
     }
 }

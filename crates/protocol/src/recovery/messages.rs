@@ -1,11 +1,12 @@
 //! What a recovery asks of machines and groups, and what they answer. Every request may be sent twice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level, Records, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::consensus::Position;
 use crate::roster::{Loss, RecoveryNumber, Roster, RunId, SpentGroups};
 
 /// A request of a recovery to one machine.
@@ -23,6 +24,10 @@ pub enum RecoveryRequest {
     Remains(GroupId, Fences),
     /// Reads a page of the leaves in this machine's own replica of a live group, however far behind it is.
     OlderCopy(GroupId, Fences),
+    /// Tells the roster that the salvage reads no more of these lost groups' logs than this.
+    NoteSalvage(BTreeMap<GroupId, Position>),
+    /// The operator's word that this machine's unsalvaged replica of a lost group may be destroyed.
+    Discard(GroupId),
 }
 
 /// A request of a recovery to a live group.

@@ -11,7 +11,7 @@
 //! | Retire | The roster removes the lost groups and founds the successor. Every machine that answers syncs that roster | No survivor can then help a returning member to serve again |
 //! | Fence | Every other group logs that it refuses the lost groups' handoffs, and pauses its own | From here on no key changes its owner |
 //! | Rebuild | The successor adopts a node for every range that no group serves, level by level from the leaves up | Ownership comes from the live groups alone. Survivors only supply records |
-//! | Conclude | The roster closes the recovery | Handoffs resume, and the survivors drop their replicas |
+//! | Conclude | The roster closes the recovery | Handoffs resume. A replica is dropped only if it holds no more than was salvaged |
 //!
 //! [`Procedure`] drives these steps from outside the cluster, and keeps no state that matters. Each run has a new
 //! [`RecoveryNumber`] and a successor of its own, and groups refuse the requests of older runs. So a run may be

@@ -18,7 +18,7 @@ use rightlink_wire::Address;
 
 use super::link::{Attempt, Call, Link, unexpected};
 use super::{GroupRequest, Listing, Progress, RecoveryReply, RecoveryRequest, Remnant};
-use crate::admin::AdminReply;
+use crate::admin::{AdminReply, Position};
 
 /// A read error may pass, and machines read a damaged page again every second. Only after this is a leaf given up.
 const TIME_TO_REREAD: Duration = Duration::from_secs(3);
@@ -111,6 +111,11 @@ impl<'a> Salvage<'a> {
                     must_reread = true;
                     continue;
                 }
+                if let (Source::Survivor(_, group), [_, ..]) = (reader.source, &unreadable[..]) {
+                    // No replica of the group may be dropped now, since any of them may yet be able to read these leaves.
+                    let read = RecoveryRequest::NoteSalvage([(*group, Position::default())].into());
+                    self.link.call(Call::new(self.machines, read)).await?;
+                }
                 (reader.remnants, reader.next) = (remnants.into(), next);
                 for keys in unreadable {
                     self.link.tell(Progress::Unreadable(keys)).await;
@@ -127,7 +132,7 @@ impl<'a> Salvage<'a> {
 
 impl Source {
     /// The group whose leaves it holds.
-    fn group(&self) -> GroupId {
+    pub fn group(&self) -> GroupId {
         let (Source::Survivor(_, group) | Source::Giver(group) | Source::Laggard(_, group)) = self;
         *group
     }

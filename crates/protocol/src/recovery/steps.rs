@@ -13,7 +13,7 @@ use super::plan::{self, Plan, View};
 use super::rebuild::Rebuild;
 use super::salvage::Source;
 use super::{Failure, Fence, Fenced, GroupRequest, Progress, RecoveryReply, RecoveryRequest};
-use crate::admin::{AdminReply, AdminRequest};
+use crate::admin::{AdminReply, AdminRequest, Position};
 use crate::roster::{Loss, Recovery, Roster, RunId, Stage};
 
 const SUPERSEDED: &str = "another run of the recovery has taken over from this one";
@@ -59,7 +59,9 @@ impl Run {
         self.keep_everywhere(&roster).await?;
         let groups = self.fence(&recovery, &roster).await?;
 
-        let mut sources = self.survivors(&recovery).await?;
+        let survivors = self.survivors(&recovery).await?;
+        self.note_salvage(&recovery, &survivors).await?;
+        let mut sources: Vec<_> = survivors.into_iter().map(|(_, source)| source).collect();
         let stranded = groups.iter().filter(|(_, fenced)| fenced.stranded > 0);
         sources.extend(stranded.map(|(&group, _)| Source::Giver(group)));
         let rebuild = Rebuild {
@@ -165,7 +167,7 @@ impl Run {
 
     /// The replicas of the lost groups that are on machines which answered, those with the newest logs first. The
     /// machines are asked again, because their logs may have grown between the plan and the halt.
-    async fn survivors(&self, recovery: &Recovery) -> Attempt<Vec<Source>> {
+    async fn survivors(&self, recovery: &Recovery) -> Attempt<Vec<(Position, Source)>> {
         let mut survivors = Vec::new();
         for (machine, reply) in self.machines.iter().zip(self.ask_every_machine(AdminRequest::Status).await?)
         {
@@ -175,7 +177,21 @@ impl Run {
             }
         }
         survivors.sort_by_key(|&(last_logged, _)| Reverse(last_logged));
-        Ok(survivors.into_iter().map(|(_, source)| source).collect())
+        Ok(survivors)
+    }
+
+    /// Records how far each lost group's log is about to be read. Replicas that go further will be kept. That must
+    /// outlive this run, since the next one does not read again what this one adopts.
+    async fn note_salvage(&self, recovery: &Recovery, survivors: &[(Position, Source)]) -> Attempt<()> {
+        let newest = |group| {
+            let of_group = survivors.iter().filter(|(_, source)| source.group() == group);
+            (group, of_group.map(|&(last_logged, _)| last_logged).max().unwrap_or_default())
+        };
+        let read: BTreeMap<_, _> = recovery.lost.iter().copied().map(newest).collect();
+        self.link.call(Call::new(&self.machines, RecoveryRequest::NoteSalvage(read.clone()))).await?;
+        let is_noted = |roster: &Roster| roster.has_noted_salvage(&read);
+        self.keep_everywhere(&self.await_roster("the roster does not show the salvage", is_noted).await?)
+            .await
     }
 
     async fn conclude(&self) -> Attempt<()> {

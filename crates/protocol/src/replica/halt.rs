@@ -1,15 +1,16 @@
 //! A replica whose group the roster has removed. It takes no part in anything again (Rule 11).
 //!
 //! Usually it is dropped a moment later. If the group was lost, it is kept until the [recovery](crate::recovery) has
-//! read its leaves.
+//! read its leaves. One that holds more than the recovery read is *unsalvaged*, and only an operator can have it dropped.
 
-use rightlink_tree::Fences;
+use rightlink_tree::{Fences, Level};
 use rightlink_wire::Outcome;
 
-use super::{Replica, apply};
+use super::{Core, Replica, apply};
 use crate::env::Env;
 use crate::ops::recover;
 use crate::recovery::Listing;
+use crate::roster::is_roster_group;
 
 impl Replica {
     /// Makes the replica step down, and from now on neither send nor hear anything.
@@ -25,8 +26,28 @@ impl Replica {
         self.is_halted
     }
 
+    /// Whether it has a leaf, or log entries that may give it one.
+    pub(super) fn may_hold_records(&self) -> bool {
+        let Core { consensus, state, .. } = &self.core;
+        let has_leaf = state.nodes.overlapping(Level::LEAF, &Fences::all()).next().is_some();
+        !is_roster_group(state.group()) && (has_leaf || consensus.last().index > consensus.applied().index)
+    }
+
+    /// Whether its group was lost, and it may hold writes that the recovery did not read.
+    pub fn is_unsalvaged(&self, env: &Env) -> bool {
+        let group = self.core.state.group();
+        self.is_halted
+            && !env.roster.is_salvaging(group)
+            && env.roster.salvaged_up_to(group).is_some_and(|read| self.core.consensus.last() > read)
+            && self.may_hold_records()
+    }
+
     /// Passes on the reads that were waiting, and lets what is in the log reach the disk.
     pub(super) fn poll_halted(&mut self, env: &mut Env) {
+        if self.is_unsalvaged(env) {
+            // Only then can it tell the operator how many records it has, or find that it has none.
+            self.apply_whole_log(env);
+        }
         self.proxy.poll(None, &mut self.core, env);
         self.core.consensus.flush(&mut env.log, |_, _| {});
         // What it applies from here on may never have been committed, so no copy must learn of it.
@@ -38,13 +59,18 @@ impl Replica {
     /// The whole log is applied first. A follower hears late of what is committed, so the last writes that were
     /// acknowledged may be in no other place. The clients of the rest were told that their outcome is unknown.
     pub fn read_remains(&mut self, keys: Fences, env: &mut Env) -> Option<Outcome> {
+        if !self.apply_whole_log(env) {
+            return None;
+        }
+        recover::list(&Listing::Leaves(keys), &mut self.core.state.nodes, env).ok()
+    }
+
+    /// Returns false if some entry waits for the disk.
+    fn apply_whole_log(&mut self, env: &mut Env) -> bool {
         assert!(self.is_halted, "only a history that has ended may take its whole log for committed");
         let last = self.core.consensus.last();
         self.core.consensus.learn_committed(last);
         apply::all_committed(&mut self.core, None, env);
-        if self.core.consensus.applied().index < last.index {
-            return None;
-        }
-        recover::list(&Listing::Leaves(keys), &mut self.core.state.nodes, env).ok()
+        self.core.consensus.applied().index >= last.index
     }
 }

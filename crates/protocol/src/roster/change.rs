@@ -1,14 +1,16 @@
 //! The entries of the roster's log.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{FailureKind, Outcome};
+use rightlink_wire::{Address, FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 
 use super::planner::{self, Move};
 use super::{Applicant, Loss, Roster, RunId, Stage, drain, growth, loss, repair};
 use crate::admin::{AdminReply, Setting};
+use crate::consensus::Position;
 use crate::{MachineId, Start};
 
 /// Every amendment carries them all.
@@ -50,6 +52,10 @@ pub enum Change {
     BeginRecovery(Loss),
     /// From that operator: every key has an owner again.
     ConcludeRecovery(RunId),
+    /// From that operator, before it takes leaves from the survivors: the logs of the lost groups are read up to here.
+    NoteSalvage(BTreeMap<GroupId, Position>),
+    /// From a machine that is not in the cluster and keeps its data, or from one that it has called.
+    Keeps(MachineId, Address),
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -121,7 +127,12 @@ impl Roster {
             // The group says so again after the recovery, which has to hear from it first.
             Change::Retired(_) if self.recovery().is_some() => {}
             Change::Retired(group) => self.remove_group(group, Stage::Retiring),
-            Change::Told(machine) => drop(self.untold.remove(&machine)),
+            Change::Told(machine) => {
+                self.untold.remove(&machine);
+                self.recoveries.remains.forget_keepers(|keeper, _| keeper == machine);
+            }
+            Change::NoteSalvage(read) => self.recoveries.remains.note_salvage(read),
+            Change::Keeps(machine, address) => self.note_keeper(machine, address),
             Change::BeginRecovery(loss) => loss::begin(self, loss)?,
             Change::ConcludeRecovery(run) => loss::conclude(self, run),
         }

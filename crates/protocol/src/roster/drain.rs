@@ -14,6 +14,7 @@ const DEPARTED_KEPT: usize = 8;
 const UNTOLD_KEPT: usize = 256;
 
 pub fn begin(roster: &mut Roster, machine: MachineId) -> Result<(), String> {
+    roster.recoveries.remains.forget_keepers(|keeper, _| keeper == machine);
     let left =
         roster.machines.iter().filter(|(other, entry)| **other != machine && entry.is_usable()).count();
     let Some(entry) = roster.machines.get_mut(&machine).filter(|entry| !entry.draining) else {

@@ -5,6 +5,10 @@
 //! editions are above all that the last era could have used, and its machines and groups are numbered from a *block*
 //! of their own. A cluster that never loses the roster's group stays in era 0, which has block 0.
 //!
+//! A machine or a group that only the lost editions listed is *overlooked*. Its number is spent like that of one which was
+//! removed, but nobody has given it up, and it may hold the only copy of some records. So each era records where the
+//! numbers of the one before had got to.
+//!
 //! Two runs that reach no disk in common cannot know of each other, so each chooses its block by its random
 //! [`RunId`]. They choose the same one with a chance of 1 in 4,293. Safety does not rest on that chance, since their
 //! [lineages](super::Lineage) keep the two histories apart in any case.
@@ -53,6 +57,18 @@ impl Blocks {
     }
 }
 
+/// The first numbers of an era that the recovery which ended it had not heard of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct EraEnd {
+    next_machine: MachineId,
+    next_group: GroupId,
+}
+
+/// Whether `number` is in the same block as `next`, and had not been given out before it.
+fn is_from(next: u32, number: u32) -> bool {
+    number / NUMBERS_PER_ERA == next / NUMBERS_PER_ERA && number >= next
+}
+
 /// The group numbers that one edition of the roster had given out or passed over.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SpentGroups {
@@ -84,6 +100,21 @@ impl Roster {
         self.recoveries.blocks.contains(group.0 / NUMBERS_PER_ERA)
     }
 
+    /// Whether the machine was admitted by an edition that a recovery did not find.
+    pub fn has_overlooked_machine(&self, machine: MachineId) -> bool {
+        self.recoveries.era_ends.iter().any(|end| is_from(end.next_machine.0, machine.0))
+    }
+
+    /// Whether the group was founded by an edition that a recovery did not find.
+    pub(super) fn has_overlooked_group(&self, group: GroupId) -> bool {
+        self.recoveries.era_ends.iter().any(|end| is_from(end.next_group.0, group.0))
+    }
+
+    /// Whether this roster only claims an era, in which no group has been founded yet.
+    pub(crate) fn is_claim(&self) -> bool {
+        !self.groups.contains_key(&self.home())
+    }
+
     /// The numbers that no later edition gives to a new group.
     pub(crate) fn spent_groups(&self) -> SpentGroups {
         SpentGroups { blocks: self.recoveries.blocks.clone(), next: self.next_group }
@@ -105,14 +136,17 @@ impl Roster {
     /// The roster by which a run claims the next era. It has no group to hold it, so it cannot change. Two claims of
     /// one era have the same edition, so a machine keeps the first that it sees, and both give way to the roster that is founded in it.
     ///
-    /// Every group and machine that is not listed here counts as removed from now on. Such a group may own keys, so
-    /// the roster opens a recovery.
+    /// No group or machine that is not listed here takes part from now on. Such a group may own keys, so the roster
+    /// opens a recovery.
     pub(crate) fn begin_era(&self, run: RunId) -> Result<Roster, String> {
         let block = self.recoveries.blocks.choose(run).ok_or("the roster has used up its numbers")?;
         let mut next = self.clone();
         next.groups.remove(&self.home());
         next.edition = (self.edition / EDITIONS_PER_ERA + 1) * EDITIONS_PER_ERA;
         next.recoveries.blocks.0.push(block);
+        next.recoveries
+            .era_ends
+            .push(EraEnd { next_machine: self.next_machine, next_group: self.next_group });
         (next.next_group, next.next_machine) = (next.home(), MachineId(next.home().0 + 1));
         next.history = History::beginning_at(next.edition);
         // A lost edition may have lifted retention, and a record that has expired cannot be brought back.

@@ -19,6 +19,7 @@ pub fn admit(roster: &mut Roster, applicant: &Applicant) {
         roster.next_machine.0 += 1;
         roster.machines.insert(machine, MachineEntry::of(applicant));
         roster.untold.retain(|_, address| *address != applicant.address);
+        roster.recoveries.remains.forget_keepers(|_, address| *address == applicant.address);
         found_groups(roster, machine, applicant.start);
     }
 }

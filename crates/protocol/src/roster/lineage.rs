@@ -59,8 +59,7 @@ impl Roster {
     pub(crate) fn shares_numbers_with(&self, head: Option<RunId>) -> bool {
         let Lineage { runs, bound } = self.lineage();
         // The mere claim of an era gives way to whichever roster is founded in it, so it must hold no group of any.
-        let is_claim = !self.groups.contains_key(&self.home());
-        let known = if is_claim { &runs[..*bound] } else { runs };
+        let known = if self.is_claim() { &runs[..*bound] } else { runs };
         head.is_none_or(|head| known.iter().rev().any(|&run| run == head))
     }
 }

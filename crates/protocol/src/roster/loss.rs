@@ -2,7 +2,7 @@
 //! successor, and records that a recovery is open.
 //!
 //! While one is open, no other group is founded or removed, so that the recovery can be sure to have asked them all.
-//! Nor is any machine removed, since it would erase the records that it may still have of a lost group.
+//! Nor is any machine removed, since the recovery may yet read the records that it has of a lost group.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,8 @@ use rightlink_tree::{GroupId, Version};
 use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
-use super::era::Blocks;
+use super::era::{Blocks, EraEnd};
+use super::remains::Remains;
 use super::{Lineage, Roster, Stage, growth, is_roster_group, repair};
 use crate::{MachineId, Start};
 
@@ -49,6 +50,8 @@ pub(super) struct Recoveries {
     open: Option<Recovery>,
     pub lineage: Lineage,
     pub blocks: Blocks,
+    pub era_ends: Vec<EraEnd>,
+    pub remains: Remains,
 }
 
 /// A recovery that has begun and not ended. It may have been run several times.
@@ -58,7 +61,7 @@ pub struct Recovery {
     pub number: RecoveryNumber,
     /// The run that has that number, or that has claimed a new era since.
     pub run: RunId,
-    /// The groups that were retired. Their replicas are halted, and kept until the recovery ends.
+    /// The groups that were retired. Their replicas are halted, and kept at least until the recovery ends.
     pub lost: BTreeSet<GroupId>,
     /// The machines on which some run found a replica of a lost group.
     pub survivors: BTreeSet<MachineId>,
@@ -141,6 +144,7 @@ pub fn begin(roster: &mut Roster, loss: Loss) -> Result<(), String> {
     let successor = growth::found_group(roster, founder);
 
     roster.recoveries.latest = number;
+    roster.recoveries.remains.note_lost(&lost);
     let recovery = roster.open_recovery(run);
     recovery.number = number;
     recovery.lost.extend(lost);

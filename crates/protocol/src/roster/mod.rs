@@ -13,6 +13,7 @@
 //! | `growth` | the groups of a new machine, and which member of each group should lead |
 //! | `drain` | when a machine is removed, and which groups retire with it |
 //! | `loss` | how groups that have lost their majority are given up |
+//! | `remains` | which replicas of those groups must be kept |
 //! | `era` | how numbers stay unique when the roster's own group is one of them |
 //! | `lineage` | whether two rosters come from recoveries that knew nothing of each other |
 
@@ -24,6 +25,7 @@ mod growth;
 mod lineage;
 mod loss;
 mod planner;
+mod remains;
 mod repair;
 #[cfg(test)]
 mod tests;
@@ -253,6 +255,7 @@ impl Roster {
         self.recoveries.blocks.is_spent(group.0, self.next_group.0) && !self.groups.contains_key(&group)
     }
 
+    /// True also for a machine that a recovery [overlooked](Roster::has_overlooked_machine).
     pub fn has_removed_machine(&self, machine: MachineId) -> bool {
         self.recoveries.blocks.is_spent(machine.0, self.next_machine.0)
             && !self.machines.contains_key(&machine)

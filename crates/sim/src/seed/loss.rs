@@ -214,10 +214,9 @@ impl Disaster<'_> {
                 return Err(Broken::Progress.by(format!("{machine} does not hear of the recovery")));
             }
             if self.world.machine(machine).is_some_and(Machine::stands_aside) {
-                if self
-                    .world
-                    .machine(machine)
-                    .is_some_and(|up| !up.roster().is_rival_of(roster.edition, roster.lineage()))
+                let is_rival = |up: &Machine| up.roster().is_rival_of(roster.edition, roster.lineage());
+                if !roster.has_overlooked_machine(machine)
+                    && !self.world.machine(machine).is_some_and(is_rival)
                 {
                     return Err(Broken::Progress.by(format!("{machine} stands aside, and is no rival")));
                 }
@@ -225,6 +224,21 @@ impl Disaster<'_> {
                 self.run_for(&[1000])?;
             }
         }
-        self.run_for(&[100, 500])
+        self.run_for(&[100, 500])?;
+        self.save_remains()
+    }
+
+    /// A machine that was drained meanwhile takes a moment to report what it keeps.
+    fn save_remains(&mut self) -> Result<(), Violation> {
+        for _ in 0..CALM_LOOKS {
+            let keeps =
+                |machine| self.world.machine(machine).is_some_and(|up| !up.status().unsalvaged.is_empty());
+            if !self.world.machines().into_iter().any(keeps) {
+                return Ok(());
+            }
+            self.world.save_remains()?;
+            self.workload.run_for(LOOK_AFTER, self.world)?;
+        }
+        Err(Broken::Status.by("an unsalvaged replica is not reported"))
     }
 }

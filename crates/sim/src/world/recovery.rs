@@ -6,11 +6,15 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_protocol::admin::AdminReply;
-use rightlink_protocol::recovery::{Action, Failure, Procedure, Progress, RunId};
+use bytes::Bytes;
+use rightlink_census::diagnosis;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::recovery::{
+    Action, Failure, Procedure, Progress, RecoveryReply, RecoveryRequest, RunId,
+};
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{MachineId, Time};
-use rightlink_tree::{Fences, GroupId, Level, RangeSet};
+use rightlink_tree::{Fences, GroupId, Key, Level, RangeSet};
 use rightlink_wire::Outcome;
 
 use super::agenda::Event;
@@ -126,6 +130,40 @@ impl World {
         self.inject(Fault::Injure(machine, Injury::Wipe))?;
         self.host(machine).has_left = !self.roster().machines.contains_key(&machine);
         self.inject(Fault::Restart(machine))
+    }
+
+    /// Does what `status` advises for every unsalvaged replica: reads it, and has it dropped. Returns the records.
+    pub fn save_remains(&mut self) -> Result<Vec<(Bytes, Bytes)>, Violation> {
+        let (census, mut saved) = (self.status(World::run_for)?, Vec::new());
+        for (machine, groups) in diagnosis::unsalvaged(&census) {
+            for &group in groups {
+                saved.extend(self.read_remains(machine, group)?);
+                self.ask(machine, &AdminRequest::Recover(RecoveryRequest::Discard(group)))?;
+            }
+        }
+        Ok(saved)
+    }
+
+    fn read_remains(&mut self, machine: MachineId, group: GroupId) -> Result<Vec<(Bytes, Bytes)>, Violation> {
+        let (mut read, mut cursor, deadline) = (Vec::new(), Some(Key::first()), self.now + PATIENCE);
+        while let Some(from) = &cursor {
+            let request = AdminRequest::Recover(RecoveryRequest::Remains(group, Fences::new(from, None)));
+            match self.ask(machine, &request)? {
+                Some(AdminReply::Recovery(RecoveryReply::Remnants { remnants, next, .. })) => {
+                    let records = remnants.iter().flat_map(|remnant| remnant.records.iter());
+                    let copy = Bytes::copy_from_slice;
+                    read.extend(records.filter_map(|record| Some((copy(record.key), copy(record.value?)))));
+                    cursor = next;
+                }
+                _ if self.now < deadline => self.run_for(LOOK_EVERY)?,
+                _ => {
+                    return Err(
+                        Broken::Progress.by(format!("{machine} does not give its remains of group {group}"))
+                    );
+                }
+            }
+        }
+        Ok(read)
     }
 
     pub fn is_recovering(&self) -> bool {

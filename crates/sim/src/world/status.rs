@@ -40,19 +40,21 @@ impl World {
     ) -> Result<Census, Violation> {
         let rosters = self.machines().into_iter().filter_map(|id| self.answering(id)).map(Machine::roster);
         let roster = rosters.max_by_key(|roster| roster.edition).expect("a machine answers").clone();
-        let mut machines = BTreeMap::new();
-        for &id in roster.machines.keys() {
+        let (mut machines, mut keepers) = (BTreeMap::new(), BTreeMap::new());
+        for &id in roster.machines.keys().chain(roster.keepers().keys()) {
             let reply =
                 if self.answering(id).is_some() { self.ask(id, &AdminRequest::Status)? } else { None };
-            let presence = if let Some(AdminReply::Status(status)) = reply {
-                Presence::Up(status)
-            } else {
-                Presence::Down
+            let presence = match reply {
+                Some(AdminReply::Status(status)) => Presence::Up(status),
+                Some(AdminReply::StandsAside) => Presence::StandsAside,
+                _ => Presence::Down,
             };
-            machines.insert(id, presence);
+            if roster.machines.contains_key(&id) { &mut machines } else { &mut keepers }.insert(id, presence);
             pass(self, self.setup.latency)?;
         }
-        Ok(Census::new(roster, machines))
+        let mut census = Census::new(roster, machines);
+        census.keepers = keepers;
+        Ok(census)
     }
 
     fn answering(&self, id: MachineId) -> Option<&Machine> {

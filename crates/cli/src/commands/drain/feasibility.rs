@@ -23,6 +23,7 @@ pub fn objection(census: &Census, leaving: &BTreeSet<MachineId>, allow_fewer_zon
         return Some(format!("{left} would be left, and every key needs {REPLICAS}. Add a machine first"));
     }
     outage(census, leaving)
+        .or_else(|| last_copy(census, leaving))
         .or_else(|| zones(census, &staying).filter(|_| !allow_fewer_zones))
         .or_else(|| room(census, leaving))
 }
@@ -39,6 +40,17 @@ fn outage(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
     (!stopped.is_empty()).then(|| {
         format!("there is no majority to copy from in group {}. See `rightlink status`", list(stopped))
     })
+}
+
+/// A recovery reads only the machines of the cluster, and nobody can tell what the disk of a silent one holds.
+fn last_copy(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
+    let silent =
+        leaving.iter().find(|&&machine| !census.is_up(machine)).filter(|_| census.may_need_old_disks())?;
+    Some(format!(
+        "{} does not answer, and its disk may have the last copy of records that are not being served. Drain it once \
+         every group serves again. See `rightlink status`",
+        census.address(*silent)
+    ))
 }
 
 fn zones(census: &Census, staying: &[MachineId]) -> Option<String> {

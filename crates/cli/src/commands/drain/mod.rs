@@ -53,6 +53,13 @@ pub async fn run(target: &Target, args: Args) -> Result {
     if args.cancel {
         return cancel(&fleet, &census, &leaving).await;
     }
+    if leaving.iter().all(|machine| census.keepers.contains_key(machine)) {
+        ask(&fleet, leaving.iter().copied().map(AdminRequest::Drain)).await?;
+        note(format!(
+            "Forgot {names}, which had left the cluster. A node that runs there again is reported again."
+        ));
+        return Ok(());
+    }
     if !leaving.iter().all(|&machine| census.roster.is_draining(machine)) {
         if let Some(reason) = feasibility::objection(&census, &leaving, args.fewer_zones) {
             return Err(
@@ -64,7 +71,8 @@ pub async fn run(target: &Target, args: Args) -> Result {
     watch(&fleet, &leaving, args.patience).await?;
     until_stopped(&fleet, &args.machines, target.timeout).await;
     note(format!(
-        "Drained and removed {names}. A removed node erases its data and exits, now or when it next runs."
+        "Drained and removed {names}. A removed node erases its data and exits, now or when it next runs. If it may \
+         have the last copy of some records, it keeps them, and `rightlink status` says so."
     ));
     Ok(())
 }
@@ -88,7 +96,8 @@ async fn cancel(fleet: &Fleet, before: &Census, machines: &BTreeSet<MachineId>) 
 }
 
 fn identify(census: &Census, address: &str) -> Result<MachineId> {
-    census.roster.machine_at(address).ok_or_else(|| {
+    let keeper = || census.keepers.keys().copied().find(|&keeper| *census.address(keeper) == *address);
+    census.roster.machine_at(address).or_else(keeper).ok_or_else(|| {
         Exit::BadInput
             .because(format!("{address} is not in the cluster. Nothing was changed. See `rightlink status`."))
     })

@@ -1,0 +1,51 @@
+//! Records that are on some disk and not in the cluster, because no recovery read them.
+
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::MachineStatus;
+use rightlink_tree::GroupId;
+
+use super::addresses;
+use crate::words::{count, list};
+use crate::{Census, Presence};
+
+/// The machines that keep unsalvaged replicas, in the cluster or outside it, each with the groups of those replicas.
+pub fn unsalvaged(census: &Census) -> impl Iterator<Item = (MachineId, &[GroupId])> {
+    holders(census).map(|status| (status.machine, &status.unsalvaged[..]))
+}
+
+fn holders(census: &Census) -> impl Iterator<Item = &MachineStatus> {
+    let keepers = census.keepers.values().filter_map(Presence::status);
+    census.up().chain(keepers).filter(|status| !status.unsalvaged.is_empty())
+}
+
+/// One problem for each machine that keeps unsalvaged replicas.
+pub(super) fn problems(census: &Census) -> impl Iterator<Item = String> {
+    holders(census).map(|status| {
+        let (address, groups) = (census.address(status.machine), &status.unsalvaged);
+        let replicas = status.replicas.iter().filter(|replica| groups.contains(&replica.group));
+        format!(
+            "{address} keeps what is left of {} ({}), with about {}. The recovery did not read all of that, so it may \
+             hold acknowledged writes that the cluster lacks. Save it for `restore`, or give it up with --discard in \
+             place of --save DIR: `rightlink remains {address} --groups {} --save DIR --cluster-id {}`",
+            count(groups.len(), "lost group"),
+            list(groups),
+            count(replicas.map(|replica| replica.records).sum::<u64>(), "record"),
+            groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
+            census.roster.cluster
+        )
+    })
+}
+
+/// Names the machines outside the cluster that keep data, and about which no problem says more.
+pub(super) fn note(census: &Census) -> Option<String> {
+    let is_quiet = |presence: &Presence| match presence {
+        Presence::Up(status) => status.unsalvaged.is_empty(),
+        presence => !matches!(presence, Presence::StandsAside),
+    };
+    let quiet = census.keepers.iter().filter(|(_, presence)| is_quiet(presence)).map(|(&id, _)| id);
+    let names = Some(addresses(census, quiet)).filter(|names| !names.is_empty())?;
+    Some(format!(
+        "No longer in the cluster, but not known to have erased its data, which may be the last copy of some records: \
+         {names}. If it is gone for good, `rightlink drain` forgets it."
+    ))
+}

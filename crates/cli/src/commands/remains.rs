@@ -1,0 +1,160 @@
+//! `rightlink remains`: saves or discards the replicas of lost groups that hold more than their recovery read.
+//!
+//! The replicas of one machine may overlap in their keys, so each becomes a backup of its own. Such a backup is partial:
+//! it covers only the keys of the replica's leaves.
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant, SystemTime};
+
+use rightlink_census::Fleet;
+use rightlink_client::{Error, FailureKind, ScanKey};
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::recovery::{RecoveryReply, RecoveryRequest, Remnant};
+use rightlink_tree::{Fences, GroupId, Key, RowsBuilder};
+use rightlink_wire::Address;
+
+use crate::archive::{Archive, Entry, Manifest, Origin, PART_BYTES, Part};
+use crate::failure::{Exit, Failure, Result, partway, unexpected};
+use crate::output::{self, count, list, note};
+use crate::target::{self, Target};
+
+/// The pause before asking again for leaves that the machine is still reading from its disk.
+const PAUSE: Duration = Duration::from_millis(5);
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("fate").required(true))]
+pub struct Args {
+    /// The machine, as `rightlink status` names it
+    #[arg(value_name = "ADDR", value_parser = target::address)]
+    machine: Address,
+    /// The lost groups whose replicas it keeps
+    #[arg(long, required = true, value_name = "GROUP,...", value_delimiter = ',')]
+    groups: Vec<u32>,
+    /// Write each replica as a backup into a new directory under DIR, read that back, and then drop the replica
+    #[arg(long, value_name = "DIR", group = "fate")]
+    save: Option<PathBuf>,
+    /// Destroy the replicas unread, with any acknowledged writes that only they hold
+    #[arg(long, group = "fate")]
+    discard: bool,
+}
+
+pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) -> Result {
+    save.as_deref().map_or(Ok(()), Archive::check_is_local)?;
+    groups.sort_unstable();
+    groups.dedup();
+    let groups: Vec<_> = groups.into_iter().map(GroupId).collect();
+    let fleet = target.fleet_of(vec![machine.clone()])?;
+    let AdminReply::Status(status) = fleet.ask(&machine, AdminRequest::Status).await? else {
+        return Err(unexpected(&machine));
+    };
+    let others: Vec<_> = groups.iter().filter(|group| !status.unsalvaged.contains(group)).collect();
+    if !others.is_empty() {
+        return Err(Exit::Refused
+            .because(format!("{machine} keeps no unsalvaged replica of group {}.", list(others)))
+            .and("Nothing was changed. See `rightlink status`."));
+    }
+    let cluster = fleet.any_roster().await?.cluster;
+    let origin = Origin { cluster, began: SystemTime::now(), retention: None };
+    for (done, &group) in groups.iter().enumerate() {
+        if let Some(dir) = &save {
+            let replica = Replica { fleet: &fleet, machine: &machine, group, patience: target.timeout };
+            let dir = dir.join(format!("group-{group}-of-{}", status.machine));
+            let kept = |failure: Failure| {
+                failure.and(&format!("{machine} still keeps its replica of group {group}."))
+            };
+            replica.save(&dir, origin).await.map_err(kept)?;
+        }
+        let discard = AdminRequest::Recover(RecoveryRequest::Discard(group));
+        fleet.ask(&machine, discard).await.map_err(|error| partway(done, error))?;
+        note(format!("{machine} has dropped its replica of group {group}."));
+    }
+    if save.is_some() {
+        note(
+            "For each of those directories, `rightlink restore DIR --merge --partial` adds the keys that the cluster \
+             lacks. That also brings back what has been deleted in their ranges since.",
+        );
+    }
+    Ok(())
+}
+
+/// One machine's unsalvaged replica of one group.
+struct Replica<'a> {
+    fleet: &'a Fleet,
+    machine: &'a Address,
+    group: GroupId,
+    patience: Duration,
+}
+
+impl Replica<'_> {
+    /// Succeeds only if every leaf is in a finished backup in `dir`, which has been read back.
+    async fn save(&self, dir: &Path, origin: Origin) -> Result {
+        let archive = Archive::open_to_write(dir)?;
+        if let Some(name) = archive.occupant()? {
+            return Err(Exit::BadInput
+                .because(format!("{} already holds `{name}`. Choose another directory.", dir.display())));
+        }
+        let (parts, unreadable) = self.copy(&archive, origin).await?;
+        archive.write_manifest(&Manifest { origin, parts: Some(parts) })?;
+        let (_, parts) = archive.finished()?;
+        parts.iter().try_for_each(|entry| archive.part(entry.checksum).map(drop))?;
+        let records = count(parts.iter().map(|entry| entry.records).sum::<u64>(), "record");
+        output::line(format!("Saved {records} of group {} in {}.", self.group, dir.display()))?;
+        if unreadable.is_empty() {
+            return Ok(());
+        }
+        let ranges: String =
+            unreadable.iter().map(|keys| format!("\n  {}", ScanKey::show_range(keys))).collect();
+        Err(Exit::Negative
+            .because(format!("these keys could not be read, and were left out:{ranges}"))
+            .and("If the disk may recover, save again into another directory. Otherwise use --discard."))
+    }
+
+    /// Writes a part for each run of neighbouring leaves. Returns the parts, and the leaves that could not be read.
+    async fn copy(&self, archive: &Archive, origin: Origin) -> Result<(Vec<Entry>, Vec<Fences>)> {
+        let (mut parts, mut unreadable, mut cursor) = (Vec::new(), Vec::new(), Some(Key::first()));
+        let (mut open, mut bytes): (Option<Part>, _) = (None, 0);
+        while let Some(from) = cursor {
+            let RecoveryReply::Remnants { remnants, unreadable: damaged, next } = self.read(&from).await?
+            else {
+                return Err(unexpected(self.machine));
+            };
+            for Remnant { fences, records, .. } in remnants {
+                let is_over =
+                    |part: &mut Part| bytes >= PART_BYTES || part.fences.high.key() != Some(&fences.low);
+                if let Some(part) = open.take_if(is_over) {
+                    parts.push(archive.write_part(&part)?);
+                    bytes = 0;
+                }
+                let mut rows = RowsBuilder::default();
+                for (key, value) in records.iter().filter_map(|record| Some((record.key, record.value?))) {
+                    rows.push(key, value);
+                }
+                bytes += rows.bytes();
+                let part =
+                    open.get_or_insert_with(|| Part { origin, fences: fences.clone(), pages: Vec::new() });
+                part.fences.high = fences.high;
+                part.pages.extend(Some(rows.finish()).filter(|rows| !rows.is_empty()));
+            }
+            unreadable.extend(damaged);
+            cursor = next;
+        }
+        parts.extend(open.map(|part| archive.write_part(&part)).transpose()?);
+        Ok((parts, unreadable))
+    }
+
+    /// Reads the page of leaves that begins at `from`.
+    async fn read(&self, from: &Key) -> Result<RecoveryReply> {
+        let request = AdminRequest::Recover(RecoveryRequest::Remains(self.group, Fences::new(from, None)));
+        let deadline = Instant::now() + self.patience;
+        loop {
+            match self.fleet.ask(self.machine, request.clone()).await {
+                Ok(AdminReply::Recovery(page)) => return Ok(page),
+                Ok(_) => return Err(unexpected(self.machine)),
+                Err(Error::Refused { kind: Some(FailureKind::Busy), .. }) if Instant::now() < deadline => {
+                    tokio::time::sleep(PAUSE).await
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! What the roster remembers so that no record which a recovery did not read is destroyed.
+//!
+//! A member of a lost group may return at any time, with writes that no survivor had. So the roster keeps for good how
+//! far the log of each lost group was salvaged. A replica that goes further is *unsalvaged*: it stays on its disk, halted,
+//! until an operator saves or discards it.
+
+use std::collections::BTreeMap;
+
+use rightlink_tree::GroupId;
+use rightlink_wire::Address;
+use serde::{Deserialize, Serialize};
+
+use super::Roster;
+use crate::MachineId;
+use crate::consensus::Position;
+
+/// Every amendment carries them all. A machine that finds no place keeps its data all the same.
+const MAX_KEEPERS: usize = 256;
+
+/// What may be left of lost groups, and where.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Remains {
+    /// Every group that was ever lost, with how far its log was read once some run has said so.
+    salvaged: BTreeMap<GroupId, Option<Position>>,
+    keepers: BTreeMap<MachineId, Address>,
+}
+
+impl Remains {
+    pub fn note_lost(&mut self, groups: &[GroupId]) {
+        groups.iter().for_each(|&group| _ = self.salvaged.entry(group).or_default());
+    }
+
+    /// A run fills only the gaps that earlier runs left. So a log has been read whole only as far as the oldest from
+    /// which any run took leaves.
+    pub fn note_salvage(&mut self, read: BTreeMap<GroupId, Position>) {
+        for (group, position) in read {
+            if let Some(salvaged) = self.salvaged.get_mut(&group) {
+                *salvaged = Some(salvaged.map_or(position, |earlier| earlier.min(position)));
+            }
+        }
+    }
+
+    pub fn forget_keepers(&mut self, is_gone: impl Fn(MachineId, &Address) -> bool) {
+        self.keepers.retain(|&machine, address| !is_gone(machine, address));
+    }
+}
+
+impl Roster {
+    /// How far the log of a lost group was salvaged. `None` for a group that is live, or that handed over all its nodes.
+    pub fn salvaged_up_to(&self, group: GroupId) -> Option<Position> {
+        let salvaged = self.recoveries.remains.salvaged.get(&group).map(|read| read.unwrap_or_default());
+        salvaged.or_else(|| self.has_overlooked_group(group).then(Position::default))
+    }
+
+    /// Whether this edition reflects a run's note that it reads these logs so far.
+    pub(crate) fn has_noted_salvage(&self, read: &BTreeMap<GroupId, Position>) -> bool {
+        let salvaged = |group| self.recoveries.remains.salvaged.get(group).copied().flatten();
+        read.iter().all(|(group, position)| salvaged(group).is_some_and(|noted| noted <= *position))
+    }
+
+    /// The machines that are not in the cluster and have not erased their disks, because they may have the last copy
+    /// of some records. They were drained, or a recovery overlooked them.
+    pub fn keepers(&self) -> &BTreeMap<MachineId, Address> {
+        &self.recoveries.remains.keepers
+    }
+
+    /// Whether the machine could be listed among the [keepers](Roster::keepers), and is not.
+    pub(crate) fn lacks_keeper(&self, machine: MachineId, address: &Address) -> bool {
+        self.has_removed_machine(machine)
+            && !self.keepers().contains_key(&machine)
+            && self.keepers().len() < MAX_KEEPERS
+            && self.machine_at(address).is_none()
+    }
+
+    pub(super) fn note_keeper(&mut self, machine: MachineId, address: Address) {
+        if self.lacks_keeper(machine, &address) {
+            self.recoveries.remains.keepers.insert(machine, address);
+        }
+    }
+}
