@@ -22,7 +22,7 @@ A put in doubt now keeps its id for the whole of the command's patience. If it i
 
 `backup::a_merge_keeps_the_puts_that_are_acknowledged_while_it_runs` freezes a merge between its scan and its puts. With plain puts, the cluster ended with the backup's values.
 In `races/at_most_once.rs`, five tests cover a put that is logged and not applied, two puts-if-absent together, a leaf that is only on disk, a deposed leader, and a retry.
-The first two failed with `Written` when the leader ignored its own proposals.
+All but the deposed leader's failed with `Written` when the leader ignored its own proposals, took an unread leaf for empty, and forgot its first answer.
 
 ## Cost
 

@@ -12,7 +12,7 @@ use crate::failure::Result;
 /// Less than this is not worth an extent of its own. Balance can move as much in one step.
 const WORTH_SCATTERING_BYTES: usize = 1 << 20;
 /// The writes that one client has in flight, by number and by size.
-const WINDOW: usize = 1024;
+pub const WINDOW: usize = 1024;
 const WINDOW_BYTES: usize = 4 << 20;
 
 /// A key and its value.

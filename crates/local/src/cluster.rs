@@ -263,13 +263,19 @@ impl LocalCluster {
         Ok(running)
     }
 
-    /// Kills every node and deletes all that this crate made. Other files in the directory stay.
+    /// Whether any node has a file in the directory. If so before the first start, the file is not this crate's.
+    pub fn has_node_files(&self) -> bool {
+        let files = |node| [self.data_dir(node), self.log_path(node), self.pid_path(node)];
+        self.nodes().into_iter().flat_map(files).any(|path| path.symlink_metadata().is_ok())
+    }
+
+    /// Kills every node and deletes all that this crate made in the directory. Other files stay, and so does the
+    /// directory for watermarks, which others may share. A watermark names its cluster, so it misleads no other.
     pub fn destroy(&self) -> Result<(), LocalError> {
         let nodes = self.nodes();
         self.kill(&nodes)?;
         for node in nodes {
             remove(&self.data_dir(node), fs::remove_dir_all)?;
-            self.watermark_dir(node).iter().try_for_each(|dir| remove(dir, fs::remove_dir_all))?;
             remove(&self.log_path(node), fs::remove_file)?;
             remove(&self.pid_path(node), fs::remove_file)?;
         }

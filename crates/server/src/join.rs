@@ -5,8 +5,8 @@
 //! calls its address, since that call may be meant for whichever machine had the address before.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -36,8 +36,8 @@ pub struct Joiner {
     pub applicant: Applicant,
     /// Whose data the directory holds already.
     pub owner: Option<Owner>,
-    /// The only cluster to apply to, once that is known.
-    pub cluster: Option<ClusterId>,
+    /// The only cluster to apply to, once that is known. The waiting machine shares it, and founds no other.
+    pub cluster: Arc<OnceLock<ClusterId>>,
     /// The machines that the operator named.
     pub seeds: Vec<Address>,
     pub guard: Option<Arc<Guard>>,
@@ -54,18 +54,18 @@ impl Joiner {
         Ok(sender)
     }
 
-    fn run(mut self, new_callers: Receiver<Address>) {
+    fn run(self, new_callers: Receiver<Address>) {
         let mut callers = VecDeque::new();
         let mut pause = FIRST_PAUSE;
         let mut last_complaint = Instant::now();
         loop {
-            if self.cluster.is_none() {
+            if self.cluster.get().is_none() {
                 match common_cluster(&self.seeds, self.guard.as_deref().map(Guard::credentials)) {
-                    Ok(cluster) => self.cluster = cluster,
+                    Ok(cluster) => cluster.into_iter().for_each(|cluster| _ = self.cluster.set(cluster)),
                     Err(error) => return self.driver.post(Notice::Failed(error)),
                 }
             }
-            for address in callers.iter().chain(&self.seeds.clone()) {
+            for address in callers.iter().chain(&self.seeds) {
                 match self.apply_to(address) {
                     Ok(Some(notice)) => return self.driver.post(notice),
                     Err(error) if last_complaint.elapsed() > COMPLAIN_EVERY => {
@@ -87,7 +87,7 @@ impl Joiner {
     }
 
     /// `None` if that machine cannot settle the matter, perhaps because it is waiting too.
-    fn apply_to(&mut self, address: &Address) -> io::Result<Option<Notice>> {
+    fn apply_to(&self, address: &Address) -> io::Result<Option<Notice>> {
         let mut call = Call::open(address, self.guard.as_deref().map(Guard::credentials))?;
         call.require_machine(self.guard.as_deref())?;
         // Asking to join changes the roster, so first make sure that the data we hold would belong there.
@@ -103,7 +103,7 @@ impl Joiner {
                 return Ok(Some(Notice::Failed(ServerError::OtherAddress { owner, address })));
             }
         }
-        match (self.cluster, call.cluster) {
+        match (self.cluster.get().copied(), call.cluster) {
             (Some(_), None) => return Ok(None),
             (Some(ours), Some(theirs)) if ours != theirs => {
                 return Err(io::Error::other(format!("it is in cluster {theirs}, not {ours}")));
@@ -124,7 +124,9 @@ impl Joiner {
             }
         }
         // The request may take effect though its answer is lost, so no other cluster is asked from now on.
-        self.cluster = call.cluster;
+        if call.cluster.is_some_and(|theirs| *self.cluster.get_or_init(|| theirs) != theirs) {
+            return Ok(None);
+        }
         Ok(match call.ask(&AdminRequest::Join(self.applicant.clone()))? {
             AdminReply::Roster(roster) if roster.machine_at(&self.applicant.address).is_some() => {
                 // Now, or a revoked caller's requests would queue up while the machine starts.

@@ -123,7 +123,7 @@ impl Server {
         let wait = |owner| {
             let guard = host.sentry.as_ref().map(|sentry| sentry.guard.clone());
             guard.iter().for_each(|guard| guard.open_without_list());
-            let (applicant, cluster) = (host.me.clone(), host.cluster.get().copied());
+            let (applicant, cluster) = (host.me.clone(), Arc::new(OnceLock::clone(&host.cluster)));
             let joiner = Joiner { applicant, owner, cluster, seeds, guard, driver: host.notices.clone() };
             Waiting::begin(joiner).map(Box::new).map_err(ServerError::while_trying_to("start a thread"))
         };

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
@@ -24,6 +25,8 @@ pub struct Waiting {
     owner: Option<Owner>,
     /// The only cluster that the operator allows it to enter.
     cluster: Option<ClusterId>,
+    /// The cluster that it has begun to enter, by applying to it or by founding it.
+    chosen: Arc<OnceLock<ClusterId>>,
     applicants: BTreeMap<Address, (Applicant, Instant)>,
     /// Founders start moments apart. Keeping the calls of the early ones saves their first envelopes.
     callers: VecDeque<Caller>,
@@ -51,7 +54,8 @@ impl Waiting {
         Ok(Waiting {
             me,
             owner,
-            cluster: joiner.cluster,
+            cluster: joiner.cluster.get().copied(),
+            chosen: joiner.cluster.clone(),
             applicants: BTreeMap::new(),
             callers: VecDeque::new(),
             joiner: joiner.spawn()?,
@@ -89,7 +93,11 @@ impl Waiting {
         }
         let Op::Admin(request) = op else { return self.not_yet() };
         match codec::decode(request) {
-            Ok(AdminRequest::Roster) => self.list(now),
+            // `init` asks this first, and so stops before it has founded anything on other machines.
+            Ok(AdminRequest::Roster) => match self.chosen.get() {
+                Some(&cluster) => self.is_joining(cluster),
+                None => self.list(now),
+            },
             Ok(AdminRequest::Join(applicant)) => {
                 self.note(now, applicant);
                 self.list(now)
@@ -116,8 +124,13 @@ impl Waiting {
 
     fn found(&self, roster: Roster) -> Answer {
         let address = &self.me.address;
+        let cluster = roster.cluster;
         match Identity::within(roster, address) {
-            Some(identity) => Answer::Found(Box::new(identity)),
+            // A founder may have heard of the new cluster from another founder already.
+            Some(identity) => match *self.chosen.get_or_init(|| cluster) {
+                chosen if chosen == cluster => Answer::Found(Box::new(identity)),
+                chosen => self.is_joining(chosen),
+            },
             None => failed(
                 FailureKind::Invalid,
                 format!("the roster does not list this machine, {address}. Nothing was changed."),
@@ -125,7 +138,18 @@ impl Waiting {
         }
     }
 
+    fn is_joining(&self, cluster: ClusterId) -> Answer {
+        let message = format!(
+            "{} is waiting to be admitted to cluster {cluster}, and founds no other. Nothing was changed.",
+            self.me.address
+        );
+        failed(FailureKind::Busy, message)
+    }
+
     fn not_yet(&self) -> Answer {
+        if let Some(&cluster) = self.chosen.get() {
+            return self.is_joining(cluster);
+        }
         let message = format!(
             "{} is waiting to join a cluster, or for `rightlink init` to found a new one",
             self.me.address

@@ -105,8 +105,8 @@ async fn up(
             watermark_dir: None,
         };
         let local = LocalCluster::create(dir, &this_program()?, wishes.over(&usual))?;
-        // Data that was there before the settings is not ours to delete.
-        let is_fresh = local.nodes().iter().all(|&node| !local.data_dir(node).exists());
+        // Files that were there before the settings are not ours to delete.
+        let is_fresh = !local.has_node_files();
         if let Err(failure) = bring_up(&local).await {
             if is_fresh {
                 local.destroy()?

@@ -58,6 +58,25 @@ fn a_resumed_backup_keeps_no_part_of_another_backup() {
 }
 
 #[test]
+fn a_resumed_backup_removes_neither_a_part_that_it_failed_to_read_nor_a_strangers_file() {
+    let (cluster, scratch) = (Cluster::up(1, ""), TempDir::new().unwrap());
+    let dir = scratch.path();
+    cluster.run("put 17/1/P v").succeeds();
+    // The fourth sync of the main thread comes before the final manifest.
+    traced_backup(&cluster, dir, "-e inject=fsync:error=EIO:when=4").0.fails(1, "cannot write");
+    let part = dir.join(names_in(dir).into_iter().find(|name| name.ends_with(".part")).unwrap());
+    fs::write(dir.join("thesis.partial"), "years of work").unwrap();
+    // The cluster can no longer supply the part's record.
+    cluster.run("delete 17/1/P").succeeds();
+
+    let failing_reads = format!("-P {} -e inject=read:error=EIO", part.display());
+    traced_backup(&cluster, dir, &failing_reads).0.fails(2, "cannot be read");
+    let said = cluster.run(&format!("backup {}", dir.display())).succeeds();
+    assert!(said.contains("holds 1 record"), "{said}");
+    assert!(dir.join("thesis.partial").exists());
+}
+
+#[test]
 fn a_backup_is_private_and_goes_only_to_a_local_directory() {
     let (cluster, scratch) = (Cluster::up(1, ""), TempDir::new().unwrap());
     let run_here = |words: &str| run(cluster.command(words).current_dir(scratch.path()), "");

@@ -142,3 +142,19 @@ fn a_local_cluster_that_cannot_start_leaves_nothing_behind() {
     rightlink(&up).fails(2, "in use");
     assert!(!dir.exists());
 }
+
+#[test]
+fn a_local_cluster_that_fails_to_start_removes_no_file_that_it_did_not_make() {
+    for theirs in ["watermarks/node-0/log", "cluster/node-7.log"] {
+        let (scratch, ports) = (tempfile::tempdir().unwrap(), rightlink_local::lease_ports(3).unwrap());
+        let theirs = scratch.path().join(theirs);
+        std::fs::create_dir_all(theirs.parent().unwrap())
+            .and_then(|()| std::fs::write(&theirs, "kept"))
+            .unwrap();
+        let words = format!("local up --dir cluster --watermark-dir watermarks --base-port {}", ports.base());
+        let mut command = std::process::Command::new(BINARY);
+        command.args(words.split(' ')).current_dir(scratch.path()).env("RIGHTLINK_CACHE_MB", "no number");
+        run(&mut command, "").fails(3, "No node was left running");
+        assert!(theirs.exists(), "{}", theirs.display());
+    }
+}

@@ -18,6 +18,7 @@ mod failed_disk;
 mod failures;
 mod growth;
 mod keys;
+mod late_writes;
 mod monitoring;
 mod older_copy;
 mod other_clusters;

@@ -1,6 +1,8 @@
 //! How a machine gets into a cluster.
 
+use rightlink_protocol::Start;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::roster::Applicant;
 use rightlink_server::Options;
 use rightlink_wire::{FailureKind, Hello, PeerHello, Versions};
 use tempfile::tempdir;
@@ -63,6 +65,20 @@ fn a_machine_with_no_seeds_joins_through_a_peer_that_calls_and_then_answers_it()
     let answer = Wire::open(node.address()).greet(hello);
     assert_eq!((answer.cluster, answer.error), (Some(roster.cluster.0), None));
     assert_eq!(answer.peer.map(|peer| peer.from), Some(1));
+}
+
+/// The seed stands for a cluster that cannot admit anyone just now. It goes on answering with a roster that lacks the spare.
+#[test]
+fn a_spare_that_is_asking_to_join_a_cluster_founds_no_other() {
+    let dir = tempdir().unwrap();
+    let seed = stand_in_member(new_roster(&[]));
+    let spare = Node::start(joining(dir.path(), &seed));
+    eventually("it has heard from its seed", || spare.connect().admin(&AdminRequest::Roster).err());
+
+    let founder = Applicant { address: spare.address().into(), zone: String::new(), start: Start(1) };
+    let refusal = spare.connect().admin(&AdminRequest::Found(new_roster(&[founder]))).unwrap_err();
+    assert!(refusal.message.contains("founds no other"), "{refusal:?}");
+    assert_eq!(spare.cluster(), None);
 }
 
 /// Such a call is meant for a removed machine that had this address.

@@ -117,7 +117,7 @@ fn fill(
     served: Option<Served>,
     crew: &Crew,
 ) -> Result<Vec<Entry>> {
-    let mut parts = salvage(archive, origin, crew)?;
+    let (mut parts, mut unused) = salvage(archive, origin, crew)?;
     let ranges = divide::divide(gaps(&parts), cuts);
     let progress = Progress::begin("Copying", ranges.len() as u64);
     let copier = Copier { archive, origin, crew, progress, served };
@@ -125,35 +125,49 @@ fn fill(
     parts.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));
     assert!(copier.served.is_some() || gaps(&parts).is_empty(), "only a partial backup leaves keys out");
     archive.write_manifest(&Manifest { origin, parts: Some(parts.clone()) })?;
+    // Only a whole backup makes these useless. A part that was copied again may have got the same name.
+    if gaps(&parts).is_empty() {
+        parts.iter().for_each(|part| _ = unused.remove(&part.checksum));
+        unused.into_iter().for_each(|checksum| _ = archive.remove_part(checksum));
+    }
     Ok(parts)
 }
 
-/// What earlier runs left that can be kept, in key order. Each file is read again rather than trusted.
-fn salvage(archive: &Archive, origin: Origin, crew: &Crew) -> Result<Vec<Entry>> {
+/// Returns what earlier runs left that can be kept, in key order, and the checksums of their other parts. Each file is read
+/// again rather than trusted.
+fn salvage(archive: &Archive, origin: Origin, crew: &Crew) -> Result<(Vec<Entry>, BTreeSet<u128>)> {
     archive.remove_partial_files()?;
     let present = archive.parts_present()?;
     if present.is_empty() {
-        return Ok(Vec::new());
+        return Ok(Default::default());
     }
     let progress = Progress::begin("Checking earlier work", present.len() as u64);
-    let mut parts = crew.work_offline(&present, |&checksum| {
-        let part = archive.part(checksum).ok().filter(|part| part.origin == origin);
-        let entry = part.map(|part| part.entry(checksum));
-        progress.advance(1, entry.as_ref().map_or(0, |entry| entry.records));
-        entry.map_or_else(|| archive.remove_part(checksum).map(|()| None), |entry| Ok(Some(entry)))
+    let read = crew.work_offline(&present, |&checksum| {
+        let part = archive.part_unless_damaged(checksum)?.map(|part| (part.origin, part.entry(checksum)));
+        progress.advance(1, part.as_ref().map_or(0, |(_, entry)| entry.records));
+        Ok((checksum, part))
     })?;
-    parts.sort_by_key(|entry| entry.as_ref().map(|entry| entry.fences.low.clone()));
+    let (mut sound, mut unused) = (Vec::new(), BTreeSet::new());
+    for (checksum, part) in read {
+        match part {
+            Some((of, entry)) if of == origin => sound.push(entry),
+            // Another backup's part is not ours to remove.
+            Some(_) => {}
+            None => _ = unused.insert(checksum),
+        }
+    }
+    sound.sort_by(|a, b| a.fences.low.cmp(&b.fences.low));
     let mut kept: Vec<Entry> = Vec::new();
-    for entry in parts.into_iter().flatten() {
-        // A part that was once dropped and copied again can return, if a power cut undid its removal.
+    for entry in sound {
+        // A part that once read as damaged, and was copied again, may read well now.
         match kept.last() {
-            Some(last) if last.fences.overlaps(&entry.fences) => archive.remove_part(entry.checksum)?,
+            Some(last) if last.fences.overlaps(&entry.fences) => _ = unused.insert(entry.checksum),
             _ => kept.push(entry),
         }
     }
     drop(progress);
     note(format!("Kept {}.", contents(&kept)));
-    Ok(kept)
+    Ok((kept, unused))
 }
 
 fn contents(parts: &[Entry]) -> String {

@@ -4,6 +4,7 @@
 //! of its own.
 
 mod csv_rows;
+mod ids;
 mod parse;
 mod source;
 mod stretch;
@@ -15,8 +16,10 @@ use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryFutureExt};
 use rightlink_client::Client;
+use rightlink_wire::Write;
 use tokio::sync::mpsc;
 
+use self::ids::WriteIds;
 pub use self::parse::FORMATS;
 use self::parse::{BadLine, Line, Parsed};
 use self::source::Source;
@@ -106,7 +109,15 @@ async fn store(
         bulk::scatter(&client, &range, &records).await;
     }
     let mut tally = Tally { bad_line, ..Tally::default() };
-    let put = |index: usize| client.put(lines[index].key.clone(), lines[index].value.clone()).err_into();
+    let Some(first) = lines.first() else { return tally };
+    let ids = match client.stamp(first.key.clone()).await {
+        Ok(stamp) => WriteIds::new(&records, stamp),
+        Err(error) => return Tally { failure: Some((first.number, error.into())), ..tally },
+    };
+    let put = |index: usize| {
+        let Line { key, value, .. } = &lines[index];
+        client.write(Some(ids.of(index)), Write::Put { key: key.clone(), value: value.clone() }).err_into()
+    };
     let ended = |index, outcome| {
         tally.record(&lines[index], outcome);
         progress.advance(1, 1);
@@ -156,7 +167,7 @@ impl Tally {
             (Some((_, failure)), _) if self.stored + self.unknown == 0 => Err(failure),
             (Some((number, failure)), _) => Err(Exit::Unknown.because(format!(
                 "line {number}: {}\nEvery line before it was imported, and perhaps some after. Importing the \
-                 same input again is safe.",
+                 same input again is safe, and shuts out any puts of this run that are still on their way.",
                 failure.message
             ))),
         }

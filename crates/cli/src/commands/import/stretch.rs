@@ -9,6 +9,8 @@ use super::parse::{BadLine, Line, Parsed};
 const STRETCH_BYTES: usize = 16 << 20;
 /// Roughly what a line takes in memory besides its key and value.
 const LINE_BYTES: usize = 100;
+/// No stretch has more.
+pub const MOST_LINES: usize = STRETCH_BYTES.div_ceil(LINE_BYTES);
 
 pub struct Stretch {
     pub lines: Vec<Line>,

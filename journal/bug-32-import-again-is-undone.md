@@ -1,0 +1,26 @@
+# A failed `import` landed its puts after the repeat that it advised
+
+Status: fixed
+
+## How it showed
+
+An outside review broke the network under an import whose input had two lines for each key. The repeat succeeded. Seconds later the first run's sockets delivered their puts, and up to 1,024 keys went back to their earlier line.
+
+## Cause
+
+Each run had sessions of its own, so nothing in the repeat stopped the first run's attempts.
+
+## Fix
+
+Every import of the same stretch of input uses the same session, a digest of the stretch, with numbers that begin at the cluster's clock (`import/ids.rs`). Each put declares the lower numbers settled. So a group that has applied the
+repeat's put of a key refuses the first run's, however late it comes. Resetting the sockets, or waiting, would not have covered a put that sits in a frozen machine or proxy.
+
+An import of *other* input, or under another certificate's name, shuts nothing out. A put whose outcome was reported as unknown may then still be stored, as any such write may.
+
+## Test
+
+`late_writes::the_puts_of_a_failed_import_do_not_undo_its_repeat` delays a put until after the repeat. Without the fix the key went back to its first line.
+
+## Cost
+
+One more round trip and one more session for each 16 MiB of input. Of two imports of the same input that run at once, the earlier may end with 4. So may a repeat in the first minute after a restart of all machines, which sets the cluster's clock back.
