@@ -3,36 +3,21 @@ a minute it gets none of the writes, and the leaders know that it is silent. `st
 group under-replicated. So the guide's test for going on with an upgrade passes, and when the next machine is
 stopped, every key is refused.
 
-With `two`, a recovery has left every key on two machines, so that one more failure stops it. No group counts as
-under-replicated then either. In the control the machine is not cut off.
+In the control the machine is not cut off.
 """
 
 # fails always
-# fails always: two
 # passes: control
 
 import sys
 import time
 
 from partitions import Site
-from verdict import give_up, judge
+from verdict import judge
 
 CONTROL, RECORDS = "control" in sys.argv, 20000
 with Site() as site:
     site.found(3)
-    if "two" in sys.argv and not CONTROL:
-        site.kill(0, 1)
-        site.start(3, join=[2])
-        if site.accept_loss(at=[2]).returncode:
-            give_up("the recovery did not finish")
-        time.sleep(3)
-        status = site.status()
-        sizes, short = [len(group["replicas"]) for group in status["group_details"]], status["groups_under_replicated"]
-        judge(
-            min(sizes) < 3 and short == 0,
-            f"the groups have {sizes} replicas, and none counts as under-replicated",
-            f"{sizes} replicas, {short} short",
-        )
     if not CONTROL:
         site.cut([2], [0, 1])
     time.sleep(2)

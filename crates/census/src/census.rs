@@ -221,7 +221,9 @@ impl Census {
             let has_laggard = self.lags.iter().any(|lag| lag.group == id);
             let (members, replicas) = (&entry.members[..], Vec::new());
             let has_faulty_disk = members.iter().any(|&member| self.has_faulty_disk(member));
-            groups.insert(id, Group { id, entry, members, replicas, has_laggard, has_faulty_disk });
+            let copies_due = self.roster.copies_due();
+            groups
+                .insert(id, Group { id, entry, members, replicas, copies_due, has_laggard, has_faulty_disk });
         }
         for status in self.up() {
             for replica in &status.replicas {

@@ -13,6 +13,8 @@ pub struct Group<'a> {
     pub members: &'a [MachineId],
     /// Those whose machines answered.
     pub replicas: Vec<(MachineId, &'a ReplicaStatus)>,
+    /// Three, unless the cluster has fewer machines.
+    pub(crate) copies_due: usize,
     pub(crate) has_laggard: bool,
     /// The disk of some member has hung, fails reads or is full.
     pub(crate) has_faulty_disk: bool,
@@ -73,9 +75,10 @@ impl<'a> Group<'a> {
         self.leader().is_none() && self.sound_members() >= self.majority()
     }
 
-    /// Until a dead voter has been removed, the group cannot spare one of the others, however many they are.
+    /// Until a dead voter has been removed, the group cannot spare one of the others, however many they are. A group
+    /// lacks one too if the roster lists too few members for it.
     pub fn lacks_a_voter(&self) -> bool {
-        self.sound_members() < self.members.len().max(self.voters().len())
+        self.sound_members() < self.members.len().max(self.voters().len()).max(self.copies_due)
     }
 
     /// Whether the loss of one more machine could stop it, for good or until a laggard or a faulty disk has recovered.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rightlink_census::Presence;
 use rightlink_census::diagnosis::{Advice, advice, problems};
 use rightlink_protocol::MachineId;
-use rightlink_protocol::recovery::Failure;
+use rightlink_protocol::recovery::{Failure, Waivers};
 use rightlink_sim::world::World;
 use rightlink_tree::GroupId;
 
@@ -23,8 +23,8 @@ impl Stage {
     pub fn note_advice(&mut self, line: &mut Line<'_>) -> Result<()> {
         let (census, words) = (self.world.status(World::run_for)?, line.expectation().unwrap_or_default());
         for advice in advice(&census).into_iter().filter(|advice| advice.describe(&census).contains(words)) {
-            if let Advice::AcceptLoss { groups, machines } = advice {
-                self.advised = Some((groups, machines));
+            if let Advice::AcceptLoss { groups, machines, waivers } = advice {
+                self.advised = Some((groups, machines, waivers));
                 return Ok(());
             }
         }
@@ -56,7 +56,7 @@ impl Stage {
 
     /// The groups and machines of `accept-loss m1 m2 also=g7`, which gives up every group that is not serving, and any
     /// that is named too. The machines are those through which the command reaches the cluster.
-    fn arguments(&mut self, line: &mut Line<'_>) -> Result<(Vec<GroupId>, Vec<MachineId>)> {
+    fn arguments(&mut self, line: &mut Line<'_>) -> Result<(Vec<GroupId>, Vec<MachineId>, Waivers)> {
         if line.option_or("advised", false)? {
             return self.advised.clone().ok_or_else(|| malformed("`note-advice` must come first"));
         }
@@ -66,13 +66,13 @@ impl Stage {
             let spared = cast::group(spared, &mut self.world)?;
             groups.retain(|&group| group != spared);
         }
-        Ok((groups, self.cast.machines(line, &mut self.world)?))
+        Ok((groups, self.cast.machines(line, &mut self.world)?, Waivers::default()))
     }
 
     /// Runs the command beside any that is under way, and returns how it ended. Without `waits`, it only begins.
     pub fn accept_loss(&mut self, line: &mut Line<'_>, waits: bool) -> Result<Option<String>> {
-        let (groups, machines) = self.arguments(line)?;
-        self.world.begin_rival_recovery(&groups, &machines);
+        let (groups, machines, waivers) = self.arguments(line)?;
+        self.world.begin_rival_recovery(&groups, &machines, waivers);
         if !waits {
             return Ok(None);
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rightlink_protocol::admin::{AdminRequest, Chore, Move};
+use rightlink_protocol::recovery::Waivers;
 use rightlink_protocol::roster::Settings;
 use rightlink_protocol::{Limits, MachineId};
 use rightlink_sim::world::{Detail, Fault, Setup, Ticket, World};
@@ -30,8 +31,8 @@ pub struct Stage {
     pub load: Load,
     pub begun: Vec<Ticket>,
     pub open_scan: Option<OpenScan>,
-    /// The groups and machines of the last `vouch --accept-loss` that `status` advised.
-    pub advised: Option<(Vec<GroupId>, Vec<MachineId>)>,
+    /// The arguments of the last `vouch --accept-loss` that `status` advised.
+    pub advised: Option<(Vec<GroupId>, Vec<MachineId>, Waivers)>,
     /// Makes each value different.
     pub puts: u64,
     /// A machine forgets these when it restarts.

@@ -74,7 +74,8 @@ fn beside_an_empty_disk_status_says_to_stop_the_hung_machine_and_then_gives_a_co
 
         world.inject(Fault::Crash(hung, Crash::Kill))?;
         world.run_for(SECOND)?;
-        let Advice::AcceptLoss { groups, machines } = advice(&world.status(World::run_for)?).remove(0) else {
+        let Advice::AcceptLoss { groups, machines, .. } = advice(&world.status(World::run_for)?).remove(0)
+        else {
             panic!("no loss is offered");
         };
         world.begin_recovery(&groups, &machines);

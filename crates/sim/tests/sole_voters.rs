@@ -134,3 +134,30 @@ fn a_copy_is_not_proven_by_a_machine_that_has_been_down_since_it_was_made() -> R
     }
     Ok(())
 }
+
+/// The newcomers freeze before they have copied anything, so the founder is still every group's only voter.
+#[test]
+fn a_cluster_that_has_grown_to_three_machines_acknowledges_no_write_on_one_disk() -> Result<(), Violation> {
+    let mut world = World::new(Setup { machines: 1, ..Setup::default() });
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Simple(FIRST));
+    let newcomers = [MachineId(2), MachineId(3)];
+    for (newcomer, value) in newcomers.into_iter().zip(["older", "old"]) {
+        put(&mut world, client, value)?;
+        join(&mut world)?;
+        world.inject(Fault::Pause(newcomer))?;
+    }
+    for write in
+        [Write::Put { key: "parcel".into(), value: "lone".into() }, Write::Delete { key: "parcel".into() }]
+    {
+        let result = world.call(client, Op::Write { id: None, write }, 3 * SECOND)?.result;
+        assert!(result.is_err(), "{result:?}");
+    }
+    let read = world.call(client, Op::Get { key: "parcel".into() }, SECOND)?.result;
+    assert!(matches!(&read, Ok(Outcome::Value(Some(value))) if value == "old"), "{read:?}");
+
+    world.inject(Fault::Resume(newcomers[0]))?;
+    put(&mut world, client, "new")?;
+    world.inject(Fault::Resume(newcomers[1]))?;
+    demand_no_harm(world)
+}

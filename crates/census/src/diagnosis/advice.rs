@@ -7,9 +7,11 @@ use std::collections::BTreeSet;
 
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{ProofStatus, ReplicaStatus};
+use rightlink_protocol::recovery::Waivers;
 use rightlink_tree::GroupId;
 
-use super::{LostLeaves, addresses};
+use super::{LostLeaves, addresses, some_ranges};
+use crate::words::list;
 use crate::{Census, Group, Presence};
 
 /// How many machines a command names when any one would do.
@@ -22,8 +24,8 @@ pub enum Advice {
     Vouch { machines: Vec<MachineId> },
     /// Retire these groups and give up whatever they have lost, so that their keys are served again. The machines are
     /// the survivors, without which the command refuses to go on. It is the last resort: a machine that can be restarted
-    /// should be.
-    AcceptLoss { groups: Vec<GroupId>, machines: Vec<MachineId> },
+    /// should be. The waivers cover what an unfinished run has found, and cannot be had now.
+    AcceptLoss { groups: Vec<GroupId>, machines: Vec<MachineId>, waivers: Waivers },
     /// Start a spare machine. The group that takes over from a lost one needs two.
     AddMachine,
     /// Give up these leaves, so that their range can be written and scanned again.
@@ -141,18 +143,40 @@ fn accept_loss(lost: &[&Group], census: &Census) -> Option<Advice> {
         // The command finds every machine from any one.
         machines.extend(census.up().map(|status| status.machine).take(MACHINES_NAMED));
     }
-    (!groups.is_empty()).then(|| Advice::AcceptLoss { groups: groups.into_iter().collect(), machines })
+    let waivers = census.roster.recovery().map_or_else(Waivers::default, |recovery| {
+        let away = recovery.survivors.away(|machine| census.status(machine));
+        Waivers {
+            without: away.into_iter().map(|machine| census.address(machine)).collect(),
+            unreadable: !recovery.unreadable.list.is_empty(),
+        }
+    });
+    (!groups.is_empty()).then(|| Advice::AcceptLoss {
+        groups: groups.into_iter().collect(),
+        machines,
+        waivers,
+    })
+}
+
+/// What an operator must know before running a command that gives up unreadable leaves.
+fn unreadable_leaves(census: &Census) -> Option<String> {
+    let ranges = &census.roster.recovery()?.unreadable.list;
+    (!ranges.is_empty()).then(|| {
+        format!(
+            "The last run of the recovery could not read {}. If the disk can be made to read again, see to that first, and \
+             leave --unreadable out of the command. With it, the records there are given up if they still cannot be read. ",
+            some_ranges(ranges, ranges.len() as u64)
+        )
+    })
 }
 
 /// What an operator must know before running the command that gives up these groups.
-fn reason_to_accept_loss(groups: &[GroupId], census: &Census) -> String {
-    let survivors = census.roster.recovery().into_iter().flat_map(|recovery| &recovery.survivors);
-    let absent: Vec<_> = survivors.copied().filter(|&survivor| !census.is_up(survivor)).collect();
-    if !absent.is_empty() {
+fn reason_to_accept_loss(groups: &[GroupId], waivers: &Waivers, census: &Census) -> String {
+    if !waivers.without.is_empty() {
         format!(
             "A recovery from a lost majority has begun and not ended, and records that it has yet to salvage may be \
-             only on {}. Bring that back first. Only if it will never return, give up those records too",
-            addresses(census, absent)
+             only on the disk that {} had. Bring that back first, and check the volume of a machine that is running. \
+             Only if it will never return, give up those records too",
+            list(&waivers.without)
         )
     } else if groups.iter().any(|group| census.roster.groups.contains_key(group)) {
         "Too few replicas of a group are up with their data, so acknowledged writes may be gone. Only if no better disk \
@@ -178,11 +202,14 @@ impl Advice {
                 arguments(machines),
                 census.roster.cluster
             ),
-            Advice::AcceptLoss { groups, machines } => format!(
-                "{}: `rightlink vouch --accept-loss {} {} --cluster-id {}`",
-                reason_to_accept_loss(groups, census),
+            Advice::AcceptLoss { groups, machines, waivers } => format!(
+                "{}{}: `rightlink vouch --accept-loss {} {}{}{} --cluster-id {}`",
+                unreadable_leaves(census).unwrap_or_default(),
+                reason_to_accept_loss(groups, waivers, census),
                 groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),
                 arguments(machines),
+                waivers.without.iter().map(|address| format!(" --without {address}")).collect::<String>(),
+                if waivers.unreadable { " --unreadable" } else { "" },
                 census.roster.cluster
             ),
             Advice::AddMachine => {

@@ -11,17 +11,18 @@ mod repairs;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use indicatif::HumanBytes;
 use rightlink_client::ScanKey;
 use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Stage, is_roster_group};
 use rightlink_protocol::{MachineId, RIVAL_HISTORIES};
+use rightlink_tree::Fences;
 
 pub use self::advice::{Advice, advice, stopped_groups};
 pub use self::lost_leaves::LostLeaves;
-pub use self::notes::notes;
+pub use self::notes::{notes, past_losses};
 pub use self::remains::unsalvaged;
 pub use self::repairs::{activities, obstacle};
 use crate::words::{count, list};
@@ -45,6 +46,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(displaced_machines(census));
     problems.extend(empty_machines(census));
     problems.extend(returning_machines(census));
+    problems.extend(sole_voters(&serving));
     problems.extend(missing_voters(&serving));
     problems.extend(laggards(census));
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
@@ -81,10 +83,18 @@ fn stranded_keys(group: &Group) -> String {
         return if is_roster_group(group.id) { "" } else { " No replica is up to say which keys are its." }
             .into();
     };
-    let mut runs: Vec<_> = known.stranded.iter().take(RUNS_NAMED).map(ScanKey::show_range).collect();
-    let more = known.stranded_runs - runs.len() as u64;
-    runs.extend((more > 0).then(|| count(more, "more range")));
-    if runs.is_empty() { String::new() } else { format!(" Its keys: {}.", list(runs)) }
+    if known.stranded_runs == 0 {
+        return String::new();
+    }
+    format!(" Its keys: {}.", some_ranges(&known.stranded, known.stranded_runs))
+}
+
+/// Names the first few of so many ranges, and counts the rest.
+fn some_ranges(first: &[Fences], all: u64) -> String {
+    let mut named: Vec<_> = first.iter().take(RUNS_NAMED).map(ScanKey::show_range).collect();
+    let more = all - named.len() as u64;
+    named.extend((more > 0).then(|| count(more, "more range")));
+    list(named)
 }
 
 fn rival_histories(census: &Census) -> Option<String> {
@@ -142,27 +152,47 @@ fn displaced_machines(census: &Census) -> impl Iterator<Item = String> {
     })
 }
 
-/// Where a majority of a group has lost data, the real disks may only be missing, and can still return.
+/// Where a voter of a stopped group has lost data, its real disk may only be missing, and can still return.
 fn missing_volumes(census: &Census) -> Option<String> {
+    let mut machines = BTreeSet::new();
     // Every replica of a new group is empty until its founder has begun it.
-    let is_unborn =
-        |group| census.roster.groups.get(&group).is_some_and(|entry| entry.stage == Stage::Unborn);
-    let has_lost = |replica: &ReplicaStatus| {
-        replica.proof == ProofStatus::MajorityForgot { forgetful: true } && !is_unborn(replica.group)
-    };
-    let machines = census.up().filter(|status| status.replicas.iter().any(has_lost));
-    let names = addresses(census, machines.map(|status| status.machine));
-    (!names.is_empty()).then(|| {
+    for group in census.groups().into_iter().filter(|group| group.entry.stage != Stage::Unborn) {
+        let has_lost = |&&(machine, replica): &&(MachineId, &ReplicaStatus)| {
+            replica.proof == ProofStatus::MajorityForgot { forgetful: true }
+                || (replica.is_forgetful && group.is_unavailable() && group.voters().contains(&machine))
+        };
+        machines.extend(group.replicas.iter().filter(has_lost).map(|&(machine, _)| machine));
+    }
+    (!machines.is_empty()).then(|| {
         format!(
-            "Running on an empty or an old disk: {names}. First check that the volume is mounted and that --dir is \
-             right. If you restart them on their own disks, the groups that have stopped lose nothing."
+            "Running on an empty or an old disk: {}. First check that the volume is mounted and that --dir is \
+             right. Their own disks may have the only copy of writes to the groups that have stopped.",
+            addresses(census, machines)
+        )
+    })
+}
+
+/// The groups that lack a voter, of those that may hold keys.
+fn short_groups<'a>(serving: &'a [&Group]) -> impl Iterator<Item = &'a Group<'a>> {
+    serving.iter().copied().filter(|group| group.entry.stage != Stage::Unborn && group.lacks_a_voter())
+}
+
+fn sole_voters(serving: &[&Group]) -> Option<String> {
+    let alone: Vec<_> =
+        short_groups(serving).filter(|group| group.voters().len() == 1).map(|group| group.id).collect();
+    (!alone.is_empty()).then(|| {
+        format!(
+            "On one disk only: {} ({}). The loss of that disk would lose their records. In a cluster of three machines \
+             or more they refuse writes until a second machine has copied them.",
+            count(alone.len(), "group"),
+            list(&alone)
         )
     })
 }
 
 fn missing_voters(serving: &[&Group]) -> Option<String> {
-    let weak = serving.iter().filter(|group| group.entry.stage != Stage::Unborn && group.lacks_a_voter());
-    let weak: Vec<_> = weak.map(|group| group.id).collect();
+    let weak: Vec<_> =
+        short_groups(serving).filter(|group| group.voters().len() > 1).map(|group| group.id).collect();
     (!weak.is_empty()).then(|| {
         format!(
             "Serving with a replica missing or still catching up: {} ({}). Nothing is lost, but another \

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use rightlink_client::ScanKey;
 use rightlink_protocol::MachineId;
+use rightlink_protocol::roster::{REPLICAS, Ranges};
 use rightlink_protocol::storage::WatermarkPlace;
 
 use super::{addresses, health};
@@ -31,11 +33,37 @@ pub fn notes(census: &Census) -> Vec<String> {
     lacking
         .into_iter()
         .chain(shared)
+        .chain(too_few_machines(census))
+        .chain(past_losses(census.roster.ranges_at_risk()))
         .chain(twins(census))
         .chain(super::remains::note(census))
         .chain(crowded_zones(census))
         .chain(health::probations(census))
         .collect()
+}
+
+/// Names every range that may have lost writes in each of these recoveries. The latest is given last, and named first.
+pub fn past_losses(recoveries: &[Ranges]) -> impl Iterator<Item = String> {
+    recoveries.iter().rev().enumerate().map(|(age, ranges)| {
+        let recovery = if age == 0 { "the last loss" } else { "an earlier loss" };
+        let caveat = if ranges.is_widened {
+            " There were too many to keep, so these include keys that lost nothing."
+        } else {
+            ""
+        };
+        let named = list(ranges.list.iter().map(ScanKey::show_range));
+        format!("When {recovery} was accepted, writes may have been lost in {named}.{caveat}")
+    })
+}
+
+fn too_few_machines(census: &Census) -> Option<String> {
+    let machines = census.roster.machines.len();
+    (machines < REPLICAS).then(|| {
+        format!(
+            "The cluster has only {}. It takes three to survive the loss of any one.",
+            count(machines, "machine")
+        )
+    })
 }
 
 /// Names each zone whose loss alone would stop a group. Where every machine is in one zone, that goes without saying.

@@ -267,3 +267,17 @@ fn a_zone_that_holds_a_majority_is_named() {
     assert!(said(["east", "west", "west"]).contains("The loss of zone west would stop 1 group (1)"));
     assert!(!said(["east", "west", "north"]).contains("The loss of zone"));
 }
+
+#[test]
+fn a_group_with_fewer_than_three_voters_is_a_problem_although_all_its_members_are_sound() {
+    for (voters, said) in [(1, "On one disk only: 1 group (1)"), (2, "Serving with a replica missing")] {
+        let mut census = census([PROVEN, PROVEN, PROVEN], true);
+        census.roster.groups.values_mut().for_each(|entry| entry.members = MEMBERS[..voters].into());
+        for presence in census.machines.values_mut() {
+            let Presence::Up(status) = presence else { unreachable!("all are up") };
+            status.replicas[0].voters.truncate(voters);
+        }
+        let text = problems(&census).join("\n");
+        assert!(census.groups()[0].is_under_replicated() && text.starts_with(said), "{text}");
+    }
+}

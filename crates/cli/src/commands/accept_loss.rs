@@ -5,9 +5,10 @@
 use std::time::{Duration, Instant};
 
 use rightlink_census::Fleet;
+use rightlink_census::diagnosis::past_losses;
 use rightlink_census::fleet::for_each;
 use rightlink_client::ScanKey;
-use rightlink_protocol::recovery::{Action, Failure, LostGroup, Plan, Procedure, Progress, RunId};
+use rightlink_protocol::recovery::{Action, Failure, LostGroup, Plan, Procedure, Progress, RunId, Waivers};
 use rightlink_protocol::roster::is_roster_group;
 use rightlink_protocol::{Limits, Time};
 use rightlink_tree::GroupId;
@@ -20,9 +21,15 @@ use crate::wait;
 const GRACE: Duration = Duration::from_secs(5);
 
 /// Gives up the groups, and returns when every key is served again.
-pub async fn run(fleet: &Fleet, groups: Vec<GroupId>) -> Result {
-    let procedure =
-        Procedure::new(RunId(rand::random()), groups, fleet.seeds().to_vec(), GRACE, &Limits::default());
+pub async fn run(fleet: &Fleet, groups: Vec<GroupId>, waivers: Waivers) -> Result {
+    let procedure = Procedure::new(
+        RunId(rand::random()),
+        groups,
+        fleet.seeds().to_vec(),
+        waivers,
+        GRACE,
+        &Limits::default(),
+    );
     let has_plan = drive(fleet, procedure, false).await?;
     wait::let_good_news_spread().await;
     note(if has_plan {
@@ -78,6 +85,12 @@ fn tell(progress: &Progress) {
              Waiting {} s for it. Press Ctrl-C now to leave everything as it is.",
             grace.as_secs()
         )),
+        Progress::Forgetful { machine, grace } => note(format!(
+            "{machine} runs on an empty or an old disk. If its volume is only not mounted, the records that only that \
+             holds will be given up. Waiting {} s for it. Press Ctrl-C now to leave everything as it is.",
+            grace.as_secs()
+        )),
+        Progress::AlreadyOver(recoveries) => past_losses(recoveries).for_each(note),
         Progress::Planned(plan) => show_plan(plan),
         Progress::Retired { successor } => {
             note(format!("Retired for good. Group {successor} takes their keys."))
@@ -92,7 +105,10 @@ fn tell(progress: &Progress) {
             );
         }
         Progress::Unreadable(keys) => {
-            note(format!("A damaged leaf was passed over: {}", ScanKey::show_range(keys)))
+            note(format!("A leaf cannot be read, and is passed over for now: {}", ScanKey::show_range(keys)))
+        }
+        Progress::GivenUp(keys) => {
+            note(format!("A leaf cannot be read, and is given up: {}", ScanKey::show_range(keys)))
         }
         Progress::Salvaged { records } => note(format!("Salvaged {}.", count(*records, "record"))),
     }

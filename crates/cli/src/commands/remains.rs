@@ -8,7 +8,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use rightlink_census::Fleet;
 use rightlink_client::{Error, FailureKind, ScanKey};
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Position};
 use rightlink_protocol::recovery::{RecoveryReply, RecoveryRequest, Remnant};
 use rightlink_tree::{Fences, GroupId, Key, RowsBuilder};
 use rightlink_wire::Address;
@@ -144,7 +144,11 @@ impl Replica<'_> {
 
     /// Reads the page of leaves that begins at `from`.
     async fn read(&self, from: &Key) -> Result<RecoveryReply> {
-        let request = AdminRequest::Recover(RecoveryRequest::Remains(self.group, Fences::new(from, None)));
+        let request = AdminRequest::Recover(RecoveryRequest::Remains(
+            self.group,
+            Fences::new(from, None),
+            Position::default(),
+        ));
         let deadline = Instant::now() + self.patience;
         loop {
             match self.fleet.ask(self.machine, request.clone()).await {

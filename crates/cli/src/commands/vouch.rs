@@ -8,6 +8,7 @@ use rightlink_census::diagnosis::{self, Advice};
 use rightlink_census::words::{count, list};
 use rightlink_census::{Census, Fleet};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus};
+use rightlink_protocol::recovery::Waivers;
 use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 
@@ -29,12 +30,20 @@ pub struct Args {
     /// the named machines answer
     #[arg(long, value_name = "GROUP,...", value_delimiter = ',')]
     accept_loss: Vec<u32>,
+    /// Finish an interrupted recovery without what this survivor held, although it is silent or holds less now
+    #[arg(long, value_name = "ADDR", requires = "accept_loss", value_parser = target::address)]
+    without: Vec<Address>,
+    /// Give up the leaves that the last run of the recovery reported as unreadable, if they still are
+    #[arg(long, requires = "accept_loss")]
+    unreadable: bool,
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
     let fleet = target.fleet_of(args.machines)?;
     if !args.accept_loss.is_empty() {
-        return super::accept_loss::run(&fleet, args.accept_loss.into_iter().map(GroupId).collect()).await;
+        let waivers = Waivers { without: args.without, unreadable: args.unreadable };
+        return super::accept_loss::run(&fleet, args.accept_loss.into_iter().map(GroupId).collect(), waivers)
+            .await;
     }
     let unproven = unproven_machines(&fleet).await?;
     if unproven.is_empty() {

@@ -5,7 +5,7 @@ use rightlink_wire::{FailureKind, Outcome};
 
 use super::Machine;
 use super::operator::{Sequel, invalid};
-use crate::admin::AdminReply;
+use crate::admin::{AdminReply, Position};
 use crate::persist::LogRecord;
 use crate::query::Ask;
 use crate::recovery::RecoveryRequest;
@@ -19,7 +19,10 @@ impl Machine {
             RecoveryRequest::Begin(loss) => Sequel::Search(Ask::Roster(Change::BeginRecovery(loss))),
             RecoveryRequest::Conclude(run) => Sequel::Search(Ask::Roster(Change::ConcludeRecovery(run))),
             RecoveryRequest::Live(group, request) => Sequel::Search(Ask::Recover(group, Box::new(request))),
-            RecoveryRequest::Remains(group, keys) => self.read_remains(group, keys)?,
+            RecoveryRequest::Note(run, finding) => {
+                Sequel::Search(Ask::Roster(Change::NoteRecovery(run, finding)))
+            }
+            RecoveryRequest::Remains(group, keys, seen) => self.read_remains(group, keys, seen)?,
             RecoveryRequest::OlderCopy(group, keys) => self.read_older_copy(group, keys)?,
             RecoveryRequest::NoteSalvage(read) => Sequel::Search(Ask::Roster(Change::NoteSalvage(read))),
             RecoveryRequest::Discard(group) => self.discard(group)?,
@@ -75,11 +78,16 @@ impl Machine {
             .map_err(|_| Outcome::failed(FailureKind::Busy, "the machine is still reading its copy"))
     }
 
-    fn read_remains(&mut self, group: GroupId, keys: Fences) -> Result<Sequel, Outcome> {
+    fn read_remains(&mut self, group: GroupId, keys: Fences, seen: Position) -> Result<Sequel, Outcome> {
         let replica =
             self.replicas.get_mut(group).filter(|_| self.env.roster.salvaged_up_to(group).is_some());
         let replica =
             replica.ok_or_else(|| invalid(format!("this machine has no remains of group {group}")))?;
+        if replica.core().consensus.last() < seen {
+            return Err(invalid(format!(
+                "this machine holds less of group {group} than it did. Check its volume"
+            )));
+        }
         let busy =
             || Outcome::failed(FailureKind::Busy, "the machine is still reading what is left of the group");
         replica.read_remains(keys, &mut self.env).map(Sequel::Answer).ok_or_else(busy)

@@ -188,8 +188,8 @@ fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {
     RecoveryReply::Facts { facts, next: all.next().map(|fact| fact.fences.low) }
 }
 
-/// Reads leaves until the page is full. One that is damaged is only named. The page ends early at one that is still
-/// being read, and within one that is too large for it.
+/// Reads leaves until the page is full. One that is damaged, or whose read hangs, is only named. The page ends early at
+/// one that is still being read, and within one that is too large for it.
 fn page_of_leaves(keys: &Fences, nodes: &mut Nodes, env: &mut Env) -> Result<RecoveryReply, Unread> {
     let leaves = nodes.overlapping(Level::LEAF, keys).take(LEAVES_PER_PAGE);
     leaves.filter_map(Node::leaf).for_each(|leaf| _ = leaf.request_pages(&mut env.pages));
@@ -210,7 +210,7 @@ fn page_of_leaves(keys: &Fences, nodes: &mut Nodes, env: &mut Env) -> Result<Rec
                 room = room.saturating_sub(overhead(&fences) + records.bytes());
                 remnants.push(Remnant { fences: fences.clone(), version: leaf.header.version, records });
             }
-            (_, Err(Unread::Damaged(_))) => unreadable.push(fences.clone()),
+            (_, Err(unread)) if env.pages.is_unreadable(unread) => unreadable.push(fences.clone()),
             (_, Err(unread)) if passed == 0 => return Err(unread),
             (_, Err(_)) => break,
         }

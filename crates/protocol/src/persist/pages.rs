@@ -1,5 +1,6 @@
 //! Pages on their way to and from the store.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -17,6 +18,8 @@ const FAILING_READS: u32 = 8;
 /// A failed read may have had a passing cause. So some of the damaged pages are read again at this interval.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES_PER_INTERVAL: usize = 1024;
+/// A read that has taken this long is taken to hang. It may still finish.
+const READ_HANGS_AFTER: Duration = Duration::from_secs(2);
 
 /// A claim on a page. When the last one is dropped, the next checkpoint frees the page.
 #[derive(Clone, Debug)]
@@ -61,7 +64,8 @@ pub struct Pages {
     unsubmitted_bytes: usize,
     /// For each write that the store has not reported, its pages, and whether it is a checkpoint.
     submitted: VecDeque<(Vec<PageId>, bool)>,
-    reading: BTreeSet<PageId>,
+    /// The reads that are outstanding, each with the last tick before it began.
+    reading: BTreeMap<PageId, Time>,
     /// When a read last finished, or none was outstanding.
     progress_at: Time,
     /// The last tick by which a write had finished, or none was outstanding.
@@ -104,7 +108,7 @@ impl Pages {
             if self.damaged.contains(&id) {
                 return Err(Unread::Damaged(id));
             }
-            if self.reading.insert(id) {
+            if begin_read(&mut self.reading, id, self.ticked_at) {
                 self.to_read.push(DiskRequest::Read(id));
             }
             result = Err(Unread::Reading(id));
@@ -118,7 +122,10 @@ impl Pages {
 
     /// Has the page read from the device, only to see whether it is damaged. That it was sound a moment ago says nothing.
     pub fn verify(&mut self, id: PageId) {
-        if !self.unstored.contains_key(&id) && !self.damaged.contains(&id) && self.reading.insert(id) {
+        if !self.unstored.contains_key(&id)
+            && !self.damaged.contains(&id)
+            && begin_read(&mut self.reading, id, self.ticked_at)
+        {
             self.to_read.push(DiskRequest::Verify(id));
         }
     }
@@ -139,8 +146,18 @@ impl Pages {
     /// Whether there is still no point in asking again.
     pub fn is_still(&self, unread: Unread) -> bool {
         match unread {
-            Unread::Reading(id) => self.reading.contains(&id),
+            Unread::Reading(id) => self.reading.contains_key(&id),
             Unread::Damaged(id) => self.damaged.contains(&id),
+        }
+    }
+
+    /// Whether the page's last read failed, or its present one seems to hang.
+    pub fn is_unreadable(&self, unread: Unread) -> bool {
+        match unread {
+            Unread::Reading(id) => {
+                self.reading.get(&id).is_some_and(|&since| self.ticked_at - since >= READ_HANGS_AFTER)
+            }
+            Unread::Damaged(_) => true,
         }
     }
 
@@ -236,7 +253,7 @@ impl Pages {
         let from = PageId(self.retry_from);
         for &id in self.damaged.range(from..).chain(self.damaged.range(..from)).take(RETRIES_PER_INTERVAL) {
             self.retry_from = id.0 + 1;
-            if self.reading.insert(id) {
+            if begin_read(&mut self.reading, id, self.ticked_at) {
                 self.to_read.push(DiskRequest::Verify(id));
             }
         }
@@ -253,7 +270,7 @@ impl Pages {
             // Only a checkpoint may free a page: until then, the rows on disk may still name it.
             let mut released = self.released.lock().expect("no holder panics");
             write.free = released
-                .extract_if(.., |id| !self.reading.contains(id) && !self.unstored.contains_key(id))
+                .extract_if(.., |id| !self.reading.contains_key(id) && !self.unstored.contains_key(id))
                 .collect();
             write.free.iter().for_each(|id| _ = self.damaged.remove(id));
         }
@@ -269,6 +286,13 @@ impl Pages {
             request(self.submit(StoreWrite::default()));
         }
     }
+}
+
+/// Records that a page is being read, and returns whether it was not already.
+fn begin_read(reading: &mut BTreeMap<PageId, Time>, id: PageId, now: Time) -> bool {
+    let Entry::Vacant(entry) = reading.entry(id) else { return false };
+    entry.insert(now);
+    true
 }
 
 #[cfg(test)]

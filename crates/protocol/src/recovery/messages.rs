@@ -7,7 +7,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level, Records, Version
 use serde::{Deserialize, Serialize};
 
 use crate::consensus::Position;
-use crate::roster::{Loss, RecoveryNumber, Roster, RunId, SpentGroups};
+use crate::roster::{Finding, Loss, RecoveryNumber, Roster, RunId, SpentGroups};
 
 /// A request of a recovery to one machine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,14 +20,17 @@ pub enum RecoveryRequest {
     Conclude(RunId),
     /// Asks the leader of a live group. Any machine passes the request on.
     Live(GroupId, GroupRequest),
-    /// Reads a page of the leaves in this machine's own replica of a lost group.
-    Remains(GroupId, Fences),
+    /// Reads a page of the leaves in this machine's own replica of a lost group. It fails unless the replica's log
+    /// reaches this position, since the machine may have restarted on another disk.
+    Remains(GroupId, Fences, Position),
     /// Reads a page of the leaves in this machine's own replica of a live group, however far behind it is.
     OlderCopy(GroupId, Fences),
     /// Tells the roster that the salvage reads no more of these lost groups' logs than this.
     NoteSalvage(BTreeMap<GroupId, Position>),
     /// The operator's word that this machine's unsalvaged replica of a lost group may be destroyed.
     Discard(GroupId),
+    /// Asks the roster to remember what this run has found out.
+    Note(RunId, Finding),
 }
 
 /// A request of a recovery to a live group.
@@ -117,7 +120,7 @@ pub enum RecoveryReply {
         facts: Vec<Fact>,
         next: Option<Key>,
     },
-    /// The leaves that are `unreadable` were left out.
+    /// The leaves that are `unreadable` were left out. Their last read failed, or has hung.
     Remnants {
         unreadable: Vec<Fences>,
         remnants: Vec<Remnant>,

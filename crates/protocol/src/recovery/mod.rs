@@ -7,10 +7,10 @@
 //!
 //! | Step | What happens | Why |
 //! |---|---|---|
-//! | Plan | Every machine is asked what it holds | A group that a sound majority still holds must not be given up |
+//! | Plan | Every machine is asked what it holds, and tries the lost groups | A group that a sound majority still holds must not be given up, nor a survivor whose disk is away |
 //! | Retire | The roster removes the lost groups and founds the successor. Every machine that answers syncs that roster | No survivor can then help a returning member to serve again |
 //! | Fence | Every other group logs that it refuses the lost groups' handoffs, and pauses its own | From here on no key changes its owner |
-//! | Rebuild | The successor adopts a node for every range that no group serves, level by level from the leaves up | Ownership comes from the live groups alone. Survivors only supply records |
+//! | Rebuild | The successor adopts a node for every range that no group serves, level by level from the leaves up | Ownership comes from the live groups alone. Survivors only supply records. A range whose latest leaf cannot be read stays without an owner, unless the operator waives it |
 //! | Conclude | The roster closes the recovery | Handoffs resume. A replica is dropped only if it holds no more than was salvaged |
 //!
 //! [`Procedure`] drives these steps from outside the cluster, and keeps no state that matters. Each run has a new
@@ -36,5 +36,5 @@ pub use self::messages::{
     Remnant,
 };
 pub use self::plan::{LostGroup, Plan};
-pub use self::procedure::{Action, Failure, Procedure, Progress};
+pub use self::procedure::{Action, Failure, Procedure, Progress, Waivers};
 pub use crate::roster::{RecoveryNumber, RunId};

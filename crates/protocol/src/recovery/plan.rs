@@ -4,13 +4,13 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rightlink_tree::{GroupId, Level};
+use rightlink_tree::{Fences, GroupId, Level};
 use rightlink_wire::Address;
 
-use super::Progress;
 use super::link::{Attempt, Link};
+use super::{GroupRequest, Listing, Progress, RecoveryRequest, Waivers};
 use crate::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, ReplicaStatus};
-use crate::roster::{Roster, Stage};
+use crate::roster::{Roster, Stage, Survivors};
 use crate::{MachineId, Start};
 
 /// How long a group that was not named is given to elect a leader, and a machine that was named to answer.
@@ -48,12 +48,13 @@ pub struct View {
 
 /// Returns the view and the plan, or nothing if the named groups have been recovered already.
 ///
-/// A silent member of a lost group may have the last copy of its records, and may only be paused or restarting. So the
-/// operator is warned, and it is given `grace` to answer.
+/// A silent member of a lost group may have the last copy of its records, and may only be paused or restarting. So may
+/// the real disk of one that runs on an empty disk. So the operator is warned, and each is given `grace` to return.
 pub async fn make(
     link: &Link,
     named: &BTreeSet<GroupId>,
     seeds: &[Address],
+    waivers: &Waivers,
     grace: Duration,
 ) -> Attempt<Option<(View, Plan)>> {
     let mut view = View::take(link, seeds).await?;
@@ -61,19 +62,32 @@ pub async fn make(
     loop {
         let roster = &view.roster;
         if roster.recovery().is_none() && named.iter().all(|&group| roster.has_removed_group(group)) {
+            link.tell(Progress::AlreadyOver(roster.ranges_at_risk().into())).await;
             return Ok(None);
         }
         named.iter().try_for_each(|&group| view.check_lost(group))?;
-        match view.check_answering(link, seeds).await.and_then(|()| view.check_leaders(named)) {
+        let is_ready = view.check_answering(link, seeds).await.and_then(|()| view.check_leaders(named));
+        match is_ready.and_then(|()| view.check_survivors(waivers)) {
             Ok(()) => {
-                let silent = view.silent_holders(named);
-                for &machine in &silent {
-                    if let Entry::Vacant(unwarned) = warned_at.entry(machine) {
+                if warned_at.is_empty() {
+                    view.check_out_of_use(link, named).await?;
+                }
+                let away = view.holders_away(named);
+                for &id in &away {
+                    if let Entry::Vacant(unwarned) = warned_at.entry(id) {
                         unwarned.insert(link.now());
-                        link.tell(Progress::Silent { machine: view.address(machine), grace }).await;
+                        let machine = view.address(id);
+                        let warning = if view.answering.contains_key(&id) {
+                            Progress::Forgetful { machine, grace }
+                        } else {
+                            Progress::Silent { machine, grace }
+                        };
+                        link.tell(warning).await;
                     }
                 }
-                if silent.iter().all(|machine| link.now() - warned_at[machine] >= grace) {
+                if away.iter().all(|machine| link.now() - warned_at[machine] >= grace) {
+                    // The first try may have met an election, or a machine that had yet to look for the leader again.
+                    view.check_out_of_use(link, named).await?;
                     // The command may reach rivals that cannot reach each other, and so have yet to find out.
                     newest_roster(link, &view.addresses()).await?;
                     return Ok(Some(view.into_plan(named)));
@@ -92,13 +106,7 @@ impl View {
     async fn take(link: &Link, seeds: &[Address]) -> Attempt<View> {
         let mut roster = newest_roster(link, seeds).await?;
         loop {
-            let asked = roster.machines.values().map(|entry| (entry.address.clone(), AdminRequest::Status));
-            let replies = link.ask(asked.collect()).await;
-            let answering = roster.machines.keys().zip(replies).filter_map(|(&id, reply)| match reply {
-                Ok(AdminReply::Status(status)) if status.machine == id => Some((id, *status)),
-                _ => None,
-            });
-            let view = View { answering: answering.collect(), roster };
+            let view = View::of(roster, link).await;
             let newest = view.answering.values().max_by_key(|status| status.roster_edition);
             let newest = newest.ok_or("no machine of the cluster answers")?;
             if newest.roster_edition <= view.roster.edition {
@@ -106,6 +114,17 @@ impl View {
             }
             roster = newest_roster(link, &[view.address(newest.machine)]).await?;
         }
+    }
+
+    /// Asks each machine of this roster once.
+    pub async fn of(roster: Roster, link: &Link) -> View {
+        let asked = roster.machines.values().map(|entry| (entry.address.clone(), AdminRequest::Status));
+        let replies = link.ask(asked.collect()).await;
+        let answering = roster.machines.keys().zip(replies).filter_map(|(&id, reply)| match reply {
+            Ok(AdminReply::Status(status)) if status.machine == id => Some((id, *status)),
+            _ => None,
+        });
+        View { answering: answering.collect(), roster }
     }
 
     /// A machine that the roster no longer lists goes by its number.
@@ -196,13 +215,62 @@ impl View {
         }
     }
 
-    /// The machines that do not answer, and that are members of a named group or survivors that an earlier run found.
-    fn silent_holders(&self, named: &BTreeSet<GroupId>) -> Vec<MachineId> {
-        let is_holder = |machine: &MachineId| {
-            self.roster.recovery().is_some_and(|recovery| recovery.survivors.contains(machine))
-                || named.iter().any(|&group| self.voters(group).contains(machine))
+    /// The voters of the named groups whose disks are away: those that do not answer, and, until the group is retired,
+    /// those that know that they have lost data.
+    fn holders_away(&self, named: &BTreeSet<GroupId>) -> BTreeSet<MachineId> {
+        let is_away = |group: GroupId, voter: MachineId| {
+            let has_its_disk =
+                || self.replicas(group).any(|(machine, replica)| machine == voter && !replica.is_forgetful);
+            !self.answering.contains_key(&voter)
+                || (self.roster.groups.contains_key(&group) && !has_its_disk())
         };
-        self.absent().filter(is_holder).collect()
+        let away = |&group| self.voters(group).iter().copied().filter(move |&voter| is_away(group, voter));
+        named.iter().flat_map(away).filter(|voter| self.roster.machines.contains_key(voter)).collect()
+    }
+
+    /// Fails if a survivor that an earlier run found is silent or holds less, unless the operator does without it.
+    fn check_survivors(&self, waivers: &Waivers) -> Attempt<()> {
+        let Some(recovery) = self.roster.recovery() else { return Ok(()) };
+        self.check_still_held(&recovery.survivors, waivers)
+    }
+
+    /// Fails unless every one of these survivors answers and holds what it did, or is waived.
+    pub fn check_still_held(&self, survivors: &Survivors, waivers: &Waivers) -> Attempt<()> {
+        let mut away = survivors.away(|machine| self.answering.get(&machine)).into_iter();
+        let Some(machine) = away.find(|&machine| !waivers.without.contains(&self.address(machine))) else {
+            return Ok(());
+        };
+        let trouble = if self.answering.contains_key(&machine) {
+            "holds less now, so check its volume"
+        } else {
+            "does not answer"
+        };
+        let address = self.address(machine);
+        Err(format!(
+            "{address} had records of the lost groups, and {trouble}. Only if that disk will never return, add \
+             --without {address}"
+        ))
+    }
+
+    /// Fails if any machine that answers can read from a named group. It may be this command that is cut off from the
+    /// group's members, and then no replica that answers here can say so.
+    async fn check_out_of_use(&self, link: &Link, named: &BTreeSet<GroupId>) -> Attempt<()> {
+        let listed = named.iter().filter(|group| self.roster.groups.contains_key(group));
+        let tries: Vec<_> = listed
+            .flat_map(|&group| self.addresses().into_iter().map(move |machine| (machine, group)))
+            .collect();
+        let read = |(machine, group): &(Address, GroupId)| {
+            let listing = GroupRequest::List(Listing::Extents(Level::LEAF, Fences::all()));
+            (machine.clone(), AdminRequest::Recover(RecoveryRequest::Live(*group, listing)))
+        };
+        let replies = link.ask(tries.iter().map(read).collect()).await;
+        match tries.iter().zip(replies).find(|(_, reply)| reply.is_ok()) {
+            None => Ok(()),
+            Some(((machine, group), _)) => Err(format!(
+                "group {group} is serving: {machine} can read from it. Machines that do not answer here are running, \
+                 so check the network between them and this computer"
+            )),
+        }
     }
 
     /// Fails unless the named groups have no leader, and all the others have one. Either may change in a moment.

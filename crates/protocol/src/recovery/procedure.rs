@@ -13,12 +13,22 @@ use rightlink_wire::Address;
 use super::link::Link;
 use super::{Plan, RunId, revert, steps};
 use crate::admin::{AdminReply, AdminRequest};
+use crate::roster::Ranges;
 use crate::{Limits, Time};
 
 /// One run of a recovery. To interrupt it, drop it.
 pub struct Procedure {
     link: Link,
     steps: Pin<Box<dyn Future<Output = Result<(), Failure>>>>,
+}
+
+/// What the operator gives up beyond the lost groups' absent disks. Without these, a run stops rather than do so.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Waivers {
+    /// Survivors that an earlier run found, and that are now silent or hold less.
+    pub without: Vec<Address>,
+    /// The leaves that an earlier run has reported as unreadable, if they still are.
+    pub unreadable: bool,
 }
 
 /// What the caller must do before it polls again.
@@ -38,14 +48,20 @@ pub enum Action {
 pub enum Progress {
     /// This machine may hold records of a lost group, and does not answer. They are given up unless it does so within `grace`.
     Silent { machine: Address, grace: Duration },
+    /// This member of a lost group runs on an empty or an old disk. Its own is given up unless it is back within `grace`.
+    Forgetful { machine: Address, grace: Duration },
+    /// The groups were given up by a recovery that has ended. These keys may have lost writes in the last few.
+    AlreadyOver(Vec<Ranges>),
     /// The run is about to carry this out. Nothing has been changed yet.
     Planned(Plan),
     /// The lost groups are retired for good, and this group is to take their keys.
     Retired { successor: GroupId },
     /// These keys were the lost groups'. Writes to them may have been lost, and writes to no others.
     AtRisk(Vec<Fences>),
-    /// One replica's leaf for these keys is damaged. Their records come from another, if there is one.
+    /// The latest leaf for these keys cannot be read, so they stay without an owner.
     Unreadable(Fences),
+    /// The latest leaf for these keys cannot be read, and is given up. Their records come from an older one, if there is one.
+    GivenUp(Fences),
     /// This run has taken so many records from the survivors.
     Salvaged { records: u64 },
 }
@@ -66,12 +82,20 @@ impl Procedure {
         id: RunId,
         lost: Vec<GroupId>,
         seeds: Vec<Address>,
+        waivers: Waivers,
         grace: Duration,
         limits: &Limits,
     ) -> Procedure {
         let link = Link::default();
-        let steps =
-            steps::run(link.clone(), id, lost.into_iter().collect(), seeds, grace, limits.piece_bytes);
+        let steps = steps::run(
+            link.clone(),
+            id,
+            lost.into_iter().collect(),
+            seeds,
+            waivers,
+            grace,
+            limits.piece_bytes,
+        );
         Procedure { link, steps: Box::pin(steps) }
     }
 

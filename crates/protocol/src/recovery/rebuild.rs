@@ -11,10 +11,12 @@ use rightlink_wire::Address;
 
 use super::link::{Attempt, Call, Link, unexpected};
 use super::messages::overhead;
-use super::salvage::{Salvage, Source};
-use super::{Adoption, Contents, Fenced, GroupRequest, Listing, NewNode, Progress, RecoveryReply};
-use crate::admin::AdminReply;
-use crate::roster::Recovery;
+use super::salvage::{Salvage, SalvagedLeaf, Source};
+use super::{
+    Adoption, Contents, Fenced, GroupRequest, Listing, NewNode, Progress, RecoveryReply, RecoveryRequest,
+};
+use crate::admin::{AdminReply, Position};
+use crate::roster::{Finding, Ranges, Recovery};
 
 /// A new interior node goes into the log in one command, with those that one more page of children completes. With the
 /// longest keys this is still over 100 children.
@@ -27,12 +29,23 @@ pub struct Rebuild<'a> {
     pub recovery: &'a Recovery,
     pub successor: GroupId,
     pub groups: &'a BTreeMap<GroupId, Fenced>,
+    /// The operator gives up the leaves that an earlier run has reported as unreadable, if they still are.
+    pub may_give_up: bool,
     pub fanout: usize,
     pub piece_bytes: usize,
 }
 
 /// The extents that the live groups serve on one level, by their low keys.
 type Extents = BTreeMap<Key, Fact>;
+
+/// What has come of the gaps among the leaves.
+#[derive(Default)]
+struct Tally {
+    records: u64,
+    unreadable: RangeSet,
+    /// Some of the unreadable leaves were not given up, and are still gaps.
+    has_gaps: bool,
+}
 
 /// Where the tree ends.
 #[derive(Clone, Copy)]
@@ -49,12 +62,21 @@ impl Rebuild<'_> {
         let mut below = self.extents(Level::LEAF).await?;
         // What earlier runs have rebuilt is no longer a gap, but has lost just as much.
         let untouched = below.values().filter(|extent| !self.recovery.successors.contains(&extent.group));
-        self.link.tell(Progress::AtRisk(gaps(untouched))).await;
-        let mut records = 0;
+        let at_risk = gaps(untouched);
+        self.link.tell(Progress::AtRisk(at_risk.clone())).await;
+        self.note(Finding::AtRisk(Ranges::covering(at_risk))).await?;
+        let mut tally = Tally::default();
         for gap in gaps(below.values()) {
-            records += self.fill_with_leaves(&gap, &below, sources).await?;
+            self.fill_with_leaves(&gap, &below, sources, &mut tally).await?;
         }
-        self.link.tell(Progress::Salvaged { records }).await;
+        self.link.tell(Progress::Salvaged { records: tally.records }).await;
+        self.note(Finding::Unreadable(Ranges::covering(tally.unreadable.iter().collect()))).await?;
+        if tally.has_gaps {
+            return Err(
+                "some leaves could not be read. They stay on their disks, and their keys are still refused"
+                    .into(),
+            );
+        }
 
         let (mut root, mut level) = (self.root(heard_of), Level::LEAF);
         while !matches!(root, Root::Live(top) if top <= level) {
@@ -98,22 +120,48 @@ impl Rebuild<'_> {
         Ok(extents)
     }
 
-    /// Fills a gap among the leaves, and returns how many records were salvaged.
-    async fn fill_with_leaves(&self, gap: &Fences, extents: &Extents, sources: &[Source]) -> Attempt<u64> {
+    /// Fills a gap among the leaves, but for the keys whose latest leaf cannot be read and is not given up.
+    async fn fill_with_leaves(
+        &self,
+        gap: &Fences,
+        extents: &Extents,
+        sources: &[Source],
+        tally: &mut Tally,
+    ) -> Attempt<()> {
         let mut salvage = Salvage::new(self.link, self.machines, sources, gap);
-        let (mut nodes, mut bytes, mut count) = (Vec::new(), 0, 0);
-        while let Some((fences, records)) = salvage.next_leaf().await? {
+        let (mut nodes, mut bytes) = (Vec::new(), 0);
+        while let Some(SalvagedLeaf { fences, records, unreadable_in }) = salvage.next_leaf().await? {
+            let stays_a_gap =
+                !unreadable_in.is_empty() && !self.gives_up(&fences, unreadable_in, tally).await?;
             let size = overhead(&fences) + records.bytes();
-            if bytes > 0 && bytes + size > self.piece_bytes {
+            // The nodes of one adoption are neighbours.
+            if bytes > 0 && (stays_a_gap || bytes + size > self.piece_bytes) {
                 self.adopt(std::mem::take(&mut nodes)).await?;
                 bytes = 0;
             }
-            (bytes, count) = (bytes + size, count + records.len() as u64);
+            if stays_a_gap {
+                continue;
+            }
+            (bytes, tally.records) = (bytes + size, tally.records + records.len() as u64);
             let header = self.header(Level::LEAF, fences, extents);
             nodes.push(NewNode { header, contents: Contents::Records(records) });
         }
-        self.adopt(nodes).await?;
-        Ok(count)
+        self.adopt(nodes).await
+    }
+
+    /// Reports an unreadable leaf, and returns whether it is given up. That takes the word of an operator who has been
+    /// shown it, since the error may pass.
+    async fn gives_up(&self, keys: &Fences, groups: Vec<GroupId>, tally: &mut Tally) -> Attempt<bool> {
+        let is_waived = self.may_give_up && self.recovery.unreadable.encloses(keys);
+        tally.unreadable.insert(keys);
+        tally.has_gaps |= !is_waived;
+        self.link.tell(if is_waived { Progress::GivenUp } else { Progress::Unreadable }(keys.clone())).await;
+        if is_waived {
+            // No replica of those groups may be dropped now, since any of them may yet be able to read the leaf.
+            let read = groups.into_iter().map(|group| (group, Position::default())).collect();
+            self.link.call(Call::new(self.machines, RecoveryRequest::NoteSalvage(read))).await?;
+        }
+        Ok(is_waived)
     }
 
     /// Fills a gap on an interior level with parents for the nodes below it. Returns whether that made the root.
@@ -185,6 +233,13 @@ impl Rebuild<'_> {
     async fn adopt(&self, nodes: Vec<NewNode>) -> Attempt<()> {
         let adopt = GroupRequest::Adopt(Adoption { recovery: self.recovery.number, nodes });
         self.link.call(Call::to_group(self.machines, self.successor, adopt)).await.map(drop)
+    }
+
+    async fn note(&self, finding: Finding) -> Attempt<()> {
+        self.link
+            .call(Call::new(self.machines, RecoveryRequest::Note(self.recovery.run, finding)))
+            .await
+            .map(drop)
     }
 
     fn list(&self, group: GroupId, listing: Listing) -> Call<'_> {

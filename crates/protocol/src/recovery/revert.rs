@@ -21,7 +21,8 @@ const MAX_LEAF_BYTES: usize = MAX_CLIENT_FRAME - (64 << 10);
 /// Reverts the unreadable leaves of `group` within `keys` to what the `laggards` hold. The newest of those comes first.
 pub async fn run(link: Link, group: GroupId, keys: Fences, laggards: Vec<Address>) -> Attempt<()> {
     let sources: Vec<_> = laggards.iter().map(|machine| Source::Laggard(machine.clone(), group)).collect();
-    let mut copy = OlderCopy { salvage: Salvage::new(&link, &laggards, &sources, &keys), piece: None };
+    let mut copy =
+        OlderCopy { link: &link, salvage: Salvage::new(&link, &laggards, &sources, &keys), piece: None };
     let (mut cursor, mut kept) = (Some(keys.low.clone()), 0);
     while let Some(low) = cursor {
         let list = GroupRequest::List(Listing::Leaves(Fences { low, high: keys.high.clone() }));
@@ -42,6 +43,7 @@ pub async fn run(link: Link, group: GroupId, keys: Fences, laggards: Vec<Address
 
 /// The laggards' records, which are cut at other keys than the group's leaves are now.
 struct OlderCopy<'a> {
+    link: &'a Link,
     salvage: Salvage<'a>,
     /// The piece that was read last, if it reaches beyond the last leaf.
     piece: Option<(Fences, Arc<Records>)>,
@@ -53,7 +55,11 @@ impl OlderCopy<'_> {
         let mut all = Records::default();
         loop {
             if self.piece.is_none() {
-                self.piece = self.salvage.next_leaf().await?;
+                let Some(next) = self.salvage.next_leaf().await? else { return Ok(all) };
+                if !next.unreadable_in.is_empty() {
+                    self.link.tell(Progress::GivenUp(next.fences.clone())).await;
+                }
+                self.piece = Some((next.fences, next.records));
             }
             let Some((fences, records)) = self.piece.take() else { return Ok(all) };
             records.within(leaf).for_each(|record| _ = all.insert(record));

@@ -7,6 +7,9 @@
 //! Among the replicas of one group, the latest leaf is that of the newest log, by Raft's comparison. A leaf's own version
 //! or index would not do, since a deposed leader's log may run on with entries that the group replaced. Between groups,
 //! the higher version is the later.
+//!
+//! A leaf that cannot be read may be the latest, unless a replica with the same log supplies it. The caller is told so,
+//! and decides whether the rest will do.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::slice;
@@ -17,16 +20,16 @@ use rightlink_tree::{Fences, GroupId, High, Key, Records};
 use rightlink_wire::Address;
 
 use super::link::{Attempt, Call, Link, unexpected};
-use super::{GroupRequest, Listing, Progress, RecoveryReply, RecoveryRequest, Remnant};
+use super::{GroupRequest, Listing, RecoveryReply, RecoveryRequest, Remnant};
 use crate::admin::{AdminReply, Position};
 
-/// A read error may pass, and machines read a damaged page again every second. Only after this is a leaf given up.
+/// A read error may pass, and machines read a damaged page again every second. Only after this is a leaf unreadable.
 const TIME_TO_REREAD: Duration = Duration::from_secs(3);
 
 /// A place where leaves without an owner may be found.
 pub enum Source {
-    /// This machine's replica of a lost group.
-    Survivor(Address, GroupId),
+    /// This machine's replica of a lost group, whose log ends at this position.
+    Survivor(Address, GroupId, Position),
     /// A live group that let go of leaves, and never heard that the lost group had taken them.
     Giver(GroupId),
     /// This machine's replica of a live group, which has fallen behind.
@@ -42,10 +45,31 @@ pub struct Salvage<'a> {
     readers: Vec<Reader<'a>>,
 }
 
+/// The latest records that could be read of some keys.
+pub struct SalvagedLeaf {
+    pub fences: Fences,
+    pub records: Arc<Records>,
+    /// The groups that have a leaf for these keys which cannot be read, and which may be later.
+    pub unreadable_in: Vec<GroupId>,
+}
+
+/// A leaf that a source has, or a part of one.
+enum Piece {
+    Read(Remnant),
+    Unreadable(Fences),
+}
+
+impl Piece {
+    fn fences(&self) -> &Fences {
+        let (Piece::Read(Remnant { fences, .. }) | Piece::Unreadable(fences)) = self;
+        fences
+    }
+}
+
 /// How far one source has been read.
 struct Reader<'a> {
     source: &'a Source,
-    remnants: VecDeque<Remnant>,
+    pieces: VecDeque<Piece>,
     /// Where its next page begins.
     next: Option<Key>,
 }
@@ -53,46 +77,56 @@ struct Reader<'a> {
 impl<'a> Salvage<'a> {
     /// Of two `sources` for one group, the one with the newer log must come first.
     pub fn new(link: &'a Link, machines: &'a [Address], sources: &'a [Source], keys: &Fences) -> Salvage<'a> {
-        let reader = |source| Reader { source, remnants: VecDeque::new(), next: Some(keys.low.clone()) };
+        let reader = |source| Reader { source, pieces: VecDeque::new(), next: Some(keys.low.clone()) };
         Salvage { link, machines, rest: Some(keys.clone()), readers: sources.iter().map(reader).collect() }
     }
 
-    /// The fences and records of the next leaf. The leaves tile the range, and are empty where nothing survives.
-    pub async fn next_leaf(&mut self) -> Attempt<Option<(Fences, Arc<Records>)>> {
+    /// Returns the next leaf. The leaves tile the range, and are empty where nothing survives.
+    pub async fn next_leaf(&mut self) -> Attempt<Option<SalvagedLeaf>> {
         let Some(rest) = self.rest.take() else { return Ok(None) };
         self.read_on(&rest).await?;
-        let fronts = || self.readers.iter().filter_map(|reader| reader.remnants.front());
-        // Which remnant is the latest can change only where one of them begins or ends.
-        let next_change = |remnant: &Remnant| match &remnant.fences {
+        let fronts =
+            || self.readers.iter().filter_map(|reader| Some((reader.source, reader.pieces.front()?)));
+        // Which piece is the latest can change only where one of them begins or ends.
+        let next_change = |(_, piece): (_, &Piece)| match piece.fences() {
             Fences { low, .. } if *low > rest.low => High::Key(low.clone()),
             Fences { high, .. } => high.clone(),
         };
         let high = fronts().map(next_change).fold(rest.high.clone(), High::min);
         let fences = Fences { low: rest.low.clone(), high };
-        let mut latest_of_group = BTreeMap::new();
-        for Reader { source, remnants, .. } in &self.readers {
-            if let Some(remnant) = remnants.front().filter(|remnant| remnant.fences.encloses(&fences)) {
-                latest_of_group.entry(source.group()).or_insert(remnant);
+        let (mut latest_of_group, mut unreadable) = (BTreeMap::new(), Vec::new());
+        for (source, piece) in fronts().filter(|(_, piece)| piece.fences().encloses(&fences)) {
+            match piece {
+                Piece::Read(remnant) => {
+                    _ = latest_of_group.entry(source.group()).or_insert((source, remnant))
+                }
+                Piece::Unreadable(_) if latest_of_group.contains_key(&source.group()) => {}
+                Piece::Unreadable(_) => unreadable.push(source),
             }
         }
-        let latest = latest_of_group.into_values().max_by_key(|remnant| remnant.version);
+        unreadable.retain(|source| {
+            latest_of_group.get(&source.group()).is_none_or(|(other, _)| !other.has_same_log_as(source))
+        });
+        let unreadable_in = unreadable.into_iter().map(Source::group).collect();
+        let latest =
+            latest_of_group.into_values().map(|(_, remnant)| remnant).max_by_key(|remnant| remnant.version);
         let records = latest.map_or_else(Arc::default, |remnant| Arc::new(remnant.records.clip(&fences)));
 
         self.rest = rest.without(&fences).next();
         for reader in &mut self.readers {
-            if reader.remnants.front().is_some_and(|remnant| remnant.fences.high <= fences.high) {
-                reader.remnants.pop_front();
+            if reader.pieces.front().is_some_and(|piece| piece.fences().high <= fences.high) {
+                reader.pieces.pop_front();
             }
         }
-        Ok(Some((fences, records)))
+        Ok(Some(SalvagedLeaf { fences, records, unreadable_in }))
     }
 
-    /// Reads until every source has a remnant at hand, or has no more.
+    /// Reads until every source has a piece at hand, or has no more.
     async fn read_on(&mut self, rest: &Fences) -> Attempt<()> {
         let mut deadline = self.link.now() + TIME_TO_REREAD;
         loop {
             let (mut readers, mut calls) = (Vec::new(), Vec::new());
-            for reader in self.readers.iter_mut().filter(|reader| reader.remnants.is_empty()) {
+            for reader in self.readers.iter_mut().filter(|reader| reader.pieces.is_empty()) {
                 if let Some(low) = reader.next.clone() {
                     calls.push(reader.source.call(self.machines, Fences { low, high: rest.high.clone() }));
                     readers.push(reader);
@@ -111,15 +145,10 @@ impl<'a> Salvage<'a> {
                     must_reread = true;
                     continue;
                 }
-                if let (Source::Survivor(_, group), [_, ..]) = (reader.source, &unreadable[..]) {
-                    // No replica of the group may be dropped now, since any of them may yet be able to read these leaves.
-                    let read = RecoveryRequest::NoteSalvage([(*group, Position::default())].into());
-                    self.link.call(Call::new(self.machines, read)).await?;
-                }
-                (reader.remnants, reader.next) = (remnants.into(), next);
-                for keys in unreadable {
-                    self.link.tell(Progress::Unreadable(keys)).await;
-                }
+                let mut pieces: Vec<_> = remnants.into_iter().map(Piece::Read).collect();
+                pieces.extend(unreadable.into_iter().map(Piece::Unreadable));
+                pieces.sort_by(|one, other| one.fences().low.cmp(&other.fences().low));
+                (reader.pieces, reader.next) = (pieces.into(), next);
             }
             if must_reread {
                 self.link.wait().await;
@@ -132,16 +161,21 @@ impl<'a> Salvage<'a> {
 
 impl Source {
     /// The group whose leaves it holds.
-    pub fn group(&self) -> GroupId {
-        let (Source::Survivor(_, group) | Source::Giver(group) | Source::Laggard(_, group)) = self;
+    fn group(&self) -> GroupId {
+        let (Source::Survivor(_, group, _) | Source::Giver(group) | Source::Laggard(_, group)) = self;
         *group
+    }
+
+    /// Whether both are survivors that hold the same. They must be of one group.
+    fn has_same_log_as(&self, other: &Source) -> bool {
+        matches!((self, other), (Source::Survivor(.., one), Source::Survivor(.., other)) if one == other)
     }
 
     /// The call that reads a page of this source's leaves.
     fn call<'a>(&'a self, machines: &'a [Address], keys: Fences) -> Call<'a> {
         match *self {
-            Source::Survivor(ref machine, group) => {
-                Call::new(slice::from_ref(machine), RecoveryRequest::Remains(group, keys))
+            Source::Survivor(ref machine, group, last_logged) => {
+                Call::new(slice::from_ref(machine), RecoveryRequest::Remains(group, keys, last_logged))
             }
             Source::Laggard(ref machine, group) => {
                 Call::new(slice::from_ref(machine), RecoveryRequest::OlderCopy(group, keys))

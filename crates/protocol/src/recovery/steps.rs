@@ -12,9 +12,9 @@ use super::link::{Attempt, Call, Link, PATIENCE, unexpected};
 use super::plan::{self, Plan, View};
 use super::rebuild::Rebuild;
 use super::salvage::Source;
-use super::{Failure, Fence, Fenced, GroupRequest, Progress, RecoveryReply, RecoveryRequest};
-use crate::admin::{AdminReply, AdminRequest, Position};
-use crate::roster::{Loss, Recovery, Roster, RunId, Stage};
+use super::{Failure, Fence, Fenced, GroupRequest, Progress, RecoveryReply, RecoveryRequest, Waivers};
+use crate::admin::{AdminReply, AdminRequest, ReplicaStatus};
+use crate::roster::{Finding, Loss, Recovery, Roster, RunId, Stage, Survivors};
 
 const SUPERSEDED: &str = "another run of the recovery has taken over from this one";
 
@@ -24,14 +24,14 @@ pub async fn run(
     id: RunId,
     named: BTreeSet<GroupId>,
     seeds: Vec<Address>,
+    waivers: Waivers,
     grace: Duration,
     piece_bytes: usize,
 ) -> Result<(), Failure> {
-    let Some((view, plan)) = plan::make(&link, &named, &seeds, grace).await.map_err(Failure::Refused)? else {
-        return Ok(());
-    };
+    let planned = plan::make(&link, &named, &seeds, &waivers, grace).await;
+    let Some((view, plan)) = planned.map_err(Failure::Refused)? else { return Ok(()) };
     link.tell(Progress::Planned(plan.clone())).await;
-    let run = Run { id, machines: view.addresses(), link, view, piece_bytes };
+    let run = Run { id, machines: view.addresses(), link, view, waivers, piece_bytes };
     run.carry_out(&plan).await.map_err(Failure::Unfinished)
 }
 
@@ -43,6 +43,7 @@ struct Run {
     view: View,
     /// The machines that answered then.
     machines: Vec<Address>,
+    waivers: Waivers,
     piece_bytes: usize,
 }
 
@@ -59,9 +60,8 @@ impl Run {
         self.keep_everywhere(&roster).await?;
         let groups = self.fence(&recovery, &roster).await?;
 
-        let survivors = self.survivors(&recovery).await?;
-        self.note_salvage(&recovery, &survivors).await?;
-        let mut sources: Vec<_> = survivors.into_iter().map(|(_, source)| source).collect();
+        let mut sources = self.survivors(&recovery, &roster).await?;
+        self.note_salvage(&recovery, &sources).await?;
         let stranded = groups.iter().filter(|(_, fenced)| fenced.stranded > 0);
         sources.extend(stranded.map(|(&group, _)| Source::Giver(group)));
         let rebuild = Rebuild {
@@ -70,6 +70,7 @@ impl Run {
             recovery: &recovery,
             successor,
             groups: &groups,
+            may_give_up: self.waivers.unreadable,
             fanout: roster.settings.fanout as usize,
             piece_bytes: self.piece_bytes,
         };
@@ -85,7 +86,7 @@ impl Run {
         self.keep_everywhere(&self.view.roster).await?;
         self.keep_everywhere(&claim).await?;
         // A run that began at the same time claims the same era. Only one that every machine saw first may use it.
-        let held = self.ask_every_machine(AdminRequest::Roster).await?;
+        let held = self.ask_each(&self.machines, AdminRequest::Roster).await?;
         if !held.iter().all(|reply| matches!(reply, AdminReply::Roster(roster) if **roster == claim)) {
             return Err(SUPERSEDED.into());
         }
@@ -96,12 +97,10 @@ impl Run {
     async fn retire(&self, plan: &Plan) -> Attempt<Recovery> {
         let number = self.view.roster.recoveries().next();
         let groups: Vec<_> = plan.lost.iter().map(|group| group.id).collect();
-        let survivors = groups.iter().flat_map(|&group| self.view.replicas(group));
-        let survivors = survivors.filter(|(_, replica)| replica.may_hold_nodes());
         let loss = Loss {
             number,
             run: self.id,
-            survivors: survivors.map(|(machine, _)| machine).collect(),
+            survivors: Survivors::among(self.view.answering.values(), |group| groups.contains(&group)),
             groups,
             absent: self.view.absent().collect(),
             full: self.view.full().collect(),
@@ -165,27 +164,42 @@ impl Run {
         }
     }
 
-    /// The replicas of the lost groups that are on machines which answered, those with the newest logs first. The
-    /// machines are asked again, because their logs may have grown between the plan and the halt.
-    async fn survivors(&self, recovery: &Recovery) -> Attempt<Vec<(Position, Source)>> {
-        let mut survivors = Vec::new();
-        for (machine, reply) in self.machines.iter().zip(self.ask_every_machine(AdminRequest::Status).await?)
-        {
+    /// The replicas of the lost groups on all machines that are up by now, those with the newest logs first.
+    ///
+    /// A member may have returned since the plan was made. Each holder is halted before it is asked how far its logs go,
+    /// because they may grow until then.
+    async fn survivors(&self, recovery: &Recovery, roster: &Roster) -> Attempt<Vec<Source>> {
+        let is_lost = |group| recovery.lost.contains(&group);
+        let mut view = View::of(roster.clone(), &self.link).await;
+        view.answering.retain(|_, status| status.replicas.iter().any(|replica| is_lost(replica.group)));
+        let machines: BTreeSet<_> = self.machines.iter().cloned().chain(view.addresses()).collect();
+        let machines = Vec::from_iter(machines);
+        self.ask_each(&machines, keep(roster)).await?;
+        for reply in self.ask_each(&machines, AdminRequest::Status).await? {
             let AdminReply::Status(status) = reply else { return unexpected() };
-            for replica in status.replicas.iter().filter(|replica| recovery.lost.contains(&replica.group)) {
-                survivors.push((replica.last_logged, Source::Survivor(machine.clone(), replica.group)));
-            }
+            view.answering.insert(status.machine, *status);
         }
-        survivors.sort_by_key(|&(last_logged, _)| Reverse(last_logged));
-        Ok(survivors)
+        view.check_still_held(&recovery.survivors, &self.waivers)?;
+        let found = Finding::Survivors(Survivors::among(view.answering.values(), is_lost));
+        self.link.call(Call::new(&self.machines, RecoveryRequest::Note(self.id, found))).await?;
+
+        let mut replicas: Vec<_> = recovery.lost.iter().flat_map(|&group| view.replicas(group)).collect();
+        replicas.sort_by_key(|(_, replica)| Reverse(replica.last_logged));
+        let source = |(machine, replica): (_, &ReplicaStatus)| {
+            Source::Survivor(view.address(machine), replica.group, replica.last_logged)
+        };
+        Ok(replicas.into_iter().map(source).collect())
     }
 
     /// Records how far each lost group's log is about to be read. Replicas that go further will be kept. That must
     /// outlive this run, since the next one does not read again what this one adopts.
-    async fn note_salvage(&self, recovery: &Recovery, survivors: &[(Position, Source)]) -> Attempt<()> {
+    async fn note_salvage(&self, recovery: &Recovery, survivors: &[Source]) -> Attempt<()> {
         let newest = |group| {
-            let of_group = survivors.iter().filter(|(_, source)| source.group() == group);
-            (group, of_group.map(|&(last_logged, _)| last_logged).max().unwrap_or_default())
+            let logs = survivors.iter().filter_map(|source| match *source {
+                Source::Survivor(_, lost, last_logged) if lost == group => Some(last_logged),
+                _ => None,
+            });
+            (group, logs.max().unwrap_or_default())
         };
         let read: BTreeMap<_, _> = recovery.lost.iter().copied().map(newest).collect();
         self.link.call(Call::new(&self.machines, RecoveryRequest::NoteSalvage(read.clone()))).await?;
@@ -201,14 +215,13 @@ impl Run {
     }
 
     async fn keep_everywhere(&self, roster: &Roster) -> Attempt<()> {
-        let keep = AdminRequest::Recover(RecoveryRequest::KeepRoster(roster.clone().into()));
-        self.ask_every_machine(keep).await.map(drop)
+        self.ask_each(&self.machines, keep(roster)).await.map(drop)
     }
 
-    /// Insists on a reply from each machine that answered when the plan was made.
-    async fn ask_every_machine(&self, request: AdminRequest) -> Attempt<Vec<AdminReply>> {
+    /// Insists on a reply from each of these machines.
+    async fn ask_each(&self, machines: &[Address], request: AdminRequest) -> Attempt<Vec<AdminReply>> {
         let call = |machine| Call { to: slice::from_ref(machine), request: request.clone() };
-        self.link.insist(&self.machines.iter().map(call).collect::<Vec<_>>()).await
+        self.link.insist(&machines.iter().map(call).collect::<Vec<_>>()).await
     }
 
     /// Watches the founder's copy of the roster until it shows what is awaited.
@@ -227,4 +240,8 @@ impl Run {
     fn own_recovery<'a>(&self, roster: &'a Roster) -> Attempt<&'a Recovery> {
         roster.recovery().filter(|recovery| recovery.run == self.id).ok_or_else(|| SUPERSEDED.into())
     }
+}
+
+fn keep(roster: &Roster) -> AdminRequest {
+    AdminRequest::Recover(RecoveryRequest::KeepRoster(roster.clone().into()))
 }

@@ -98,6 +98,8 @@ impl Admission {
         let (needs_room, is_log_full) = (write.value().is_some(), env.log.room.is_low());
         if id.is_none_or(|id| id.stamp.0 > env.clock.read(env.now).0 + STAMP_LEAD) {
             Some((FailureKind::Busy, "the write's stamp is ahead of the cluster's clock"))
+        } else if membership::has_too_few_voters_to_write(core, env) {
+            Some((FailureKind::Busy, "the key's group is on one disk until a second machine has copied it"))
         } else if !self.majority_can_log || ((needs_room || is_log_full) && !self.majority_has_room) {
             Some((FailureKind::DiskFull, "the disks of the key's group are full"))
         } else if is_log_full || (needs_room && env.health.disk_full) {

@@ -11,12 +11,19 @@
 use super::{Ability, Core};
 use crate::consensus::{Membership, Payload};
 use crate::env::Env;
+use crate::roster::REPLICAS;
 use crate::{Index, MachineId, Moment};
 
 /// Whether every machine that the roster lists is a voter.
 pub fn is_whole(core: &Core, env: &Env) -> bool {
     let voters = &core.consensus.membership().voters;
     env.roster.members_of(core.state.group()).iter().all(|member| voters.contains(member))
+}
+
+/// Whether a write would be acknowledged on one disk, although the cluster is large enough to promise two (Rule 6).
+/// That is so while a cluster grows from one machine, and after a recovery that found only one.
+pub fn has_too_few_voters_to_write(core: &Core, env: &Env) -> bool {
+    core.consensus.membership().voters.len() < 2 && env.roster.copies_due() == REPLICAS
 }
 
 /// The edition that the group has caught up with, if the roster is waiting to hear that.

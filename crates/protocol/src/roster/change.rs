@@ -8,7 +8,7 @@ use rightlink_wire::{Address, FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 
 use super::planner::{self, Move};
-use super::{Applicant, Loss, Roster, RunId, Stage, drain, growth, loss, repair};
+use super::{Applicant, Finding, Loss, Roster, RunId, Stage, drain, findings, growth, loss, repair};
 use crate::admin::{AdminReply, Setting};
 use crate::consensus::Position;
 use crate::{MachineId, Start};
@@ -56,6 +56,8 @@ pub enum Change {
     NoteSalvage(BTreeMap<GroupId, Position>),
     /// From a machine that is not in the cluster and keeps its data, or from one that it has called.
     Keeps(MachineId, Address),
+    /// From that operator, in between.
+    NoteRecovery(RunId, Finding),
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -135,6 +137,7 @@ impl Roster {
             Change::Keeps(machine, address) => self.note_keeper(machine, address),
             Change::BeginRecovery(loss) => loss::begin(self, loss)?,
             Change::ConcludeRecovery(run) => loss::conclude(self, run),
+            Change::NoteRecovery(run, finding) => findings::note(self, run, finding),
         }
         Ok(())
     }

@@ -147,7 +147,7 @@ mod tests {
             number: kept.recoveries().next(),
             run: RunId(1),
             groups: vec![FIRST_GROUP],
-            survivors: BTreeSet::new(),
+            survivors: Default::default(),
             absent: Vec::new(),
             full: BTreeSet::new(),
             founder: FOUNDER,

@@ -12,11 +12,13 @@ use serde::{Deserialize, Serialize};
 
 use super::era::{Blocks, EraEnd};
 use super::remains::Remains;
-use super::{Lineage, Roster, Stage, growth, is_roster_group, repair};
+use super::{Lineage, Ranges, Roster, Stage, Survivors, growth, is_roster_group, repair};
 use crate::{MachineId, Start};
 
 /// The cluster's clock leaps to a multiple of this many milliseconds, some 35 years, with each recovery.
 const STAMPS_PER_RECOVERY: u64 = 1 << 40;
+/// For so many recoveries the roster remembers which keys may have lost writes.
+const RECOVERIES_KEPT: usize = 3;
 
 /// Counts the runs of a recovery that a cluster has begun, from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,7 +49,9 @@ pub struct RunId(pub u64);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Recoveries {
     latest: RecoveryNumber,
-    open: Option<Recovery>,
+    pub open: Option<Recovery>,
+    /// The keys that may have lost writes in the last few recoveries that had any, the latest last.
+    at_risk: Vec<Ranges>,
     pub lineage: Lineage,
     pub blocks: Blocks,
     pub era_ends: Vec<EraEnd>,
@@ -63,8 +67,12 @@ pub struct Recovery {
     pub run: RunId,
     /// The groups that were retired. Their replicas are halted, and kept at least until the recovery ends.
     pub lost: BTreeSet<GroupId>,
-    /// The machines on which some run found a replica of a lost group.
-    pub survivors: BTreeSet<MachineId>,
+    /// What any run has found of the lost groups.
+    pub survivors: Survivors,
+    /// The keys that may have lost writes. It is recorded before any of them is served again.
+    pub at_risk: Ranges,
+    /// The leaves that could not be read, by the last run that tried them all. No others may be given up.
+    pub unreadable: Ranges,
     /// The machines whose disks the latest run found full. They are given no seat until the recovery ends.
     pub full: BTreeSet<MachineId>,
     /// The successor of each run, the latest last.
@@ -78,8 +86,8 @@ pub struct Loss {
     pub number: RecoveryNumber,
     pub run: RunId,
     pub groups: Vec<GroupId>,
-    /// The machines that answer, and hold something of those groups.
-    pub survivors: BTreeSet<MachineId>,
+    /// What the machines that answer hold of those groups.
+    pub survivors: Survivors,
     /// The machines that do not answer. No group may be left that would report them missing.
     pub absent: Vec<MachineId>,
     /// The machines whose disks are full. Such a machine takes no copy, so a successor that included it would never open.
@@ -97,6 +105,11 @@ impl Roster {
     /// The latest run of a recovery, whether or not it has ended.
     pub fn recoveries(&self) -> RecoveryNumber {
         self.recoveries.latest
+    }
+
+    /// The keys that may have lost writes in each of the last few recoveries that have ended, the latest last.
+    pub fn ranges_at_risk(&self) -> &[Ranges] {
+        &self.recoveries.at_risk
     }
 
     /// The runs from which this roster descends.
@@ -149,12 +162,15 @@ pub fn begin(roster: &mut Roster, loss: Loss) -> Result<(), String> {
     recovery.number = number;
     recovery.lost.extend(lost);
     recovery.full = full;
-    recovery.survivors.extend(survivors);
+    recovery.survivors.merge(survivors);
     recovery.successors.push(successor);
     Ok(())
 }
 
 /// Closes the recovery, unless a later run has taken over.
 pub fn conclude(roster: &mut Roster, run: RunId) {
-    roster.recoveries.open.take_if(|recovery| recovery.run == run);
+    let Recoveries { open, at_risk, .. } = &mut roster.recoveries;
+    let Some(recovery) = open.take_if(|recovery| recovery.run == run) else { return };
+    at_risk.extend(Some(recovery.at_risk).filter(|ranges| !ranges.list.is_empty()));
+    at_risk.drain(..at_risk.len().saturating_sub(RECOVERIES_KEPT));
 }

@@ -14,6 +14,7 @@
 //! | `drain` | when a machine is removed, and which groups retire with it |
 //! | `loss` | how groups that have lost their majority are given up |
 //! | `remains` | which replicas of those groups must be kept |
+//! | `findings` | what is remembered of the survivors, and of the keys that may have lost writes |
 //! | `era` | how numbers stay unique when the roster's own group is one of them |
 //! | `lineage` | whether two rosters come from recoveries that knew nothing of each other |
 
@@ -21,6 +22,7 @@ mod amendment;
 mod change;
 mod drain;
 mod era;
+mod findings;
 mod growth;
 mod lineage;
 mod loss;
@@ -41,6 +43,7 @@ pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
 pub(crate) use self::change::{Change, Description, Draft};
 pub use self::era::{SpentGroups, is_roster_group};
+pub use self::findings::{Finding, Ranges, Survivors};
 pub use self::lineage::Lineage;
 use self::loss::Recoveries;
 pub use self::loss::{Loss, Recovery, RecoveryNumber, RunId};
@@ -243,11 +246,19 @@ impl Roster {
         self.groups.get(&group).map(|entry| entry.stage)
     }
 
-    /// Whether the group may be given nodes. The successor in an open recovery may not, because the operator is told
-    /// that all of its keys may have lost writes.
+    /// How many copies every record should have. Machines that are down count, since they are expected back or replaced.
+    pub fn copies_due(&self) -> usize {
+        REPLICAS.min(self.machines.len())
+    }
+
+    /// Whether the group may be given nodes. One that is short of members may not, because the giver drops its own
+    /// copies. Nor may the successor in an open recovery, because the operator is told that all of its keys may have
+    /// lost writes.
     pub fn is_open(&self, group: GroupId) -> bool {
         let is_successor = self.recovery().is_some_and(|recovery| recovery.successors.contains(&group));
-        !is_roster_group(group) && !is_successor && self.stage_of(group) == Some(Stage::Open)
+        let is_ready =
+            |entry: &GroupEntry| entry.stage == Stage::Open && entry.members.len() >= self.copies_due();
+        !is_roster_group(group) && !is_successor && self.groups.get(&group).is_some_and(is_ready)
     }
 
     /// False for a group that is only newer than this edition.

@@ -302,11 +302,52 @@ fn a_recovery_cancels_the_drain_of_a_survivor_that_was_still_taken_for_missing()
         number: roster.recoveries().next(),
         run: RunId(1),
         groups: vec![FIRST_GROUP],
-        survivors: BTreeSet::new(),
+        survivors: Default::default(),
         absent: vec![MachineId(1), MachineId(2)],
         full: BTreeSet::new(),
         founder: (founder, Start(3)),
     }));
     roster.apply(Change::Present(drained, Start(4)));
     assert_eq!(roster.members_of(roster.recovery().unwrap().successors[0]), [founder, drained]);
+}
+
+/// Returns three machines whose recovery began with only the third up, and the successor that it founded there. The
+/// others are still missing, and say that they have no room.
+fn successor_of_one_member() -> (Roster, GroupId) {
+    let (mut roster, absent) = (cluster(3, 0), [MachineId(1), MachineId(2)]);
+    let no_room = |machine| Change::Describe(machine, Description { zone: String::new(), has_room: false });
+    roster.apply_all(absent.map(no_room));
+    roster.apply(Change::BeginRecovery(Loss {
+        number: roster.recoveries().next(),
+        run: RunId(1),
+        groups: vec![FIRST_GROUP],
+        survivors: Default::default(),
+        absent: absent.into(),
+        full: BTreeSet::new(),
+        founder: (MachineId(3), Start(3)),
+    }));
+    let successor = roster.recovery().unwrap().successors[0];
+    settle(&mut roster);
+    roster.recoveries = Recoveries::default();
+    (roster, successor)
+}
+
+#[test]
+fn a_group_that_is_short_of_members_takes_no_records() {
+    let (mut roster, successor) = successor_of_one_member();
+    assert_eq!((roster.stage_of(successor), roster.members_of(successor).len()), (Some(Stage::Open), 1));
+    for machine in [1, 2] {
+        assert!(!roster.is_open(successor));
+        roster.apply(Change::Present(MachineId(machine), Start(0)));
+        settle(&mut roster);
+    }
+    assert!(roster.is_open(successor));
+}
+
+#[test]
+fn a_group_that_is_short_of_members_is_completed_although_no_machine_has_room() {
+    let (mut roster, successor) = successor_of_one_member();
+    roster.apply_all([1, 2].map(|machine| Change::Present(MachineId(machine), Start(0))));
+    settle(&mut roster);
+    assert_eq!(roster.members_of(successor).len(), REPLICAS);
 }

@@ -170,7 +170,9 @@ impl Disaster<'_> {
                 Advice::Vouch { machines } => {
                     machines.into_iter().for_each(|machine| self.world.tell(machine, &AdminRequest::Vouch));
                 }
-                Advice::AcceptLoss { groups, machines } => self.world.begin_recovery(&groups, &machines),
+                Advice::AcceptLoss { groups, machines, waivers } => {
+                    self.world.begin_recovery_with(&groups, &machines, waivers)
+                }
                 Advice::AddMachine => self.world.inject(Fault::Join)?,
                 Advice::Restart { .. } | Advice::Delete(_) => continue,
             }

@@ -218,7 +218,7 @@ impl<'a> Operator<'a> {
         self.is_to_be_interrupted = matches!(advice, Advice::AcceptLoss { .. });
         if let Advice::Vouch { machines } | Advice::Restart { machines } = advice {
             keep_some(machines, &mut self.rng);
-        } else if let Advice::AcceptLoss { groups, machines } = advice {
+        } else if let Advice::AcceptLoss { groups, machines, .. } = advice {
             keep_some(machines, &mut self.rng);
             if self.rng.bool() {
                 keep_some(groups, &mut self.rng);
@@ -247,8 +247,8 @@ impl<'a> Operator<'a> {
             }
             Advice::AddMachine => self.world.inject(Fault::Join)?,
             Advice::Delete(leaves) => self.give_up(leaves)?,
-            Advice::AcceptLoss { groups, machines } => {
-                self.world.begin_recovery(&groups, &machines);
+            Advice::AcceptLoss { groups, machines, waivers } => {
+                self.world.begin_recovery_with(&groups, &machines, waivers);
                 if std::mem::take(&mut self.is_to_be_interrupted) {
                     self.pass(&[5, 20, 100, 400, 1000])?;
                     self.world.interrupt_recovery();

@@ -1,6 +1,6 @@
 //! A disk that keeps the contract of [`rightlink_protocol::storage`], and takes every liberty that it allows.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -48,6 +48,8 @@ pub struct Image {
     rows: BTreeMap<Vec<u8>, Vec<u8>>,
     /// `None` for a damaged page.
     pages: BTreeMap<PageId, Option<Bytes>>,
+    /// The pages whose reads never finish.
+    hung: BTreeSet<PageId>,
     covered: LogSeq,
     log: VecDeque<Bytes>,
     pub damaged: bool,
@@ -67,8 +69,8 @@ struct Replaced {
 
 impl Image {
     pub fn blank(roster: Roster) -> Image {
-        let (rows, pages, covered, log) = Default::default();
-        Image { roster, rows, pages, covered, log, damaged: false, replaced: None }
+        let (rows, pages, hung, covered, log) = Default::default();
+        Image { roster, rows, pages, hung, covered, log, damaged: false, replaced: None }
     }
 
     fn last(&self) -> LogSeq {
@@ -137,6 +139,10 @@ impl Image {
 
     pub fn damage_pages(&mut self, share: f64, rng: &mut Rng) {
         self.pages.values_mut().filter(|_| rng.f64() < share).for_each(|page| *page = None);
+    }
+
+    pub fn hang_pages(&mut self, share: f64, rng: &mut Rng) {
+        self.hung.extend(self.pages.keys().filter(|_| rng.f64() < share));
     }
 
     /// Spoils one batch, and with it all that follow. Only a later batch can show that it had been synced.
@@ -234,6 +240,7 @@ impl Disk {
         match request {
             DiskRequest::Append(batch) => self.appends.push_back(batch),
             DiskRequest::Store(write) => self.stores.push_back(write),
+            DiskRequest::Read(page) | DiskRequest::Verify(page) if self.image.hung.contains(&page) => {}
             DiskRequest::Read(page) | DiskRequest::Verify(page) => self.reads.push(page),
         }
     }

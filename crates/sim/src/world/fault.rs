@@ -94,6 +94,8 @@ pub enum Injury {
     DamageLog,
     /// This share of them.
     DamagePages(f64),
+    /// Reads of this share of them never finish.
+    HangPages(f64),
     /// The store goes back by one checkpoint, and the log does not.
     StoreGoesBack,
 }
@@ -295,6 +297,7 @@ impl World {
         let image = &mut host.disk.image;
         match injury {
             Injury::DamagePages(share) => image.damage_pages(share, &mut self.rng),
+            Injury::HangPages(share) => image.hang_pages(share, &mut self.rng),
             _ if host.process.is_some() => {}
             Injury::Wipe => *image = Image::blank(roster),
             Injury::Restore => host.backup.iter().for_each(|backup| *image = backup.clone()),

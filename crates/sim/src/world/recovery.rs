@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_census::diagnosis;
-use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Position};
 use rightlink_protocol::recovery::{
-    Action, Failure, Procedure, Progress, RecoveryReply, RecoveryRequest, RunId,
+    Action, Failure, Procedure, Progress, RecoveryReply, RecoveryRequest, RunId, Waivers,
 };
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{MachineId, Time};
@@ -85,18 +85,24 @@ impl World {
 
     /// Begins a run, which goes on as the world does. Any earlier one is interrupted.
     pub fn begin_recovery(&mut self, groups: &[GroupId], through: &[MachineId]) {
+        self.begin_recovery_with(groups, through, Waivers::default());
+    }
+
+    /// The same, for a command that gives up more.
+    pub fn begin_recovery_with(&mut self, groups: &[GroupId], through: &[MachineId], waivers: Waivers) {
         self.interrupt_recovery();
-        self.begin_rival_recovery(groups, through);
+        self.begin_rival_recovery(groups, through, waivers);
     }
 
     /// Begins a run beside those that are under way, as a second operator might.
-    pub fn begin_rival_recovery(&mut self, groups: &[GroupId], through: &[MachineId]) {
+    pub fn begin_rival_recovery(&mut self, groups: &[GroupId], through: &[MachineId], waivers: Waivers) {
         trace!(self, Story, "operator: accept the loss of {groups:?}");
         let seeds = through.iter().map(|machine| self.hosts[machine].address.clone()).collect();
         let procedure = Procedure::new(
             RunId((self.recovery.latest + 1) * RUN_ID_STEP),
             groups.to_vec(),
             seeds,
+            waivers,
             self.setup.recovery_grace,
             &self.setup.limits,
         );
@@ -147,7 +153,11 @@ impl World {
     fn read_remains(&mut self, machine: MachineId, group: GroupId) -> Result<Vec<(Bytes, Bytes)>, Violation> {
         let (mut read, mut cursor, deadline) = (Vec::new(), Some(Key::first()), self.now + PATIENCE);
         while let Some(from) = &cursor {
-            let request = AdminRequest::Recover(RecoveryRequest::Remains(group, Fences::new(from, None)));
+            let request = AdminRequest::Recover(RecoveryRequest::Remains(
+                group,
+                Fences::new(from, None),
+                Position::default(),
+            ));
             match self.ask(machine, &request)? {
                 Some(AdminReply::Recovery(RecoveryReply::Remnants { remnants, next, .. })) => {
                     let records = remnants.iter().flat_map(|remnant| remnant.records.iter());

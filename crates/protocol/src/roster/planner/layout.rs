@@ -131,22 +131,24 @@ impl<'a> Layout<'a> {
 
     /// The machine to take the seat of `old`, or a new seat.
     ///
-    /// It must have room, unless the group is empty. Beyond that, these are wanted in this order: that it stays within
-    /// its limit; a zone that the other members are not in; a copy that it has already; the fewest seats; and the fewest
-    /// new pairs of machines that share a group, since two failures stop a range only in such a pair.
+    /// It must have room, unless the group is empty, or is short of members and no machine has room. Room is judged by
+    /// a machine's largest replica, and a short group may be far smaller. Beyond that, these are wanted in this order: that
+    /// it stays within its limit; a zone that the other members are not in; a copy that it has already; the fewest seats;
+    /// and the fewest new pairs of machines that share a group, since two failures stop a range only in such a pair.
     pub fn successor(&self, group: GroupId, old: Option<MachineId>) -> Option<MachineId> {
         let (entry, members) = (&self.roster.groups[&group], self.members(group));
         let mates: Vec<_> = members.iter().copied().filter(|&member| Some(member) != old).collect();
         let needs_room = entry.stage != Stage::Unborn && !is_roster_group(group);
-        let candidates = self.machines.iter().filter(|(id, machine)| {
-            machine.is_usable && (machine.has_room || !needs_room) && !members.contains(id)
-        });
+        let usable =
+            || self.machines.iter().filter(|(id, machine)| machine.is_usable && !members.contains(id));
+        let candidates = usable().filter(|(_, machine)| machine.has_room || !needs_room);
         let rank = |&(&id, machine): &(&MachineId, &Machine)| {
             let fit = (self.excess_with(id, group), self.zone_mates(id, &mates), !machine.has_room);
             let has_copy = entry.leaving().contains(&id);
             (fit, !has_copy, machine.groups.len(), self.strangers(id, mates.iter().copied(), group))
         };
-        candidates.min_by_key(rank).map(|(&id, _)| id)
+        let last_resort = || usable().filter(|_| old.is_none()).min_by_key(rank);
+        candidates.min_by_key(rank).or_else(last_resort).map(|(&id, _)| id)
     }
 
     /// The machines that an improvement may give a seat to: the least loaded of each zone, those with fewer seats first.

@@ -1,0 +1,25 @@
+# Bug 16: ten seconds of read errors made the salvage give up everything
+
+Status: fixed
+
+## How it showed
+
+An outside review failed the only survivor's reads for ten seconds. The run passed over every leaf and exited with 0, and the survivor dropped the only copy.
+
+## Cause
+
+A leaf that could not be read for three seconds was replaced by an older copy, or by an empty leaf, and the run concluded.
+
+## Fix
+
+Such a range stays without an owner, unless a replica with the same log supplies it. The run salvages the rest, records the unreadable ranges in the roster, and exits with 4.
+`--unreadable` gives up only the leaves that an earlier run recorded and that still cannot be read. `status` explains the flag, and adds it to its command.
+
+## Test
+
+In `sim/tests/salvage.rs`: `read_errors_that_pass_cost_no_records`, `an_older_copy_does_not_stand_in_for_a_leaf_that_cannot_be_read` and
+`damaged_leaves_are_given_up_only_by_the_flag`. Without the fix the first run of each succeeded.
+
+## Cost
+
+A survivor with a damaged page takes two runs, and no data moves between groups until the second. The roster changed its format, and the command has a new flag.

@@ -1,0 +1,24 @@
+# Bug 20: a cluster that had grown to three machines acknowledged writes on one disk
+
+Status: fixed
+
+## How it showed
+
+An outside review founded a cluster on one machine, admitted two more, and froze them before they had copied anything. `put` exited with 0.
+
+## Cause
+
+A new member votes only once it has caught up, and until then the founder is a majority by itself.
+
+## Fix
+
+Once the roster has three machines, a group with one voter refuses every write as busy. Reads go on. `status` says which groups are on one disk.
+
+## Test
+
+`a_cluster_that_has_grown_to_three_machines_acknowledges_no_write_on_one_disk`, in `sim/tests/sole_voters.rs`. Without the fix the put was acknowledged.
+
+## Cost
+
+Availability: from the third machine's admission, a group takes no writes until a second machine has copied it, and none for as long as both newcomers are down. To grow without
+that pause, add the third machine only when `status` shows that the second has caught up.
