@@ -1,6 +1,6 @@
 # A depot's proxy could use up the write ids of machines and of other depots
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -24,7 +24,7 @@ its 64 random bits and by the proxies that it goes through. A proxy can also sti
 ## Test
 
 `a_caller_that_knows_a_machines_write_ids_cannot_use_them_up` and `the_ids_of_one_depots_writes_cannot_be_used_up_from_another` in `races/at_most_once.rs`. Without the fix, the first read the old value after an
-acknowledged put, and the second had its put answered `FORGOTTEN`.
+acknowledged put, and the second had its put answered `FORGOTTEN`. `tests/known-issues/31-high-depots-share-write-ids.py` shows what is left.
 
 ## Cost
 
