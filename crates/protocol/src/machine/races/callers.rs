@@ -108,3 +108,21 @@ fn writes_that_are_stamped_in_the_future_leave_searches_for_another_party() {
     let other = trio.submit_as(OTHER_PARTY, follower, put("value"));
     assert_eq!(trio.wait(other), Outcome::Written);
 }
+
+#[test]
+fn a_leader_refuses_invented_sessions_and_serves_another_depot() {
+    let mut trio = Trio::new();
+    let [leader, ..] = trio.roles();
+    let delete = |depot: u32, session| Op::Write {
+        id: Some(WriteId { session: SessionId(session), number: 1, stamp: Stamp(1), settled_below: 1 }),
+        write: Write::Delete { key: depot.to_be_bytes().to_vec().into() },
+    };
+    let is_refused = (0..30).any(|burst| {
+        let sessions = burst * 10_000..(burst + 1) * 10_000;
+        let last =
+            sessions.map(|session| trio.submit(leader, delete(17, session))).fold(None, |_, last| Some(last));
+        matches!(trio.wait(last.unwrap()), Outcome::Failed(failure) if failure.message.contains("sessions"))
+    });
+    assert!(is_refused);
+    assert_eq!(trio.call(leader, delete(40, 1)), Outcome::Written);
+}

@@ -1,0 +1,28 @@
+# Invented sessions filled all three replicas, or collided in their hash table
+
+Status: fixed
+
+## How it showed
+
+In an outside review a scanner's three million deletes, each under a new session, left 850 MiB on every replica. A proxy's key chose sessions that collided, and
+2,000 deletes a second then stalled another depot.
+
+## Cause
+
+A group forgot no session that was younger than 150 s, however many there were, and hashed them without a secret.
+
+## Fix
+
+The table's hasher has a random key. A group counts the bytes of each depot's sessions, with their unsettled numbers and cursors. Its leader refuses as `OVERLOADED` a
+write that would add to them once the depot has seven eighths of what is left of 24 MiB. Repeats, known sessions with few unsettled writes, and depots with less
+than 64 KiB are still served. A group does not know its callers, so the depot stands in for the party.
+
+## Test
+
+`a_leader_refuses_invented_sessions_and_serves_another_depot`, `invented_sessions_are_refused_to_their_depots_alone` and `numbers_that_are_never_settled_count_too`
+met no refusal without the fix. `no_caller_can_tell_which_sessions_collide` found equal hashes.
+
+## Cost
+
+One depot can begin about 250,000 sessions in one group in 150 s. A caller that floods a depot gets new clients of that same depot refused until its sessions are forgotten.
+Each write computes a SipHash on each replica. No format changes.
