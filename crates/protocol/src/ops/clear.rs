@@ -18,20 +18,32 @@ pub fn apply(id: &WriteId, fences: &Fences, at: Index, state: &mut GroupState, l
     if let Some(last) = state.nodes.overlapping(Level::LEAF, &here).nth(limits.leaves_a_clear - 1) {
         here.high = here.high.min(last.fences().high.clone());
     }
+    let cursor = here.high.key().filter(|_| here.high < fences.high).cloned();
+    step(id, &fences.low, cursor, state, |nodes| empty(&here, at, nodes))
+}
+
+/// Takes one step of a range delete that begins at `low`, unless it is a repeat.
+pub fn step(
+    id: &WriteId,
+    low: &Key,
+    cursor: Option<Key>,
+    state: &mut GroupState,
+    remove: impl FnOnce(&mut Nodes),
+) -> Applied {
     let cleared =
         |upto: Option<&Key>| Outcome::Cleared { cursor: upto.map(|key| Bytes::copy_from_slice(key)) };
     // Every attempt finds its leaf by the low key, so that is the key with which the id must travel.
-    Applied::Done(match state.ledger.sessions.admit(id, &fences.low) {
+    Applied::Done(match state.ledger.sessions.admit(id, low) {
         Verdict::New => {
-            empty(&here, at, &mut state.nodes);
-            let cursor = here.high.key().filter(|_| here.high < fences.high);
-            state.ledger.sessions.note_cursor(id, &fences.low, cursor.cloned());
-            cleared(cursor)
+            remove(&mut state.nodes);
+            let outcome = cleared(cursor.as_ref());
+            state.ledger.sessions.note_cursor(id, low, cursor);
+            outcome
         }
         // The client goes on from the cursor under a new id, so any but the first attempt's would have it remove
         // some keys twice, or skip them.
-        Verdict::AlreadyApplied => match state.ledger.sessions.cursor(id, &fences.low).map(cleared) {
-            Some(outcome) => write::repeat(id, &fences.low, outcome, state),
+        Verdict::AlreadyApplied => match state.ledger.sessions.cursor(id, low).map(cleared) {
+            Some(outcome) => write::repeat(id, low, outcome, state),
             None => Outcome::failed(
                 FailureKind::Forgotten,
                 "the step was applied, but how far it got is forgotten",

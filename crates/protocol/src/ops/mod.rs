@@ -5,6 +5,7 @@
 //! that it finds, so it is harmless for a leader to propose one that has gone stale.
 
 pub mod clear;
+pub mod clear_in_place;
 pub mod expire;
 pub mod handoff;
 pub mod merge;
@@ -90,6 +91,7 @@ pub enum Command<'a> {
         #[serde(with = "serde_bytes", borrow)]
         value: Option<&'a [u8]>,
     },
+    ClearInPlace(clear_in_place::ClearInPlace),
 }
 
 /// Readies the processor's cache for a few dozen commands.
@@ -120,6 +122,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Write { id, key, value } => write::apply(&id, Record { key, value }, at, state),
         Command::PutIfAbsent { id, key, value } => put_if_absent::apply(&id, key, value, at, state),
         Command::Clear { id, fences } => clear::apply(&id, &fences, at, state, limits),
+        Command::ClearInPlace(step) => step.apply(at, state),
         Command::ForgetSessions { before } => {
             state.ledger.sessions.forget_before(before);
             state.nodes.note(Moment::SessionsForgotten);

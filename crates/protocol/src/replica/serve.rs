@@ -20,8 +20,9 @@ pub fn command(query: &Query) -> Command<'_> {
             match write {
                 Write::Put { key, value } => Command::Write { id, key, value: Some(value) },
                 Write::Delete { key } => Command::Write { id, key, value: None },
-                Write::Clear { from, to } => Command::Clear { id, fences: Fences::new(from, to.as_deref()) },
-                Write::PutIfAbsent { .. } => unreachable!("its command depends on the key's leaf"),
+                Write::Clear { .. } | Write::PutIfAbsent { .. } => {
+                    unreachable!("its command depends on the key's leaf")
+                }
             }
         }
         Ask::Post(facts) => Command::Post(facts.clone()),

@@ -1,9 +1,11 @@
 //! A revoked caller stays out, and a greedy one takes only its share.
 
+use bytes::Bytes;
 use rightlink_wire::{FailureKind, Op, Outcome, Scan, SessionId, Stamp, Write, WriteId};
 
 use super::trio::{RequestId, Trio, found, get, put};
 use crate::admin::{AdminRequest, Setting};
+use crate::roster::Settings;
 use crate::{ClientId, MachineId};
 
 const OTHER_PARTY: ClientId = ClientId(2);
@@ -125,4 +127,68 @@ fn a_leader_refuses_invented_sessions_and_serves_another_depot() {
     });
     assert!(is_refused);
     assert_eq!(trio.call(leader, delete(40, 1)), Outcome::Written);
+}
+
+fn numbered(number: u32) -> Bytes {
+    format!("{number:05}").into()
+}
+
+fn put_numbered(number: u32) -> Op {
+    Op::Write { id: None, write: Write::Put { key: numbered(number), value: "v".into() } }
+}
+
+fn clear(from: Bytes, to: Bytes) -> Op {
+    Op::Write { id: None, write: Write::Clear { from, to: Some(to) } }
+}
+
+/// Leaves of the usual size, after a range delete and a put for each of the even numbers below 1,000.
+fn after_small_range_deletes() -> (Trio, MachineId) {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, ..] = trio.roles();
+    for number in (0..1000).step_by(2) {
+        let only = clear(numbered(number), numbered(number + 1));
+        assert_eq!(trio.call(leader, only), Outcome::Cleared { cursor: None });
+        assert_eq!(trio.call(leader, put_numbered(number)), Outcome::Written);
+    }
+    (trio, leader)
+}
+
+fn keys_left(trio: &mut Trio, leader: MachineId) -> Vec<Bytes> {
+    let mut scan = Scan { from: "".into(), to: None, reverse: false, max_rows: 0, max_bytes: 0 };
+    let mut keys = Vec::new();
+    loop {
+        let Outcome::Page(page) = trio.call(leader, Op::Scan(scan.clone())) else {
+            panic!("the scan failed")
+        };
+        keys.extend(page.rows.iter().map(|(key, _)| Bytes::copy_from_slice(key)));
+        let Some(cursor) = page.cursor else { return keys };
+        scan.resume(cursor);
+    }
+}
+
+#[test]
+fn small_range_deletes_do_not_leave_a_leaf_for_each_record() {
+    let (trio, leader) = after_small_range_deletes();
+    let nodes: usize = trio.machine(leader).inspect().iter().map(|(.., nodes)| nodes.len()).sum();
+    assert!(nodes < 250, "{nodes} nodes");
+}
+
+#[test]
+fn a_range_delete_that_cuts_no_leaf_removes_exactly_its_keys() {
+    let (mut trio, leader) = after_small_range_deletes();
+    let mut expected: Vec<_> = (0..1000).step_by(2).map(numbered).collect();
+    for (from, to) in (121..990).step_by(20).map(|from| (from, from + 9)) {
+        // This put is ahead of the range delete in the log, and not yet in the leaf that the leader looks at.
+        trio.submit(leader, put_numbered(from + 2));
+        trio.run_ms(1);
+        let mut cursor = Some(numbered(from));
+        while let Some(from) = cursor {
+            let Outcome::Cleared { cursor: next } = trio.call(leader, clear(from, numbered(to))) else {
+                panic!("the range delete failed")
+            };
+            cursor = next;
+        }
+        expected.retain(|key| !(numbered(from)..numbered(to)).contains(key));
+    }
+    assert_eq!(keys_left(&mut trio, leader), expected);
 }

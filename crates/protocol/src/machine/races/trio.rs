@@ -83,8 +83,11 @@ pub struct Trio {
 impl Trio {
     /// Founds a cluster with small leaves, and runs it until its groups are whole and quiet.
     pub fn new() -> Trio {
+        Trio::with(Settings { leaf_records: 4, ..Settings::default() })
+    }
+
+    pub fn with(settings: Settings) -> Trio {
         let founder = |n| Applicant { address: format!("m{n}").into(), zone: String::new(), start: Start(n) };
-        let settings = Settings { leaf_records: 4, ..Settings::default() };
         let mut trio = Trio {
             roster: Roster::found(ClusterId(1), settings, &[1, 2, 3].map(founder)),
             hosts: BTreeMap::new(),

@@ -1,0 +1,33 @@
+# Idle connections and small range deletes held memory without a bound
+
+Status: fixed
+
+## How it showed
+
+In an outside review 900 idle connections of one scanner, each with one byte of a request pending, held 900 MiB. And 20,000 range deletes of one key, each followed by a put,
+left 530 MiB on every replica, also after a restart.
+
+## Cause
+
+The first byte of a frame kept the whole buffer of the frame before it, and was charged as one byte. A range delete cut the tree at both its bounds, and only empty leaves are merged.
+
+## Fix
+
+A connection is charged for all that its input buffer has held, and moves the beginning of a frame to a buffer of its own. Its output buffer shrinks as it is sent.
+
+A range delete that would add leaves cuts none if the leaves around it are on average less than an eighth full. The leader then reads the leaf, and logs the keys to remove
+together with the entry that last changed the leaf. If the leaf has changed by the time that this is applied, the step is answered `BUSY` and changes nothing.
+Memory still grows with the leaves that stored records need, which is bug 71.
+
+## Test
+
+| Test | Without the fix |
+|---|---|
+| `the_first_byte_of_a_frame_does_not_keep_the_buffer_of_the_last` | The buffer was still shared |
+| `small_range_deletes_do_not_leave_a_leaf_for_each_record` | There was a leaf for each record, or more |
+
+`a_range_delete_that_cuts_no_leaf_removes_exactly_its_keys` guards the new step, and fails without its check of the leaf's last change.
+
+## Cost
+
+A new command in the log. Among small leaves, a range delete that lies within one or two of them must read them, and is tried again if a write to the same leaf overtakes it.
