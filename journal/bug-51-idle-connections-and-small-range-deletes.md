@@ -14,6 +14,7 @@ The first byte of a frame kept the whole buffer of the frame before it, and was 
 ## Fix
 
 A connection is charged for all that its input buffer has held, and moves the beginning of a frame to a buffer of its own. Its output buffer shrinks as it is sent.
+Every connection is also charged for what it takes while idle, since a machine may be allowed a million files.
 
 A range delete that would add leaves cuts none if the leaves around it are on average less than an eighth full. The leader then reads the leaf, and logs the keys to remove
 together with the entry that last changed the leaf. If the leaf has changed by the time that this is applied, the step is answered `BUSY` and changes nothing.
@@ -24,10 +25,11 @@ Memory still grows with the leaves that stored records need, which is bug 71.
 | Test | Without the fix |
 |---|---|
 | `the_first_byte_of_a_frame_does_not_keep_the_buffer_of_the_last` | The buffer was still shared |
+| `idle_connections_are_charged_however_many_files_there_are` | The party got seven eighths of a million |
 | `small_range_deletes_do_not_leave_a_leaf_for_each_record` | There was a leaf for each record, or more |
 
 `a_range_delete_that_cuts_no_leaf_removes_exactly_its_keys` guards the new step, and fails without its check of the leaf's last change.
 
 ## Cost
 
-A new command in the log. Among small leaves, a range delete that lies within one or two of them must read them, and is tried again if a write to the same leaf overtakes it.
+With TLS one name can have 10,240 native connections to a machine, or 3,400 for gRPC and HTTP. There is a new command in the log. Among small leaves, a range delete that lies within one or two of them must read them, and is tried again if a write to the same leaf overtakes it.

@@ -18,11 +18,13 @@ const HELD_PER_FREE: usize = 7;
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
 /// Beyond this, the party's new work is refused. That leaves room to finish the rest, and to say so.
 const ADMIT_BELOW_BYTES: usize = MAX_BUFFERED_BYTES / 4 * 3;
+/// What a party's connections may take while they are idle. That leaves some room for their work.
+const MAX_CONNECTION_BYTES: usize = 160 << 20;
 /// Why work is refused for that.
 pub const OVER_ALLOWANCE: &str =
     "this caller has more under way on this machine than its share of the memory allows";
 /// Less than this is not worth the counting.
-const PETTY_BYTES: usize = 16 * 1024;
+const PETTY_BYTES: usize = 4 * 1024;
 
 /// Whom a connection is charged to.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -53,6 +55,7 @@ struct Account {
 pub struct Share {
     _client: Arc<()>,
     _connection: Arc<()>,
+    _when_idle: Charge,
     account: Arc<Account>,
     buffered_bytes: usize,
 }
@@ -90,7 +93,8 @@ impl Quota {
         strangers <= MAX_STRANGERS && strangers + self.clients() <= self.max_callers
     }
 
-    pub fn share_for(&mut self, party: Party) -> Option<Share> {
+    /// `idle_bytes` is what the connection takes even while it is idle.
+    pub fn share_for(&mut self, party: Party, idle_bytes: usize) -> Option<Share> {
         let clients = self.clients();
         if self.accounts.len() > 2 * clients {
             self.accounts.retain(|_, account| Arc::strong_count(account) > 1);
@@ -101,7 +105,14 @@ impl Quota {
             Arc::new(Account { party: party.clone(), number: self.last_number, buffered_bytes, connections })
         });
         let (held, free) = (Arc::strong_count(&account.connections) - 1, self.max_clients - clients);
-        (held / HELD_PER_FREE < free).then(|| Share {
+        if held / HELD_PER_FREE >= free || held * idle_bytes >= MAX_CONNECTION_BYTES {
+            return None;
+        }
+        let mut when_idle = Charge { account: account.clone(), bytes: 0 };
+        // A party that is busy may still connect. If it is overdrawn, its next large request finds that out.
+        when_idle.add(idle_bytes);
+        Some(Share {
+            _when_idle: when_idle,
             _client: self.clients.clone(),
             _connection: account.connections.clone(),
             account: account.clone(),
@@ -199,7 +210,7 @@ mod tests {
     #[test]
     fn whoever_takes_all_that_it_can_leaves_room_for_the_next() {
         let mut quota = Quota::new(20_000);
-        let mut take_all = |name| std::iter::from_fn(|| quota.share_for(named(name))).collect::<Vec<_>>();
+        let mut take_all = |name| std::iter::from_fn(|| quota.share_for(named(name), 0)).collect::<Vec<_>>();
         let shares = ["a", "b", "c"].map(&mut take_all);
         assert_eq!(shares.each_ref().map(Vec::len), [16_156, 2_020, 252]);
         drop(shares);
@@ -209,10 +220,10 @@ mod tests {
     #[test]
     fn work_is_charged_until_it_ends_though_its_connection_has_gone() {
         let mut quota = Quota::new(1000);
-        let mut charge = quota.share_for(named("a")).unwrap().open_charge();
+        let mut charge = quota.share_for(named("a"), 0).unwrap().open_charge();
         assert!(charge.admit(ADMIT_BELOW_BYTES));
         let key = charge.attach_to("a request".into()).slice(..1);
-        let [again, other] = ["a", "b"].map(|name| quota.share_for(named(name)).unwrap());
+        let [again, other] = ["a", "b"].map(|name| quota.share_for(named(name), 0).unwrap());
         assert!(!again.open_charge().admit(1));
         assert!(other.open_charge().admit(1));
         drop(key);
@@ -220,9 +231,19 @@ mod tests {
     }
 
     #[test]
+    fn idle_connections_are_charged_however_many_files_there_are() {
+        let mut quota = Quota::new(1 << 20);
+        let shares: Vec<_> = std::iter::from_fn(|| quota.share_for(named("a"), 64 << 10)).collect();
+        assert_eq!(shares.len(), 2560);
+        assert!(!shares[0].open_charge().admit(64 << 20));
+        assert!(quota.share_for(named("b"), 64 << 10).is_some());
+    }
+
+    #[test]
     fn a_party_that_hoards_loses_only_its_own_connections() {
         let mut quota = Quota::new(1000);
-        let [mut first, mut second, mut other] = ["a", "a", "b"].map(|n| quota.share_for(named(n)).unwrap());
+        let [mut first, mut second, mut other] =
+            ["a", "a", "b"].map(|n| quota.share_for(named(n), 0).unwrap());
         assert!(first.note_buffered(MAX_BUFFERED_BYTES).is_ok());
         assert!(second.note_buffered(PETTY_BYTES).is_err());
         assert!(other.note_buffered(PETTY_BYTES).is_ok());
