@@ -59,8 +59,7 @@ pub struct Revocations {
 impl Revocations {
     pub fn new(now: Instant, guard: Arc<Guard>, machine: &mut Machine) -> Revocations {
         machine.confirm_roster();
-        // Only a founder's guard is still open, and its roster is the first that there is.
-        let closed_until = Some(if guard.is_open() { now } else { now + CONFIRMATION_PATIENCE });
+        let closed_until = Some(now + CONFIRMATION_PATIENCE);
         let mut revocations = Revocations { guard, roster_edition: 0, closed_until };
         revocations.follow(now, machine);
         revocations

@@ -102,6 +102,11 @@ impl Waiting {
                 self.note(now, applicant);
                 self.list(now)
             }
+            // This machine cannot know that the caller is revoked, and its peers would take a later edition for news.
+            Ok(AdminRequest::Found(roster)) if !roster.is_first_edition() => failed(
+                FailureKind::Invalid,
+                "the roster is not that of a new cluster. Nothing was changed.".into(),
+            ),
             Ok(AdminRequest::Found(roster)) => self.found(*roster),
             Ok(_) => self.not_yet(),
             Err(error) => failed(FailureKind::Invalid, format!("the admin request is malformed: {error}")),

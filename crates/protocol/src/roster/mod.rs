@@ -230,6 +230,11 @@ impl Roster {
         roster
     }
 
+    /// Whether nothing has changed since [`Roster::found`].
+    pub fn is_first_edition(&self) -> bool {
+        self.edition == FIRST_EDITION
+    }
+
     pub fn machine_at(&self, address: &str) -> Option<MachineId> {
         self.machines.iter().find(|(_, entry)| &*entry.address == address).map(|(&id, _)| id)
     }

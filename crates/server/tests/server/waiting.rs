@@ -55,6 +55,16 @@ fn it_founds_only_a_cluster_that_lists_it_and_then_serves_no_earlier_connection(
 }
 
 #[test]
+fn it_founds_no_cluster_whose_roster_could_displace_that_of_a_running_one() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(options(dir.path()));
+    let mut forged = new_roster(&node.applicants());
+    forged.edition = 1_000_000;
+    assert_eq!(node.connect().admin(&AdminRequest::Found(forged)).unwrap_err().kind, FailureKind::Invalid);
+    assert!(files(dir.path()).is_empty());
+}
+
+#[test]
 fn a_machine_with_no_seeds_joins_through_a_peer_that_calls_and_then_answers_it() {
     let dir = tempdir().unwrap();
     let node = Node::start(options(dir.path()));

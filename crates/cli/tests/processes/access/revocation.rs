@@ -1,7 +1,11 @@
 //! Shutting an identity out.
 
+use std::time::{Duration, Instant};
+
 use rightlink_gateway::proto::{GetRequest, PutRequest};
 use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::roster::{Applicant, Roster, Settings};
+use rightlink_protocol::{ClusterId, Start};
 use rightlink_wire::FailureKind;
 
 use super::intruder::{Intruder, failure};
@@ -94,6 +98,28 @@ async fn a_call_to_a_node_on_a_new_disk_is_not_carried_into_the_cluster() {
     assert_eq!(response.headers()["grpc-status"], UNAVAILABLE);
     // It was refused for want of a list, and not after trying until its time ran out.
     assert!(response.headers()["grpc-message"].to_str().unwrap().contains("revoked"), "{response:?}");
+}
+
+/// A node on a new disk takes any admin's roster, which may name the machines of a cluster that has revoked that admin.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_founder_waits_for_the_rosters_leader_before_it_lets_callers_in() {
+    let cluster = Cluster::up(3, "--secure");
+    let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "admin")));
+    cluster.local.kill(&[0, 1, 2]).unwrap();
+    std::fs::remove_dir_all(cluster.local.data_dir(2)).unwrap();
+    cluster.local.start(&[2]).unwrap();
+    let mut line = eventually("it lets callers in", async || thief.connect().ok()).await;
+
+    let founder = |node| Applicant {
+        address: cluster.local.address(node).into(),
+        zone: String::new(),
+        start: Start(1),
+    };
+    let roster = Roster::found(ClusterId(1), Settings::default(), &[0, 1, 2].map(founder));
+    let began = Instant::now();
+    assert_eq!(failure(&line.call(&admin(&AdminRequest::Found(Box::new(roster)))).unwrap()), None);
+    eventually("it stops waiting", async || thief.connect().ok()).await;
+    assert!(began.elapsed() > Duration::from_secs(2));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
