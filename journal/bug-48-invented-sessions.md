@@ -26,3 +26,8 @@ met no refusal without the fix. `no_caller_can_tell_which_sessions_collide` foun
 
 One depot can begin about 250,000 sessions in one group in 150 s. A caller that floods a depot gets new clients of that same depot refused until its sessions are forgotten.
 Each write computes a SipHash on each replica. No format changes.
+
+## Tests that changed
+
+`half_a_million_sessions_go_with_a_snapshot_and_with_a_leaf` made 520,000 sessions in one depot, which a leader now refuses. It raises `session_bytes` to 64 MiB, and keeps its workload and
+all its assertions.

@@ -35,6 +35,8 @@ pub struct Limits {
     pub leaves_a_clear: usize,
     /// How long a group remembers a client that has stopped writing to it.
     pub session_life: Duration,
+    /// With this much of sessions, when encoded, a leader takes few new ones. It is room for about 280,000.
+    pub session_bytes: usize,
     pub shortest_scrub_rest: Duration,
     /// How often a leader looks at its load. All the patience of balancing is counted in these.
     pub balance_window: Duration,
@@ -83,6 +85,7 @@ impl Default for Limits {
             facts_a_post: 256,
             leaves_a_clear: 512,
             session_life: Duration::from_secs(600),
+            session_bytes: 24 << 20,
             shortest_scrub_rest: Duration::from_secs(60),
             balance_window: Duration::from_millis(250),
             batch_rate: 24_000.0,

@@ -85,7 +85,9 @@ fn a_leaf_that_is_larger_than_any_frame_moves() -> Result<(), Violation> {
 #[test]
 fn half_a_million_sessions_go_with_a_snapshot_and_with_a_leaf() -> Result<(), Violation> {
     const SESSIONS: usize = 520_000;
-    let (mut world, leader, follower) = cluster(Setup::default())?;
+    // Handoffs can bring a group more sessions than its leader would take from clients.
+    let limits = Limits { session_bytes: 64 << 20, ..Limits::default() };
+    let (mut world, leader, follower) = cluster(Setup { limits, ..Setup::default() })?;
     world.inject(Fault::Crash(follower, Crash::Kill))?;
     let mut rng = Rng::with_seed(1);
     let writes = (0..SESSIONS).map(|_| {

@@ -109,7 +109,7 @@ impl Admission {
                 FailureKind::Busy,
                 "the key's leaf is damaged, and no replica is known to have a sound copy",
             ))
-        } else if id.is_some_and(|id| !core.state.ledger.sessions.has_room_for(&id, write)) {
+        } else if id.is_some_and(|id| !core.state.ledger.sessions.has_room_for(&id, write, &env.limits)) {
             Some((
                 FailureKind::Overloaded,
                 "this depot's writers have more sessions than the key's group can remember",
