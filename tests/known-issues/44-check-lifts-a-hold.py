@@ -23,7 +23,9 @@ with Cluster(14000, 3) as cluster:
             time.sleep(0.5)
         return count
 
-    cluster.cli("import", input="".join(f"17,2001-01-01T00:00:00Z,parcel-{n},old\n" for n in range(RECORDS)), check=True)
+    cluster.cli(
+        "import", input="".join(f"17,2001-01-01T00:00:00Z,parcel-{n},old\n" for n in range(RECORDS)), check=True
+    )
     cluster.cli("hold", "moves", "1h", check=True)
     cluster.cli("set", "retention", "30d", "--depots", "17", "--yes", check=True)
     if count_after_waiting(20) < RECORDS:
