@@ -1,4 +1,4 @@
-"""While c is down, a is moved to another computer with an exact copy of its
+"""While c is down, a crashes and is moved to another computer with an exact copy of its
 disk, and the operator vouches for that, truthfully. a and b confirm a write. Later the first computer starts its
 node again, on the directory that was left there, and its mark proves it. With c, which never heard of the move, it
 serves the old value.
@@ -22,7 +22,7 @@ with Site(watermarks=True) as site:
     time.sleep(1)
     if not CONTROL:
         site.kill("c")
-    site.stop("a"), site.copy("a", "a2"), site.start("a2", computer="second")
+    site.kill("a"), site.copy("a", "a2"), site.start("a2", computer="second")
     time.sleep(3)
     if CONTROL:
         site.until_well(), site.kill("c")

@@ -113,7 +113,8 @@ impl Disk {
             Box::new(on_event),
             Box::new(move || drop(wake_store.send(Job::WatchRoom))),
         ));
-        let watermark = Watermark::open(&context, options.watermark_path.as_deref())?;
+        let watermark =
+            Watermark::open(&context, options.watermark_path.as_deref(), options.mark_path.as_deref())?;
         let (log, store, recovered) = recovery::recover(&context, options.mark_path, watermark.as_ref())?;
         let notes = watermark.iter().map(Watermark::link_note).chain([log.head_note()]).collect();
         let small_files = SmallFiles::new(&context, notes, options.constant_files);

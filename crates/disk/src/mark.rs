@@ -68,6 +68,12 @@ impl MarkFile {
         Ok((MarkFile { fs: fs.clone(), place, boot }, saved.map(|(_, mark)| mark)))
     }
 
+    /// Makes the mark at `path`, if there is one, speak for no group. It still shows how far the disk had got.
+    pub fn withdraw_proofs(fs: &Arc<dyn FileSystem>, path: Option<&Path>) -> Result<()> {
+        let (mut file, mark) = MarkFile::open(fs, path.map(Path::to_owned))?;
+        mark.map_or(Ok(()), |mark| file.save(&mark.without_proofs()))
+    }
+
     pub fn save(&mut self, mark: &Mark) -> Result<()> {
         match &self.place {
             Some((file, _)) if file.write(0, &seal(&(&self.boot, mark))).is_err() => self.abandon(),

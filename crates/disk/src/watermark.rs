@@ -9,6 +9,10 @@
 //! raises an epoch in the watermark, and then in a file of the data directory, the *link*. A watermark whose epoch
 //! is behind the link's is stale, and is ignored. One that the link does not name proves nothing either. But if its
 //! epoch is ahead, the directory may be a copy from before it was begun, so it is kept as evidence of that.
+//!
+//! A copy of the directory from before such a start still has the old link, which fits the stale watermark. Only the other
+//! machines can tell that pair that it is old. So a start that does not continue its predecessor's watermark gives up the
+//! proofs of its mark too, and has to claim an incarnation that they all record.
 
 use std::ffi::OsStr;
 use std::io::ErrorKind;
@@ -25,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use crate::context::Context;
 use crate::error::{DiskError, Doing, Result};
 use crate::fs::{File, FileSystem, Lock, SECTOR_BYTES, aligned, create_dir_durably, retry_read};
+use crate::mark::MarkFile;
 use crate::note::Note;
 use crate::seal::{seal, unseal};
 
@@ -38,16 +43,22 @@ pub fn watermark_path(dir: &Path, cluster: ClusterId, machine: MachineId) -> Pat
 }
 
 /// What the data directory knows of its watermark.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct Link {
     /// The watermark that the last start kept, or `None` if it kept none.
     path: Option<Vec<u8>>,
+    id: Option<WatermarkId>,
     epoch: u64,
 }
 
+/// Drawn when a watermark is begun. It tells apart two that have had the same path, on two computers or two volumes.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct WatermarkId(u64);
+
 /// One value of the watermark.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct Slot {
+    id: WatermarkId,
     epoch: u64,
     /// Counts the writes, to tell which of the two slots is the newer.
     number: u64,
@@ -67,8 +78,12 @@ pub(crate) struct Watermark {
 
 impl Watermark {
     /// Opens or creates the watermark at `path`, and invalidates any other that this disk has kept. Call this at
-    /// every start, even with no `path`, before the log is appended to.
-    pub fn open(context: &Arc<Context>, path: Option<&Path>) -> Result<Option<Watermark>> {
+    /// every start, even with no `path`, before the mark at `mark_path` is read.
+    pub fn open(
+        context: &Arc<Context>,
+        path: Option<&Path>,
+        mark_path: Option<&Path>,
+    ) -> Result<Option<Watermark>> {
         let has_link = context.exists(LINK_FILE)?;
         if path.is_none() && !has_link {
             return Ok(None);
@@ -76,16 +91,24 @@ impl Watermark {
         let (note, link) = Note::open::<Link>(context, LINK_FILE)?;
         let note = Arc::new(note);
         // A damaged link may have said that the watermark is stale.
-        let link = link.unwrap_or(Link { path: None, epoch: 0 });
+        let may_have_kept_one = has_link && link.as_ref().is_none_or(|link| link.id.is_some());
+        let link = link.unwrap_or_default();
+        let mut watermark = path.map(|path| Watermark::read(context, path, note.clone())).transpose()?;
+        let is_continued = watermark
+            .as_ref()
+            .is_some_and(|kept| Some(kept.slot.id) == link.id && kept.slot.epoch >= link.epoch);
+        // This comes before the link is changed, so that a crash cannot undo it.
+        if may_have_kept_one && !is_continued {
+            MarkFile::withdraw_proofs(&context.fs, mark_path)?;
+        }
         let linked_path = link.path.as_deref().map(|bytes| Path::new(OsStr::from_bytes(bytes)));
         if let Some(old) = linked_path.filter(|&old| Some(old) != path) {
             remove_unless_in_use(&*context.fs, old);
         }
 
-        let mut watermark = path.map(|path| Watermark::read(context, path, note.clone())).transpose()?;
         let mut epoch = link.epoch;
         if let Some(watermark) = &mut watermark {
-            if has_link && (linked_path != path || watermark.slot.epoch < link.epoch) {
+            if has_link && !is_continued {
                 let evidence = watermark.slot.mark.take().filter(|_| watermark.slot.epoch > link.epoch);
                 watermark.slot.mark = evidence.map(Mark::without_proofs);
             }
@@ -93,7 +116,8 @@ impl Watermark {
             watermark.slot.epoch = epoch;
             watermark.write_both_slots()?;
         }
-        note.write(&Link { path: path.map(|path| path.as_os_str().as_bytes().to_vec()), epoch })?;
+        let id = watermark.as_ref().map(|kept| kept.slot.id);
+        note.write(&Link { path: path.map(|path| path.as_os_str().as_bytes().to_vec()), id, epoch })?;
         Ok(watermark)
     }
 
@@ -114,7 +138,8 @@ impl Watermark {
         let mut bytes = vec![0; size.min(2 * SLOT_BYTES)];
         retry_read(|| file.read_device(0, &mut bytes)).doing("read", path)?;
         let slots = bytes.chunks(SLOT_BYTES).filter_map(|bytes| unseal::<Slot>(bytes).ok());
-        let slot = slots.max_by_key(|slot| slot.number).unwrap_or_default();
+        let blank = || Slot { id: WatermarkId(fastrand::u64(..)), epoch: 0, number: 0, mark: None };
+        let slot = slots.max_by_key(|slot| slot.number).unwrap_or_else(blank);
         Ok(Watermark {
             context: context.clone(),
             path: path.to_owned(),

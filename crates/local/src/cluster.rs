@@ -21,6 +21,8 @@ const SPAWNING_THREADS: usize = 8;
 /// How long nodes get to stop by themselves before they are killed.
 const GRACE: Duration = Duration::from_secs(5);
 const LOG_LINES_QUOTED: usize = 5;
+/// Holds the watermarks, unless the settings name another place.
+const WATERMARKS: &str = "watermarks";
 
 /// A place for one node other than the loopback interface, such as a network namespace.
 #[derive(Clone, Debug)]
@@ -117,9 +119,10 @@ impl LocalCluster {
         self.dir.join(format!("node-{node}"))
     }
 
-    /// Where the node keeps its watermark, if the cluster has them.
-    pub fn watermark_dir(&self, node: usize) -> Option<PathBuf> {
-        Some(self.settings.watermark_dir.as_ref()?.join(format!("node-{node}")))
+    /// Where the node keeps its watermark.
+    pub fn watermark_dir(&self, node: usize) -> PathBuf {
+        let all = self.settings.watermark_dir.clone().unwrap_or_else(|| self.dir.join(WATERMARKS));
+        all.join(format!("node-{node}"))
     }
 
     pub fn log_path(&self, node: usize) -> PathBuf {
@@ -219,10 +222,8 @@ impl LocalCluster {
         if !sponsors.is_empty() {
             command.args(["--join", &sponsors.join(",")]);
         }
-        match self.watermark_dir(node) {
-            Some(dir) => command.arg("--watermark-dir").arg(dir),
-            None => command.env_remove("RIGHTLINK_WATERMARK_DIR"),
-        };
+        command.arg("--watermark-dir").arg(self.watermark_dir(node));
+        command.args(self.settings.trust_watermarks.then_some("--trust-watermark"));
         if let Some(megabytes) = self.settings.cache_mb {
             command.args(["--cache-mb", &megabytes.to_string()]);
         }
@@ -266,16 +267,23 @@ impl LocalCluster {
     /// Whether any node has a file in the directory. If so before the first start, the file is not this crate's.
     pub fn has_node_files(&self) -> bool {
         let files = |node| [self.data_dir(node), self.log_path(node), self.pid_path(node)];
-        self.nodes().into_iter().flat_map(files).any(|path| path.symlink_metadata().is_ok())
+        self.nodes()
+            .into_iter()
+            .flat_map(files)
+            .chain([self.dir.join(WATERMARKS)])
+            .any(|path| path.symlink_metadata().is_ok())
     }
 
-    /// Kills every node and deletes all that this crate made in the directory. Other files stay, and so does the
-    /// directory for watermarks, which others may share. A watermark names its cluster, so it misleads no other.
+    /// Kills every node and deletes all that this crate made in the directory. Other files stay, and so does a
+    /// directory that was given for watermarks, which others may share. A watermark names its cluster, so it misleads no other.
     pub fn destroy(&self) -> Result<(), LocalError> {
         let nodes = self.nodes();
         self.kill(&nodes)?;
         for node in nodes {
             remove(&self.data_dir(node), fs::remove_dir_all)?;
+            if self.settings.watermark_dir.is_none() {
+                remove(&self.watermark_dir(node), fs::remove_dir_all)?;
+            }
             remove(&self.log_path(node), fs::remove_file)?;
             remove(&self.pid_path(node), fs::remove_file)?;
         }
@@ -283,7 +291,8 @@ impl LocalCluster {
             remove(&certificates.dir, fs::remove_dir_all)?;
         }
         remove(&self.dir.join(SETTINGS_FILE), fs::remove_file)?;
-        // This fails, as it should, if anything else is kept there.
+        // These fail, as they should, if anything else is kept there.
+        let _ = fs::remove_dir(self.dir.join(WATERMARKS));
         let _ = fs::remove_dir(&self.dir);
         Ok(())
     }

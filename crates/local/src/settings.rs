@@ -22,8 +22,12 @@ pub struct Settings {
     /// With TLS, under an authority of its own.
     #[serde(default)]
     pub secure: bool,
-    /// An absolute path. Node I keeps its watermark in the subdirectory `node-I`.
+    /// An absolute path. Node I keeps its watermark in the subdirectory `node-I`. By default it is `watermarks`
+    /// in the cluster's directory.
     pub watermark_dir: Option<PathBuf>,
+    /// The nodes are started with `--trust-watermark`.
+    #[serde(default)]
+    pub trust_watermarks: bool,
 }
 
 impl Settings {

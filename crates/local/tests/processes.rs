@@ -22,6 +22,7 @@ fn settings(ports: &PortLease) -> Settings {
         nodes: 3,
         base_port: ports.base(),
         watermark_dir: None,
+        trust_watermarks: false,
         leaf_records: Some(8),
         fanout: None,
         cache_mb: None,

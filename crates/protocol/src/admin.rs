@@ -304,7 +304,7 @@ pub enum ProofStatus {
         from: Vec<MachineId>,
         forgetful: bool,
     },
-    /// A majority of the group is known to have lost data. Only an operator can let it serve again.
+    /// A majority of the group has lost data, or runs on disks that nothing speaks for. Only an operator can let it serve again.
     MajorityForgot {
         forgetful: bool,
     },

@@ -3,7 +3,7 @@
 //! There are three places. The *log* is a numbered sequence of batches, shared by all of the machine's
 //! groups, and read only after a restart. The *store* holds immutable pages of records and small named rows,
 //! changed by atomic writes. The *mark* is a note kept away from both, which shows whether they have gone
-//! back in time. A reboot clears it, so a machine may keep a copy of it, the *watermark*, on another disk.
+//! back in time. A reboot clears it, so a machine also keeps a copy of it, the *watermark*, on a disk.
 //!
 //! A sync that fails is never reported here: the driver stops the machine. Nor is a read that fails during a
 //! start: the start fails, and the next one finds the same data.
@@ -42,9 +42,12 @@ pub struct Mark {
     pub synced: LogSeq,
     /// The groups for which the disk is proven to have forgotten nothing.
     pub proven: Vec<GroupId>,
-    /// The groups for which it has forgotten nothing either, on the word of a watermark or a token. Their replicas
-    /// ask the other voters before they take part.
+    /// The groups for which it has forgotten nothing either, but whose replicas must hear a majority before they take
+    /// part, as after leaving a token.
     pub provisional: Vec<GroupId>,
+    /// The groups for which only a watermark says so. That may have been restored together with the disk, so their
+    /// replicas must hear every voter.
+    pub watermarked: Vec<GroupId>,
     /// The groups in which this disk may have lost data and has promised nothing since, each with what the mark
     /// said before, if there was one. The disk may be standing in by mistake, as when a volume is not mounted, and
     /// then the real one must find its mark as it left it.
@@ -58,6 +61,14 @@ pub struct GroupMark {
     pub reached: Option<(Start, LogSeq)>,
     pub proven: bool,
     pub provisional: bool,
+    pub watermarked: bool,
+}
+
+impl GroupMark {
+    /// Whether it speaks for the disk at all, and does not only show how far that had got.
+    pub fn has_proof(&self) -> bool {
+        self.proven || self.provisional || self.watermarked
+    }
 }
 
 impl Mark {
@@ -69,6 +80,7 @@ impl Mark {
                 reached: Some((self.start, self.synced)),
                 proven: self.proven.contains(&group),
                 provisional: self.provisional.contains(&group),
+                watermarked: self.watermarked.contains(&group),
             }),
         }
     }
@@ -81,9 +93,9 @@ impl Mark {
 
     /// The same mark, which can still show that a disk has gone back, but speaks for none.
     pub fn without_proofs(mut self) -> Mark {
-        (self.proven, self.provisional) = (Vec::new(), Vec::new());
+        (self.proven, self.provisional, self.watermarked) = Default::default();
         for earlier in self.untouched.iter_mut().filter_map(|(_, earlier)| earlier.as_mut()) {
-            (earlier.proven, earlier.provisional) = (false, false);
+            *earlier = GroupMark { reached: earlier.reached, ..GroupMark::default() };
         }
         self
     }
@@ -93,6 +105,16 @@ impl Mark {
         self.provisional.append(&mut self.proven);
         for earlier in self.untouched.iter_mut().filter_map(|(_, earlier)| earlier.as_mut()) {
             earlier.provisional |= std::mem::take(&mut earlier.proven);
+        }
+        self
+    }
+
+    /// The same mark, with each group that it speaks for listed only as watermarked.
+    pub fn into_watermarked(mut self) -> Mark {
+        self = self.into_provisional();
+        self.watermarked.append(&mut self.provisional);
+        for earlier in self.untouched.iter_mut().filter_map(|(_, earlier)| earlier.as_mut()) {
+            earlier.watermarked |= std::mem::take(&mut earlier.provisional);
         }
         self
     }
@@ -178,10 +200,10 @@ pub struct Recovered {
     /// The batches that follow `covered`, up to the first that is missing or damaged.
     pub log: Vec<Bytes>,
     /// It stays as it is until a batch is logged, even if it is ahead of the log. So the first batch must record
-    /// the loss.
+    /// the loss. It speaks for no group if this start does not continue the watermark of the last one.
     pub mark: Option<Mark>,
     /// It proves nothing unless every start of this disk since it was written has kept it. If one has not, it is
-    /// `None`, or if it is newer than that start, it lists no group as proven or provisional.
+    /// `None`, or if it is newer than that start, it speaks for no group.
     pub watermark: Option<Mark>,
     /// Where this start keeps the watermark.
     pub watermark_place: WatermarkPlace,

@@ -23,10 +23,14 @@ impl Stage {
     pub fn note_advice(&mut self, line: &mut Line<'_>) -> Result<()> {
         let (census, words) = (self.world.status(World::run_for)?, line.expectation().unwrap_or_default());
         for advice in advice(&census).into_iter().filter(|advice| advice.describe(&census).contains(words)) {
-            if let Advice::AcceptLoss { groups, machines, waivers } = advice {
-                self.advised = Some((groups, machines, waivers));
-                return Ok(());
+            match advice {
+                Advice::AcceptLoss { groups, machines, waivers } => {
+                    self.advised = Some((groups, machines, waivers))
+                }
+                Advice::Vouch { .. } if words.starts_with("rightlink vouch") => {}
+                _ => continue,
             }
+            return Ok(());
         }
         Err(Flop::Unmet(format!("status says: {}", problems(&census).join(" "))))
     }

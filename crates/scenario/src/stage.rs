@@ -58,12 +58,14 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
     let (machines, cache_bytes) =
         (line.option_or("machines", 3)?, line.option_or("cache", usual.cache_bytes)?);
     let settings = Settings { leaf_records, fanout, ..Settings::default() };
-    let watermarks = line.option_or("watermarks", false)?;
+    let watermarks = line.option_or("watermarks", usual.watermarks)?;
+    let trusts_watermarks = line.option_or("trust-watermarks", usual.trusts_watermarks)?;
     let recovery_grace = Duration::from_millis(line.option_or("recovery-grace-ms", 0)?);
     line.finish().map(|()| Setup {
         seed,
         machines,
         watermarks,
+        trusts_watermarks,
         recovery_grace,
         settings,
         limits,

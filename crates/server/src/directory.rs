@@ -99,15 +99,14 @@ impl Directory {
 }
 
 /// Returns the absolute path of the watermark's directory, unless a copy of the data directory would include it.
-pub fn resolve_watermark_dir(watermark_dir: &Path, data_dir: &Path) -> Result<PathBuf, ServerError> {
-    let bad = |cause| ServerError::BadWatermarkDir { path: watermark_dir.to_owned(), cause };
-    let resolved = resolve(watermark_dir).map_err(bad)?;
+pub fn resolve_watermark_dir(watermark_dir: &Path, data_dir: &Path) -> io::Result<PathBuf> {
+    let resolved = resolve(watermark_dir)?;
     if resolve(data_dir).is_ok_and(|data_dir| resolved.starts_with(data_dir)) {
         let why = "it is inside the data directory, and would be restored with it";
-        return Err(bad(io::Error::new(io::ErrorKind::InvalidInput, why)));
+        return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
     }
     if resolved.exists() && !resolved.is_dir() {
-        return Err(bad(io::ErrorKind::NotADirectory.into()));
+        return Err(io::ErrorKind::NotADirectory.into());
     }
     Ok(resolved)
 }

@@ -19,6 +19,7 @@ mod busy;
 mod call;
 mod chronicle;
 mod clients;
+mod default_watermark;
 mod directory;
 mod door;
 mod driver;

@@ -26,8 +26,11 @@ use crate::{ServerError, Web, address};
 #[derive(Clone, Debug)]
 pub struct Options {
     pub dir: PathBuf,
-    /// A directory on another disk, for the watermark that proves after a reboot that `dir` has lost nothing.
+    /// A directory on another disk, for the watermark that shows after a reboot that `dir` has lost nothing. By default it
+    /// is the user's state directory.
     pub watermark_dir: Option<PathBuf>,
+    /// The operator's word that the watermark is never restored together with `dir`.
+    pub trust_watermark: bool,
     /// As `host:port`, like the other addresses.
     pub listen: String,
     /// Where others reach this machine, if not at `listen`. The cluster knows the machine by this address.
@@ -86,7 +89,8 @@ impl Server {
 
         let listener = address::bind(listen, &options.listen)?;
         if let Some(watermark_dir) = &mut options.watermark_dir {
-            *watermark_dir = directory::resolve_watermark_dir(watermark_dir, &options.dir)?;
+            *watermark_dir = directory::resolve_watermark_dir(watermark_dir, &options.dir)
+                .map_err(|cause| ServerError::BadWatermarkDir { path: watermark_dir.clone(), cause })?;
         }
         let directory = Directory::lock(&options.dir)?;
         let contents = directory.inspect(&address)?;
@@ -190,6 +194,7 @@ fn start_threads(
             directory,
             sentry,
             watermark_dir: options.watermark_dir,
+            trust_watermark: options.trust_watermark,
         },
         door,
     ))

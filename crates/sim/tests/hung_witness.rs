@@ -18,8 +18,13 @@ const CASTS: [(MachineId, MachineId); 3] =
     [(MachineId(1), MachineId(2)), (MachineId(2), MachineId(3)), (MachineId(3), MachineId(1))];
 
 /// Three machines. The disk of one hangs, and then another loses power and starts again, perhaps with an injury.
-fn cluster(watermarks: bool, hung: MachineId, rebooted: MachineId, injury: Option<Injury>) -> Result<World> {
-    let mut world = World::new(Setup { watermarks, ..Setup::default() });
+fn cluster(
+    trusts_watermarks: bool,
+    hung: MachineId,
+    rebooted: MachineId,
+    injury: Option<Injury>,
+) -> Result<World> {
+    let mut world = World::new(Setup { trusts_watermarks, ..Setup::default() });
     world.await_groups()?;
     assert!(is_written(&mut world)?);
     world.inject(Fault::Disk(hung, DiskHealth::Hung))?;
@@ -38,7 +43,7 @@ fn is_written(world: &mut World) -> Result<bool> {
 }
 
 #[test]
-fn with_watermarks_the_two_sound_disks_serve() -> Result {
+fn with_trusted_watermarks_the_two_sound_disks_serve() -> Result {
     for (hung, rebooted) in CASTS {
         let mut world = cluster(true, hung, rebooted, None)?;
         assert!(is_written(&mut world)?);
@@ -48,7 +53,7 @@ fn with_watermarks_the_two_sound_disks_serve() -> Result {
 }
 
 #[test]
-fn without_watermarks_status_asks_for_a_word_that_works() -> Result {
+fn by_default_status_asks_for_a_word_that_works() -> Result {
     for (hung, rebooted) in CASTS {
         let mut world = cluster(false, hung, rebooted, None)?;
         let census = world.status(World::run_for)?;

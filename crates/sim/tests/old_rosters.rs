@@ -93,7 +93,7 @@ fn wake_the_past(seed: u64, drained: MachineId) -> Result<(), Violation> {
     assert!(retired.iter().all(|&group| founded.members_of(group).contains(&RESTORED)));
 
     world.inject(Fault::Crash(RESTORED, Crash::PowerCut))?;
-    world.inject(Fault::Injure(RESTORED, Injury::Restore))?;
+    world.inject(Fault::Injure(RESTORED, Injury::RestoreWithWatermark))?;
     let parties = |ids: &[u32]| ids.iter().map(|&id| Party::Machine(MachineId(id))).collect();
     world.inject(Fault::Cut(parties(&[1, 2, 3]), parties(&[4, 5])))?;
     world.inject(Fault::Restart(RESTORED))?;

@@ -56,7 +56,7 @@ fn a_backup_from_when_it_was_the_only_voter_does_not_make_a_machine_a_leader() -
     world.await_groups()?;
 
     world.inject(Fault::Crash(newcomer, Crash::PowerCut))?;
-    world.inject(Fault::Injure(newcomer, Injury::Restore))?;
+    world.inject(Fault::Injure(newcomer, Injury::RestoreWithWatermark))?;
     world.inject(Fault::Isolate(newcomer))?;
     world.inject(Fault::Restart(newcomer))?;
     assert!(!world.run_until(5 * SECOND, leads)?, "it elected itself, beside the group's real leader");

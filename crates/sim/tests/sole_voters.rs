@@ -1,4 +1,4 @@
-//! A disk is restored from a time when its machine was a group's only voter, after a reboot that leaves no mark.
+//! A disk is restored from a time when its machine was a group's only voter, together with its watermark.
 //! It could commit by itself, so it must not be taken for sound, and nobody may follow it.
 
 use std::time::Duration;
@@ -42,7 +42,7 @@ fn restore_after_growth(seed: u64, copied_after: Option<Duration>) -> Result<Wor
     world.await_groups()?;
     put(&mut world, client, "new")?;
     world.inject(Fault::Crash(FIRST, Crash::PowerCut))?;
-    world.inject(Fault::Injure(FIRST, Injury::Restore))?;
+    world.inject(Fault::Injure(FIRST, Injury::RestoreWithWatermark))?;
     world.run_for(SECOND * (seed % 3) as u32)?;
     Ok(world)
 }
@@ -116,7 +116,7 @@ fn a_copy_is_not_proven_by_a_machine_that_has_been_down_since_it_was_made() -> R
         world.run_for(20 * SECOND)?;
         put(&mut world, client, "new")?;
         world.inject(Fault::Crash(FIRST, Crash::PowerCut))?;
-        world.inject(Fault::Injure(FIRST, Injury::Restore))?;
+        world.inject(Fault::Injure(FIRST, Injury::RestoreWithWatermark))?;
         world.run_for(SECOND)?;
 
         let later = world.machines().split_off(2);

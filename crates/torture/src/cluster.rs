@@ -41,7 +41,7 @@ impl Cluster {
         nodes: usize,
         hosts: Vec<Host>,
         secure: bool,
-        watermarks: bool,
+        trust_watermarks: bool,
         keep: bool,
     ) -> Result<Cluster> {
         let binary = env::current_exe()?.with_file_name("rightlink");
@@ -49,7 +49,6 @@ impl Cluster {
         let dir = tempfile::Builder::new().prefix("rightlink-torture-").disable_cleanup(keep).tempdir()?;
         let ports = lease_ports(nodes as u16)?;
         let (leaf_records, fanout, cache_mb) = (Some(LEAF_RECORDS), Some(FANOUT), Some(CACHE_MB));
-        let watermark_dir = watermarks.then(|| dir.path().join("watermarks"));
         let settings = Settings {
             nodes,
             base_port: ports.base(),
@@ -57,7 +56,8 @@ impl Cluster {
             fanout,
             cache_mb,
             secure,
-            watermark_dir,
+            watermark_dir: None,
+            trust_watermarks,
         };
         let local = LocalCluster::create(dir.path(), &binary, settings)?.on_hosts(hosts);
         let tls = local.admin_dir().map(|dir| Credentials::load(&dir)).transpose()?;

@@ -60,9 +60,9 @@ struct Args {
     /// Use TLS, for clients and between machines
     #[arg(long)]
     secure: bool,
-    /// Give each node a watermark, which outlives its reboots and the harm to its disk
+    /// Start each node with --trust-watermark
     #[arg(long)]
-    watermarks: bool,
+    trust_watermarks: bool,
     /// Send the load through this many proxies, and kill and freeze those too
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=30))]
     proxies: Option<u16>,
@@ -124,7 +124,7 @@ fn set_up(args: &Args) -> Result<(Stopwatch, Cluster, Option<Network>)> {
         nodes,
         network.as_ref().map(hosts).unwrap_or_default(),
         args.secure,
-        args.watermarks,
+        args.trust_watermarks,
         args.keep,
     )?;
     Ok((stopwatch, cluster, network))
@@ -175,7 +175,7 @@ impl Args {
         let faults = if self.disaster { " --disaster" } else { &faults };
         let secure = if self.secure { " --secure" } else { "" };
         let hot = if self.hot { " --hot" } else { "" };
-        let watermarks = if self.watermarks { " --watermarks" } else { "" };
+        let watermarks = if self.trust_watermarks { " --trust-watermarks" } else { "" };
         let proxies = self.proxies.map_or(String::new(), |count| format!(" --proxies {count}"));
         format!(
             "rightlink-torture --duration {duration} --seed {seed} --nodes {nodes} --rate {rate}{faults}{secure}{hot}{watermarks}{proxies}"

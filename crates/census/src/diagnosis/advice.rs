@@ -197,8 +197,9 @@ impl Advice {
         };
         match self {
             Advice::Vouch { machines } => format!(
-                "Some machines cannot prove that their disks forgot nothing while others are away or cannot sync. If \
-                 those will not return, and these disks were not wiped or restored, give your word: `rightlink vouch {} --cluster-id {}`",
+                "Some machines cannot prove that their disks forgot nothing, because others are away or cannot sync, or \
+                 because their watermarks are missing. If that cannot be put right, these disks were not wiped or restored, and no \
+                 other copy of them will ever be started, give your word: `rightlink vouch {} --cluster-id {}`",
                 arguments(machines),
                 census.roster.cluster
             ),

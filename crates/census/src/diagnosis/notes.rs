@@ -20,8 +20,8 @@ pub fn notes(census: &Census) -> Vec<String> {
     };
     let lacking = machines_with(WatermarkPlace::Nowhere).map(|machines| {
         format!(
-            "No watermark is kept by {machines}. After a power cut, a group that is missing one member will wait \
-             for an operator. Start each node with --watermark-dir on another disk."
+            "No watermark is kept by {machines}. After a reboot nothing will show that such a disk is not an old copy, \
+             and a group that depends on it may wait for an operator. Start each node with --watermark-dir on another disk."
         )
     });
     let shared = machines_with(WatermarkPlace::SameFileSystem).map(|machines| {

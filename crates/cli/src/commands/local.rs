@@ -56,9 +56,12 @@ struct Wishes {
     /// Each node's memory for leaves, in MiB
     #[arg(long, value_name = "M", value_parser = clap::value_parser!(u64).range(1..=1 << 24))]
     cache_mb: Option<u64>,
-    /// Node I keeps its watermark in W/node-I/, so that any two members serve after a power cut
+    /// Node I keeps its watermark in W/node-I/ [default: D/watermarks]
     #[arg(long, value_name = "W", value_parser = absolute_path)]
     watermark_dir: Option<PathBuf>,
+    /// Start each node with --trust-watermark, so that any two members serve after a power cut
+    #[arg(long)]
+    trust_watermarks: bool,
     /// Use TLS, under an authority of its own in D/certs. The line that is printed makes you its admin
     #[arg(long)]
     secure: bool,
@@ -103,6 +106,7 @@ async fn up(
             cache_mb: None,
             secure: false,
             watermark_dir: None,
+            trust_watermarks: false,
         };
         let local = LocalCluster::create(dir, &this_program()?, wishes.over(&usual))?;
         // Files that were there before the settings are not ours to delete.
@@ -139,6 +143,7 @@ impl Wishes {
             cache_mb: self.cache_mb.or(settings.cache_mb),
             secure: self.secure || settings.secure,
             watermark_dir: self.watermark_dir.clone().or(settings.watermark_dir.clone()),
+            trust_watermarks: self.trust_watermarks || settings.trust_watermarks,
         }
     }
 }

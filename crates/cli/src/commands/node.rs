@@ -14,10 +14,14 @@ pub struct Args {
     /// The data directory, which is made if it does not exist
     #[arg(long, value_name = "D")]
     dir: PathBuf,
-    /// A directory on another disk, never restored with --dir. It lets this machine prove after a reboot that it
-    /// lost nothing, so that any two members of a group serve. It costs a second sync for each batch of writes
+    /// Where to keep the watermark, which shows after a reboot that --dir is not an old copy. It is synced with each
+    /// batch of writes, and is best on another disk [default: ~/.local/state/rightlink]
     #[arg(long, value_name = "D")]
     watermark_dir: Option<PathBuf>,
+    /// You attest that this machine is never restored from an image or a snapshot that includes its watermark. It then
+    /// serves after a power loss although a member of its group is down. If your word is false, writes can be lost
+    #[arg(long)]
+    trust_watermark: bool,
     /// Where to listen for clients and other machines, as HOST:PORT
     #[arg(long, value_name = "ADDR")]
     listen: String,
@@ -46,12 +50,25 @@ pub struct Args {
 
 pub fn run(
     target: &Target,
-    Args { dir, watermark_dir, listen, advertise, join, zone, cache_mb, insecure, console_hosts, log_json }: Args,
+    Args {
+        dir,
+        watermark_dir,
+        trust_watermark,
+        listen,
+        advertise,
+        join,
+        zone,
+        cache_mb,
+        insecure,
+        console_hosts,
+        log_json,
+    }: Args,
 ) -> Result {
     let (zone, cache_mb) = (zone.unwrap_or_default(), cache_mb as usize);
     let mut options = Options {
         dir,
         watermark_dir,
+        trust_watermark,
         listen,
         advertise,
         join,

@@ -1,4 +1,4 @@
-//! `rightlink vouch`: the operator's word that some disks have forgotten nothing.
+//! `rightlink vouch`: the operator's word that some disks have forgotten nothing, and that no other copy of them will start.
 //!
 //! It exits with 0 only if the word was needed, and every group that a word can help then serves.
 

@@ -2,9 +2,10 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_protocol::{ClusterId, MachineId};
 
 use crate::support::*;
 
@@ -37,7 +38,7 @@ async fn until_serving(cluster: &Cluster) {
 async fn with_one_machine_down_the_others_are_stopped_cleanly_and_rebooted() {
     let cluster = Cluster::up(3, SMALL_NODES);
     let status = cluster.run("status").succeeds();
-    assert!(status.contains("Note: No watermark") && status.contains("All is well."), "{status}");
+    assert!(!status.contains("No watermark") && status.contains("All is well."), "{status}");
     let reboot = rebooter(&cluster).await;
     let load = Load::start(&cluster, 16, 4).await;
     load.advance(500).await;
@@ -54,19 +55,23 @@ async fn with_one_machine_down_the_others_are_stopped_cleanly_and_rebooted() {
         assert_holds_exactly(&cluster, &acknowledged).await;
     }
 
-    // The copy holds the token that has just been used.
+    // The copy holds the token that has just been used, and no watermark gives it away.
     cluster.run("put 1/1/later x").succeeds();
     cluster.local.kill(&[0]).unwrap();
     replace_with_copy(&copy, &cluster.local.data_dir(0));
+    fs::remove_dir_all(cluster.local.watermark_dir(0)).unwrap();
     reboot(0);
     until("status asks for an operator", || cluster.run("status").stdout.contains("`rightlink vouch")).await;
     cluster.run("get 1/1/later --timeout 2s").fails(3, "refused");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn with_watermarks_any_two_machines_serve_after_a_power_cut_unless_one_was_restored() {
+async fn with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless_one_was_restored() {
     let other_disk = tempfile::tempdir().unwrap();
-    let cluster = Cluster::up(3, &format!("{SMALL_NODES} --watermark-dir {}", other_disk.path().display()));
+    let cluster = Cluster::up(
+        3,
+        &format!("{SMALL_NODES} --trust-watermarks --watermark-dir {}", other_disk.path().display()),
+    );
     let status = cluster.status();
     assert_eq!(status["nodes"][0]["watermark"], true);
     assert!(status["notes"][0].as_str().unwrap().contains("same file system"), "{status}");
@@ -92,6 +97,53 @@ async fn with_watermarks_any_two_machines_serve_after_a_power_cut_unless_one_was
     cluster.run("get 1/1/later --timeout 2s").fails(3, "refused");
     reboot(1);
     until("the write is back", || cluster.run("get 1/1/later").stdout.trim() == "x").await;
+}
+
+/// Kills the node when the test ends.
+struct Node(Child);
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// A cluster of one has no other witness, so it serves after a reboot only if it has kept a watermark.
+#[tokio::test]
+async fn a_node_keeps_a_watermark_in_the_users_state_directory_unless_it_is_told_otherwise() {
+    let (home, ports) = (tempfile::tempdir().unwrap(), rightlink_local::lease_ports(1).unwrap());
+    let address = format!("127.0.0.1:{}", ports.base());
+    let start = || {
+        let mut node = Command::new(BINARY);
+        node.args(["node", "--cache-mb", "8", "--listen", &address, "--dir"]).arg(home.path().join("data"));
+        Node(
+            node.env("HOME", home.path()).env_remove("XDG_STATE_HOME").stderr(Stdio::null()).spawn().unwrap(),
+        )
+    };
+    let ask = |words: &str| rightlink(&format!("{words} --cluster {address}"));
+    let mut node = start();
+    until("it is founded", || ask("init").code == Some(0)).await;
+    ask("put parcel scanned").succeeds();
+    let id =
+        ClusterId(u64::from_str_radix(ask("status --json").json()["cluster"].as_str().unwrap(), 16).unwrap());
+    let stop = |node| {
+        drop::<Node>(node);
+        rightlink_disk::mark_path(id, MachineId(1)).into_iter().try_for_each(fs::remove_file).unwrap();
+    };
+    stop(node);
+    node = start();
+    until("it serves", || ask("get parcel").stdout.trim() == "scanned").await;
+
+    stop(node);
+    let state = home.path().join(".local/state/rightlink");
+    fs::remove_file(rightlink_disk::watermark_path(&state, id, MachineId(1))).unwrap();
+    node = start();
+    let vouch = format!("vouch {address} --cluster-id {id}");
+    until("status asks for a word", || ask("status").stdout.contains(&format!("`rightlink {vouch}`"))).await;
+    ask("get parcel --timeout 2s").fails(3, "refused");
+    rightlink(&vouch).succeeds();
+    assert_eq!(ask("get parcel").succeeds().trim(), "scanned");
+    stop(node);
 }
 
 #[test]

@@ -93,6 +93,7 @@ fn run(
             synced: seq,
             proven: Vec::new(),
             provisional: Vec::new(),
+            watermarked: Vec::new(),
             untouched: Vec::new(),
         };
         disk.submit(DiskRequest::Append(LogBatch { seq, bytes: bytes.clone(), mark }));

@@ -210,6 +210,7 @@ pub fn mark(seq: u64) -> Mark {
         synced: LogSeq(seq),
         proven: Vec::new(),
         provisional: Vec::new(),
+        watermarked: Vec::new(),
         untouched: Vec::new(),
     }
 }

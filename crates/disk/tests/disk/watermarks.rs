@@ -14,7 +14,7 @@ use crate::rig::{Open, batch, mark};
 
 const WATERMARK: &str = "/other/m1.watermark";
 
-/// A machine with no mark, as after a reboot.
+/// A machine that by default has no mark, as after a reboot.
 struct Computer(MemoryFs);
 
 impl Computer {
@@ -23,9 +23,19 @@ impl Computer {
     }
 
     fn try_start(&self, dir: &str, watermark: Option<&str>) -> Result<(Open, Recovered), DiskError> {
+        self.try_start_with(dir, watermark, None)
+    }
+
+    fn try_start_with(
+        &self,
+        dir: &str,
+        watermark: Option<&str>,
+        mark: Option<&str>,
+    ) -> Result<(Open, Recovered), DiskError> {
         let (sender, events) = mpsc::channel();
         let (fs, watermark_path) = (Arc::new(self.0.clone()), watermark.map(PathBuf::from));
-        let options = Options { fs, watermark_path, ..Options::default() };
+        let options =
+            Options { fs, watermark_path, mark_path: mark.map(PathBuf::from), ..Options::default() };
         let (disk, recovered) = Disk::open(dir, options, move |event| drop(sender.send(event)))?;
         Ok((Open { disk, events, full: false.into(), log_room: None.into() }, recovered))
     }
@@ -160,6 +170,52 @@ fn one_that_was_unmounted_during_a_start_is_stale() {
     assert_eq!(computer.start().1.watermark, Some(mark(3)));
     computer.write_watermark(&unmounted);
     assert_eq!(computer.start().1.watermark, None);
+}
+
+/// A copy of the directory from before such a start still fits the old watermark. So the start must not go on by its mark,
+/// without a word to the other machines, however often it is tried.
+#[test]
+fn a_start_that_does_not_continue_it_has_no_proof_from_the_mark_either() {
+    let proof = Mark { proven: vec![GroupId(1)], ..mark(1) };
+    for (watermark, is_unmounted) in [
+        (Some(WATERMARK), false),
+        (Some(WATERMARK), true),
+        (Some("/third/m1.watermark"), false),
+        (None, false),
+    ] {
+        let computer = Computer::new(0);
+        let start = |watermark| computer.try_start_with("/data", watermark, Some("/run/mark")).unwrap();
+        let first = LogBatch { seq: LogSeq(1), bytes: batch(1), mark: proof.clone() };
+        start(Some(WATERMARK)).0.disk.submit(DiskRequest::Append(first));
+        if is_unmounted {
+            computer.0.remove(Path::new("/other")).unwrap();
+        }
+        let is_continued = watermark == Some(WATERMARK) && !is_unmounted;
+        for _ in 0..2 {
+            let expected = if is_continued { proof.clone() } else { mark(1) };
+            assert_eq!(start(watermark).1.mark, Some(expected), "{watermark:?}, {is_unmounted}");
+        }
+    }
+}
+
+/// Starts on an empty mount point raise the epoch of a watermark that the disk has left behind on its first computer.
+#[test]
+fn one_that_the_disk_has_left_is_not_revived_by_the_starts_of_another() {
+    let computer = Computer::new(0);
+    let proof = Mark { proven: vec![GroupId(1)], ..mark(1) };
+    computer.start().0.disk.submit(DiskRequest::Append(LogBatch {
+        seq: LogSeq(1),
+        bytes: batch(1),
+        mark: proof,
+    }));
+    let left_behind = computer.read_watermark().unwrap();
+    computer.0.remove(Path::new("/other")).unwrap();
+    computer.start().0.append_all(2..=2);
+    computer.write_watermark(&left_behind);
+    for _ in 0..3 {
+        computer.try_start("/empty", Some(WATERMARK)).unwrap();
+    }
+    assert_eq!(computer.start().1.watermark, Some(mark(1)));
 }
 
 #[test]

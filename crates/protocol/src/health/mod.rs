@@ -67,6 +67,8 @@ pub struct Health {
     pub disk_full: bool,
     pub free_bytes: Option<u64>,
     pub watermark: WatermarkPlace,
+    /// The operator has said that the watermark is never restored together with the data.
+    pub trusts_watermark: bool,
     /// The machine is about to be stopped.
     pub stopping: bool,
     disk: DiskMonitor,

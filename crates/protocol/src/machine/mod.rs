@@ -46,6 +46,7 @@ use crate::persist::Cache;
 use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::Recovery;
 use crate::petitions::Petitions;
+use crate::planted::planted;
 use crate::query::Ask;
 use crate::replica::IncarnationDigest;
 use crate::roster::Roster;
@@ -261,6 +262,12 @@ impl Machine {
         self.env.cache.handle_memory(bytes);
     }
 
+    /// The operator's word that the watermark is never restored together with the data. It then stands in for the
+    /// report of a voter that is silent after a reboot.
+    pub fn trust_watermark(&mut self) {
+        self.env.health.trusts_watermark = true;
+    }
+
     /// A machine that is never told is taken to have one.
     pub fn handle_cores(&mut self, cores: usize) {
         self.env.gauge.handle_cores(cores);
@@ -385,11 +392,13 @@ impl Machine {
     }
 
     /// Ends a planned stop. Each replica that could not prove its disk after a reboot, because one of its peers is
-    /// down, ceases to take part and leaves a token with another. A machine with a watermark needs no tokens.
+    /// down, ceases to take part and leaves a token with another. A machine whose watermark is trusted needs no
+    /// tokens, and with none it can return to any majority.
     pub fn leave_tokens(&mut self, now: Time) {
         self.env.set_time(now);
-        if self.env.health.watermark == WatermarkPlace::Nowhere {
-            self.replicas.iter_mut().for_each(|replica| replica.leave_token(&mut self.env));
+        let is_trusted = self.env.health.trusts_watermark || planted!(WatermarkNeedsNoToken);
+        if self.env.health.watermark == WatermarkPlace::Nowhere || !is_trusted {
+            self.replicas.iter_mut().for_each(|replica| replica.leave_token(self.env.now));
         }
     }
 

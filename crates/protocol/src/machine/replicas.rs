@@ -13,7 +13,7 @@ use crate::persist::LogRecord;
 use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::RecoveredReplica;
 use crate::query::Outlook;
-use crate::replica::{Replica, Standing};
+use crate::replica::{Evidence, Replica, Standing};
 use crate::roster::{Roster, Stage, is_roster_group};
 use crate::state::GroupState;
 use crate::storage::DiskRequest;
@@ -292,7 +292,8 @@ impl Replicas {
             self.by_group.iter().filter(|(_, replica)| is_listed(replica)).map(|(&group, _)| group).collect()
         };
         if let Some(mut batch) = env.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
-            batch.mark.provisional = groups(Replica::is_provisional);
+            batch.mark.provisional = groups(|replica| replica.evidence() == Evidence::Mark);
+            batch.mark.watermarked = groups(|replica| replica.evidence() == Evidence::Watermark);
             if env.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would
                 // be fenced and exit again, whereas one that asks first catches up.

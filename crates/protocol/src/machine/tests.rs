@@ -170,7 +170,7 @@ fn a_mark_that_was_ahead_of_the_disk_proves_nothing_once_the_log_has_reached_it(
         disk.mark = Some(mark);
         log_first_batch(Start(2), &mut disk);
         let mark = log_first_batch(Start(3), &mut disk);
-        assert_eq!(mark.proven.is_empty() && mark.provisional.is_empty(), is_ahead);
+        assert_eq!([mark.proven, mark.provisional, mark.watermarked].iter().all(Vec::is_empty), is_ahead);
     }
 }
 
@@ -220,6 +220,10 @@ fn a_disk_that_fell_behind_a_mark_never_fits_it_again() {
         let recovery = Recovery::new(disk, roster.clone(), Start(3));
         let replica = &recovery.replicas[&FIRST_GROUP];
         assert_eq!(replica.forgetful, is_behind, "case {case}");
-        assert_eq!(replica.proven || replica.provisional, !is_behind, "case {case}");
+        assert_eq!(
+            replica.proven || replica.evidence > crate::replica::Evidence::Nothing,
+            !is_behind,
+            "case {case}"
+        );
     }
 }

@@ -84,6 +84,8 @@ pub struct Log {
     open: Vec<u8>,
     sealed: LogSeq,
     synced: LogSeq,
+    /// The last batch that the start found.
+    recovered: LogSeq,
     /// When each batch after `synced` was submitted, and its size.
     unsynced: VecDeque<(Time, usize)>,
     unsynced_bytes: usize,
@@ -104,6 +106,7 @@ impl Log {
             open: Vec::new(),
             sealed: last,
             synced: last,
+            recovered: last,
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
             bytes_since_checkpoint,
@@ -183,6 +186,7 @@ impl Log {
             synced: self.sealed,
             proven: proven(),
             provisional: Vec::new(),
+            watermarked: Vec::new(),
             untouched: self.untouched.clone(),
         };
         let room = Vec::with_capacity((2 * self.open.len()).min(LARGEST_GUESS_BYTES));
@@ -206,6 +210,11 @@ impl Log {
 
     pub fn synced(&self) -> LogSeq {
         self.synced
+    }
+
+    /// Whether the mark and the watermark name this start, which they do once its first batch is synced.
+    pub fn is_start_marked(&self) -> bool {
+        self.synced > self.recovered
     }
 
     pub fn unsynced_bytes(&self) -> usize {

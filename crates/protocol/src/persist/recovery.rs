@@ -8,7 +8,8 @@ use rightlink_wire::Stamp;
 use super::checkpoint::Row;
 use super::{Lineage, Log, LogRecord, Page, Pages};
 use crate::consensus::{Membership, Saved};
-use crate::replica::{IncarnationMap, Token};
+use crate::planted::planted;
+use crate::replica::{Evidence, IncarnationMap, Token};
 use crate::roster::{Roster, Settings};
 use crate::state::{GroupState, Leaf};
 use crate::storage::{GroupMark, LogSeq, Mark, PageId, Recovered};
@@ -30,8 +31,8 @@ pub struct RecoveredReplica {
     pub forgetful: bool,
     /// The mark proves that it has lost none.
     pub proven: bool,
-    /// A watermark or the mark says that it has lost none, but it must first ask the other voters.
-    pub provisional: bool,
+    /// What speaks for it if it must first ask the other voters.
+    pub evidence: Evidence,
     /// What its last clean stop left, if it has not taken part since.
     pub token: Option<Token>,
     pub incarnations: IncarnationMap,
@@ -48,7 +49,7 @@ impl RecoveredReplica {
             state,
             forgetful: true,
             proven: false,
-            provisional: false,
+            evidence: Evidence::Nothing,
             token: None,
             incarnations: IncarnationMap::default(),
             inherits: false,
@@ -170,29 +171,35 @@ impl Recovery {
     }
 
     /// The first proof of Rule 9: the mark moved with every sync, so a disk that is not behind it has
-    /// forgotten nothing. The watermark is a copy of the mark that outlives a reboot. Without either, nothing is
-    /// known either way.
+    /// forgotten nothing. The watermark is a copy of the mark that outlives a reboot. Without either, the disk
+    /// may be an old copy.
     fn judge(&mut self, mark: Option<Mark>, watermark: Option<Mark>, whole: bool) {
         // A watermark may have been restored with the disk, so it is never proof by itself.
-        let marks: Vec<Mark> = mark.into_iter().chain(watermark.map(Mark::into_provisional)).collect();
+        let marks: Vec<Mark> = mark.into_iter().chain(watermark.map(Mark::into_watermarked)).collect();
         for (&group, replica) in &mut self.replicas {
             let marks = || marks.iter().filter_map(|mark| mark.about(group));
             let went_back =
                 marks().filter_map(|mark| mark.reached).any(|(start, seq)| !self.lineage.holds(start, seq));
-            // A disk that has claimed an incarnation since did so on another computer, where a copy may still run.
-            let has_not_claimed_since = |mark: GroupMark| {
+            // A disk that has claimed an incarnation since did so on another computer, and may have gone further there
+            // than this copy shows. Such a mark says nothing in its favour.
+            let has_not_claimed_since = |mark: &GroupMark| {
                 mark.reached
                     .and_then(|(start, _)| self.lineage.starts_after(start))
                     .is_some_and(|starts| !replica.incarnations.has_claim_by(&starts))
             };
-            replica.inherits =
-                !replica.forgetful && marks().filter(|mark| mark.proven).any(has_not_claimed_since);
+            let current = || marks().filter(has_not_claimed_since);
+            let best = if planted!(StaleMarkCounts) {
+                marks().map(Evidence::of).max()
+            } else {
+                current().map(Evidence::of).max()
+            };
+            replica.inherits = !replica.forgetful && current().any(|mark| mark.proven);
             if went_back || !whole {
                 // The next sync moves the mark, so this must be on disk by then to survive another restart.
                 replica.forgetful = true;
                 self.log.append(&LogRecord::Forgetful { group, forgetful: true });
             }
-            replica.provisional = !replica.forgetful && marks().any(|mark| mark.proven || mark.provisional);
+            replica.evidence = best.filter(|_| !replica.forgetful).unwrap_or(Evidence::Nothing);
             replica.proven = !replica.forgetful && replica.token.is_none() && replica.inherits;
         }
         self.log.succeed(marks);

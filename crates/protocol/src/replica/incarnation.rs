@@ -14,7 +14,7 @@
 //! 3. The claim is a step of [`super::rejoin`], whose witnesses report only once they cannot forget it. So
 //!    every other voter has recorded a claim before the claimant counts.
 //!
-//! A claim is a *renewal* if a watermark, a token or an operator speaks for the disk, and otherwise a *replacement*.
+//! A claim is a *renewal* if the disk may be [trusted](super::trust) without some voter, and otherwise a *replacement*.
 //! A renewal need not reach every voter, and may rest on reports from before a long pause. So it ranks below every
 //! replacement that its disk has not heard of, and cannot hide that from it.
 //!
@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
-use super::trust::Trust;
+use super::trust::{Evidence, Trust};
 use super::{Ability, Proof, Replica, ReplicaMessage};
 use crate::consensus::Consensus;
 use crate::env::Env;
@@ -257,7 +257,7 @@ impl Replica {
         if planted!(TokenUsedTwice) {
             return;
         }
-        self.proof = Proof::new(false, true, Trust::new(false, self.proof.token()), env);
+        self.proof = Proof::new(false, true, Trust::new(Evidence::Nothing, self.proof.token()), env);
         let consensus = &mut self.core.consensus;
         consensus.follow(consensus.term(), None);
         let batch = consensus.record(&LogRecord::Forgetful { group, forgetful: true }, &mut env.log);

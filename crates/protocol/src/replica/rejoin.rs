@@ -11,6 +11,8 @@
 //! 3. It is proven once its log is as new as the newest reported, and has what they had applied. Until then it does not
 //!    campaign or confirm reads, its acknowledgments commit nothing, and it votes only for a log that is that new.
 //!
+//! That is sound only while few enough voters have forgotten. A disk that nothing speaks for counts as one that has.
+//!
 //! While a voter is silent, [`super::trust`] may let the replica go on with the reports that it has.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,8 +21,8 @@ use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::incarnation::ClaimKind;
-use super::token::{Departure, Deposits, Token};
-use super::trust::Trust;
+use super::token::{Departure, Deposits, RollCall, Token};
+use super::trust::{Evidence, Trust};
 use super::{Ability, Core, ReplicaMessage};
 use crate::admin::ProofStatus;
 use crate::consensus::{Kind, Membership, Position, Prefix, RaftMessage};
@@ -54,7 +56,8 @@ pub struct Report {
     pub(super) membership: Membership,
     /// Memberships in its log that it has not applied. Another replica may have.
     coming: Vec<Membership>,
-    forgetful: bool,
+    /// The reporter has lost data, or nothing says that it has not.
+    may_have_forgotten: bool,
     /// From a machine that has no replica, or an empty one: who the roster says may have one. It may have left the
     /// group and been given its seat back, so those that are only now leaving count too.
     successors: Vec<MachineId>,
@@ -91,10 +94,10 @@ struct Inquiry {
 
 impl Report {
     pub fn blank(group: GroupId, env: &Env) -> Report {
-        Report { forgetful: true, successors: holders(group, env), ..Report::default() }
+        Report { may_have_forgotten: true, successors: holders(group, env), ..Report::default() }
     }
 
-    fn of(core: &Core, forgetful: bool, env: &Env) -> Report {
+    fn of(core: &Core, may_have_forgotten: bool, env: &Env) -> Report {
         let consensus = &core.consensus;
         let (membership, coming) = (consensus.membership().clone(), consensus.coming_memberships().collect());
         Report {
@@ -104,7 +107,7 @@ impl Report {
             applied: consensus.applied_prefix(),
             membership,
             coming,
-            forgetful,
+            may_have_forgotten,
             successors: successors(core, env),
             ..Report::default()
         }
@@ -162,10 +165,13 @@ impl Proof {
         self.inquiry.as_ref().is_some_and(|inquiry| inquiry.forgetful)
     }
 
-    /// Whether the disk is believed to have forgotten nothing, although the replica does not take part.
-    pub fn is_provisional(&self) -> bool {
-        self.departure.is_some()
-            || self.inquiry.as_ref().is_some_and(|inquiry| inquiry.trust.is_provisional())
+    /// What says that the disk has forgotten nothing, while the replica does not take part.
+    pub fn evidence(&self) -> Evidence {
+        match &self.inquiry {
+            Some(inquiry) => inquiry.trust.evidence,
+            None if self.departure.is_some() => Evidence::Mark,
+            None => Evidence::Nothing,
+        }
     }
 
     /// The token that belongs on the disk.
@@ -175,9 +181,9 @@ impl Proof {
     }
 
     /// Ends a proven replica's part in its group with a token, if it will need one to return.
-    pub fn leave_token(&mut self, core: &mut Core, env: &mut Env) {
+    pub fn leave_token(&mut self, roll_call: RollCall, core: &mut Core, env: &mut Env) {
         if self.ability() == Ability::Proven {
-            self.departure = Departure::begin(core, env);
+            self.departure = Departure::begin(roll_call, core, env);
             // Its last report says for good that it confirms nobody's token.
             self.deposits = Deposits::default();
         }
@@ -207,7 +213,7 @@ impl Proof {
             core.incarnations.prepare_report(from, group, env);
         }
         let may_return_alone = core.incarnations.is_held()
-            || self.is_provisional()
+            || self.inquiry.as_ref().is_some_and(|inquiry| inquiry.trust.may_excuse_silence(env))
             || self.token().is_some()
             || (self.is_forgetful() && env.log.is_untouched(group))
             || env.log.is_standing_in(group);
@@ -217,8 +223,9 @@ impl Proof {
             (RejoinMessage::Ask(_), _) if may_return_alone && !core.incarnations.is_synced() => {}
             (RejoinMessage::Ask(number), _) => {
                 let confirms = self.deposits.reserved_for(from);
+                let may_have_forgotten = self.inquiry.as_ref().is_some_and(Inquiry::may_have_forgotten);
                 let report =
-                    Box::new(Report { proven, confirms, ..Report::of(core, self.is_forgetful(), env) });
+                    Box::new(Report { proven, confirms, ..Report::of(core, may_have_forgotten, env) });
                 core.send(from, ReplicaMessage::Rejoin(RejoinMessage::Report(number, report)), env);
                 for (owner, report) in self.deposits.last_reports() {
                     core.send(
@@ -236,7 +243,14 @@ impl Proof {
                 }
             }
             (RejoinMessage::ReportFor(number, owner, report), Some(inquiry)) if number == inquiry.number => {
-                if inquiry.newest.is_none() && owner != env.me && !inquiry.reports.contains_key(&owner) {
+                // The stopped member records no claim. So a disk that may be replacing another must wait for it, or the
+                // holder would be the only one to know of that.
+                let may_use = !inquiry.may_have_forgotten() || planted!(RelayedReportServesAnyDisk);
+                if may_use
+                    && inquiry.newest.is_none()
+                    && owner != env.me
+                    && !inquiry.reports.contains_key(&owner)
+                {
                     env.moments |= Moment::ReportRelayed;
                     inquiry.reports.insert(owner, *report);
                     inquiry.conclude(core, env);
@@ -302,9 +316,10 @@ impl Proof {
         }
         let record = LogRecord::Forgetful { group: core.state.group(), forgetful: false };
         // A newcomer is promoted once it says that it is proven. If a crash could still undo that, it would
-        // come back as a voter that has lost data.
+        // come back as a voter that has lost data. For the same reason, that batch's mark speaks for the disk.
         if std::mem::take(&mut inquiry.forgetful) {
             inquiry.recovered_in = Some(env.log.append(&record));
+            inquiry.trust.evidence = Evidence::Watermark;
         }
         if inquiry.recovered_in.is_none_or(|batch| batch <= env.log.synced()) {
             env.moments |= inquiry.recovered_in.map_or(Moment::ProvenByWord, |_| Moment::ProvenAfterLoss);
@@ -365,9 +380,13 @@ impl Witnesses {
 }
 
 impl Inquiry {
+    fn may_have_forgotten(&self) -> bool {
+        self.forgetful || self.trust.is_lacking()
+    }
+
     /// The voters of the newest membership that anyone has applied, and of any that may have followed it.
     fn witnesses(&self, core: &Core, env: &Env) -> Witnesses {
-        let own = Report::of(core, self.forgetful, env);
+        let own = Report::of(core, self.may_have_forgotten(), env);
         let reports = || self.reports.values().chain([&own]);
         let newest =
             reports().map(|report| &report.membership).max_by_key(|membership| membership.generation);
@@ -387,8 +406,10 @@ impl Inquiry {
     /// Whether the log has all that the sound voters had applied. One with another history may look new enough without.
     fn has_what_witnesses_applied(&self, core: &Core, env: &Env) -> bool {
         let voters = self.witnesses(core, env).voters;
-        let mut sound =
-            voters.iter().filter_map(|voter| self.reports.get(voter)).filter(|report| !report.forgetful);
+        let mut sound = voters
+            .iter()
+            .filter_map(|voter| self.reports.get(voter))
+            .filter(|report| !report.may_have_forgotten);
         sound.all(|report| core.consensus.compare(report.applied).is_covered())
     }
 
@@ -398,7 +419,7 @@ impl Inquiry {
         let (silent, forgetful) = (self.silent(&witnesses, core, env), self.forgetful);
         let Witnesses { voters, is_voter, tolerated, .. } = witnesses;
         let heard = || voters.iter().filter_map(|voter| self.reports.get(voter));
-        let lossy = heard().filter(|report| report.forgetful).count();
+        let lossy = heard().filter(|report| report.may_have_forgotten).count();
 
         // A voter needs them all: the one that stays silent may be the one that holds its forgotten vote.
         // A newcomer has not voted, and needs only enough to meet every majority.
@@ -415,7 +436,7 @@ impl Inquiry {
         if !is_voter && !newest.is_some_and(|(_, leads)| leads) {
             return Some(ProofStatus::CatchingUp);
         }
-        (lossy + usize::from(forgetful && is_voter) > tolerated)
+        (lossy + usize::from(self.may_have_forgotten() && is_voter) > tolerated)
             .then_some(ProofStatus::MajorityForgot { forgetful })
     }
 
@@ -472,7 +493,11 @@ impl Inquiry {
             return;
         }
         if !core.incarnations.is_held() {
-            let renews = is_spoken_for || self.trust.is_provisional();
+            // After a crash, a claim by a start that the mark does not name would look like one made on another computer.
+            if self.trust.evidence > Evidence::Nothing && !env.log.is_start_marked() {
+                return;
+            }
+            let renews = is_spoken_for || self.trust.may_excuse_silence(env);
             let kind = if renews { ClaimKind::Renewal } else { ClaimKind::Replacement };
             return core.incarnations.claim(kind, core.state.group(), env);
         }

@@ -18,18 +18,22 @@
 //! replica's last report, and gives it to any other member that has to prove its disk.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use super::rejoin::{RejoinMessage, Report};
-use super::{Ability, Core, ReplicaMessage};
+use super::{Ability, Core, ReplicaMessage, Standing};
 use crate::consensus::Membership;
 use crate::env::Env;
 use crate::health::Condition;
 use crate::persist::LogRecord;
 use crate::planted::planted;
 use crate::storage::LogSeq;
-use crate::{MachineId, Moment};
+use crate::{MachineId, Moment, Time};
+
+/// How long a replica that is stopping waits to hear from a voter, before it takes that one to be away.
+const ROLL_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a clean stop writes to the disk, for one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,6 +69,30 @@ impl Token {
     }
 }
 
+/// Finds out which voters are there as a replica stops. One that froze a moment ago still seems to be in touch, so only a
+/// pulse that arrives after the roll call began counts.
+#[derive(Clone, Copy)]
+pub struct RollCall {
+    pub began_at: Time,
+}
+
+impl RollCall {
+    /// Whether every other voter has been heard or is out of touch, or the time is up.
+    pub fn is_over(self, core: &Core, env: &Env) -> bool {
+        let is_awaited = |&voter: &MachineId| {
+            core.mates.live(voter, env).is_some() && !core.mates.was_heard_after(voter, self.began_at)
+        };
+        env.now - self.began_at >= ROLL_CALL_TIMEOUT + env.peers.lenience()
+            || !core.consensus.membership().voters.iter().any(is_awaited)
+    }
+
+    /// The standing of a voter that has been heard, and is not stopping too.
+    fn staying<'a>(self, voter: MachineId, core: &'a Core, env: &Env) -> Option<&'a Standing> {
+        let heard = core.mates.live(voter, env).filter(|_| core.mates.was_heard_after(voter, self.began_at));
+        heard.filter(|mate| mate.condition != Condition::Stopping)
+    }
+}
+
 /// The state of a replica that has ceased to take part, and is handing its token to the holder.
 pub struct Departure {
     pub token: Token,
@@ -76,19 +104,20 @@ pub struct Departure {
 impl Departure {
     /// Logs a token if the replica will need one, which is when some voter is away and another can hold it.
     /// The replica must be proven, and from this call on it must promise nothing.
-    pub fn begin(core: &mut Core, env: &mut Env) -> Option<Departure> {
+    pub fn begin(roll_call: RollCall, core: &mut Core, env: &mut Env) -> Option<Departure> {
         let membership = core.consensus.membership();
         let others = || membership.voters.iter().copied().filter(|&voter| voter != env.me);
-        let staying =
-            |voter| core.mates.live(voter, env).filter(|mate| mate.condition != Condition::Stopping);
+        let staying = |voter| roll_call.staying(voter, core, env);
+        // A voter reports to a new incarnation only once its disk has recorded that.
+        let can_report = |voter| staying(voter).is_some_and(|mate| !mate.disk_slow);
         // A token makes the next start depend on its holder, so none is left where the reports should suffice.
-        let is_needed = membership.voters.contains(&env.me) && others().any(|voter| staying(voter).is_none());
+        let is_needed = membership.voters.contains(&env.me) && !others().all(can_report);
         if !is_needed || core.consensus.coming_memberships().next().is_some() {
             return None;
         }
         let can_hold =
             |&voter: &MachineId| staying(voter).is_some_and(|mate| mate.ability == Ability::Proven);
-        let holder = others().find(can_hold)?;
+        let holder = others().filter(can_hold).min_by_key(|&voter| !can_report(voter))?;
         let token = Token { secret: env.rng.u64(..), holder, generation: membership.generation };
         core.consensus.follow(core.consensus.term(), None);
         let logged_in = env.log.append(&LogRecord::Token { group: core.state.group(), token: Some(token) });

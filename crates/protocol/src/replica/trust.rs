@@ -1,8 +1,8 @@
 //! When a replica may believe its disk although some voter has not reported.
 //!
-//! There are three grounds: an operator's `vouch`, a confirmed [token](super::token), and a watermark that the disk
-//! is not behind. A watermark may have been restored together with the disk, which the voters' reports would
-//! reveal. So the replica first gives them a little time.
+//! There are three grounds: an operator's `vouch`, a confirmed [token](super::token), and a mark that the disk is not
+//! behind. A watermark counts as such a mark only if the operator has said that the machine is never restored from
+//! an image. Otherwise it may have gone back together with the disk, which only the silent voter could reveal.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,9 +11,11 @@ use super::rejoin::Report;
 use super::token::Token;
 use super::{Ability, Core};
 use crate::env::Env;
+use crate::planted::planted;
+use crate::storage::GroupMark;
 use crate::{MachineId, Moment, Time};
 
-/// How long a replica with a watermark waits for the rest of the voters, once a majority has reported. It is also
+/// How long a replica with a mark waits for the rest of the voters, once a majority has reported. It is also
 /// how long a trusted replica waits for a witness with a longer log to prove itself.
 const TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -21,13 +23,37 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 enum Ground {
     Operator,
     Token,
+    Mark,
+}
+
+/// What says that the disk of an unproven replica has forgotten nothing, from the weakest to the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Evidence {
+    /// The disk may be an old copy, so it counts among those that may have forgotten.
+    Nothing,
+    /// The disk is not behind its watermark, which makes it a sound witness.
     Watermark,
+    /// The disk is not behind a mark from since the last boot, or its token has been confirmed.
+    Mark,
+}
+
+impl Evidence {
+    /// What a mark that is up to date says of a disk that is not behind it.
+    pub fn of(mark: GroupMark) -> Evidence {
+        if mark.proven || mark.provisional {
+            Evidence::Mark
+        } else if mark.watermarked {
+            Evidence::Watermark
+        } else {
+            Evidence::Nothing
+        }
+    }
 }
 
 /// What speaks for the disk of an unproven replica, apart from the reports of all the other voters.
 pub struct Trust {
-    /// The disk is not behind a watermark, or behind a mark that lists the replica as provisional.
-    is_provisional: bool,
+    /// New marks repeat this, so that another crash changes nothing.
+    pub evidence: Evidence,
     /// The token that the last clean stop left on the disk.
     pub token: Option<Token>,
     majority_heard_at: Option<Time>,
@@ -36,8 +62,8 @@ pub struct Trust {
 }
 
 impl Trust {
-    pub fn new(is_provisional: bool, token: Option<Token>) -> Trust {
-        Trust { is_provisional, token, majority_heard_at: None, granted: None }
+    pub fn new(evidence: Evidence, token: Option<Token>) -> Trust {
+        Trust { evidence, token, majority_heard_at: None, granted: None }
     }
 
     pub fn vouch(&mut self, now: Time) {
@@ -59,11 +85,13 @@ impl Trust {
         // This disk may be a copy, and the holder's report would let the original return on its mark. So the holder
         // must confirm the token once more after it has recorded this process's claim.
         if core.incarnations.is_held() && self.has_confirmed_token(reports, core, env) {
-            self.is_provisional = true;
+            self.evidence = Evidence::Mark;
             self.granted.get_or_insert((Ground::Token, env.now));
-        } else if self.is_provisional && has_waited && self.token.is_none_or(|token| token.is_spent(reports))
+        } else if self.may_excuse_silence(env)
+            && has_waited
+            && self.token.is_none_or(|token| token.is_spent(reports))
         {
-            self.granted.get_or_insert((Ground::Watermark, env.now));
+            self.granted.get_or_insert((Ground::Mark, env.now));
         }
     }
 
@@ -71,7 +99,7 @@ impl Trust {
     pub fn has_confirmed_token(&self, reports: &BTreeMap<MachineId, Report>, core: &Core, env: &Env) -> bool {
         // A stand-in withdraws the mark's proof when it witnesses a replacement, which may be that of the holder.
         let mark = env.log.found_mark(core.state.group());
-        mark.is_none_or(|mark| mark.proven || mark.provisional)
+        mark.is_none_or(|mark| mark.has_proof())
             && self
                 .token
                 .is_some_and(|token| token.is_confirmed(reports, core.consensus.membership(), env.me))
@@ -82,13 +110,22 @@ impl Trust {
         self.granted.map(|(ground, _)| match ground {
             Ground::Operator => Moment::Vouched,
             Ground::Token => Moment::TrustedByToken,
-            Ground::Watermark => Moment::TrustedByWatermark,
+            Ground::Mark => Moment::TrustedByWatermark,
         })
     }
 
-    /// Whether the mark should go on listing the replica as provisional, so that another crash changes nothing.
-    pub fn is_provisional(&self) -> bool {
-        self.is_provisional
+    /// Whether the evidence is good enough to go on without a silent voter.
+    pub fn may_excuse_silence(&self, env: &Env) -> bool {
+        match self.evidence {
+            Evidence::Nothing => false,
+            Evidence::Watermark => env.health.trusts_watermark || planted!(WatermarkExcusesSilence),
+            Evidence::Mark => true,
+        }
+    }
+
+    /// Whether nothing speaks for the disk: no mark, no watermark, no token and no operator.
+    pub fn is_lacking(&self) -> bool {
+        self.evidence == Evidence::Nothing && self.granted.is_none() && !planted!(UnmarkedDiskIsSound)
     }
 
     /// Whether the replica should go on waiting for the log of `witness`. A trusted one does so only while that

@@ -32,7 +32,8 @@ impl MixUp {
             _ => Some(Fault::Pause(victim)),
         };
         steps.extend(away.map(|fault| (now, fault)));
-        steps.push((now, Fault::Twin(victim, pick(&[TwinDisk::Empty, TwinDisk::Copy], rng))));
+        steps
+            .push((now, Fault::Twin(victim, pick(&[TwinDisk::Empty, TwinDisk::Copy, TwinDisk::Image], rng))));
         steps.extend((rng.u8(..4) > 0).then_some((now, Fault::MoveAddress(victim))));
         let mut at = now;
         for _ in 0..rng.u8(1..3) {

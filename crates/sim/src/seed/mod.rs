@@ -21,6 +21,7 @@ mod workload;
 use std::time::Duration;
 
 use fastrand::Rng;
+use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::Chore;
 
 use self::flood::Loader;
@@ -171,6 +172,17 @@ fn demand_progress(world: &mut World, workload: &mut Workload, rng: &mut Rng) ->
         world.settle()?;
     }
     world.read_back(rng.bool()).map(drop)
+}
+
+/// Returns the faults by which the disk of a machine that is down suffers `injury`. Sometimes the watermark, which would give
+/// it away, is lost too. If `is_only_victim`, it may even go back with the disk.
+fn injure(machine: MachineId, injury: Injury, is_only_victim: bool, rng: &mut Rng) -> Vec<Fault> {
+    let injuries = match (injury, rng.u8(..3)) {
+        (Injury::Restore, 0) if is_only_victim => vec![Injury::RestoreWithWatermark],
+        (_, 0 | 1) => vec![injury, Injury::LoseWatermark],
+        _ => vec![injury],
+    };
+    injuries.into_iter().map(|injury| Fault::Injure(machine, injury)).collect()
 }
 
 fn pick<T: Copy>(options: &[T], rng: &mut Rng) -> T {

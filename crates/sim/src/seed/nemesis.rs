@@ -1,7 +1,6 @@
 //! Draws faults, and ends each after a while. It keeps within the promise unless the plan says otherwise.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use enumset::{EnumSet, EnumSetType};
 use fastrand::Rng;
@@ -10,7 +9,7 @@ use rightlink_protocol::roster::GroupEntry;
 use rightlink_protocol::{MachineId, Moment, Time};
 
 use super::mix_up::MixUp;
-use super::{CRASHES, INJURIES, Plan, Theme, Workload, flood, millis, pick, roughly};
+use super::{CRASHES, INJURIES, Plan, Theme, Workload, flood, injure, millis, pick, roughly};
 use crate::Violation;
 use crate::world::{ClientNo, Crash, DiskHealth, Fault, Injury, Party, Strike, Weather, World};
 
@@ -280,11 +279,10 @@ impl Nemesis {
         }
         let injury = pick(&INJURIES, &mut self.rng);
         self.injured.insert(victim);
-        if beyond && matches!(injury, Injury::DamageLog | Injury::Restore | Injury::StoreGoesBack) {
-            return lose_in_sight_of_mark(victim, injury, world);
-        }
         world.inject(Fault::Crash(victim, crash))?;
-        world.inject(Fault::Injure(victim, injury))?;
+        injure(victim, injury, !beyond, &mut self.rng)
+            .into_iter()
+            .try_for_each(|fault| world.inject(fault))?;
         if self.rng.u8(..3) == 0 {
             // The only other holder of a write may be away when this machine comes back.
             let other = self.victim(world);
@@ -310,24 +308,6 @@ impl Nemesis {
         self.plan.theme == Theme::BeyondPromise
             || (has_company(victim, world) && !is_mixed_up && !self.injured.iter().any(shares_group))
     }
-}
-
-/// Only the mark shows that a disk is old, so the machine must note that before the mark can be lost.
-fn lose_in_sight_of_mark(victim: MachineId, injury: Injury, world: &mut World) -> Result<(), Violation> {
-    let mut faults =
-        [Fault::Crash(victim, Crash::Kill), Fault::Injure(victim, injury), Fault::Restart(victim)];
-    if world.has_mark(victim) {
-        // Where the mark says nothing of a group, only an empty disk is a loss that can be detected.
-        if !world.has_mark_for_every_group(victim) {
-            faults[1] = Fault::Injure(victim, Injury::Wipe);
-        }
-        faults.iter().try_for_each(|fault| world.inject(fault.clone()))?;
-    }
-    if !world.run_until(Duration::from_millis(50), |world| world.has_mark(victim))? {
-        faults[1] = Fault::Injure(victim, Injury::Wipe);
-        faults.into_iter().try_for_each(|fault| world.inject(fault))?;
-    }
-    Ok(())
 }
 
 /// Whether the machine is up and is the only voter of no group, in its own eyes or in another's.

@@ -13,7 +13,7 @@ use rightlink_tree::{GroupId, Level};
 use rightlink_wire::Op;
 
 use super::probe::leaves;
-use super::{CRASHES, INJURIES, Workload, millis, pick};
+use super::{CRASHES, INJURIES, Workload, injure, millis, pick};
 use crate::Violation;
 use crate::world::{ClientKind, Crash, DiskHealth, Fault, World};
 
@@ -92,14 +92,19 @@ impl<'a> Plot<'a> {
         self.world.call(client, put, TIMEOUT)?;
         self.inject(self.members.map(|member| Fault::Crash(member, Crash::PowerCut)))?;
         let injury = pick(&INJURIES, self.rng);
-        self.inject([Fault::Injure(lost, injury)])
+        let faults = injure(lost, injury, true, self.rng);
+        faults.into_iter().try_for_each(|fault| self.world.inject(fault))
     }
 
     /// A write is on two disks only. One forgets it, and the other is away when it matters.
     fn make_a_holder_forget(&mut self) -> Result<(), Violation> {
         let [forgetter, holder, laggard] = self.write_on_two()?;
         let (crash, injury) = (pick(&CRASHES, self.rng), pick(&INJURIES, self.rng));
-        self.inject([Fault::Crash(forgetter, crash), Fault::Injure(forgetter, injury), Fault::Reconnect])?;
+        self.inject([Fault::Crash(forgetter, crash)])?;
+        injure(forgetter, injury, true, self.rng)
+            .into_iter()
+            .try_for_each(|fault| self.world.inject(fault))?;
+        self.inject([Fault::Reconnect])?;
         let absence = match self.rng.u8(..3) {
             0 => Fault::Isolate(holder),
             _ => Fault::Crash(holder, pick(&CRASHES, self.rng)),

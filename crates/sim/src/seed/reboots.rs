@@ -11,7 +11,7 @@ use fastrand::Rng;
 use rightlink_protocol::{MachineId, Moment, Time};
 
 use super::mix_up::MixUp;
-use super::{CRASHES, INJURIES, Plan, Theme, Workload, millis, pick};
+use super::{CRASHES, INJURIES, Plan, Theme, Workload, injure, millis, pick};
 use crate::world::{Crash, Fault, Injury, Strike, World};
 use crate::{Broken, Violation};
 
@@ -27,7 +27,7 @@ const MOMENTS: [Moment; 4] =
 pub fn draw(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 9);
     let mut plan = Plan::draw_further(ONE_SEED_IN, &mut rng, |plan| (3..=6).contains(&plan.setup.machines))?;
-    plan.setup.watermarks = rng.u8(..3) == 0;
+    plan.setup.trusts_watermarks = rng.u8(..3) == 0;
     Some((Plan { theme: Theme::Reboots, mischief: EnumSet::empty(), length: LEAD_IN, ..plan }, rng))
 }
 
@@ -36,7 +36,7 @@ pub fn draw_with_mix_ups(seed: u64) -> Option<(Plan, Rng)> {
     let mut rng = Rng::with_seed(seed.rotate_left(32) ^ 12);
     let suits = |plan: &Plan| (3..=5).contains(&plan.setup.machines) && !plan.upkeep;
     let mut plan = Plan::draw_further(3 * ONE_SEED_IN, &mut rng, suits)?;
-    plan.setup.watermarks = rng.bool();
+    plan.setup.trusts_watermarks = rng.bool();
     Some((Plan { theme: Theme::MixUps, mischief: EnumSet::empty(), length: LEAD_IN, ..plan }, rng))
 }
 
@@ -75,7 +75,7 @@ fn demand_two_of_three(world: &mut World, workload: &mut Workload, rng: &mut Rng
     let (absent, rebooted) = (machines[0], machines[1]);
     world.inject(Fault::Crash(absent, pick(&CRASHES, rng)))?;
     workload.run_for(Duration::from_millis(700), world)?;
-    if !world.setup().watermarks {
+    if !world.setup().trusts_watermarks {
         world.stop(&[rebooted])?;
     }
     world.inject(Fault::Crash(rebooted, Crash::PowerCut))?;
@@ -96,7 +96,7 @@ struct Mixer {
     injured: Option<MachineId>,
     /// Its victim counts as the injured machine.
     mix_up: Option<MixUp>,
-    /// A twin may have replaced the injured machine without its knowledge, so that it only seems to have recovered.
+    /// The injured machine may have run elsewhere without this disk's knowledge, so that it only seems to have recovered.
     is_outdated: bool,
 }
 
@@ -127,7 +127,8 @@ impl Mixer {
 
     fn step(&mut self, world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
         if self.mix_up.is_none() && !self.is_outdated {
-            self.injured.take_if(|&mut machine| world.has_recovered(machine));
+            self.injured
+                .take_if(|&mut machine| world.has_recovered(machine) && world.keeps_watermark(machine));
         }
         let machine = pick(&world.machines(), rng);
         if world.machine(machine).is_none() {
@@ -158,23 +159,34 @@ impl Mixer {
     }
 
     fn bring_back(&mut self, machine: MachineId, world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
-        if self.injured.is_none_or(|injured| injured == machine)
-            && self.mix_up.is_none()
-            && self.copied.contains(&machine)
-            && rng.bool()
-        {
-            self.injured = Some(machine);
-            let injury = if rng.bool() { Injury::Restore } else { pick(&INJURIES, rng) };
-            world.inject(Fault::Injure(machine, injury))?;
-        }
-        match rng.u8(..12) {
-            0 => world.inject(Fault::Injure(machine, Injury::LoseWatermark))?,
-            1 => world.inject(Fault::KeepWatermark(machine, rng.bool()))?,
-            _ => {}
+        if self.injured.is_none_or(|injured| injured == machine) && self.mix_up.is_none() {
+            let faults = self.draw_injuries(machine, world, rng);
+            self.injured = self.injured.or((!faults.is_empty()).then_some(machine));
+            faults.into_iter().try_for_each(|fault| world.inject(fault))?;
         }
         if rng.u8(..3) > 0 {
             world.inject(Fault::Crash(machine, Crash::PowerCut))?;
         }
         world.inject(Fault::Restart(machine))
+    }
+
+    /// A disk without its watermark counts as injured, since nothing tells it from an old copy.
+    fn draw_injuries(&mut self, machine: MachineId, world: &World, rng: &mut Rng) -> Vec<Fault> {
+        let mut faults = Vec::new();
+        if self.copied.contains(&machine) && rng.bool() {
+            let injury = if rng.bool() { Injury::Restore } else { pick(&INJURIES, rng) };
+            faults = injure(machine, injury, !world.setup().trusts_watermarks, rng);
+        }
+        match rng.u8(..if self.is_outdated { 6 } else { 12 }) {
+            _ if !world.keeps_watermark(machine) => faults.push(Fault::KeepWatermark(machine, rng.bool())),
+            0 => faults.push(Fault::Injure(machine, Injury::LoseWatermark)),
+            1 => faults.push(Fault::KeepWatermark(machine, false)),
+            2 | 3 => {
+                self.is_outdated = true;
+                faults.push(Fault::Injure(machine, pick(&[Injury::Move, Injury::SwapWatermark], rng)));
+            }
+            _ => {}
+        }
+        faults
     }
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
+use rightlink_protocol::Start;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::{
     DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LogBatch, LogSeq, Mark, PageId, Recovered,
@@ -53,6 +54,8 @@ pub struct Image {
     covered: LogSeq,
     log: VecDeque<Bytes>,
     pub damaged: bool,
+    /// `None` until a start on this disk has kept a watermark.
+    link: Option<Link>,
     /// What the last checkpoint replaced.
     replaced: Option<Replaced>,
 }
@@ -67,10 +70,24 @@ struct Replaced {
     log: Vec<Bytes>,
 }
 
+/// Names the watermark that the last start kept, by the start that began it, and counts the starts.
+#[derive(Clone, Copy, Default)]
+struct Link {
+    id: Option<Start>,
+    epoch: u64,
+}
+
+/// The file of a watermark.
+#[derive(Clone)]
+pub struct Watermark {
+    link: Link,
+    mark: Option<Mark>,
+}
+
 impl Image {
     pub fn blank(roster: Roster) -> Image {
         let (rows, pages, hung, covered, log) = Default::default();
-        Image { roster, rows, pages, hung, covered, log, damaged: false, replaced: None }
+        Image { roster, rows, pages, hung, covered, log, damaged: false, replaced: None, link: None }
     }
 
     fn last(&self) -> LogSeq {
@@ -168,9 +185,11 @@ pub struct Disk {
     pub mark: Option<Mark>,
     /// Whether the machine is started with a watermark.
     pub keeps_watermark: bool,
-    pub watermark: Option<Mark>,
+    pub watermark: Option<Watermark>,
     /// The watermark as it was when the last backup of the image was made.
-    pub old_watermark: Option<Mark>,
+    pub old_watermark: Option<Watermark>,
+    /// What is kept on the other computer to which the disk may move.
+    pub elsewhere: (Option<Mark>, Option<Watermark>),
     pub health: DiskHealth,
     /// What is left of the log's reserve, while that is all that it has.
     log_room_bytes: u64,
@@ -192,6 +211,7 @@ impl Disk {
             keeps_watermark,
             watermark,
             old_watermark,
+            elsewhere: (None, None),
             health,
             log_room_bytes: 0,
             sync_time,
@@ -203,16 +223,37 @@ impl Disk {
         }
     }
 
-    pub fn recover(&mut self) -> Recovered {
+    /// Does what the real disk does with the watermark and its link at each start.
+    fn open_watermark(&mut self, start: Start) {
+        let link = self.image.link;
+        let blank = Watermark { link: Link { id: Some(start), epoch: 0 }, mark: None };
+        self.watermark = Some(self.watermark.take().unwrap_or(blank)).filter(|_| self.keeps_watermark);
+        let Link { id, epoch } = link.unwrap_or_default();
+        let is_continued =
+            self.watermark.as_ref().is_some_and(|kept| kept.link.id == id && kept.link.epoch >= epoch);
+        if id.is_some() && !is_continued {
+            self.mark = self.mark.take().map(Mark::without_proofs);
+        }
+        self.image.link = link.map(|link| Link { id: None, ..link });
+        if let Some(kept) = &mut self.watermark {
+            if link.is_some() && !is_continued {
+                kept.mark = kept.mark.take().filter(|_| kept.link.epoch > epoch).map(Mark::without_proofs);
+            }
+            kept.link.epoch = kept.link.epoch.max(epoch) + 1;
+            self.image.link = Some(kept.link);
+        }
+    }
+
+    pub fn recover(&mut self, start: Start) -> Recovered {
+        self.open_watermark(start);
         let image = &self.image;
-        self.watermark.take_if(|_| !self.keeps_watermark);
         Recovered {
             rows: image.rows.clone().into_iter().collect(),
             pages: image.pages.keys().copied().collect(),
             covered: image.covered,
             log: image.log.iter().cloned().collect(),
             mark: self.mark.clone(),
-            watermark: self.watermark.clone(),
+            watermark: self.watermark.as_ref().and_then(|kept| kept.mark.clone()),
             watermark_place: if self.keeps_watermark {
                 WatermarkPlace::OtherFileSystem
             } else {
@@ -283,7 +324,7 @@ impl Disk {
                     self.image.append(&batch)?;
                     self.mark = Some(batch.mark);
                 }
-                self.watermark = self.mark.clone().filter(|_| self.keeps_watermark);
+                self.watermark.iter_mut().for_each(|kept| kept.mark = self.mark.clone());
                 // The machine's first batch records what it made of the damage.
                 (self.syncing, self.image.damaged) = (false, false);
                 Ok(DiskEvent::Logged(self.mark.as_ref().expect("there was a batch").synced))

@@ -86,6 +86,10 @@ pub enum Injury {
     RestoreWithWatermark,
     /// The watermark's directory is found empty or damaged.
     LoseWatermark,
+    /// Another volume takes the place of the watermark's, as a bare mount point does. The next time, the first is back.
+    SwapWatermark,
+    /// The disk moves to another computer, and leaves its mark and its watermark behind. The next time, it moves back.
+    Move,
     /// The machine finds an empty directory, until its volume is mounted again as it was.
     Unmount,
     Mount,
@@ -183,11 +187,9 @@ impl World {
         host.disk.mark.as_ref().is_some_and(|mark| host.start() == Some(mark.start))
     }
 
-    /// Whether, besides, its mark would give an old disk away in every group. After a reboot, a disk that has lost
-    /// everything leaves the question open, because the real one may only be unmounted.
-    pub fn has_mark_for_every_group(&self, id: MachineId) -> bool {
-        let mut untouched = self.hosts[&id].disk.mark.iter().flat_map(|mark| &mark.untouched);
-        self.has_mark(id) && untouched.all(|(_, earlier)| earlier.is_some())
+    /// Whether the machine is started with a watermark.
+    pub fn keeps_watermark(&self, id: MachineId) -> bool {
+        self.hosts[&id].disk.keeps_watermark
     }
 
     /// Whether the machine has every replica that it should, each proven on its disk, and no damaged page.
@@ -306,6 +308,11 @@ impl World {
                 host.disk.watermark = host.disk.old_watermark.clone();
             }
             Injury::LoseWatermark => host.disk.watermark = None,
+            Injury::SwapWatermark => std::mem::swap(&mut host.disk.watermark, &mut host.disk.elsewhere.1),
+            Injury::Move => {
+                std::mem::swap(&mut host.disk.mark, &mut host.disk.elsewhere.0);
+                std::mem::swap(&mut host.disk.watermark, &mut host.disk.elsewhere.1);
+            }
             Injury::Unmount => host.unmounted = Some(std::mem::replace(image, Image::blank(roster))),
             Injury::Mount => host.unmounted.take().into_iter().for_each(|real| *image = real),
             Injury::StoreGoesBack => image.take_store_back(),

@@ -174,9 +174,13 @@ impl World {
         let error = 1.0 + (self.setup.clock_error - 1.0) * self.rng.f64();
         let clock = Clock { began: self.now, rate: if self.rng.bool() { error } else { 1.0 / error } };
         let (cache_bytes, limits) = (self.setup.cache_bytes, self.setup.limits);
+        let trusts_watermark = self.setup.trusts_watermarks;
         let host = self.host(me);
         let config = Config { me, start, roster: host.disk.image.roster.clone(), cache_bytes, limits };
-        let machine = Machine::new(Time::ZERO, config, host.disk.recover());
+        let mut machine = Machine::new(Time::ZERO, config, host.disk.recover(start));
+        if trusts_watermark {
+            machine.trust_watermark();
+        }
         let (poll_at, alarm_at) = (Time::NEVER, Time::NEVER);
         let (owed, thread) = (Vec::new(), Thread::default());
         host.process =

@@ -77,6 +77,8 @@ pub struct Setup {
     pub costs: Option<Costs>,
     /// Whether machines keep a watermark, until [`Fault::KeepWatermark`] says otherwise.
     pub watermarks: bool,
+    /// Whether the operator has said that they are never restored from images.
+    pub trusts_watermarks: bool,
     /// How long a recovery waits for silent members of the lost groups. With none, faults that are timed from its
     /// beginning strike its steps and not its wait.
     pub recovery_grace: Duration,
@@ -96,7 +98,8 @@ impl Default for Setup {
             sync_time: Duration::from_millis(1),
             clock_error: 1.0,
             costs: None,
-            watermarks: false,
+            watermarks: true,
+            trusts_watermarks: false,
             recovery_grace: Duration::ZERO,
             detail: Detail::Nothing,
         }

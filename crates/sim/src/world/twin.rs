@@ -12,12 +12,14 @@ use super::host::{Host, Input};
 use super::{Crash, Fault, World, trace};
 use crate::Violation;
 
-/// What is on a twin's disk when it first starts. It has no mark and no watermark.
+/// What is on a twin's disk when it first starts. It has no mark.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum TwinDisk {
     Empty,
     /// A snapshot of the machine's disk, as it is at that moment.
     Copy,
+    /// The same with its watermark, unless the operator has said that there are no such images.
+    Image,
 }
 
 impl World {
@@ -42,11 +44,14 @@ impl World {
         }
         let image = match disk {
             TwinDisk::Empty => Image::blank(self.roster().clone()),
-            TwinDisk::Copy => self.hosts[&id].disk.image.clone(),
+            TwinDisk::Copy | TwinDisk::Image => self.hosts[&id].disk.image.clone(),
         };
         self.host(id).has_claimed = false;
         let mut twin = Host::new(self.hosts[&id].address.clone(), Disk::new(image, self.setup.sync_time));
         twin.disk.keeps_watermark = self.setup.watermarks;
+        if disk == TwinDisk::Image && !self.setup.trusts_watermarks {
+            twin.disk.watermark = self.hosts[&id].disk.watermark.clone();
+        }
         self.twins.insert(id, twin);
         self.as_twin(id, |world| world.inject(Fault::Restart(id)))
     }

@@ -54,6 +54,7 @@ pub async fn run(args: Args) -> Result {
     let settings = Settings {
         secure: false,
         watermark_dir: None,
+        trust_watermarks: false,
         nodes: args.nodes.into(),
         base_port: ports.base(),
         // Small nodes, so that the tree is seen to grow within a minute.

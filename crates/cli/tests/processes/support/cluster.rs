@@ -50,6 +50,7 @@ impl Cluster {
             cache_mb: None,
             secure: false,
             watermark_dir: None,
+            trust_watermarks: false,
         };
         let local = LocalCluster::create(dir.path(), Path::new(BINARY), settings).unwrap();
         let cluster = Cluster { local, dir, _ports: ports, _turn: turn };

@@ -1,0 +1,31 @@
+"""A machine is restored from an image, watermark and all, from when it was the whole cluster. While the others are
+paused, that is bit for bit a reboot of a cluster of one, so it serves its old records.
+
+In the control, the watermark is not restored.
+"""
+
+# fails always
+# passes: control
+
+import sys
+import time
+
+from computers import Site
+from verdict import judge
+
+CONTROL, KEY = "control" in sys.argv, "7/1798761600000000/p"
+with Site(watermarks=True) as site:
+    site.found("a")
+    site.put(KEY, "old", at="a")
+    site.stop("a"), site.copy("a", "image"), site.copy("computer-a/second-disk", "watermark")
+    for machine in "abc":
+        site.start(machine)
+    time.sleep(4), site.until_well()
+    site.put(KEY, "new")
+    site.kill("a"), site.reboot("a"), site.copy("image", "a")
+    if not CONTROL:
+        site.copy("watermark", "computer-a/second-disk")
+    site.pause("b", "c")
+    site.start("a")
+    value = site.get(KEY, at="a", seconds=15)
+    judge(value not in ("new", "refused"), f"after new was confirmed, the key read {value}")
