@@ -1,0 +1,39 @@
+# An old disk and a late mount outvoted the intact disk
+
+Status: fixed
+
+## How it showed
+
+In an outside review, one machine rebooted on an old copy, and another started before its volume was mounted. With all three up, the group served the old value, and overruled the intact disk when that came back.
+
+## Cause
+
+A disk counted as a sound witness unless it was *known* to have lost data. After a reboot, and with no watermark, nothing is known.
+
+## Fix
+
+A disk that no mark, watermark, token or operator speaks for counts among those that may have forgotten (`Inquiry::may_have_forgotten`). One in a group of three still heals by itself. Two wait, and `status` asks for `vouch`.
+
+By itself that would make every power cut need an operator. So every machine now keeps a watermark, by default in the user's state directory (`server/src/default_watermark.rs`). We rejected a place beside the
+data directory: that is usually the same volume, and would be copied with it. A machine that can keep none says so in its log and in `status`.
+
+## Test
+
+The script `rule9-old-disk-and-late-mount`. With the planted bug `UnmarkedDiskIsSound`, which is the old rule, an entry that was applied is replaced by another.
+`rule9-reboots-need-no-operator` and `a_node_keeps_a_watermark_in_the_users_state_directory_unless_it_is_told_otherwise` hold the default to its promise.
+
+## Cost
+
+- Every batch of writes waits for a second sync. [We had measured](two-of-three.md#what-it-costs) 0.1 to 1.6 ms more at the median, and up to a fifth more CPU. We did not measure again.
+- Two members that lose their watermarks at once need `vouch`, and so does the machine of a cluster of one. A container needs a lasting volume for its watermark.
+- A disk whose stand-in witnessed a replacement now counts as one that may have forgotten. So do founders that lose power before their first sync.
+
+## Tests that changed
+
+- Simulated machines keep watermarks by default, as real ones do. So that old disks still go undetected, the scripts `rule9-*` and `rule12-*` that had none say `watermarks=false`, and in seeds two harmed disks in three lose their
+  watermark or go back with it. `old_rosters.rs`, `sole_voters.rs` and one test of `restarts.rs` restore the watermark with the disk, and `reboots.rs` of the processes deletes it.
+- Six scripts in which two or more machines reboot with no operator now have the default watermarks: `rule9-power-cut`, `-long-uncommitted-tail`, `-vouch-while-catching-up`, `-token-none-when-all-stop`,
+  `-token-holder-reports-for-the-stopped` and `rule12-missing-mounts`. `rule12-leftovers-under-the-mount-point` still has none, and vouches.
+- In four scripts a copy replaced a machine with a stand-in as its witness, which is now refused. They use an image with its watermark, which still gets that far, and vouch at the end:
+  `rule9-stand-in-spends-the-token` and the three `rule12-stand-in-*witnessed-*`.
+- In the seeds of `reboots.rs`, a lost watermark counts as the one injury that is allowed at a time. Seeds beyond the promise used to lose disks only in sight of a mark, and now do so at any time.

@@ -1,0 +1,27 @@
+# A copy from a cluster of one served and took writes
+
+Status: partly fixed
+
+## How it showed
+
+An outside review started a copy of the first machine's disk from when that was the whole cluster. While the others were paused, or for good if the machine had been drained, it served old values and acknowledged writes.
+
+## Cause
+
+A sole voter needed nobody's word, and only waited a second for callers.
+
+## Fix
+
+That of [bug 4](bug-04-old-disk-and-late-mount.md). A group of one tolerates no disk that may have forgotten, so a sole voter is proven only by its mark, its watermark or an operator. A drained machine leaves its watermark
+behind, which gives a later copy away.
+
+An image that includes the watermark still serves until it hears another machine. While it hears none, it has the same bits as a cluster of one after a reboot, which must serve (D24).
+`tests/known-issues/07-image-of-a-lone-machine-serves.py` shows it.
+
+## Test
+
+The script `rule9-lone-copy-does-not-serve`. With the planted bug `UnmarkedDiskIsSound`, the copy answers with the old value. `rule9-lone-machine-reboots` shows that a real cluster of one still recovers.
+
+## Cost
+
+A cluster of one that loses its watermark needs `vouch`.

@@ -1,0 +1,32 @@
+# Two sound disks refused after a clean stop
+
+Status: partly fixed
+
+## How it showed
+
+An outside review froze one member, and at once stopped and rebooted a second. The group refused until the first woke, although the table of reboots says that it serves.
+
+## Cause
+
+The frozen member still seemed to be in touch, so the stop left no token. Nor did it leave one if a voter's disk had hung, although that voter can give no report.
+
+## Fix
+
+A replica that is stopping waits for a fresh pulse from every voter, for half a second at most (`RollCall` in `replica/token.rs`). It leaves a token if one stays silent or says that its disk is slow, and chooses a holder that has answered.
+
+Three cases remain, and each ends with the third member's return or with `vouch`:
+
+- The holder goes down before the owner returns. If the owner could return without it, the unspent token would later prove a copy ([the argument](two-of-three.md#a-token-for-a-clean-stop)).
+  `tests/known-issues/63-holder-of-the-token-goes-down.py` shows it.
+- A start without the volume spends the token. `rule9-stand-in-spends-the-token` shows why it must.
+- An abandoned claim fences a sound process. We did not try to change that.
+
+A disk that has hung with nothing to write is not known to be slow, and so still causes no token.
+
+## Test
+
+The script `rule9-token-just-after-a-freeze`. With the planted bug `NoRollCall`, which is the old rule, a put is refused after the reboot.
+
+## Cost
+
+A clean stop takes about 50 ms longer, or up to half a second if a voter has just fallen silent.
