@@ -15,10 +15,13 @@ A leaf that could not be read for three seconds was replaced by an older copy, o
 Such a range stays without an owner, unless a replica with the same log supplies it. The run salvages the rest, records the unreadable ranges in the roster, and exits with 4.
 `--unreadable` gives up only the leaves that an earlier run recorded and that still cannot be read. `status` explains the flag, and adds it to its command.
 
+`delete --unreadable` read an older copy with the same code, and emptied a leaf whose older copy failed to read. It now leaves that leaf and exits with 4, unless `--without` names the machine.
+
 ## Test
 
 In `sim/tests/salvage.rs`: `read_errors_that_pass_cost_no_records`, `an_older_copy_does_not_stand_in_for_a_leaf_that_cannot_be_read` and
-`damaged_leaves_are_given_up_only_by_the_flag`. Without the fix the first run of each succeeded.
+`damaged_leaves_are_given_up_only_by_the_flag`. Without the fix the first run of each succeeded. So it did in
+`a_leaf_is_not_emptied_because_its_older_copy_fails_to_read_for_a_while`, in `sim/tests/damage.rs`.
 
 ## Cost
 

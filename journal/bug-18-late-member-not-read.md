@@ -13,7 +13,8 @@ A run read only the machines that had answered when it made its plan.
 ## Fix
 
 Just before it salvages, a run asks every machine of the present roster, halts the replicas of those that have returned, records them as survivors, and reads them.
-A member that returns later still is not read by that run, whose leaves are already being served.
+A member that returns later still is not read by that run, whose leaves are already being served. It keeps its replica for an operator to save
+([bug 17](bug-17-retired-majority-takes-writes.md)).
 
 ## Test
 

@@ -1,6 +1,6 @@
 //! The state of a cluster, put together from what each machine says of itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_client::{Error, FailureKind};
@@ -18,6 +18,9 @@ use crate::lag::{self, Lag};
 /// In a cluster that holds elections all the time, some census must be the last.
 const MOST_LOOKS_FOR_ELECTIONS: u32 = 5;
 
+/// So many machines are asked to try a group that seems to have stopped.
+const MACHINES_TO_TRY_FROM: usize = 3;
+
 /// A disk is taken to have hung once a sync of its log has taken this long.
 const HUNG_AFTER: Duration = Duration::from_secs(2);
 
@@ -33,6 +36,8 @@ pub struct Census {
     /// The groups that were electing a leader in the census before this one.
     were_electing: Vec<GroupId>,
     looks: u32,
+    /// The groups that were found to serve, although no machine that answered leads them.
+    pub out_of_sight: BTreeSet<GroupId>,
 }
 
 pub enum Presence {
@@ -67,6 +72,7 @@ impl Census {
             suspicion: None,
             were_electing: Vec::new(),
             looks: 1,
+            out_of_sight: BTreeSet::new(),
         };
         census.suspicion = Suspicion::of(&census);
         census
@@ -87,7 +93,28 @@ impl Census {
             let is_silent = |id| census.looks > 1 && matches!(presence(id), Some(Presence::Down));
             census = Census::take_without(fleet, is_silent).await?.after(&census);
         }
+        let serves = |(address, group): (Address, GroupId)| async move {
+            fleet.probe(&address, AdminRequest::try_group(group)).await.is_ok().then_some(group)
+        };
+        let tries = census.tries().into_iter().map(|(machine, group)| (census.address(machine), group));
+        census.out_of_sight = for_each(Vec::from_iter(tries), serves).await.into_iter().flatten().collect();
         Ok(census)
+    }
+
+    /// The groups that may be serving [out of sight](Census::out_of_sight), each with the machines that should try it.
+    /// It may be this computer that is cut off from their members, and not the rest of the cluster.
+    pub fn tries(&self) -> Vec<(MachineId, GroupId)> {
+        let may_serve = |group: &Group| {
+            let is_led = group.replicas.iter().any(|(_, replica)| replica.hears_leader);
+            let has_silent_voter = group.voters().iter().any(|&voter| !self.is_up(voter));
+            group.is_unavailable() && has_silent_voter && (is_led || !group.is_electing())
+        };
+        let step = self.up().count().div_ceil(MACHINES_TO_TRY_FROM).max(1);
+        let tries = |group: Group| {
+            let id = group.id;
+            self.up().step_by(step).map(move |status| (status.machine, id))
+        };
+        self.groups().into_iter().filter(may_serve).flat_map(tries).collect()
     }
 
     /// Whether it shows trouble that may be only a moment's: an election, a machine or a replica that seems behind,
@@ -221,9 +248,20 @@ impl Census {
             let has_laggard = self.lags.iter().any(|lag| lag.group == id);
             let (members, replicas) = (&entry.members[..], Vec::new());
             let has_faulty_disk = members.iter().any(|&member| self.has_faulty_disk(member));
-            let copies_due = self.roster.copies_due();
-            groups
-                .insert(id, Group { id, entry, members, replicas, copies_due, has_laggard, has_faulty_disk });
+            let (copies_due, is_out_of_sight) = (self.roster.copies_due(), self.out_of_sight.contains(&id));
+            groups.insert(
+                id,
+                Group {
+                    id,
+                    entry,
+                    members,
+                    replicas,
+                    copies_due,
+                    is_out_of_sight,
+                    has_laggard,
+                    has_faulty_disk,
+                },
+            );
         }
         for status in self.up() {
             for replica in &status.replicas {

@@ -15,6 +15,8 @@ pub struct Group<'a> {
     pub replicas: Vec<(MachineId, &'a ReplicaStatus)>,
     /// Three, unless the cluster has fewer machines.
     pub(crate) copies_due: usize,
+    /// No machine that answered leads it, but one of them could read from it.
+    pub is_out_of_sight: bool,
     pub(crate) has_laggard: bool,
     /// The disk of some member has hung, fails reads or is full.
     pub(crate) has_faulty_disk: bool,
@@ -52,7 +54,7 @@ impl<'a> Group<'a> {
 
     /// An unborn group holds no keys, so nothing is refused for its sake.
     pub fn is_unavailable(&self) -> bool {
-        self.leader().is_none() && self.entry.stage != Stage::Unborn
+        self.leader().is_none() && !self.is_out_of_sight && self.entry.stage != Stage::Unborn
     }
 
     /// By the group's own log, which follows the roster at its own pace.
@@ -72,7 +74,7 @@ impl<'a> Group<'a> {
     }
 
     pub fn is_electing(&self) -> bool {
-        self.leader().is_none() && self.sound_members() >= self.majority()
+        self.leader().is_none() && !self.is_out_of_sight && self.sound_members() >= self.majority()
     }
 
     /// Until a dead voter has been removed, the group cannot spare one of the others, however many they are. A group

@@ -11,7 +11,7 @@ use rightlink_wire::{MAX_PEER_FRAME, Op, Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
 pub use crate::consensus::Position;
-use crate::recovery::{RecoveryReply, RecoveryRequest};
+use crate::recovery::{GroupRequest, Listing, RecoveryReply, RecoveryRequest};
 use crate::roster::{Applicant, RecoveryNumber, Roster, is_roster_group};
 pub use crate::state::Coverage;
 use crate::state::HandoffNumber;
@@ -153,6 +153,16 @@ impl AdminRequest {
     pub fn only_reads(&self) -> bool {
         use AdminRequest::{Copies, Extents, Nodes, Revocations, Roster, Status};
         matches!(self, Roster | Status | Nodes { .. } | Copies { .. } | Extents { .. } | Revocations { .. })
+            || matches!(
+                self,
+                AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
+            )
+    }
+
+    /// A linearizable read that any machine passes on to the group. It succeeds only if the group serves that machine.
+    pub fn try_group(group: GroupId) -> AdminRequest {
+        let listing = GroupRequest::List(Listing::Extents(Level::LEAF, Fences::all()));
+        AdminRequest::Recover(RecoveryRequest::Live(group, listing))
     }
 }
 

@@ -11,7 +11,7 @@ use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Limits, MachineId};
 use rightlink_sim::Violation;
 use rightlink_sim::seed::{Mix, Operator, Workload};
-use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Injury, Setup, World};
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Injury, Setup, World};
 use rightlink_tree::{Fences, GroupId, Key, Level, MAX_VALUE_BYTES};
 use rightlink_wire::{Op, Outcome, Scan, SessionId, Stamp, Write, WriteId};
 
@@ -355,6 +355,29 @@ fn a_leaf_is_reverted_to_the_copy_in_a_takeover_that_was_logged_and_not_applied(
     let keys = stage.keys_to_give_up()?;
     stage.world.revert_leaves(receiver, keys, &[behind])?.expect("the leaves are reverted");
     assert!(stage.value_of(key("m", 0))?.is_some());
+    Ok(())
+}
+
+#[test]
+fn a_leaf_is_not_emptied_because_its_older_copy_fails_to_read_for_a_while() -> Result {
+    for is_waived in [false, true] {
+        let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+        stage.fill("m", 3, 1)?;
+        let behind = stage.follower_of(FIRST_GROUP);
+        stage.lose_all_but_older_copy(behind, "n")?;
+        let keys = stage.keys_to_give_up()?;
+        stage.world.inject(Fault::Disk(behind, DiskHealth::FailingReads))?;
+        assert!(stage.world.revert_leaves(FIRST_GROUP, keys.clone(), &[behind])?.is_err());
+
+        if !is_waived {
+            stage.world.inject(Fault::Disk(behind, DiskHealth::Sound))?;
+        }
+        stage
+            .world
+            .revert_leaves_with(FIRST_GROUP, keys, &[behind], is_waived)?
+            .expect("the leaves are reverted");
+        assert_eq!(stage.value_of(key("m", 0))?.is_none(), is_waived);
+    }
     Ok(())
 }
 

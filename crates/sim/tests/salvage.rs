@@ -6,6 +6,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rightlink_census::diagnosis::{Advice, advice, notes, problems};
+use rightlink_census::{Census, Presence};
+use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::{Action, Failure, Procedure, Progress, RunId, Waivers};
 use rightlink_protocol::roster::Settings;
 use rightlink_protocol::{Limits, MachineId};
@@ -174,6 +176,26 @@ fn a_group_that_only_the_operator_cannot_reach_is_not_given_up() -> Result {
     let result = command.finish(&mut world)?;
     assert!(matches!(&result, Err(Failure::Refused(reason)) if reason.contains("is serving")), "{result:?}");
     assert_eq!(found_and_absent(RECORDS, &mut world)?, (RECORDS, 0));
+    Ok(())
+}
+
+#[test]
+fn status_does_not_take_a_group_that_only_the_operator_cannot_reach_for_stopped() -> Result {
+    let mut world = cluster(9)?;
+    let last = *world.roster().groups.keys().last().expect("there are groups");
+    let (leader, members) =
+        (world.leader_of(last).expect("it is led"), world.roster().members_of(last).to_vec());
+    for hidden in [vec![leader], members] {
+        let Census { roster, mut machines, .. } = world.status(World::run_for)?;
+        machines.extend(hidden.into_iter().map(|machine| (machine, Presence::Down)));
+        let mut census = Census::new(roster, machines);
+        for (machine, group) in census.tries() {
+            census.out_of_sight.extend(world.ask(machine, &AdminRequest::try_group(group))?.map(|_| group));
+        }
+        let said = problems(&census).join("\n");
+        assert!(said.starts_with("Serving, but led by machines that do not answer here"), "{said}");
+        assert!(!said.contains("are refused") && !said.contains("--accept-loss"), "{said}");
+    }
     Ok(())
 }
 

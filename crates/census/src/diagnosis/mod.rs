@@ -39,6 +39,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     let mut problems = Vec::from_iter(rival_histories(census));
     problems.extend(forked_replicas(census));
     problems.extend(stopped.iter().map(|group| outage(census, group)));
+    problems.extend(out_of_sight(census));
     problems.extend(anomalies::describe(census));
     problems.extend(missing_volumes(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
@@ -76,6 +77,17 @@ fn outage(census: &Census, group: &Group) -> String {
     };
     let (sound, all) = (group.sound_members(), group.voters().len());
     format!("{effect}. It has {sound} of {all} replicas. {advice}{}", stranded_keys(group))
+}
+
+fn out_of_sight(census: &Census) -> Option<String> {
+    (!census.out_of_sight.is_empty()).then(|| {
+        format!(
+            "Serving, but led by machines that do not answer here: {} ({}). Other machines reach them, so check the \
+             network, names and certificates between them and this computer.",
+            count(census.out_of_sight.len(), "group"),
+            list(&census.out_of_sight)
+        )
+    })
 }
 
 fn stranded_keys(group: &Group) -> String {
@@ -174,7 +186,8 @@ fn missing_volumes(census: &Census) -> Option<String> {
 
 /// The groups that lack a voter, of those that may hold keys.
 fn short_groups<'a>(serving: &'a [&Group]) -> impl Iterator<Item = &'a Group<'a>> {
-    serving.iter().copied().filter(|group| group.entry.stage != Stage::Unborn && group.lacks_a_voter())
+    let seen = serving.iter().copied().filter(|group| !group.is_out_of_sight);
+    seen.filter(|group| group.entry.stage != Stage::Unborn && group.lacks_a_voter())
 }
 
 fn sole_voters(serving: &[&Group]) -> Option<String> {

@@ -86,8 +86,8 @@ fn tell(progress: &Progress) {
             grace.as_secs()
         )),
         Progress::Forgetful { machine, grace } => note(format!(
-            "{machine} runs on an empty or an old disk. If its volume is only not mounted, the records that only that \
-             holds will be given up. Waiting {} s for it. Press Ctrl-C now to leave everything as it is.",
+            "{machine} runs on an empty or an old disk. Check its volume: any records that only its own disk holds \
+             will be left out of the cluster. Waiting {} s for it. Press Ctrl-C now to leave everything as it is.",
             grace.as_secs()
         )),
         Progress::AlreadyOver(recoveries) => past_losses(recoveries).for_each(note),

@@ -33,7 +33,7 @@ pub struct Args {
     /// Go ahead only if no replica can read the range, and keep any older copy that one still has. Use it as `rightlink status` gives it
     #[arg(long, conflicts_with = "key")]
     unreadable: bool,
-    /// Go ahead although the disk of this machine is away, and may hold a sound copy
+    /// Go ahead although the disk of this machine is away and may hold a sound copy, or cannot read its older one
     #[arg(long, value_name = "ADDR", requires = "unreadable", value_parser = target::address)]
     without: Vec<Address>,
     /// Give up only leaves that this group was handing to another when they became unreadable. Use it as `rightlink
@@ -75,7 +75,8 @@ pub async fn run(target: &Target, args: Args) -> Result {
                 "They go back to the older copy on {}, which lacks the latest writes.",
                 list(&laggards)
             ));
-            let procedure = Procedure::revert_leaves(group, range, laggards);
+            let may_give_up = laggards.iter().all(|laggard| without.contains(laggard));
+            let procedure = Procedure::revert_leaves(group, range, laggards, may_give_up);
             return accept_loss::drive(&target.fleet()?, procedure, true).await.map(drop);
         }
     }

@@ -4,11 +4,11 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, Level};
+use rightlink_tree::{GroupId, Level};
 use rightlink_wire::Address;
 
 use super::link::{Attempt, Link};
-use super::{GroupRequest, Listing, Progress, RecoveryRequest, Waivers};
+use super::{Progress, Waivers};
 use crate::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, ReplicaStatus};
 use crate::roster::{Roster, Stage, Survivors};
 use crate::{MachineId, Start};
@@ -259,10 +259,7 @@ impl View {
         let tries: Vec<_> = listed
             .flat_map(|&group| self.addresses().into_iter().map(move |machine| (machine, group)))
             .collect();
-        let read = |(machine, group): &(Address, GroupId)| {
-            let listing = GroupRequest::List(Listing::Extents(Level::LEAF, Fences::all()));
-            (machine.clone(), AdminRequest::Recover(RecoveryRequest::Live(*group, listing)))
-        };
+        let read = |(machine, group): &(Address, GroupId)| (machine.clone(), AdminRequest::try_group(*group));
         let replies = link.ask(tries.iter().map(read).collect()).await;
         match tries.iter().zip(replies).find(|(_, reply)| reply.is_ok()) {
             None => Ok(()),

@@ -58,7 +58,7 @@ pub enum Progress {
     Retired { successor: GroupId },
     /// These keys were the lost groups'. Writes to them may have been lost, and writes to no others.
     AtRisk(Vec<Fences>),
-    /// The latest leaf for these keys cannot be read, so they stay without an owner.
+    /// The latest leaf for these keys cannot be read, so they stay refused.
     Unreadable(Fences),
     /// The latest leaf for these keys cannot be read, and is given up. Their records come from an older one, if there is one.
     GivenUp(Fences),
@@ -100,10 +100,16 @@ impl Procedure {
     }
 
     /// Prepares to give up the leaves of `group` within `keys` that it cannot read, and to keep what the `laggards` hold
-    /// of them. Those are replicas that have fallen behind, the newest first, and there must be one at least.
-    pub fn revert_leaves(group: GroupId, keys: Fences, laggards: Vec<Address>) -> Procedure {
+    /// of them. Those are replicas that have fallen behind, the newest first, and there must be one at least. A leaf
+    /// that they cannot read either is given up only if `may_give_up`.
+    pub fn revert_leaves(
+        group: GroupId,
+        keys: Fences,
+        laggards: Vec<Address>,
+        may_give_up: bool,
+    ) -> Procedure {
         let link = Link::default();
-        let steps = revert::run(link.clone(), group, keys, laggards);
+        let steps = revert::run(link.clone(), group, keys, laggards, may_give_up);
         Procedure { link, steps: Box::pin(async { steps.await.map_err(Failure::Unfinished) }) }
     }
 

@@ -12,6 +12,7 @@ use rightlink_census::diagnosis::{self, Advice, LostLeaves};
 use rightlink_census::{Census, Group};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::recovery::Failure;
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Scan, Write};
 
@@ -154,7 +155,11 @@ impl<'a> Operator<'a> {
             return Ok(());
         }
         if let Some((group, laggards)) = leaves.older_copies(&census) {
-            return self.world.revert_leaves(group, leaves.keys, &laggards).map(drop);
+            let result = self.world.revert_leaves(group, leaves.keys.clone(), &laggards)?;
+            if matches!(result, Err(Failure::Unfinished(reason)) if reason.contains("--without")) {
+                return self.world.revert_leaves_with(group, leaves.keys, &laggards, true).map(drop);
+            }
+            return Ok(());
         }
         match leaves.in_handoff {
             Some(group) => self.world.delete_in_handoff(group, leaves.keys).map(drop),

@@ -65,6 +65,17 @@ impl World {
         keys: Fences,
         laggards: &[MachineId],
     ) -> Result<Result<(), Failure>, Violation> {
+        self.revert_leaves_with(group, keys, laggards, false)
+    }
+
+    /// The same, for a command that may give up the leaves which the laggards cannot read either.
+    pub fn revert_leaves_with(
+        &mut self,
+        group: GroupId,
+        keys: Fences,
+        laggards: &[MachineId],
+        may_give_up: bool,
+    ) -> Result<Result<(), Failure>, Violation> {
         trace!(self, Story, "operator: revert {keys:?} to the copy on {laggards:?}");
         self.clients.history.allow_loss(
             &keys.low,
@@ -72,7 +83,7 @@ impl World {
             self.now.as_micros(),
         );
         let laggards = laggards.iter().map(|machine| self.hosts[machine].address.clone()).collect();
-        self.begin_run(Procedure::revert_leaves(group, keys, laggards));
+        self.begin_run(Procedure::revert_leaves(group, keys, laggards, may_give_up));
         self.finish_run()
     }
 
