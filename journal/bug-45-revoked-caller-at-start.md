@@ -16,7 +16,7 @@ retried the call under the node's own certificate for up to 30 s. We found five 
 - Envelopes that arrived with a peer's greeting were delivered even though its pass had been voided since.
 - A proxy went on retrying a revoked client's requests for up to 2 s.
 - A node on a new disk would found "a new cluster" with any roster, even a forged later edition of its own cluster's.
-- A revocation reached a machine's disk only with its next checkpoint, so a restart without the roster's group could go by an older list.
+- A revocation could take a second to reach a machine's disk, or three in a large cluster, so a restart without the roster's group could go by an older list.
 
 ## Fix
 

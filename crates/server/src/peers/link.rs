@@ -188,7 +188,7 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use std::io::Write;
-    use std::net::{TcpListener, TcpStream};
+    use std::net::{Shutdown, TcpListener, TcpStream};
     use std::thread;
 
     use rightlink_access::{Authority, Credentials, Guard, Identity, Role};
@@ -216,15 +216,14 @@ mod tests {
             let mut bytes = Vec::new();
             frame::write(&mut bytes, |out| out.extend(b"an envelope"));
             session.seal(&mut bytes);
-            socket.write_all(&bytes).map(|()| socket).unwrap()
+            socket.write_all(&bytes).and_then(|()| socket.shutdown(Shutdown::Write)).map(|()| socket).unwrap()
         });
         let (mut socket, mut session) = (listener.accept().unwrap().0, guard.credentials().answer().unwrap());
         assert!(session.shake_hands(&mut socket).unwrap());
         let _open = thief.join().unwrap();
-        socket.set_nonblocking(true).unwrap();
         let pass = guard.issue_pass(&session).unwrap().unwrap();
         let mut stream = Stream::secure(mio::net::TcpStream::from_std(socket), session, pass);
-        // The door reads the greeting, and with it whatever follows.
+        // The door reads the greeting, and with it whatever follows. This socket blocks until that has come.
         let (now, mut scratch) = (Instant::now(), [0; 4096]);
         stream.fill(&mut scratch).unwrap();
 

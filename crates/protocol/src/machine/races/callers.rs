@@ -88,14 +88,17 @@ fn a_burst_of_reports_is_refused_to_its_party_alone() {
 fn a_revocation_is_on_every_disk_long_before_the_next_checkpoint() {
     let mut trio = Trio::new();
     let machines = trio.roles();
-    let revoke = AdminRequest::Set(Setting::Revoke("stolen".into()));
-    assert!(matches!(trio.call(machines[0], Op::from(&revoke)), Outcome::Admin(_)));
-    let knows = |trio: &Trio, id| trio.machine(id).roster().settings.revoked.contains("stolen");
-    trio.run_until(|trio| machines.iter().all(|&id| knows(trio, id)));
-    trio.run_ms(2);
+    let knows = |trio: &Trio, id, name: &str| trio.machine(id).roster().settings.revoked.contains(name);
+    // The first change brings a checkpoint at once, and the next would have to wait for a second.
+    for name in ["earlier", "stolen"] {
+        let revoke = AdminRequest::Set(Setting::Revoke(name.into()));
+        assert!(matches!(trio.call(machines[0], Op::from(&revoke)), Outcome::Admin(_)));
+        trio.run_until(|trio| machines.iter().all(|&id| knows(trio, id, name)));
+        trio.run_ms(2);
+    }
     for id in machines {
         trio.restart(id);
-        assert!(knows(&trio, id), "{id} has forgotten");
+        assert!(knows(&trio, id, "stolen"), "{id} has forgotten");
     }
 }
 
