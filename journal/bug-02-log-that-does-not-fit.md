@@ -21,8 +21,12 @@ the store is a misfit, after which the group's log adds and commits nothing. Onl
 ## Test
 
 `persist::recovery::tests::a_log_that_does_not_fit_its_store_commits_nothing` found index 12 committed without the fix.
-`races::forks::a_store_from_before_a_snapshot_is_noticed_and_its_dead_entries_are_not_applied` runs the fault on three machines. The simulator now draws
+`races::forks::a_store_from_before_a_snapshot_is_noticed_and_its_dead_entries_are_not_applied` runs the fault on three machines. With a restart in between, and the old replay, the loss went unnoticed. The simulator now draws
 `Injury::StoreGoesBack`, which changes what each seed does.
+
+## Tests that changed
+
+The list from which seeds draw a disk's injury has one more, and none fewer.
 
 ## Cost
 

@@ -153,7 +153,17 @@ impl Edition {
         let of_servers = Arc::new(ShortChains(of_servers.build().map_err(|e| bad(TRUSTED_FILE, &e))?));
 
         let chain = certificates(chain).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
-        let certificate = check_own(&chain, &*verifier, listener).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
+        verify(&chain, &*verifier).map_err(|error| {
+            let path = dir.join(CERTIFICATE_FILE);
+            let reason = format!("it is not valid under {TRUSTED_FILE} ({error})");
+            match is_about_the_date(&error) {
+                true => {
+                    AccessError::NotNow { path, reason: format!("{reason}. Check the clock, or renew it") }
+                }
+                false => AccessError::BadFile { path, reason },
+            }
+        })?;
+        let certificate = check_own(&chain, listener).map_err(|e| bad(CERTIFICATE_FILE, &e))?;
         let key = PrivateKeyDer::from_pem_slice(key.as_bytes()).map_err(|e| bad(KEY_FILE, &e))?;
 
         let mut client = (ClientConfig::builder_with_provider(provider.clone()))
@@ -190,12 +200,7 @@ fn provider() -> CryptoProvider {
 }
 
 /// Finds out now what the other side of every connection would.
-fn check_own(
-    chain: &[CertificateDer<'_>],
-    verifier: &dyn ClientCertVerifier,
-    listener: Option<&Listener>,
-) -> Result<Certificate, String> {
-    verify(chain, verifier).map_err(|error| format!("it is not valid under {TRUSTED_FILE} ({error})"))?;
+fn check_own(chain: &[CertificateDer<'_>], listener: Option<&Listener>) -> Result<Certificate, String> {
     let certificate = Certificate::parse(&chain[0])?;
     if let Some(Listener { address, is_proxy }) = listener {
         let identity = &certificate.identity;
@@ -219,6 +224,12 @@ fn verify(chain: &[CertificateDer<'_>], verifier: &dyn ClientCertVerifier) -> Re
     verifier.verify_client_cert(own, intermediates, UnixTime::now()).map(drop)
 }
 
+fn is_about_the_date(error: &rustls::Error) -> bool {
+    use rustls::CertificateError::{Expired, ExpiredContext, NotValidYet, NotValidYetContext};
+    let rustls::Error::InvalidCertificate(error) = error else { return false };
+    matches!(error, Expired | ExpiredContext { .. } | NotValidYet | NotValidYetContext { .. })
+}
+
 fn host_of(address: &str) -> io::Result<ServerName<'static>> {
     let host = address.rsplit_once(':').map_or(address, |(host, _)| host).trim_matches(['[', ']']);
     ServerName::try_from(host.to_owned()).map_err(io::Error::other)
@@ -233,7 +244,13 @@ fn read_all(dir: &Path) -> Result<[String; 3], AccessError> {
 }
 
 pub(crate) fn read(path: &Path) -> Result<String, AccessError> {
-    fs::read_to_string(path).map_err(|error| AccessError::bad_file(path, error))
+    use io::ErrorKind::{InvalidData, IsADirectory, NotADirectory, NotFound, PermissionDenied};
+    fs::read_to_string(path).map_err(|error| match error.kind() {
+        NotFound | NotADirectory | IsADirectory | PermissionDenied | InvalidData => {
+            AccessError::bad_file(path, error)
+        }
+        _ => AccessError::NotNow { path: path.into(), reason: error.to_string() },
+    })
 }
 
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

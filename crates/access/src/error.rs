@@ -6,6 +6,9 @@ use std::path::{Path, PathBuf};
 pub enum AccessError {
     #[error("{path} cannot be used: {reason}. Nothing was changed. `rightlink cert` makes these files.")]
     BadFile { path: PathBuf, reason: String },
+    /// The file may be sound, and the device or the clock at fault.
+    #[error("{path} cannot be used just now: {reason}. Nothing was changed.")]
+    NotNow { path: PathBuf, reason: String },
     #[error("cannot write {path}: {reason}.")]
     Unwritten { path: PathBuf, reason: String },
     #[error("{0}. Nothing was changed.")]

@@ -63,6 +63,14 @@ impl From<rightlink_access::AccessError> for Failure {
     }
 }
 
+/// The failure of a node or a proxy to load its certificates. The service manager never restarts it after bad input.
+pub fn at_start(error: rightlink_access::AccessError) -> Failure {
+    match error {
+        rightlink_access::AccessError::NotNow { .. } => Exit::Negative.because(error),
+        error => error.into(),
+    }
+}
+
 impl From<LocalError> for Failure {
     fn from(error: LocalError) -> Failure {
         let exit = match error {

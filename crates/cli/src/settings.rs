@@ -4,10 +4,12 @@
 
 use std::ffi::OsString;
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::io::ErrorKind;
+use std::path::PathBuf;
 
 use clap::parser::ValueSource;
 use clap::{Arg, ArgMatches, Command};
+use rightlink_server::is_wrong_path;
 use toml::Value;
 
 use crate::failure::{Exit, Result};
@@ -54,7 +56,12 @@ pub fn parse(mut program: Command) -> Result<ArgMatches> {
         return Ok(program.get_matches_from(words));
     };
     program.build();
-    let flags = flags_in(path, program.find_subcommand(name).expect("it was matched"), given);
+    let text = fs::read_to_string(path).map_err(|error| {
+        let is_wrong =
+            is_wrong_path(&error) || matches!(error.kind(), ErrorKind::IsADirectory | ErrorKind::InvalidData);
+        if is_wrong { Exit::BadInput } else { Exit::Negative }.because(format!("{}: {error}", path.display()))
+    })?;
+    let flags = flags_in(&text, program.find_subcommand(name).expect("it was matched"), given);
     words.extend(flags.map_err(|problem| Exit::BadInput.because(format!("{}: {problem}", path.display())))?);
     program.try_get_matches_from(words).map_err(|error| {
         note(format!("With the settings of {}:", path.display()));
@@ -63,12 +70,7 @@ pub fn parse(mut program: Command) -> Result<ArgMatches> {
 }
 
 /// The file's settings as flags, but for those that were given already.
-fn flags_in(
-    path: &Path,
-    service: &Command,
-    given: &ArgMatches,
-) -> std::result::Result<Vec<OsString>, String> {
-    let text = fs::read_to_string(path).map_err(|error| error.to_string())?;
+fn flags_in(text: &str, service: &Command, given: &ArgMatches) -> std::result::Result<Vec<OsString>, String> {
     let table: toml::Table = text.parse().map_err(|error: toml::de::Error| error.to_string())?;
     let settings = || service.get_arguments().filter(|flag| is_setting(service, flag));
     let mut flags = Vec::new();

@@ -11,6 +11,7 @@ use rightlink_protocol::storage::{DiskEvent, LogSeq};
 use crate::SyncHook;
 use crate::error::{DiskError, Doing, Result, contain, is_out_of_room};
 use crate::fs::FileSystem;
+use crate::opened::Opened;
 use crate::room::{self, Room};
 
 type OnEvent = Box<dyn Fn(Result<DiskEvent>) + Send + Sync>;
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     pub fs: Arc<dyn FileSystem>,
     pub dir: PathBuf,
     pub room: Room,
+    pub opened: Opened,
     before_sync: Option<SyncHook>,
     /// Taken by the first failure. Events are reported under the lock, so that none can follow it.
     on_event: RwLock<Option<OnEvent>>,
@@ -34,8 +36,9 @@ impl Context {
         before_sync: Option<SyncHook>,
         on_event: OnEvent,
         on_full: Box<dyn Fn() + Send + Sync>,
-    ) -> Context {
-        Context {
+    ) -> Result<Context> {
+        Ok(Context {
+            opened: Opened::new(fs.clone(), &dir)?,
             room: Room::new(fs.clone(), &dir),
             fs,
             dir,
@@ -44,7 +47,7 @@ impl Context {
             on_full,
             running: AtomicBool::new(false),
             covered: AtomicU64::new(0),
-        }
+        })
     }
 
     pub fn set_running(&self, running: bool) {

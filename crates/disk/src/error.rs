@@ -29,6 +29,18 @@ pub enum DiskError {
         path.display()
     )]
     Corrupt { path: PathBuf },
+    #[error(
+        "{} was removed, cut short or replaced while the node was running. Find out what did that, and check that the \
+         right volume is mounted. Then start the node again",
+        path.display()
+    )]
+    Gone { path: PathBuf },
+    #[error(
+        "could not read the sector at byte {offset} of {}, and nothing shows that it is unused. No data was changed, and \
+         the next start tries again",
+        path.display()
+    )]
+    UnreadableLog { path: PathBuf, offset: u64 },
     #[error("the disk's {part} failed: {why}. Nothing unsaved was confirmed. Start the node again")]
     Broken { part: &'static str, why: String },
 }

@@ -8,6 +8,7 @@
 //! | `index` | The rows, and the place and checksum of each page, in sorted runs |
 //! | `index.mirror` | A second copy of the index |
 //! | `stamp` | Which commit of the index counts, and its checksum |
+//! | `stamp.mirror` | The same, for when that is lost |
 //! | `watermark.link` | Which watermark belongs to this disk, if it has ever had one |
 //! | `ballast` | Nothing. It is given up when the disk is full |
 //! | `damaged/` | The files that were last found to be unusable. They are given up when the disk is full |
@@ -23,6 +24,7 @@ pub mod fs;
 pub mod log;
 mod mark;
 mod note;
+mod opened;
 mod recovery;
 mod room;
 mod scrub;
@@ -112,7 +114,7 @@ impl Disk {
             options.before_sync,
             Box::new(on_event),
             Box::new(move || drop(wake_store.send(Job::WatchRoom))),
-        ));
+        )?);
         let watermark =
             Watermark::open(&context, options.watermark_path.as_deref(), options.mark_path.as_deref())?;
         let (log, store, recovered) = recovery::recover(&context, options.mark_path, watermark.as_ref())?;

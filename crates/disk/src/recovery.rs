@@ -15,10 +15,9 @@ use crate::error::{DiskError, Doing, READ, Result};
 use crate::fs::{FileSystem, Lock, SECTOR_BYTES, create_dir_durably, read_whole};
 use crate::log::{self, FoundLog, Log};
 use crate::mark::MarkFile;
-use crate::note::Note;
 use crate::room::SET_ASIDE;
 use crate::seal::{Unreadable, unseal};
-use crate::stamp::{self, DiskId, Stamp};
+use crate::stamp::{self, DiskId, Stamp, StampFiles};
 use crate::store::{self, FoundStore, Store};
 use crate::watermark::Watermark;
 
@@ -37,7 +36,7 @@ pub(crate) fn lock(fs: &dyn FileSystem, dir: &Path) -> Result<Lock> {
 
 /// Fails if a release of another format wrote `dir`. Unlike opening the disk, this changes nothing.
 pub fn check_format(fs: &dyn FileSystem, dir: &Path) -> Result<()> {
-    let path = dir.join(stamp::FILE);
+    let path = dir.join(stamp::FILES[0]);
     let copies = read_whole(fs, &path).doing(READ, &path)?.unwrap_or_default();
     for copy in copies.chunks(SECTOR_BYTES) {
         if let Err(Unreadable::Format(found)) = unseal::<Stamp>(copy) {
@@ -52,17 +51,11 @@ pub(crate) fn recover(
     mark_path: Option<PathBuf>,
     watermark_file: Option<&Watermark>,
 ) -> Result<(Log, Store, Recovered)> {
-    let (note, stamp) = Note::open::<Stamp>(context, stamp::FILE)?;
-    // The stamp is the first file to be written, so if there are others it has been lost.
-    let has_data = !data_files(context)?.is_empty();
-    let had_store = stamp.map_or(has_data, |stamp| stamp.disk.is_some());
-    let mut stamp = stamp.unwrap_or(Stamp { disk: None, manifest: None, damaged: has_data });
-    let (mut found_store, found_log) = match find(context, stamp)? {
+    let (stamp_files, stamps) = StampFiles::open(context)?;
+    let (mut stamp, (mut found_store, found_log)) = match find(context, &stamps)? {
         Some(found) => found,
-        None => start_empty(context, &note, &mut stamp, had_store)?,
+        None => start_empty(context, &stamp_files, stamps.first().copied())?,
     };
-    stamp.damaged |= found_store.is_cut_short || found_log.is_damaged();
-    note.write(&stamp)?;
 
     // A mark that is ahead of the log stays, since it is the only evidence that the disk has gone back. The batch that
     // replaces it records the loss.
@@ -70,8 +63,12 @@ pub(crate) fn recover(
     let watermark = watermark_file.and_then(Watermark::mark).cloned();
     let watermark_place = watermark_file.map(Watermark::place).unwrap_or_default();
 
+    found_log.rewrite_unreadable(mark.iter().chain(&watermark))?;
+    stamp.damaged |= found_store.is_cut_short || found_log.is_damaged();
+    stamp_files.write(&stamp)?;
+
     let (rows, pages, covered) = (found_store.take_rows(), found_store.page_ids(), found_store.covered());
-    let store = found_store.resume(note, stamp)?;
+    let store = found_store.resume(stamp_files, stamp)?;
     let (log, batches) = found_log.resume(mark_file)?;
     context.sync_dir()?;
     context.set_covered(covered);
@@ -91,35 +88,39 @@ pub(crate) fn recover(
     ))
 }
 
-/// `None` if there is no store, or it cannot be trusted.
-fn find(context: &Arc<Context>, stamp: Stamp) -> Result<Option<(FoundStore, FoundLog)>> {
-    let Some(disk) = stamp.disk else { return Ok(None) };
-    let Some(store) = FoundStore::read(context, disk, stamp.manifest)? else { return Ok(None) };
-    let log = FoundLog::read(context, disk, store.covered())?;
-    Ok(Some((store, log)))
+type Found = (Stamp, (FoundStore, FoundLog));
+
+/// Returns the store that the first usable stamp leads to. `None` if there is no store, or it cannot be trusted.
+fn find(context: &Arc<Context>, stamps: &[Stamp]) -> Result<Option<Found>> {
+    for &stamp in stamps {
+        let Some(disk) = stamp.disk else { return Ok(None) };
+        if let Some(store) = FoundStore::read(context, disk, stamp.manifest)? {
+            let log = FoundLog::read(context, disk, store.covered())?;
+            return Ok(Some((stamp, (store, log))));
+        }
+    }
+    Ok(None)
 }
 
-/// Creates an empty store and log. Unless it `had_store`, the directory is new, or an earlier start died in here.
-fn start_empty(
-    context: &Arc<Context>,
-    note: &Note,
-    stamp: &mut Stamp,
-    had_store: bool,
-) -> Result<(FoundStore, FoundLog)> {
+/// Creates an empty store and log. Unless there was a store, the directory is new, or an earlier start died in here.
+fn start_empty(context: &Arc<Context>, stamp_files: &StampFiles, found: Option<Stamp>) -> Result<Found> {
+    // The stamp is the first file to be written, so if there are others it has been lost.
+    let has_data = !data_files(context)?.is_empty();
+    let had_store = found.map_or(has_data, |stamp| stamp.disk.is_some());
     if had_store {
         let aside = context.dir.join(SET_ASIDE);
         context.fs.remove(&aside).doing("remove", &aside)?;
         context.sync_dir()?;
     }
-    *stamp = Stamp { disk: None, manifest: None, damaged: stamp.damaged || had_store };
-    note.write(stamp)?;
+    let damaged = had_store || found.is_some_and(|stamp| stamp.damaged);
+    let stamp = Stamp { disk: None, manifest: None, damaged };
+    stamp_files.write(&stamp)?;
     context.sync_dir()?;
     clear_data_files(context, stamp.damaged)?;
     let disk = DiskId(fastrand::u64(..));
     let found = (FoundStore::create(context, disk)?, FoundLog::create(context, disk)?);
     context.sync_dir()?;
-    stamp.disk = Some(disk);
-    Ok(found)
+    Ok((Stamp { disk: Some(disk), ..stamp }, found))
 }
 
 /// Removes the data files. If they are `damaged` it keeps them for a person to look at, unless the disk is full.
@@ -132,6 +133,7 @@ fn clear_data_files(context: &Context, damaged: bool) -> Result<()> {
     }
     for name in data_files(context)? {
         let (path, kept) = (context.dir.join(name), aside.join(name));
+        context.opened.forget(&path);
         // If one of this name is kept already, this is a new and empty file of a start that did not finish.
         if keep && !fs.exists(&kept).doing("look for", &kept)? {
             fs.rename(&path, &kept).doing("set aside", &path)?;

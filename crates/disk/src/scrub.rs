@@ -29,12 +29,13 @@ impl SmallFiles {
         SmallFiles { context: context.clone(), notes, constants }
     }
 
-    /// Reads each file from the device, and repairs it if it is wrong or unreadable.
+    /// Reads each file from the device, and repairs it if it is missing, wrong or unreadable.
     pub fn scrub(&self) -> Result<()> {
         let fs = &*self.context.fs;
         for (path, contents) in &self.constants {
-            // One that is gone was removed on purpose.
-            if !read_whole(fs, path).is_ok_and(|found| found.is_none_or(|found| found == *contents)) {
+            // A volume may have been mounted over the directory, and the name would then lead to another disk's file.
+            let is_sound = read_whole(fs, path).is_ok_and(|found| found.as_ref() == Some(contents));
+            if !is_sound && self.context.opened.is_in_place() {
                 // A failure leaves the file as it was, and the next scrub begins with a new draft.
                 let _ = replace_durably(fs, path, contents);
             }

@@ -28,7 +28,7 @@ pub fn check(flag: &'static str, address: &str) -> Result<(), ServerError> {
 /// Returns where to listen, and the address by which others know this process.
 pub fn own(listen: &str, advertise: Option<&str>) -> Result<(SocketAddr, Address), ServerError> {
     check("--listen", listen)?;
-    let socket = resolve(listen).map_err(|error| bad("--listen", listen, error))?;
+    let socket = resolve(listen).map_err(|cause| not_ready(listen, cause))?;
     match advertise {
         None if socket.ip().is_unspecified() => Err(ServerError::NeedsAdvertise(listen.to_owned())),
         None => Ok((socket, listen.into())),
@@ -49,8 +49,14 @@ pub fn check_exposure(socket: SocketAddr, listen: &str, is_allowed: bool) -> Res
 pub fn bind(socket: SocketAddr, listen: &str) -> Result<TcpListener, ServerError> {
     door::listen(socket).map_err(|error| match error.kind() {
         ErrorKind::AddrInUse => ServerError::PortInUse(listen.to_owned()),
-        _ => bad("--listen", listen, error),
+        ErrorKind::PermissionDenied | ErrorKind::InvalidInput => bad("--listen", listen, error),
+        _ => not_ready(listen, error),
     })
+}
+
+/// After a boot, the name server or the interface may come later than this process.
+fn not_ready(listen: &str, cause: io::Error) -> ServerError {
+    ServerError::CannotListen { address: listen.to_owned(), cause }
 }
 
 pub fn bad(flag: &'static str, address: &str, reason: impl ToString) -> ServerError {

@@ -2,9 +2,10 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use rightlink_disk::fs::{OsFs, create_dir_durably, read_whole, replace_durably};
+use rightlink_disk::fs::{FileSystem, OsFs, create_dir_durably, read_whole, replace_durably};
 use rightlink_wire::Address;
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
@@ -15,6 +16,8 @@ use crate::identity::{Identity, Owner, Unreadable};
 /// The name of the file that says which machine of which cluster this is.
 pub const IDENTITY: &str = "identity";
 const IDENTITY_DRAFT: &str = "identity.new";
+/// An empty file with the data folder's name and this ending says that an erasure has begun.
+const DRAINED: &str = ".drained";
 /// The last is there if the directory is the root of a file system.
 const EXPECTED_ENTRIES: [&str; 3] = [IDENTITY, IDENTITY_DRAFT, "lost+found"];
 
@@ -29,6 +32,8 @@ pub enum Contents {
     Member(Box<Identity>),
     /// There is data, but the identity file is missing or damaged. The cluster can tell us what was in it.
     Orphaned(Owner),
+    /// The machine has left its cluster, and was interrupted while it erased its data.
+    Drained(Owner),
 }
 
 impl Directory {
@@ -45,6 +50,10 @@ impl Directory {
 
     /// Says what the directory holds, if a machine at this address may use it.
     pub fn inspect(&self, address: &Address) -> Result<Contents, ServerError> {
+        let drained_owner = |entry: &String| Owner::of_folder(entry.strip_suffix(DRAINED)?);
+        if let Some(owner) = self.entries()?.iter().find_map(drained_owner) {
+            return Ok(Contents::Drained(owner));
+        }
         let path = self.path.join(IDENTITY);
         // A read that fails says nothing about the file, so it ends this start and the next one tries again.
         let file =
@@ -59,11 +68,27 @@ impl Directory {
         }
     }
 
+    fn entries(&self) -> Result<Vec<String>, ServerError> {
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
+        let names = fs::read_dir(&self.path).and_then(|entries| entries.map(name).collect());
+        names.map_err(|cause| ServerError::BadDirectory { path: self.path.clone(), cause })
+    }
+
+    /// Fails if the path no longer leads to the directory that was locked, as after a volume is mounted over it.
+    fn check_in_place(&self) -> io::Result<()> {
+        let (named, locked) = (fs::metadata(&self.path)?, self.locked.metadata()?);
+        if (named.dev(), named.ino()) == (locked.dev(), locked.ino()) {
+            return Ok(());
+        }
+        Err(io::Error::other(format!(
+            "{} is no longer the directory that the node started in",
+            self.path.display()
+        )))
+    }
+
     fn inspect_without_identity(&self) -> Result<Contents, ServerError> {
-        let bad = |cause| ServerError::BadDirectory { path: self.path.clone(), cause };
         let mut contents = Contents::Empty;
-        for entry in fs::read_dir(&self.path).map_err(bad)? {
-            let entry = entry.map_err(bad)?.file_name().to_string_lossy().into_owned();
+        for entry in self.entries()? {
             match (Owner::of_folder(&entry), &contents) {
                 (Some(owner), Contents::Empty) => contents = Contents::Orphaned(owner),
                 _ if EXPECTED_ENTRIES.contains(&entry.as_str()) => {}
@@ -79,14 +104,26 @@ impl Directory {
 
     /// After a crash at any point, the file is either as it was or whole.
     pub fn save(&self, identity: &Identity) -> io::Result<()> {
+        self.check_in_place()?;
         replace_durably(&OsFs, &self.path.join(IDENTITY), &identity.encode())
     }
 
-    /// The identity goes last. A machine that is interrupted here starts as itself, and is told again to leave.
+    /// A note comes first and goes last, so that a start which finds it finishes the work. What is left by then may
+    /// be an identity whose roster is from when the machine was the whole cluster.
     pub fn erase(&self, owner: Owner) -> io::Result<()> {
-        fs::remove_dir_all(self.path.join(owner.folder_name()))?;
+        self.check_in_place()?;
+        let note = self.path.join(owner.folder_name() + DRAINED);
+        OsFs.open(&note)?;
         self.locked.sync_all()?;
-        fs::remove_file(self.path.join(IDENTITY))?;
+        OsFs.remove(&self.path.join(owner.folder_name()))?;
+        let identity = self.path.join(IDENTITY);
+        // Somebody may have put another machine's files here since the note was written.
+        let found = read_whole(&OsFs, &identity)?.and_then(|file| Identity::decode(&file).ok());
+        if found.is_none_or(|found| found.owner() == owner) {
+            OsFs.remove(&identity)?;
+        }
+        self.locked.sync_all()?;
+        OsFs.remove(&note)?;
         self.locked.sync_all()
     }
 
@@ -105,10 +142,11 @@ pub fn resolve_watermark_dir(watermark_dir: &Path, data_dir: &Path) -> io::Resul
         let why = "it is inside the data directory, and would be restored with it";
         return Err(io::Error::new(io::ErrorKind::InvalidInput, why));
     }
-    if resolved.exists() && !resolved.is_dir() {
-        return Err(io::ErrorKind::NotADirectory.into());
+    match fs::metadata(&resolved) {
+        Ok(about) if !about.is_dir() => Err(io::ErrorKind::NotADirectory.into()),
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(resolved),
     }
-    Ok(resolved)
 }
 
 /// Follows the symbolic links in a path whose last components need not exist yet.
@@ -119,5 +157,24 @@ fn resolve(path: &Path) -> io::Result<PathBuf> {
             Ok(resolve(parent)?.join(name))
         }
         (result, _) => result,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_protocol::{ClusterId, MachineId};
+
+    use super::*;
+
+    #[test]
+    fn an_erasure_that_fails_halfway_is_known_to_the_next_start() {
+        let (dir, owner) =
+            (tempfile::tempdir().unwrap(), Owner { cluster: ClusterId(1), machine: MachineId(1) });
+        let directory = Directory::lock(dir.path()).unwrap();
+        let data = directory.data_folder(owner).unwrap();
+        // An identity that cannot be read stops the erasure once the data is gone.
+        fs::create_dir(dir.path().join(IDENTITY)).unwrap();
+        assert!(directory.erase(owner).is_err() && !data.exists());
+        assert!(matches!(directory.inspect(&"a:1".into()), Ok(Contents::Drained(found)) if found == owner));
     }
 }

@@ -13,6 +13,12 @@ pub enum ServerError {
     BadAddress { flag: &'static str, address: String, reason: String },
 
     #[error(
+        "could not listen on `{address}`: {cause}. Nothing was changed. Check --listen, or start again once the \
+         network is up."
+    )]
+    CannotListen { address: String, cause: io::Error },
+
+    #[error(
         "other machines cannot reach this one at {0}. Nothing was changed. Add --advertise HOST:PORT, or \
          listen on one interface."
     )]
@@ -114,7 +120,7 @@ impl ServerError {
     /// Whether the fault lies in how the node was started, so that starting it the same way will fail again.
     pub fn is_bad_input(&self) -> bool {
         match self {
-            ServerError::Disk(_) | ServerError::System { .. } => false,
+            ServerError::Disk(_) | ServerError::System { .. } | ServerError::CannotListen { .. } => false,
             ServerError::BadDirectory { cause, .. } | ServerError::BadWatermarkDir { cause, .. } => {
                 is_wrong_path(cause)
             }
@@ -129,7 +135,7 @@ impl ServerError {
 
 /// Says whether an error shows that a path was badly chosen. Any other, such as a failure of the device or a lack of
 /// space or of file descriptors, may have passed by the next start.
-fn is_wrong_path(error: &io::Error) -> bool {
+pub fn is_wrong_path(error: &io::Error) -> bool {
     use io::ErrorKind::*;
     matches!(error.kind(), NotFound | NotADirectory | PermissionDenied | InvalidInput | InvalidFilename)
 }

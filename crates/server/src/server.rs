@@ -134,6 +134,7 @@ impl Server {
         let phase = match contents {
             Contents::Member(identity) => Phase::Member(host.start_member(*identity)?),
             Contents::Orphaned(owner) => Phase::Waiting(wait(Some(owner))?),
+            Contents::Drained(owner) => return host.erase(owner),
             Contents::Empty => Phase::Waiting(wait(None)?),
         };
         let mut driver = Driver::new(host, phase);
@@ -152,7 +153,7 @@ impl Server {
 fn cluster_of(contents: &Contents) -> Option<ClusterId> {
     match contents {
         Contents::Member(identity) => Some(identity.roster.cluster),
-        Contents::Orphaned(owner) => Some(owner.cluster),
+        Contents::Orphaned(owner) | Contents::Drained(owner) => Some(owner.cluster),
         Contents::Empty => None,
     }
 }

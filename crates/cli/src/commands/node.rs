@@ -6,7 +6,7 @@ use rightlink_access::Credentials;
 use rightlink_gateway::Gateway;
 use rightlink_server::{LogFormat, Options, Web};
 
-use crate::failure::{Exit, Result};
+use crate::failure::{Exit, Result, at_start};
 use crate::target::Target;
 
 #[derive(clap::Args)]
@@ -80,8 +80,11 @@ pub fn run(
         insecure,
         web: None,
     };
-    options.tls =
-        target.tls_dir().map(|dir| Credentials::load_for_machine(dir, address(&options))).transpose()?;
+    options.tls = target
+        .tls_dir()
+        .map(|dir| Credentials::load_for_machine(dir, address(&options)))
+        .transpose()
+        .map_err(at_start)?;
     options.web = Some(gateway(&options, console_hosts));
     if options.is_small() {
         crate::memory::keep_small();

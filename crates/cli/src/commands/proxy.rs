@@ -7,7 +7,7 @@ use rightlink_access::Credentials;
 use rightlink_gateway::Gateway;
 use rightlink_server::{LogFormat, ProxyMonitor, ProxyOptions, Web};
 
-use crate::failure::{Exit, Result};
+use crate::failure::{Exit, Result, at_start};
 use crate::runtime::block_on;
 use crate::target::Target;
 
@@ -53,7 +53,11 @@ fn own_address(listen: &str, target: &Target) -> Result<String> {
 
 pub fn run(target: &Target, Args { listen, advertise, gather, insecure, log_json }: Args) -> Result {
     let address = advertise.map_or_else(|| own_address(&listen, target), Ok)?;
-    let tls = target.tls_dir().map(|dir| Credentials::load_for_proxy(dir, &address)).transpose()?;
+    let tls = target
+        .tls_dir()
+        .map(|dir| Credentials::load_for_proxy(dir, &address))
+        .transpose()
+        .map_err(at_start)?;
     let (machines, binding) = (target.addresses()?, target.binding()?);
     block_on(async { Ok(binding.compare(&machines, target.timeout, tls.as_ref()).await?) })?;
 

@@ -34,7 +34,7 @@ fn a_switch_in_the_file_can_be_on_or_off() {
     node(&file(false), &[], &[]).fails(2, "--insecure");
     node(&file(true), &[("RIGHTLINK_INSECURE", "false")], &[]).fails(2, "--insecure");
     // It got as far as trying to listen at an address that is reserved for examples.
-    node(&file(true), &[], &[]).fails(2, "cannot be used for --listen");
+    node(&file(true), &[], &[]).fails(1, "could not listen on `192.0.2.1:7400`");
 }
 
 #[test]
@@ -71,4 +71,19 @@ fn a_proxy_takes_the_settings_of_its_sample_file() {
     // Without a certificate, it gets as far as finding that the sample's address is not on loopback.
     rightlink(&format!("proxy --config {sample} --tls= --cluster-id 0123456789abcdef"))
         .fails(2, "10.17.0.2:7400 can be reached from other machines");
+}
+
+/// The service manager never restarts after exit code 2, and the clock may be set right a moment later.
+#[test]
+fn a_certificate_that_the_clock_refuses_is_no_bad_input_to_a_service() {
+    use rightlink_access::{Authority, Identity, Role};
+    let dir = tempfile::tempdir().unwrap();
+    let (authority, machine) =
+        (Authority::create(dir.path()).unwrap(), Identity { name: "m".into(), role: Role::Machine });
+    let tls = authority.issue(&machine, &["127.0.0.1".into()], std::time::Duration::ZERO).unwrap();
+    // Certificates count in whole seconds.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    for service in [format!("node --dir {}/d", dir.path().display()), "proxy --cluster 127.0.0.1:2".into()] {
+        rightlink(&format!("{service} --listen 127.0.0.1:1 --tls {}", tls.display())).fails(1, "not valid");
+    }
 }

@@ -27,6 +27,10 @@ pub struct Capacity {
     pub free_bytes: u64,
 }
 
+/// Tells a file or directory from every other that exists, whatever their names: its device and its inode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FileId(u64, u64);
+
 /// Keeps other processes from taking the same lock, until it is dropped.
 pub type Lock = Box<dyn Send + Sync>;
 
@@ -37,6 +41,9 @@ pub trait FileSystem: Send + Sync {
 
     /// Says whether there is a file or directory of this name. An error means that this is not known.
     fn exists(&self, path: &Path) -> io::Result<bool>;
+
+    /// Returns the id and the length of what has this name, if anything does.
+    fn look_up(&self, path: &Path) -> io::Result<Option<(FileId, u64)>>;
 
     /// Creates one directory, whose parent must exist.
     fn create_dir(&self, path: &Path) -> io::Result<()>;
@@ -57,7 +64,8 @@ pub trait FileSystem: Send + Sync {
     fn capacity(&self, path: &Path) -> io::Result<Capacity>;
 }
 
-/// An open file. A read that reaches beyond its end fails with [`ErrorKind::UnexpectedEof`].
+/// An open file. A read that reaches beyond its end fails with [`ErrorKind::UnexpectedEof`], and so may one that merely
+/// comes short.
 pub trait File: Send + Sync {
     /// Fills `out`, from the system's cache if the bytes are there.
     fn read(&self, offset: u64, out: &mut [u8]) -> io::Result<()>;
@@ -80,6 +88,8 @@ pub trait File: Send + Sync {
     /// second sync would report success without having written them.
     fn sync(&self) -> io::Result<()>;
 
+    fn id(&self) -> io::Result<FileId>;
+
     /// Returns the file's length.
     fn size(&self) -> io::Result<u64>;
 
@@ -96,13 +106,12 @@ pub trait File: Send + Sync {
     fn punch_hole(&self, offset: u64, len: u64) -> io::Result<()>;
 }
 
-/// Repeats a read that fails, a few times. Returns `false` if the file ends before the bytes do.
-pub(crate) fn retry_read(mut read: impl FnMut() -> io::Result<()>) -> io::Result<bool> {
+/// Repeats a read that fails, a few times. One that comes short has failed too: only the length says where a file ends.
+pub(crate) fn retry_read(mut read: impl FnMut() -> io::Result<()>) -> io::Result<()> {
     let mut attempts = 1;
     loop {
         match read() {
-            Ok(()) => return Ok(true),
-            Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(false),
+            Ok(()) => return Ok(()),
             Err(error) if attempts == READ_ATTEMPTS => return Err(error),
             Err(_) => attempts += 1,
         }
@@ -116,22 +125,29 @@ pub fn read_whole(fs: &dyn FileSystem, path: &Path) -> io::Result<Option<Vec<u8>
     }
     let file = fs.open(path)?;
     let mut bytes = vec![0; file.size()? as usize];
-    match retry_read(|| file.read_device(0, &mut bytes))? {
-        true => Ok(Some(bytes)),
-        false => Err(ErrorKind::UnexpectedEof.into()),
-    }
+    retry_read(|| file.read_device(0, &mut bytes))?;
+    Ok(Some(bytes))
 }
 
 /// Makes `bytes` the contents of a file, by way of a draft whose name ends in `.new`. After a crash at any point,
 /// the file is either as it was or whole.
 pub fn replace_durably(fs: &dyn FileSystem, path: &Path, bytes: &[u8]) -> io::Result<()> {
+    replace_durably_with(fs, path, |draft| draft.write(0, bytes))
+}
+
+/// Does as [`replace_durably`], with the contents that `fill` writes.
+pub(crate) fn replace_durably_with(
+    fs: &dyn FileSystem,
+    path: &Path,
+    fill: impl FnOnce(&dyn File) -> io::Result<()>,
+) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let mut draft = path.clone().into_os_string();
     draft.push(".new");
     let draft = PathBuf::from(draft);
     fs.remove(&draft)?;
     let file = fs.open(&draft)?;
-    file.write(0, bytes)?;
+    fill(&*file)?;
     file.sync()?;
     fs.rename(&draft, &path)?;
     fs.sync_dir(path.parent().expect("a file is in a directory"))

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
-use super::{Capacity, File, FileSystem, Lock, SECTOR_BYTES, aligned};
+use super::{Capacity, File, FileId, FileSystem, Lock, SECTOR_BYTES, aligned};
 
 const FILE_MODE: u32 = 0o600;
 const DIR_MODE: u32 = 0o700;
@@ -25,6 +25,13 @@ impl FileSystem for OsFs {
         match fs::exists(path) {
             Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(false),
             result => result,
+        }
+    }
+
+    fn look_up(&self, path: &Path) -> io::Result<Option<(FileId, u64)>> {
+        match fs::metadata(path) {
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(None),
+            result => result.map(|about| Some((FileId(about.dev(), about.ino()), about.len()))),
         }
     }
 
@@ -128,6 +135,10 @@ impl File for OsFile {
 
     fn sync(&self) -> io::Result<()> {
         self.cached.sync_data()
+    }
+
+    fn id(&self) -> io::Result<FileId> {
+        self.cached.metadata().map(|about| FileId(about.dev(), about.ino()))
     }
 
     fn size(&self) -> io::Result<u64> {

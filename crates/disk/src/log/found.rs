@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rightlink_protocol::storage::LogSeq;
+use rightlink_protocol::storage::{LogSeq, Mark};
 
 use super::file::{Head, LogFile};
-use super::frame::RunId;
+use super::frame::{RunId, SECTOR_BYTES};
 use super::scan::{Prefix, Run, scan};
 use super::{FILE, HEAD_FILE, Log};
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{DiskError, Result};
 use crate::file::DataFile;
 use crate::mark::MarkFile;
 use crate::note::Note;
@@ -22,6 +22,8 @@ use crate::stamp::DiskId;
 const MAX_RUNS: usize = 32;
 /// The file is read in pieces of this size.
 const READ_BYTES: usize = 4 << 20;
+/// A power cut tears one frame. More sectors than this that cannot be read are a device that has failed.
+const MAX_UNREADABLE_SECTORS: usize = 1024;
 
 pub(crate) struct FoundLog {
     context: Arc<Context>,
@@ -29,6 +31,8 @@ pub(crate) struct FoundLog {
     note: Note,
     head: Head,
     prefix: Prefix,
+    /// The offsets of the sectors that could not be read, and so were scanned as zeros.
+    unreadable: Vec<u64>,
 }
 
 impl FoundLog {
@@ -48,14 +52,41 @@ impl FoundLog {
 
         let mut bytes = vec![0; file.len()?.min(head.len) as usize];
         lost |= (bytes.len() as u64) < head.len;
+        let mut unreadable = Vec::new();
         for (offset, piece) in (0..).step_by(READ_BYTES).zip(bytes.chunks_mut(READ_BYTES)) {
-            lost |= !file.read_device(offset, piece)?;
+            match file.read_device(offset, piece) {
+                Ok(is_whole) => lost |= !is_whole,
+                Err(_) => lost |= !read_by_sectors(&file, offset, piece, &mut unreadable)?,
+            }
         }
         head.len = bytes.len() as u64;
 
         let mut prefix = scan(&bytes, &head.runs, covered);
         prefix.damaged |= lost;
-        Ok(FoundLog { context: context.clone(), file, note, head, prefix })
+        Ok(FoundLog { context: context.clone(), file, note, head, prefix, unreadable })
+    }
+
+    /// Writes zeros over the sectors that could not be read, if the marks show that they held nothing that was confirmed.
+    /// A drive fails the reads of a sector that a power cut has torn, until it is written again. Without that proof the
+    /// start fails, since the error may pass.
+    pub fn rewrite_unreadable<'a>(&self, marks: impl Iterator<Item = &'a Mark> + Clone) -> Result<()> {
+        let Some(&offset) = self.unreadable.first() else { return Ok(()) };
+        // A mark that leaves some group untouched may have been written by a disk that stood in for this one.
+        let is_reached = |mark: &Mark| mark.untouched.is_empty() && mark.synced <= self.prefix.last;
+        // One that speaks for no group may have missed a start, and with it later batches.
+        let has_proof = |mark: &Mark| *mark != mark.clone().without_proofs();
+        if self.prefix.damaged || !marks.clone().all(is_reached) || !marks.clone().any(has_proof) {
+            return Err(DiskError::UnreadableLog { path: self.file.path.clone(), offset });
+        }
+        let sectors = self.unreadable.len();
+        tracing::warn!(
+            event = "log_sectors_rewritten",
+            offset,
+            sectors,
+            "unused sectors of the log could not be read"
+        );
+        self.unreadable.iter().try_for_each(|&offset| self.file.write(offset, &[0; SECTOR_BYTES]))?;
+        self.file.sync()
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -64,7 +95,7 @@ impl FoundLog {
 
     /// Cuts off whatever follows the valid prefix, and begins a new run.
     pub fn resume(self, mark: MarkFile) -> Result<(Log, Vec<Bytes>)> {
-        let FoundLog { context, file, note, mut head, prefix } = self;
+        let FoundLog { context, file, note, mut head, prefix, .. } = self;
         let cut_after_last_live_frame = |run: &Run| {
             let frame = prefix.frames.iter().rfind(|frame| frame.run == run.id)?;
             Some(Run { id: run.id, cut: Some(frame.last) })
@@ -83,6 +114,22 @@ impl FoundLog {
         }
         Ok((log, prefix.batches))
     }
+}
+
+/// Reads the piece at `start` a sector at a time, and notes those that fail. Returns `false` if the file is too short.
+fn read_by_sectors(file: &DataFile, start: u64, piece: &mut [u8], unreadable: &mut Vec<u64>) -> Result<bool> {
+    for (offset, sector) in (start..).step_by(SECTOR_BYTES).zip(piece.chunks_mut(SECTOR_BYTES)) {
+        match file.read_device(offset, sector) {
+            Ok(true) => {}
+            Ok(false) => return Ok(false),
+            Err(error) if unreadable.len() == MAX_UNREADABLE_SECTORS => return Err(error),
+            Err(_) => {
+                sector.fill(0);
+                unreadable.push(offset);
+            }
+        }
+    }
+    Ok(true)
 }
 
 /// Copies the batches of the two neighbouring runs that hold the fewest bytes into one frame of a new run. That

@@ -12,9 +12,8 @@ use super::{PAGE_FILE, Store};
 use crate::context::Context;
 use crate::error::{DiskError, Result};
 use crate::file::DataFile;
-use crate::note::Note;
 use crate::space::Place;
-use crate::stamp::{DiskId, Stamp};
+use crate::stamp::{DiskId, Stamp, StampFiles};
 
 pub(crate) struct FoundStore {
     context: Arc<Context>,
@@ -53,7 +52,7 @@ impl FoundStore {
         self.contents.places.iter().map(|&(id, _)| id).collect()
     }
 
-    pub fn resume(self, note: Note, stamp: Stamp) -> Result<Store> {
+    pub fn resume(self, stamp_files: StampFiles, stamp: Stamp) -> Result<Store> {
         let FoundStore { context, index, contents, pages, is_cut_short } = self;
         if is_cut_short {
             // The lost pages now fail their checksums, like any other damaged page.
@@ -61,7 +60,7 @@ impl FoundStore {
             PageFile::write_header(&pages.file)?;
         }
         let directory = Arc::new(Mutex::new(Directory::new(contents.places.into_iter().collect())));
-        let store = Store { context, index, pages, directory, note, stamp };
+        let store = Store { context, index, pages, directory, stamp_files, stamp };
         store.tend_room();
         Ok(store)
     }

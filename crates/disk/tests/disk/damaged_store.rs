@@ -105,10 +105,25 @@ fn rows_that_go_bad_under_a_running_disk_are_not_laundered_by_later_commits() {
 fn a_missing_index_or_stamp_is_damage() {
     let rig = Rig::new();
     let backup = three_checkpoints(&rig);
-    for names in [&INDEX[..], &["stamp"]] {
+    for names in [INDEX, STAMP] {
         rig.restore(&backup);
         names.iter().for_each(|name| fs::remove_file(rig.path(name)).unwrap());
         assert!(assert_all_or_nothing(&rig, names[0]));
+    }
+}
+
+#[test]
+fn either_file_of_the_stamp_is_enough_and_restores_the_other() {
+    let (rig, other) = (Rig::in_memory(), Rig::in_memory());
+    let (backup, foreign) = (three_checkpoints(&rig), three_checkpoints(&other));
+    for bytes in [&[0; 8192][..], &[], &foreign.0["stamp"]] {
+        rig.restore(&backup);
+        for name in [STAMP[0], STAMP[1], STAMP[0]] {
+            fs::write(rig.path(name), bytes).unwrap();
+            let (open, recovered) = rig.open();
+            assert!(!recovered.damaged && recovered.log == batches(4..=5), "{name}");
+            assert_holds(&open, &recovered, 0..60);
+        }
     }
 }
 
@@ -155,11 +170,12 @@ fn a_stamp_that_has_gone_back_or_is_another_disks_is_noticed() {
     let (open, _) = rig.open();
     (60..90).for_each(|id| open.store(adding(id..=id)));
     drop(open);
-    fs::write(rig.path("stamp"), &old.0["stamp"]).unwrap();
+    STAMP.iter().for_each(|name| fs::write(rig.path(name), &old.0[*name]).unwrap());
     assert!(assert_all_or_nothing(&rig, "old"));
 
     rig.restore(&old);
-    fs::write(rig.path("stamp"), &three_checkpoints(&other).0["stamp"]).unwrap();
+    let foreign = three_checkpoints(&other);
+    STAMP.iter().for_each(|name| fs::write(rig.path(name), &foreign.0[*name]).unwrap());
     assert!(assert_all_or_nothing(&rig, "another's"));
 }
 
@@ -175,7 +191,7 @@ fn a_stamp_that_is_one_commit_behind_hides_no_batch() {
         open.store(covering(5, adding(60..70)));
         (6..=last).for_each(|seq| open.append(seq, batch(seq)));
         drop(open);
-        fs::write(rig.path("stamp"), old).unwrap();
+        STAMP.iter().for_each(|name| fs::write(rig.path(name), &old).unwrap());
         let (open, recovered) = rig.open();
         if !recovered.damaged {
             assert_holds(&open, &recovered, 0..60);
@@ -194,6 +210,8 @@ fn either_copy_of_a_note_is_enough() {
         for offset in (0..48).chain(4096..4096 + 48) {
             for damage in [Rig::flip, Rig::garble] {
                 rig.restore(&backup);
+                // The mirror would make up for both copies of the stamp.
+                fs::remove_file(rig.path(STAMP[1])).unwrap();
                 damage(&rig, name, offset, offset);
                 assert!(!assert_all_or_nothing(&rig, name));
             }

@@ -10,7 +10,7 @@ use crate::rig::*;
 
 #[test]
 fn nothing_is_reported_after_a_failed_sync() {
-    for name in ["log", "pages", "index", "stamp"] {
+    for name in ["log", "pages", "index", "stamp", "stamp.mirror"] {
         let (mut rig, armed) = (Rig::new(), Arc::new(AtomicBool::new(false)));
         let trigger = armed.clone();
         // It fails once, so a disk that tried again would seem to succeed.
@@ -40,7 +40,7 @@ fn nothing_is_reported_after_a_failed_sync() {
 
 #[test]
 fn a_failed_sync_at_the_start_is_an_error_and_not_damage() {
-    for name in ["log", "log.head", "pages", "index", "stamp"] {
+    for name in ["log", "log.head", "pages", "index", "stamp", "stamp.mirror"] {
         let mut rig = Rig::new();
         rig.open().0.store(adding(1..=3));
         rig.before_sync =

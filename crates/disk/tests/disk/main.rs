@@ -10,6 +10,7 @@ mod healthy;
 mod killed;
 mod marks;
 mod merges;
+mod names;
 mod recovery;
 mod rig;
 mod seeded;

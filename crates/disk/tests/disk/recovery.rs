@@ -64,6 +64,24 @@ fn one_failed_read_does_not_stop_a_start() {
     }
 }
 
+/// The system reports a read that comes short just as it reports the end of a file.
+#[test]
+fn a_short_read_is_not_taken_for_the_end_of_a_file() {
+    for times in [1, usize::MAX] {
+        for skip in 0..30 {
+            let ((rig, fs), seen) = (filled(0), AtomicUsize::new(0));
+            fs.set_hook(move |call, _| {
+                let is_short = call == Call::Read
+                    && (skip..times.saturating_add(skip)).contains(&seen.fetch_add(1, SeqCst));
+                if is_short { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+            });
+            assert!(rig.try_open().is_ok() || times > 1);
+            fs.restart();
+            assert_intact(&rig);
+        }
+    }
+}
+
 #[test]
 fn a_start_that_cannot_read_fails_and_discards_nothing() {
     let (rig, fs) = filled(0);

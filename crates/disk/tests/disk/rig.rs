@@ -19,6 +19,9 @@ use tempfile::TempDir;
 /// The two copies of the index. It is lost only if both are damaged in the same block.
 pub const INDEX: [&str; 2] = ["index", "index.mirror"];
 
+/// The two files that hold the stamp.
+pub const STAMP: [&str; 2] = ["stamp", "stamp.mirror"];
+
 pub struct Rig {
     _root: Option<TempDir>,
     pub dir: PathBuf,

@@ -294,3 +294,32 @@ fn a_start_that_fails_at_any_call_does_not_hide_that_the_disk_is_behind_it() {
         assert_eq!(recovered.watermark, Some(mark(2)), "call {failing}");
     }
 }
+
+/// A drive fails the reads of a sector that a power cut has torn, until that is written again.
+#[test]
+fn an_unreadable_sector_of_the_log_is_rewritten_only_if_the_watermark_shows_it_to_be_unused() {
+    let log = Path::new("/data/log");
+    let filled = || {
+        let computer = Computer::new(0);
+        let (open, _) = computer.start();
+        open.append_all(1..=2);
+        let mark = Mark { proven: vec![GroupId(1)], ..mark(3) };
+        open.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(3), bytes: batch(3), mark }));
+        assert!(matches!(open.event(), DiskEvent::Logged(LogSeq(3))));
+        computer
+    };
+    let last_used = *filled().0.written_sectors(log).last().unwrap();
+
+    let computer = filled();
+    computer.0.make_unreadable(log, last_used + 4096);
+    for watermark in [Some(WATERMARK), None] {
+        let (_, recovered) = computer.try_start("/data", watermark).unwrap();
+        assert!(!recovered.damaged && recovered.log == (1..=3).map(batch).collect::<Vec<_>>());
+    }
+
+    for used in [0, last_used] {
+        let computer = filled();
+        computer.0.make_unreadable(log, used);
+        (0..3).for_each(|_| assert!(computer.try_start("/data", Some(WATERMARK)).is_err()));
+    }
+}

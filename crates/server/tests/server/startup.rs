@@ -140,3 +140,37 @@ fn data_without_its_identity_goes_to_no_other_cluster_or_machine() {
     assert!(refusal.message.contains("waiting to rejoin"), "{refusal:?}");
     assert_eq!(files(dir.path()), before);
 }
+
+/// The machine died after it had erased its data, and its identity still has the roster of a cluster of one.
+#[test]
+fn an_erasure_that_was_interrupted_is_finished_by_the_next_start() {
+    let (dir, options, _) = stopped_member();
+    let data =
+        fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path()).find(|path| path.is_dir());
+    let data = data.unwrap();
+    fs::write(data.with_extension("drained"), "").and_then(|()| fs::remove_dir_all(data)).unwrap();
+    let _node = Node::start(options);
+    eventually("the directory is empty", || fs::read_dir(dir.path()).unwrap().next().is_none().then_some(()));
+}
+
+/// Putting another directory in the place of the node's does to the names what a mount does.
+#[test]
+fn a_waiting_node_saves_no_identity_on_a_volume_that_is_mounted_over_its_directory() {
+    let ((volume, ..), parent) = (stopped_member(), tempdir().unwrap());
+    let (dir, before) = (parent.path().join("node"), fs::read(volume.path().join("identity")).unwrap());
+    let node = Node::start(options(&dir));
+    let found = AdminRequest::Found(new_roster(&node.applicants()));
+    fs::rename(&dir, parent.path().join("hidden")).and_then(|()| fs::rename(volume.path(), &dir)).unwrap();
+    let mut wire = node.connect();
+    wire.send(|out| rightlink_wire::Request { op: (&found).into(), ..get(1) }.encode_frame(out));
+    wire.frame();
+    assert!(fs::read(dir.join("identity")).unwrap() == before);
+}
+
+#[test]
+fn an_address_that_is_not_up_yet_is_no_bad_input() {
+    let parent = tempdir().unwrap();
+    let late =
+        Options { listen: "192.0.2.1:7400".into(), insecure: true, ..options(&parent.path().join("new")) };
+    assert!(!Server::open(late, 0).err().expect("it should not start").is_bad_input());
+}

@@ -13,7 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use fastrand::Rng;
 
 use self::inode::Inode;
-use super::{Capacity, File, FileSystem, Lock};
+use super::{Capacity, File, FileId, FileSystem, Lock};
 
 /// The kinds of call that a hook can tell apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -222,6 +222,14 @@ impl FileSystem for MemoryFs {
         Ok(self.begin(Call::Stat, path)?.names.contains_key(path))
     }
 
+    fn look_up(&self, path: &Path) -> io::Result<Option<(FileId, u64)>> {
+        let state = self.begin(Call::Stat, path)?;
+        Ok(state.names.get(path).map(|entry| match *entry {
+            Entry::Directory => (FileId(0, u64::MAX), 0),
+            Entry::File(inode) => (FileId(0, inode as u64), state.inodes[inode].len),
+        }))
+    }
+
     fn create_dir(&self, path: &Path) -> io::Result<()> {
         let mut state = self.begin(Call::Open, path)?;
         if state.names.contains_key(path) {
@@ -335,6 +343,10 @@ impl File for MemoryFile {
             Err(_) => _ = inodes[self.inode].interrupt_writes(rng),
         }
         verdict
+    }
+
+    fn id(&self) -> io::Result<FileId> {
+        Ok(FileId(0, self.inode as u64))
     }
 
     fn size(&self) -> io::Result<u64> {

@@ -147,13 +147,13 @@ fn a_store_from_before_a_snapshot_is_noticed_and_its_dead_entries_are_not_applie
         trio.restart(deposed);
         demand_true_copy(&mut trio, deposed);
 
-        if restarts_first {
-            trio.restart(deposed);
-            trio.run_ms(100);
-        }
         let leader = await_leader(&mut trio);
         write_elsewhere(&mut trio, leader, 5);
         trio.run_ms(100);
+        if restarts_first {
+            trio.restart(deposed);
+            trio.run_ms(1);
+        }
         trio.disk(deposed).restore_store(backup);
         trio.restart(deposed);
         assert!(matches!(trio.proof(deposed), ProofStatus::AwaitingWord { forgetful: true, .. }));

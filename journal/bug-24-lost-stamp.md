@@ -1,0 +1,30 @@
+# A lost stamp discarded a sound store
+
+Status: fixed
+
+## How it showed
+
+An outside review zeroed the 8 KiB file `stamp` on two machines. Both set their whole stores aside, or deleted them if the disk was nearly full.
+
+## Cause
+
+Nothing else says which commit of the index counts, and the stamp's two copies were neighbouring sectors of one file.
+
+## Fix
+
+The stamp is also kept in `stamp.mirror`, which is written before a commit is reported. A start uses it if the stamp is lost or leads to no sound index.
+A store is now set aside only if both files of the stamp, or both of the index, are damaged. What is set aside is still given up when the disk is full.
+
+## Test
+
+`damaged_store::either_file_of_the_stamp_is_enough_and_restores_the_other`. Without the fix the store was empty.
+
+## Tests that changed
+
+Four tests that demand that a lost, old or foreign stamp is noticed now do that to both files: `a_missing_index_or_stamp_is_damage`,
+`a_stamp_that_has_gone_back_or_is_another_disks_is_noticed`, `a_stamp_that_is_one_commit_behind_hides_no_batch` and `a_power_cut_during_a_repair_does_not_hide_the_damage`.
+`either_copy_of_a_note_is_enough` removes the mirror, so that it still tests the copies.
+
+## Cost
+
+Speed: two more small syncs for each checkpoint. Format: one more file.

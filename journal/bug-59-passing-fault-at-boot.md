@@ -1,0 +1,29 @@
+# A passing fault at boot kept a node down for good
+
+Status: fixed
+
+## How it showed
+
+In an outside review, a name or an address that was not there yet, a wrong date and one failed read each made a node exit with 2. Its unit never restarts after that code.
+
+## Cause
+
+Every failure to resolve, to listen, or to load a certificate or the settings counted as bad input.
+
+## Fix
+
+A node or a proxy exits with 1 if its name does not resolve, if it cannot listen for a reason other than a port in use or forbidden, if the clock puts its certificate
+out of date, or if a read of its files fails. The units also start after `time-sync.target`.
+
+## Test
+
+`startup::an_address_that_is_not_up_yet_is_no_bad_input` and `settings::a_certificate_that_the_clock_refuses_is_no_bad_input_to_a_service`. Without the fix both
+found bad input. The failed reads have no test.
+
+## Tests that changed
+
+`settings::a_switch_in_the_file_can_be_on_or_off` expected exit code 2 for an address that is not on the machine. It now expects 1, and the new message.
+
+## Cost
+
+A node with a misspelt name or an expired certificate is now restarted every second, and says why each time.
