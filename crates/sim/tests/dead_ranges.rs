@@ -9,7 +9,7 @@ use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, Crash, Ended, Fault, Setup, Ticket, World};
+use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Ended, Fault, Setup, Ticket, World};
 use rightlink_tree::{GroupId, Key, Level};
 use rightlink_wire::{FailureKind, Op, Write};
 
@@ -17,8 +17,9 @@ type Result<T = ()> = std::result::Result<T, Violation>;
 
 const MS: Duration = Duration::from_millis(1);
 const SECOND: Duration = Duration::from_secs(1);
-/// The first group is on machines 1 to 3, and this one on 4 to 6.
+/// The first group is on machines 1 to 3, this one on 4 to 6, and the next on 7 to 9.
 const SECOND_GROUP: GroupId = GroupId(7);
+const THIRD_GROUP: GroupId = GroupId(13);
 
 /// Nine machines whose leaves stay where they are put. The root and all leaves begin in the first group.
 struct Cluster {
@@ -82,6 +83,10 @@ impl Cluster {
         Op::Get { key: Bytes::copy_from_slice(&self.leaves[leaf]) }
     }
 
+    fn overwrite(&mut self, leaf: usize) -> Op {
+        self.put(&self.leaves[leaf].clone())
+    }
+
     /// Sends each operation once, and all at the same time.
     fn send(&mut self, machine: u32, ops: Vec<Op>) -> Vec<Ticket> {
         let client = self.world.add_client(ClientKind::Simple(MachineId(machine)));
@@ -96,8 +101,19 @@ impl Cluster {
         Ok(self.ask(machine, vec![op])?.remove(0))
     }
 
+    /// Returns the group's leader, and its two followers.
+    fn members(&self, group: GroupId) -> (MachineId, [MachineId; 2]) {
+        let leader = self.world.leader_of(group).unwrap();
+        let followers = self.world.roster().members_of(group).iter().filter(|&&member| member != leader);
+        (leader, followers.copied().collect::<Vec<_>>().try_into().unwrap())
+    }
+
     fn kill(&mut self, machines: &[MachineId]) -> Result {
         machines.iter().try_for_each(|&machine| self.world.inject(Fault::Crash(machine, Crash::Kill)))
+    }
+
+    fn set_disks(&mut self, machines: &[MachineId], health: DiskHealth) -> Result {
+        machines.iter().try_for_each(|&machine| self.world.inject(Fault::Disk(machine, health)))
     }
 }
 
@@ -119,5 +135,116 @@ fn lookups_of_many_dead_extents_at_once_are_all_refused_promptly() -> Result {
         assert!(odd.is_none(), "{odd:?}");
         assert!(cluster.ask_one(machine, cluster.get(1))?.result.is_ok());
     }
+    cluster.world.check_history()
+}
+
+#[test]
+fn a_group_whose_followers_have_hung_disks_is_given_nothing() -> Result {
+    // At first nothing has been written since the disks hung, so no machine knows of it.
+    for hung_for in [Duration::ZERO, 40 * SECOND] {
+        let mut cluster = Cluster::with_leaves(4)?;
+        let (_, followers) = cluster.members(SECOND_GROUP);
+        cluster.set_disks(&followers, DiskHealth::Hung)?;
+        cluster.world.run_for(hung_for)?;
+        cluster.wish_move(1, FIRST_GROUP, SECOND_GROUP)?;
+        cluster.world.run_for(3 * SECOND)?;
+        let ended = cluster.ask_one(9, cluster.get(1))?;
+        assert!(ended.result.is_ok(), "{ended:?}");
+
+        cluster.set_disks(&followers, DiskHealth::Sound)?;
+        cluster.world.run_for(SECOND)?;
+        cluster.move_leaves([1], FIRST_GROUP, SECOND_GROUP)?;
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_can_commit_nothing_refuses_writes_cleanly_and_still_serves_reads() -> Result {
+    let mut cluster = Cluster::with_leaves(4)?;
+    let (_, followers) = cluster.members(FIRST_GROUP);
+    cluster.set_disks(&followers, DiskHealth::Hung)?;
+    let put = cluster.overwrite(1);
+    assert!(matches!(cluster.ask_one(9, put)?.result, Err(Error::Unknown(_))));
+    cluster.world.run_for(5 * SECOND)?;
+
+    let put = cluster.overwrite(1);
+    let ended = cluster.ask_one(9, put)?;
+    assert!(is_unavailable(&ended) && ended.took < 100 * MS, "{ended:?}");
+    assert!(cluster.ask_one(9, cluster.get(2))?.result.is_ok());
+
+    cluster.set_disks(&followers, DiskHealth::Sound)?;
+    cluster.world.run_for(SECOND)?;
+    let put = cluster.overwrite(1);
+    assert!(cluster.ask_one(9, put)?.result.is_ok());
+    cluster.world.check_history()
+}
+
+/// The two members that are left hear each other, so each expects a leader at any moment.
+#[test]
+fn a_group_that_elects_for_ever_is_refused_and_searches_go_round_it() -> Result {
+    let mut cluster = Cluster::with_leaves(4)?;
+    cluster.world.hold(Chore::Posts, 1000 * SECOND);
+    cluster.world.hold(Chore::Relays, 1000 * SECOND);
+    cluster.move_leaves([1], FIRST_GROUP, SECOND_GROUP)?;
+    let (leader, [hung, _]) = cluster.members(FIRST_GROUP);
+    cluster.set_disks(&[hung], DiskHealth::Hung)?;
+    cluster.kill(&[leader])?;
+    cluster.world.run_for(6 * SECOND)?;
+
+    let ended = cluster.ask_one(9, cluster.get(1))?;
+    assert!(ended.result.is_ok(), "{ended:?}");
+    let ended = cluster.ask_one(9, cluster.get(2))?;
+    assert!(is_unavailable(&ended) && ended.took < SECOND, "{ended:?}");
+
+    cluster.set_disks(&[hung], DiskHealth::Sound)?;
+    cluster.world.run_for(15 * SECOND)?;
+    assert!(cluster.ask_one(9, cluster.get(2))?.result.is_ok());
+    cluster.world.check_history()
+}
+
+/// For its first seconds, such a group cannot be told from one that is slow, so its searches wait as long as they may.
+#[test]
+fn searches_that_wait_for_one_group_leave_room_for_those_of_the_others() -> Result {
+    for has_leader in [false, true] {
+        let mut cluster = Cluster::with_leaves(4)?;
+        cluster.move_leaves([1], FIRST_GROUP, SECOND_GROUP)?;
+        let (leader, followers) = cluster.members(SECOND_GROUP);
+        cluster.set_disks(&followers, DiskHealth::Hung)?;
+        if !has_leader {
+            cluster.kill(&[leader])?;
+        }
+        let low = cluster.leaves[1].clone();
+        let flood = (0..5000).map(|n: u32| cluster.put(&[&low[..], &n.to_be_bytes()].concat())).collect();
+        cluster.send(9, flood);
+        cluster.world.run_for(200 * MS)?;
+        let puts = [0, 2, 3].map(|leaf| cluster.overwrite(leaf)).to_vec();
+        for ended in cluster.ask(9, puts)? {
+            assert!(ended.result.is_ok(), "{ended:?}");
+        }
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
+/// The parent is dead, and the giver remembers where only its latest runs went. So only a survey can find the others.
+#[test]
+fn a_key_is_found_although_the_survey_names_a_group_that_has_passed_it_on() -> Result {
+    let mut cluster = Cluster::with_leaves(700)?;
+    cluster.move_leaves(1..700, FIRST_GROUP, SECOND_GROUP)?;
+    cluster.kill(&[MachineId(2), MachineId(3)])?;
+    // While it is in use, the survey is repeated at ever longer intervals.
+    let ask_for_a_lost_key = |cluster: &mut Cluster| -> Result {
+        assert!(cluster.ask_one(1, cluster.get(0))?.result.is_err());
+        cluster.world.run_for(500 * MS)
+    };
+    let began = cluster.world.now();
+    while cluster.world.now() - began < 16 * SECOND {
+        ask_for_a_lost_key(&mut cluster)?;
+    }
+    cluster.move_leaves(1..700, SECOND_GROUP, THIRD_GROUP)?;
+
+    let ended = cluster.ask_one(1, cluster.get(1))?;
+    assert!(ended.result.is_ok(), "{ended:?}");
     cluster.world.check_history()
 }

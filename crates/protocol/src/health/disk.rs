@@ -92,6 +92,10 @@ impl DiskMonitor {
         self.backlog >= LASTING_BACKLOG || self.progress.sync_stall >= STALLED_LOG
     }
 
+    pub fn has_hung_log(&self) -> bool {
+        self.progress.sync_stall >= HUNG
+    }
+
     /// How the disk has failed, if it has.
     pub fn fault(&self) -> Option<Symptom> {
         let DiskProgress { store_stall, fails_reads, .. } = self.progress;

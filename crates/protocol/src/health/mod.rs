@@ -144,6 +144,11 @@ impl Health {
         self.disk.is_stalled() || self.slowness == Some(Symptom::SlowDisk)
     }
 
+    /// Whether the disk has hung in a sync, so that this machine can neither vote nor acknowledge.
+    pub fn has_hung_log(&self) -> bool {
+        self.disk.has_hung_log()
+    }
+
     /// The latest round trip to `peer`, or zero if none was measured.
     pub fn round_trip(&self, peer: MachineId) -> Duration {
         self.judge.round_trip(peer)

@@ -102,12 +102,17 @@ impl Replicas {
         self.get(group).map_or(Outlook::NoMajority, |replica| replica.outlook(env))
     }
 
-    /// Tells the machine's searches of the leaders that its own replicas are in touch with. Otherwise it would go on
-    /// refusing the keys of a group that is back, until its next round of questions.
+    pub fn outlook_for_searches(&self, group: GroupId, env: &Env) -> Outlook {
+        self.get(group).map_or(Outlook::NoMajority, |replica| replica.outlook_for_searches(env))
+    }
+
+    /// Tells the machine's searches of the leaders that its own replicas are in touch with or expect. Otherwise it would go
+    /// on refusing the keys of a group that is back, until its next round of questions.
     pub fn report_sought_leaders(&self, env: &mut Env) {
         for (&group, replica) in &self.by_group {
             if env.whereabouts.is_seeking(group)
-                && let outlook @ (Outlook::Leading | Outlook::Following(_)) = replica.outlook(env)
+                && let outlook @ (Outlook::Leading | Outlook::Following(_) | Outlook::Electing) =
+                    replica.outlook_for_searches(env)
             {
                 env.whereabouts.hear(group, env.me, outlook, env.now, &env.roster);
             }

@@ -27,7 +27,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Key, Record, Records, Visit};
 use rightlink_wire::{Outcome, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
-pub use self::proposals::Proposals;
+pub use self::proposals::{Probe, Proposals};
 use crate::admin::Counters;
 use crate::recovery::{Adoption, Fence};
 use crate::roster::{Change, RecoveryNumber};
@@ -83,6 +83,8 @@ pub enum Command<'a> {
     EmptyLeaving(Fences),
     /// Replaces the records of the leaf that has these fences with an older copy.
     Revert(Fences, Arc<Records>),
+    /// Changes nothing. That it is applied shows that the group can commit.
+    Probe,
     /// It has no value if the key has a record at this place in the log.
     PutIfAbsent {
         id: WriteId,
@@ -145,6 +147,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::Adopt(adoption) => recover::adopt(adoption, at, state),
         Command::Revert(leaf, records) => recover::revert(&leaf, records, at, &mut state.nodes),
         Command::Resume(recovery) => recover::resume(recovery, state),
+        Command::Probe => Applied::Nothing,
         Command::Roster(change) => match &mut state.ledger.roster {
             Some(roster) => Applied::Done(state.draft.apply(change, roster)),
             None => Applied::Elsewhere,

@@ -17,7 +17,14 @@ pub struct Proposals {
     unsent: VecDeque<Batch>,
     sent: VecDeque<(Index, usize, Waiters)>,
     bytes: usize,
+    /// How many commands have been accepted, and how many of those applied.
+    accepted: u64,
+    applied: u64,
 }
+
+/// A place in the order of a leader's commands. See [`Proposals::probe`].
+#[derive(Clone, Copy)]
+pub struct Probe(u64);
 
 /// For each command of an entry, the query that it came from.
 pub type Waiters = Vec<Option<Query>>;
@@ -31,12 +38,30 @@ struct Batch {
 impl Proposals {
     pub fn new(limits: &Limits) -> Proposals {
         let Limits { entry_bytes, queue_bytes, .. } = *limits;
-        Proposals { entry_bytes, queue_bytes, unsent: VecDeque::new(), sent: VecDeque::new(), bytes: 0 }
+        Proposals {
+            entry_bytes,
+            queue_bytes,
+            unsent: VecDeque::new(),
+            sent: VecDeque::new(),
+            bytes: 0,
+            accepted: 0,
+            applied: 0,
+        }
     }
 
     /// Proposes a command that nobody waits for.
     pub fn push(&mut self, command: &Command<'_>) {
         self.encode(command).push(None);
+    }
+
+    /// Proposes a command that does nothing, to find out whether the group can still commit.
+    pub fn probe(&mut self) -> Probe {
+        self.push(&Command::Probe);
+        Probe(self.accepted)
+    }
+
+    pub fn has_applied(&self, probe: Probe) -> bool {
+        self.applied >= probe.0
     }
 
     /// Proposes the command that `query` asks for.
@@ -56,6 +81,7 @@ impl Proposals {
         // A larger one would still be delivered, so only tests stop for it.
         debug_assert!(command_bytes <= MAX_COMMAND_BYTES, "a command of {command_bytes} bytes is too large");
         self.bytes += command_bytes;
+        self.accepted += 1;
         &mut batch.waiters
     }
 
@@ -97,6 +123,7 @@ impl Proposals {
         }
         let (_, bytes, waiters) = self.sent.pop_front().expect("just seen");
         self.bytes -= bytes;
+        self.applied += waiters.len() as u64;
         waiters
     }
 

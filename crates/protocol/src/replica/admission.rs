@@ -26,6 +26,8 @@ const PENDING_BYTES_WHEN_FULL: usize = 32 << 10;
 /// Just after an election, a member that is alive may not have been heard yet. A follower whose disk is far behind
 /// waits this long for that news before it takes a long run of entries.
 const NEED_SETTLES: Duration = Duration::from_millis(10);
+const STALLED: &str =
+    "the group can commit nothing, since most of its replicas have stopped writing to their disks";
 
 pub struct Admission {
     /// As of the last tick.
@@ -78,6 +80,11 @@ impl Admission {
                 proposals.is_backlog() || Checkpoints::is_backlog(env)
             }
             Ask::Op(_) => rounds.is_full(),
+            // A descent needs no entry, and the key below may be in a healthy group.
+            Ask::Descend(..) => false,
+            Ask::Post(_) | Ask::Relink(_) | Ask::Roster(_) if core.has_stalled() => {
+                return Some(Answer::failed(FailureKind::Unavailable, STALLED));
+            }
             _ => proposals.is_backlog(),
         };
         is_overloaded.then(|| {
@@ -102,6 +109,8 @@ impl Admission {
             Some((FailureKind::Busy, "the key's group is on one disk until a second machine has copied it"))
         } else if !self.majority_can_log || ((needs_room || is_log_full) && !self.majority_has_room) {
             Some((FailureKind::DiskFull, "the disks of the key's group are full"))
+        } else if core.has_stalled() {
+            Some((FailureKind::Unavailable, STALLED))
         } else if is_log_full || (needs_room && env.health.disk_full) {
             Some((FailureKind::Busy, "the leader's disk is full, and it is handing over"))
         } else if needs_room && may_be_lost_with_leaf(write.key(), core, env) {
@@ -131,6 +140,7 @@ impl Admission {
             && env.roster.is_open(core.state.group())
             && membership::is_whole(core, env)
             && self.majority_has_room
+            && !core.has_stalled()
     }
 }
 

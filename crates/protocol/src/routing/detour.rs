@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rightlink_tree::{GroupId, Level, Point};
+use rightlink_tree::{Fact, GroupId, Level, Point};
 
 use super::survey::{Finding, Topic};
 use super::{Guide, Target};
@@ -21,6 +21,10 @@ pub struct Detour {
     pub tried: Vec<GroupId>,
     /// One that was named and has died. It may have passed the key on since it reported.
     dead_holder: Option<GroupId>,
+    /// The lead that a finding last gave.
+    pub followed: Option<Fact>,
+    /// One that was named, and that neither has the key nor remembers where it went.
+    disowner: Option<GroupId>,
     /// Whom to blame, once every lead is spent and nobody has the key.
     pub absentee: Option<GroupId>,
 }
@@ -35,14 +39,19 @@ impl Detour {
         point: Point<'_>,
         guide: &mut Guide<'_>,
     ) -> Option<Finding> {
-        let cause = self.dead_holder.or(dead_end);
-        let finding = guide.survey.find(Topic { level, cause }, point, search, guide.env)?;
+        let (cause, disowner) = (self.dead_holder.or(dead_end), self.disowner);
+        let finding = guide.survey.find(Topic { level, cause, disowner }, point, search, guide.env)?;
         if finding
             .holder
             .is_some_and(|holder| Some(holder) != cause && guide.env.leader_of(holder) == Target::Down)
         {
             (self.dead_holder, self.began) = (finding.holder, None);
-            return guide.survey.find(Topic { level, cause: finding.holder }, point, search, guide.env);
+            return guide.survey.find(
+                Topic { level, cause: finding.holder, disowner },
+                point,
+                search,
+                guide.env,
+            );
         }
         Some(finding)
     }
@@ -51,8 +60,18 @@ impl Detour {
         !self.tried.contains(&holder) && env.leader_of(holder) != Target::Down
     }
 
+    /// Notes that the group of `lead` knows nothing of the key. If a finding named it, the survey is out of date.
+    pub fn handle_denial(&mut self, lead: &Fact) {
+        if self.followed.as_ref() == Some(lead) {
+            (self.disowner, self.began) = (Some(lead.group), None);
+        }
+    }
+
     /// Whether to take it from this finding that no live group has the key.
-    pub fn believes(&mut self, finding: &Finding, now: Time) -> bool {
-        finding.is_final || now - *self.began.get_or_insert(now) >= PATIENCE
+    pub fn believes(&mut self, finding: &Finding, env: &mut Env) -> bool {
+        let is_outdated = finding
+            .holder
+            .is_some_and(|holder| Some(holder) == self.disowner && env.leader_of(holder) != Target::Down);
+        !is_outdated && (finding.is_final || env.now - *self.began.get_or_insert(env.now) >= PATIENCE)
     }
 }

@@ -3,6 +3,7 @@
 
 mod anti_entropy;
 mod copies;
+mod crowds;
 mod detour;
 mod inquirers;
 mod relay;

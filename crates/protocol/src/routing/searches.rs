@@ -11,18 +11,21 @@ use rightlink_tree::GroupId;
 use rightlink_wire::{FailureKind, Op, Outcome, SessionId, WriteId};
 
 use super::Guide;
+use super::crowds::Crowds;
 use super::search::{Next, Search};
 use crate::env::Env;
 use crate::query::{Answer, Ask, ErrandId, Found, SearchId, Ticket};
 use crate::retry_budget::RetryBudget;
 use crate::{ClientId, MachineId, PartyId, Time};
 
-/// A search costs several times what a request does. Beyond this many, clients are told to try again, by when
+/// A search costs several times what a request does. Beyond this many of theirs, clients are told to try again, by when
 /// the searches under way will have taught them the way.
 const MAX_SEARCHES: usize = 4096;
 /// A party gets another search only while it has fewer than this many for each that is still free. So one alone can have
 /// seven eighths, and some are always left for the next.
 const HELD_PER_FREE: usize = 7;
+/// So many of a group's oldest searches are looked at, to find one that has no query out.
+const CANDIDATES: usize = 16;
 /// How often a search that waits for a leader looks whether the group has gone down.
 const STALL_CHECK: Duration = Duration::from_millis(50);
 
@@ -47,11 +50,12 @@ pub struct Searches {
     session: SessionId,
     next: SearchId,
     active: BTreeMap<SearchId, Search>,
-    /// How many of those each party has, if it has any.
-    held_by: BTreeMap<PartyId, usize>,
     timers: BTreeSet<(Time, SearchId)>,
     /// Those that wait for a leader to be found, or for a finding.
     stalled: BTreeSet<SearchId>,
+    /// The clients' searches, and those of each party that has any.
+    crowds: Crowds,
+    crowds_of: BTreeMap<PartyId, Crowds>,
     finished: Vec<Finished>,
     budget: RetryBudget,
 }
@@ -63,9 +67,10 @@ impl Searches {
             // An answer meant for an earlier start of this machine must match no search.
             next: SearchId(rng.u64(..1 << 62)),
             active: BTreeMap::new(),
-            held_by: BTreeMap::new(),
             timers: BTreeSet::new(),
             stalled: BTreeSet::new(),
+            crowds: Crowds::default(),
+            crowds_of: BTreeMap::new(),
             finished: Vec::new(),
             budget: RetryBudget::new(),
         }
@@ -74,53 +79,59 @@ impl Searches {
     pub fn begin(&mut self, owner: Owner, mut ask: Ask, deadline: Time, guide: &mut Guide<'_>) {
         let id = self.next;
         self.next.0 += 1;
-        let mut refusal = matches!(owner, Owner::Client(client, _) if !self.has_room_for(client.party()))
-            .then(|| {
-                Outcome::failed(
-                    FailureKind::Busy,
-                    "this machine is forwarding more requests than it can queue",
-                )
-            });
+        let mut refusal = None;
         if let Ask::Op(Op::Write { id: unnamed @ None, .. }) = &mut ask {
             let settled_below = self.active.keys().next().unwrap_or(&id).0;
             let stamp = guide.env.clock.issue(guide.env.now);
             *unnamed =
                 stamp.map(|stamp| WriteId { session: self.session, number: id.0, stamp, settled_below });
-            refusal = refusal.or(stamp
-                .is_none()
-                .then(|| Outcome::failed(FailureKind::Busy, "this machine has heard from no other yet")));
+            refusal = stamp.is_none().then_some("this machine has heard from no other yet");
         }
-        if let Some(outcome) = refusal {
+        let mut search = Search::new(owner, ask, guide.env.now, deadline);
+        if refusal.is_none()
+            && let Owner::Client(client, _) = owner
+            && !self.make_room(client.party(), &search, guide)
+        {
+            refusal = Some("this machine is forwarding more requests than it can queue");
+        }
+        if let Some(reason) = refusal {
             return self.finished.push(Finished {
                 owner,
-                outcome,
+                outcome: Outcome::failed(FailureKind::Busy, reason),
                 found: None,
                 last_group: None,
                 forwards: 0,
                 root_restarts: 0,
             });
         }
-        if let Owner::Client(client, _) = owner {
-            *self.held_by.entry(client.party()).or_default() += 1;
-        }
         self.budget.earn(self.active.len());
-        let mut search = Search::new(owner, ask, guide.env.now, deadline);
         let next = search.advance(id, guide);
         self.active.insert(id, search);
         self.proceed(id, next, guide.env);
     }
 
-    fn has_room_for(&self, party: PartyId) -> bool {
-        let held = self.held_by.get(&party).copied().unwrap_or(0);
-        held / HELD_PER_FREE < MAX_SEARCHES.saturating_sub(self.active.len())
+    /// Returns whether there is a place for a client's search. If its party has none left, the party's searches for one
+    /// group give one up, so that a group which serves nobody cannot keep searches from the others (Rule 5). If the whole
+    /// machine has none left, those of any party may have to.
+    fn make_room(&mut self, party: PartyId, newcomer: &Search, guide: &mut Guide<'_>) -> bool {
+        let (own, free) = (self.crowds_of.get(&party), MAX_SEARCHES.saturating_sub(self.crowds.len()));
+        if own.map_or(0, Crowds::len) / HELD_PER_FREE < free {
+            return true;
+        }
+        let group = newcomer.first_group(guide);
+        let mut pools = own.into_iter().chain((free == 0).then_some(&self.crowds));
+        let Some(id) = pools.find_map(|crowds| self.choose_to_displace(crowds, group)) else { return false };
+        self.proceed(id, self.active[&id].displace(), guide.env);
+        true
     }
 
-    fn release(&mut self, owner: Owner) {
-        if let Owner::Client(client, _) = owner
-            && let Some(held) = self.held_by.remove(&client.party()).filter(|&held| held > 1)
-        {
-            self.held_by.insert(client.party(), held - 1);
-        }
+    /// Chooses an old search of the largest crowd. One that has a query out yields only to a `group` with far fewer.
+    /// Otherwise, in an overload, each would be ended before its answer came.
+    fn choose_to_displace(&self, crowds: &Crowds, group: Option<GroupId>) -> Option<SearchId> {
+        let crowd = crowds.largest()?;
+        let is_idle = |id: &&SearchId| self.stalled.contains(id) || !self.active[id].is_asking();
+        let idle = crowd.iter().take(CANDIDATES).find(is_idle);
+        idle.or(crowd.first().filter(|_| 2 * crowds.size_of(group) < crowd.len())).copied()
     }
 
     pub fn handle_answer(&mut self, from: MachineId, ticket: Ticket, answer: Answer, guide: &mut Guide<'_>) {
@@ -169,6 +180,18 @@ impl Searches {
         let search = self.active.get_mut(&id).expect("the search is active");
         self.timers.remove(&(search.wake, id));
         self.stalled.remove(&id);
+        if let Owner::Client(client, _) = search.owner {
+            let own = self.crowds_of.entry(client.party()).or_default();
+            for crowds in [&mut self.crowds, &mut *own] {
+                match next {
+                    Next::End(..) => crowds.remove(id),
+                    _ => crowds.place(id, search.last_group),
+                }
+            }
+            if own.len() == 0 {
+                self.crowds_of.remove(&client.party());
+            }
+        }
         let pause = match next {
             Next::Wait(pause) => pause,
             Next::Stall => {
@@ -178,7 +201,6 @@ impl Searches {
             Next::End(outcome, found) => {
                 let Search { owner, last_group, forwards, root_restarts, .. } =
                     self.active.remove(&id).expect("just seen");
-                self.release(owner);
                 return self.finished.push(Finished {
                     owner,
                     outcome,

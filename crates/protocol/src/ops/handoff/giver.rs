@@ -17,7 +17,7 @@ use crate::state::{GroupState, HandoffNumber, Nodes, Outgoing};
 use crate::transfer::{Pull, Sender, StreamId};
 use crate::{Moment, Time};
 
-const OFFER_LIFE: Duration = Duration::from_secs(2);
+pub(super) const OFFER_LIFE: Duration = Duration::from_secs(2);
 /// With neither a pull nor a receipt for this long, a piece was lost or the receiver has a new leader.
 const PROBE_AFTER: Duration = Duration::from_millis(200);
 

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use rightlink_tree::{GroupId, Level, Point};
 
+use super::giver::OFFER_LIFE;
 use super::{HandoffMessage, Run};
 use crate::env::Env;
 use crate::message::Message;
-use crate::ops::{Command, Proposals};
+use crate::ops::{Command, Probe, Proposals};
 use crate::planted::planted;
 use crate::state::{GroupState, HandoffNumber};
 use crate::transfer::{self, Piece};
@@ -24,11 +25,20 @@ const PIECES_IN_LOG: usize = 2 * transfer::PIECES_PER_WINDOW;
 
 #[derive(Default)]
 pub struct Receiver {
+    accepted: Vec<Acceptance>,
     expected: Vec<(Run, Time)>,
     arrivals: BTreeMap<GroupId, Arrivals>,
     /// The first pieces of payloads that overtook an earlier one, as when that had to be read from disk. If they were
     /// dropped, their runs would be out of service until they were sent again.
     early: BTreeMap<(GroupId, HandoffNumber), (Piece, Time)>,
+}
+
+/// An offer that the giver will be told is accepted, once the group has committed something since.
+struct Acceptance {
+    run: Run,
+    giver: (MachineId, GroupId),
+    probe: Probe,
+    until: Time,
 }
 
 /// The state of the handoffs from one giver.
@@ -48,10 +58,10 @@ impl Receiver {
         self.expected.iter().any(|(run, _)| run.level == level && run.fences.covers(point))
     }
 
-    pub fn accept(&mut self, run: Run, giver: (MachineId, GroupId), group: GroupId, env: &mut Env) {
-        env.moments |= Moment::OfferAccepted;
-        self.expected.push((run.clone(), env.now + EXPECTATION));
-        reply(giver, group, HandoffMessage::Ready(run), env);
+    /// A giver cannot take back what it has let go of, and nothing short of a commit shows that this group could take
+    /// it over: disks that hung while they were idle look sound. So `Ready` waits for one.
+    pub fn accept(&mut self, run: Run, giver: (MachineId, GroupId), proposals: &mut Proposals, env: &Env) {
+        self.accepted.push(Acceptance { run, giver, probe: proposals.probe(), until: env.now + OFFER_LIFE });
     }
 
     /// Proposes `piece` if it is the next of the next handoff from `giver`.
@@ -86,7 +96,14 @@ impl Receiver {
         }
     }
 
-    pub fn poll(&mut self, state: &GroupState, env: &mut Env) {
+    pub fn poll(&mut self, state: &GroupState, proposals: &Proposals, env: &mut Env) {
+        self.accepted.retain(|acceptance| env.now < acceptance.until);
+        let proven = self.accepted.extract_if(.., |acceptance| proposals.has_applied(acceptance.probe));
+        for Acceptance { run, giver, .. } in proven {
+            env.moments |= Moment::OfferAccepted;
+            self.expected.push((run.clone(), env.now + EXPECTATION));
+            reply(giver, state.group(), HandoffMessage::Ready(run), env);
+        }
         // A run that has come may leave again at once.
         self.expected.retain(|(run, until)| {
             env.now < *until && !state.nodes.serves(run.level, Point::At(&run.fences.low))

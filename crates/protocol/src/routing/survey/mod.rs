@@ -61,6 +61,8 @@ pub struct Topic {
     pub level: Level,
     /// The dead group, which may have passed the key on. `None` stands for a search that had no lead.
     pub cause: Option<GroupId>,
+    /// A group that an earlier finding named, and that neither has the key nor remembers where it went.
+    pub disowner: Option<GroupId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

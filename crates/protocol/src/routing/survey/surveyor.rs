@@ -42,6 +42,10 @@ pub struct Surveyor {
     /// Of this survey and the earlier ones. Versions here count the reports, so the latest wins.
     holders: BTreeMap<Level, FactMap>,
     reports: u64,
+    /// For each group, the versions of the first page of its latest report, and of its latest whole one. What it reported
+    /// before that, and has not reported again, it no longer holds.
+    begun_at: BTreeMap<GroupId, Version>,
+    valid_from: BTreeMap<GroupId, Version>,
     /// For each receiver and giver, the handoffs that the giver has reported, and that the receiver has.
     given: BTreeMap<GroupId, BTreeMap<GroupId, HandoffNumber>>,
     taken: BTreeMap<GroupId, BTreeMap<GroupId, HandoffNumber>>,
@@ -70,11 +74,17 @@ impl Surveyor {
             (self.life, self.shortest_life) = ((self.life * 2).min(LONGEST_LIFE), Duration::ZERO);
             self.begin(env);
         }
-        let Fact { fences, group, .. } = self.holders_on(topic.level).covering(point)?.clone();
+        let Fact { fences, group, version, .. } = self.holders_on(topic.level).covering(point)?.clone();
+        let is_valid = self.valid_from.get(&group).is_none_or(|&from| version >= from);
+        let holder = (group != NOBODY && is_valid).then_some(group);
+        if holder.is_some() && holder == topic.disowner && !env.roster.has_removed_group(group) {
+            // Its next report counts the handoffs that it has made since, and so has their receivers asked again too.
+            self.awaited.insert(group);
+        }
         Some(Finding {
             topic,
             fences,
-            holder: (group != NOBODY).then_some(group),
+            holder,
             absentee: self.absentee(env),
             is_final: !self.has_new_cause && !self.expects_more(env),
         })
@@ -144,6 +154,9 @@ impl Surveyor {
         self.causes.remove(&Some(group));
         self.reports += 1;
         let version = Version(self.reports);
+        if holdings.from.is_none() {
+            self.begun_at.insert(group, version);
+        }
         for (level, fences) in holdings.extents {
             self.holders_on(level).merge(&Fact { level, fences, version, group });
         }
@@ -157,6 +170,7 @@ impl Surveyor {
             send(holdings.leader, self.reminder(group), env);
         } else {
             self.awaited.remove(&group);
+            self.valid_from.extend(self.begun_at.remove_entry(&group));
             self.reconcile(group, tally, &env.roster);
         }
     }
