@@ -25,6 +25,8 @@ use crate::retry_budget::RetryBudget;
 
 /// How long writes wait for the stamp that another is fetching. That one's range may be down, and theirs not.
 const STAMP_WAIT: Duration = Duration::from_millis(50);
+/// An election or a handoff keeps a write busy for less than this.
+const DOUBT_STAMP_AFTER: Duration = Duration::from_secs(1);
 
 /// See the [module](super). The driver bounds how many operations are unfinished.
 pub struct Router<T> {
@@ -113,7 +115,7 @@ impl<T> Router<T> {
         self.operations.len() - self.probes.len()
     }
 
-    /// The greatest stamp that it has heard, if any came in the last minute.
+    /// The stamp for a new write, if any came in the last minute.
     pub fn stamp(&self, now: Time) -> Option<Stamp> {
         self.session.stamp(now)
     }
@@ -207,7 +209,11 @@ impl<T> Router<T> {
         let (was_silent, had_stamp) = (!self.connections.is_open(peer), self.session.has_stamp(now));
         let served = !matches!(response.outcome, Outcome::Failed(_));
         let led = served && response.route.is_none() && response.forwards == 0;
-        if let Some(stamp) = response.stamp {
+        // A machine that is cut off answers operators too, by a clock that may be behind.
+        let is_for_operator = had_stamp && matches!(response.outcome, Outcome::Admin(_));
+        if let Some(stamp) =
+            response.stamp.filter(|&stamp| !is_for_operator || Some(stamp) >= self.session.stamp(now))
+        {
             self.session.hear(now, stamp);
         }
         if served {
@@ -363,6 +369,13 @@ impl<T> Router<T> {
             if self.overload.has_lasted(now) {
                 operation.accept_overload();
             }
+        }
+        // A stamp from the future is turned away as busy, and a failure brings no other.
+        if failure.kind == FailureKind::Busy
+            && attempt.writes
+            && now - operation.submitted >= DOUBT_STAMP_AFTER
+        {
+            self.session.doubt_stamp(operation.submitted);
         }
         let pause = operation.fail(now, attempt, failure, &mut self.rng);
         match operation.next_step(now, &self.connections) {

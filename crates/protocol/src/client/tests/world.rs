@@ -49,6 +49,8 @@ pub struct World {
     pub group: GroupId,
     pub leader: usize,
     pub stamps: bool,
+    /// What the cluster's clock showed at the beginning. A write whose stamp is a minute ahead of that clock is busy.
+    pub epoch_ms: u64,
     /// Every request but the pings.
     pub sent: Vec<Sent>,
     pub pings: usize,
@@ -98,6 +100,7 @@ impl World {
             group: GroupId(1),
             leader: 0,
             stamps: true,
+            epoch_ms: 0,
             sent: Vec::new(),
             pings: 0,
             answer_to_pings: Outcome::Pong,
@@ -220,8 +223,14 @@ impl World {
 
     fn answer(&self, machine: usize, request: &Request) -> Option<(u64, Response)> {
         let is_dead_key = request.op.point() == Some(rightlink_tree::Point::At(b"dead"));
+        let clock = self.epoch_ms + self.now.as_micros() / 1000;
+        let is_ahead = matches!(request.op, Op::Write { id: Some(id), .. } if id.stamp.0 > clock + 60_000);
         let (delay, failure) = match self.moods[machine] {
             Mood::Frozen | Mood::Dead => return None,
+            _ if is_ahead => {
+                let busy = Outcome::failed(FailureKind::Busy, "the stamp is ahead");
+                return Some((1, Response::plain(request.id, busy)));
+            }
             Mood::Searches if is_dead_key => (1200, Some(FailureKind::Unavailable)),
             Mood::Searches => (1, None),
             Mood::CutOff => (1, Some(FailureKind::Unavailable)),
@@ -238,7 +247,7 @@ impl World {
             (None, _) => Outcome::Value(None),
         };
         let mut response = Response::plain(request.id, outcome);
-        response.stamp = self.stamps.then_some(Stamp(self.now.as_micros() / 1000));
+        response.stamp = self.stamps.then_some(Stamp(clock));
         if failure.is_none() && (machine != self.leader || request.group.is_none()) {
             response.forwards = u32::from(machine != self.leader);
             response.route = Some(Box::new(Route {

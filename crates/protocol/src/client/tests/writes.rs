@@ -20,6 +20,29 @@ fn one_locate_fetches_a_stamp_for_all_writes_and_again_after_a_minute() {
     assert!(write_id(world.sent.last().unwrap()).unwrap().stamp.0 > 61_000);
 }
 
+/// Returns a client whose stamp is an hour ahead, since the only machines that are left have been down for so long.
+fn after_the_clock_went_back() -> World {
+    let mut world = World::new(1, 3, 3);
+    world.epoch_ms = 3_600_000;
+    assert!(world.run(put("a")).is_ok());
+    world.epoch_ms = 0;
+    world
+}
+
+#[test]
+fn a_client_follows_the_clusters_clock_back() {
+    let mut world = after_the_clock_went_back();
+    assert!(world.run(get("a")).is_ok());
+    assert!(world.run(put("a")).is_ok());
+}
+
+#[test]
+fn a_client_that_only_writes_does_so_after_one_refusal() {
+    let mut world = after_the_clock_went_back();
+    assert!(world.run(put("a")).is_refused());
+    assert!(world.run(put("a")).is_ok());
+}
+
 #[test]
 fn no_write_is_sent_without_a_stamp() {
     let mut world = World::new(1, 3, 3);
