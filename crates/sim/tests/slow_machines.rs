@@ -237,3 +237,32 @@ fn an_election_on_slow_disks_needs_few_terms() -> Result<(), Violation> {
     }
     Ok(())
 }
+
+/// A sync takes any number of writes at once, so the wait for it is no queue, and no reason to hold writes back.
+#[test]
+fn a_pipelined_client_refuses_no_write_that_slow_disks_can_take() -> Result<(), Violation> {
+    for slowdown in [100, 500] {
+        let mut world = World::new(Setup::default());
+        world.await_groups()?;
+        world.hold(Chore::Balance, 1000 * SECOND);
+        let client = world.add_client(ClientKind::Smart(world.machines()));
+        for ms in 0..12_000 {
+            if ms % 100 == 0 {
+                let health = DiskHealth::Slow(1 + slowdown * ms.min(5000) / 5000);
+                world
+                    .machines()
+                    .into_iter()
+                    .try_for_each(|machine| world.inject(Fault::Disk(machine, health)))?;
+            }
+            for n in 0..2 {
+                let write = Write::Put { key: format!("k/{ms:05}/{n}").into(), value: "v".into() };
+                world.submit(client, Op::Write { id: None, write }, 5 * SECOND);
+            }
+            world.run_for(MILLISECOND)?;
+        }
+        world.check_history()?;
+        let failed = world.take_all_ended().iter().filter(|ended| ended.result.is_err()).count();
+        assert_eq!(failed, 0, "with syncs of {slowdown} ms");
+    }
+    Ok(())
+}

@@ -34,7 +34,7 @@ pub struct Router<T> {
     /// The operations that do not fit in the window, with their deadlines and tags.
     backlog: Backlog<(Op, Time, T)>,
     window: Window,
-    /// Tests of retries set this, to have thousands of requests wait for a machine that is slow without any queue.
+    /// A test of probes sets this, to time a slow machine's queue apart from the window's widening.
     #[cfg(test)]
     pub(super) ignores_window: bool,
     agenda: Agenda,
@@ -160,8 +160,14 @@ impl<T> Router<T> {
     }
 
     fn end_unsent(&mut self, tag: T, error: Error) {
-        let completion =
-            Completion { result: Err(error), hops: 0, root_restarts: 0, route: None, group: None };
+        let completion = Completion {
+            result: Err(error),
+            hops: 0,
+            root_restarts: 0,
+            commit_wait: Duration::ZERO,
+            route: None,
+            group: None,
+        };
         self.effects.push(Effect::Done(tag, completion));
     }
 
@@ -233,7 +239,7 @@ impl<T> Router<T> {
             let attempt = self.operations[slot.0].take_attempt(response.id);
             // An operator's request waits for no group, so its latency is no measure for the others.
             if served && !matches!(response.outcome, Outcome::Admin(_)) {
-                self.window.handle_served(now, peer, now - attempt.sent, self.begun());
+                self.window.handle_served(now, peer, now - attempt.sent, response.commit_wait, self.begun());
                 self.backlog.handle_served(now, self.begun(), self.window());
             }
             let mut others = self.operations[slot.0].open.iter();
@@ -336,6 +342,7 @@ impl<T> Router<T> {
         let operation = &mut self.operations[slot.0];
         operation.hops = operation.hops.saturating_add(response.forwards);
         operation.root_restarts = operation.root_restarts.saturating_add(response.root_restarts);
+        operation.commit_wait = response.commit_wait;
         let only_located = matches!(operation.op, Op::Write { .. }) && !attempt.writes;
         let mut failure = match response.outcome {
             Outcome::Failed(failure) => failure,
@@ -588,8 +595,8 @@ impl<T> Router<T> {
             }
         };
         let group = route.as_ref().map(|route| route.group).or(operation.group);
-        let completion =
-            Completion { result, hops: operation.hops, root_restarts: operation.root_restarts, route, group };
+        let Operation { hops, root_restarts, commit_wait, .. } = operation;
+        let completion = Completion { result, hops, root_restarts, commit_wait, route, group };
         self.effects.push(Effect::Done(tag, completion));
     }
 }

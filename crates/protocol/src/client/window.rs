@@ -2,7 +2,9 @@
 //!
 //! The client measures the queue itself, so it makes no difference whether requests wait in a machine, in a kernel
 //! or in the network. As in CoDel, the measure is the *least* delay of a period. A slow disk, a cold page or a dead
-//! range delays some of a machine's answers, but only a standing queue delays them all.
+//! range delays some of a machine's answers, but only a standing queue delays them all. Slow disks are the exception:
+//! they delay every write, however few are sent. No client can tell that from a queue that other clients keep full, so
+//! the machine says how long a write waited for the disks, and that part does not count.
 //!
 //! The window starts small, so that a sudden flood cannot fill the machines before its first late answer is back.
 //! Without a queue it doubles whenever it is in use, and also when it is full of requests that get no answer at all.
@@ -67,7 +69,7 @@ pub struct Window {
     congested_until: Time,
 }
 
-/// What one machine's successful answers have shown.
+/// What one machine's successful answers have shown, leaving out their waits for a commit.
 struct Latencies {
     /// Its latency with no queue, which is the least that was seen.
     base: Duration,
@@ -105,11 +107,19 @@ impl Window {
     }
 
     /// Notes that `peer` served a request `latency` after it was sent. Refusals do not count, since they skip the queue.
-    pub fn handle_served(&mut self, now: Time, peer: Peer, latency: Duration, in_flight: usize) {
-        let new = Latencies { base: latency, least: latency, answers: 0 };
+    pub fn handle_served(
+        &mut self,
+        now: Time,
+        peer: Peer,
+        latency: Duration,
+        commit_wait: Duration,
+        in_flight: usize,
+    ) {
+        let delay = latency.saturating_sub(commit_wait);
+        let new = Latencies { base: delay, least: delay, answers: 0 };
         let machine = self.machines.entry(peer).or_insert(new);
-        machine.least = if machine.answers == 0 { latency } else { machine.least.min(latency) };
-        machine.base = machine.base.min(latency);
+        machine.least = if machine.answers == 0 { delay } else { machine.least.min(delay) };
+        machine.base = machine.base.min(delay);
         machine.answers += 1;
         self.period.answers += 1;
         self.period.total_latency += latency;

@@ -165,7 +165,7 @@ fn a_scanner_stops_asking_twice_once_it_knows_that_the_cluster_is_slow() {
 
 #[test]
 fn a_deep_pipeline_on_a_slow_cluster_makes_no_retry_storm() {
-    let mut world = World::warm(3).without_window();
+    let mut world = World::warm(3);
     // Latency climbs to a second while answers keep coming, as it does when a queue builds.
     for ms in 1..=3000 {
         world.moods.fill(Mood::Serves(ms.min(1000)));
@@ -177,10 +177,12 @@ fn a_deep_pipeline_on_a_slow_cluster_makes_no_retry_storm() {
     assert!(world.sent.len() <= 150_000 * 111 / 100, "{} requests", world.sent.len());
 }
 
-/// The client cannot tell this from a queue, so it holds most of the load back. That must not add retries either.
+/// If the machines do not say what they waited for, the client cannot tell this from a queue, so it holds most of the
+/// load back. That must not add retries either.
 #[test]
 fn nor_does_one_that_is_held_back_by_its_window() {
     let mut world = World::warm(3);
+    world.tells_commit_wait = false;
     for ms in 1..=3000 {
         world.moods.fill(Mood::Serves(ms.min(1000)));
         (0..50).for_each(|_| _ = world.submit(put("a")));

@@ -13,7 +13,7 @@ pub const TIMEOUT_MS: u64 = 5000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mood {
-    /// Serves after so many milliseconds.
+    /// Serves after so many milliseconds, however much it is sent. A write spends them waiting for the disks.
     Serves(u64),
     Fails(FailureKind, u64),
     /// Calls every range unavailable at once, and says that it may be cut off.
@@ -49,6 +49,7 @@ pub struct World {
     pub group: GroupId,
     pub leader: usize,
     pub stamps: bool,
+    pub tells_commit_wait: bool,
     /// What the cluster's clock showed at the beginning. A write whose stamp is a minute ahead of that clock is busy.
     pub epoch_ms: u64,
     /// Every request but the pings.
@@ -100,6 +101,7 @@ impl World {
             group: GroupId(1),
             leader: 0,
             stamps: true,
+            tells_commit_wait: true,
             epoch_ms: 0,
             sent: Vec::new(),
             pings: 0,
@@ -248,6 +250,9 @@ impl World {
         };
         let mut response = Response::plain(request.id, outcome);
         response.stamp = self.stamps.then_some(Stamp(clock));
+        if self.tells_commit_wait && response.outcome == Outcome::Written {
+            response.commit_wait = Duration::from_millis(delay);
+        }
         if failure.is_none() && (machine != self.leader || request.group.is_none()) {
             response.forwards = u32::from(machine != self.leader);
             response.route = Some(Box::new(Route {
