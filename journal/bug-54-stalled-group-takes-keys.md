@@ -26,6 +26,9 @@ A group that fails between its `Ready` and the take-over still holds up that one
 The script `rule10-receipt-for-one-of-two` opened two handoffs by hanging the receiver's disks first, which is just what no longer works. It now loses the first receipt, and hangs the giver's disks while that
 decides on the second handoff. It ends in the same state with the same assertions, and still catches the planted bug `ReceiptCoversEveryHandoff`.
 
+The script `rule11-stranded-leaf-was-passed-on` killed a group 2 ms after it had passed a leaf on, and relied on every follower having dropped that leaf by then. With the extra entry one had not, and so rightly
+kept its replica for an operator. The script now waits 30 ms. Its assertions are the same, and it still catches `TakeBackFromLostGroup`.
+
 ## Cost
 
 Each handoff takes one more commit in the receiver, while the giver still serves the keys. A group that takes over two seconds to commit is given nothing. The log has a new command, `Probe`.
