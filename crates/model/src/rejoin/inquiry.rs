@@ -71,12 +71,14 @@ impl Rejoin {
             world.replicas[witness].fence(to);
         }
         self.meet(world, witness, to);
-        let report = world.replicas[witness].disk;
+        let witnessing = &world.replicas[witness];
+        let report = Disk { forgetful: self.may_have_forgotten(witnessing), ..witnessing.disk };
         self.hear(world, witness, to, report)
     }
 
     pub(super) fn hear(&self, world: &mut World, witness: Id, id: Id, report: Disk) -> Option<()> {
         let replica = &mut world.replicas[id];
+        let may_have_forgotten = self.may_have_forgotten(replica);
         let inquiry = replica.inquiry.as_mut()?;
         inquiry.settled_goal().is_none().then_some(())?;
         inquiry.heard.set(witness, true);
@@ -86,7 +88,7 @@ impl Rejoin {
         if inquiry.heard.len() + usize::from(self.has(Flaw::OneMayBeSilent)) < self.replicas - 1 {
             return Some(());
         }
-        let lossy = inquiry.forgetful.len() + usize::from(replica.disk.forgetful);
+        let lossy = inquiry.forgetful.len() + usize::from(may_have_forgotten);
         if !inquiry.fenced && !self.has(Flaw::OneRound) {
             *inquiry = Inquiry { fenced: true, ..Inquiry::default() };
         } else if lossy < self.majority() || self.has(Flaw::IgnoresForgetful) {

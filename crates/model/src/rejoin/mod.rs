@@ -49,6 +49,8 @@ pub enum Flaw {
     SecondRestartProves,
     /// The witnesses' own losses are not counted.
     IgnoresForgetful,
+    /// A disk that nothing speaks for counts as a sound witness.
+    UnmarkedDiskIsSound,
     /// A witness that restarts is not asked again.
     KeepsStaleReport,
 
@@ -67,8 +69,18 @@ pub enum Flaw {
 
     /// The log and the watermark sync at the same time, so a log that lacks its last write has to be accepted.
     SyncsSideBySide,
-    /// The watermark is restored with the disk. This is the documented limit of the real one.
-    WatermarkGoesBack,
+    /// A watermark excuses a silent witness, although it may have been restored with the disk.
+    WatermarkExcusesSilence,
+}
+
+/// What the machines keep through a reboot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Watermarks {
+    None,
+    /// The default. A backup may be an image that includes the watermark.
+    Restorable,
+    /// They are never restored, and the operator has said so.
+    Trusted,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -87,8 +99,7 @@ pub struct Rejoin {
     pub restarts: u8,
     /// It may happen at any time. The return from it is not counted among the restarts.
     pub clean_stop: Option<CleanStop>,
-    /// Whether every machine keeps a watermark.
-    pub watermarks: bool,
+    pub watermarks: Watermarks,
     pub flaw: Option<Flaw>,
 }
 
@@ -204,8 +215,11 @@ impl Rejoin {
         let replica = &mut world.replicas[id];
         let was_proven = replica.inquiry.is_none() || self.has(Flaw::SecondRestartProves);
         let inquiry = (!(has_mark && was_proven) || replica.disk.has_token).then(Inquiry::default);
-        let is_listed = (was_proven || replica.trust.provisional) && (has_mark || self.watermarks);
-        let trust = Trust::new(is_listed && inquiry.is_some());
+        let is_listed = was_proven || replica.trust.provisional;
+        let is_sound =
+            (is_listed || replica.trust.watermarked) && (has_mark || self.watermarks != Watermarks::None);
+        let trust = self.trust_of(is_listed && has_mark, is_sound);
+        let trust = if inquiry.is_some() { trust } else { Trust::default() };
         let (disk, deposit) = (replica.synced(), replica.deposit);
         *replica = Replica { disk, inquiry, trust, deposit, ..Replica::default() };
         world.history.committed_since_fault = false;
@@ -219,11 +233,12 @@ impl Rejoin {
         world.lost_disks.set(id, true);
         world.backup.take_if(|(of, _)| *of == id);
         let replica = &mut world.replicas[id];
-        let is_accepted = self.watermarks && self.watermark_accepts(disk, replica.synced());
-        disk.forgetful |= self.watermarks && !is_accepted;
+        disk.forgetful |= !self.watermark_accepts(disk, replica.synced());
         (replica.disk, replica.unsynced) = (disk, false);
         self.restart(world, id, false);
-        world.replicas[id].trust.provisional &= is_accepted;
+        if disk.forgetful {
+            world.replicas[id].trust = Trust::default();
+        }
     }
 
     fn fault(&self, world: &mut World, step: Step) -> Option<()> {

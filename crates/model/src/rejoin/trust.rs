@@ -3,7 +3,7 @@
 //! The real replica goes on to catch up with the witnesses that it hears, and waits before it relies on a watermark.
 //! Both only delay it, so here a trusted replica may become proven at any moment.
 
-use super::{CleanStop, Disk, Flaw, Id, Inquiry, Rejoin, Replica, Role, Step, World};
+use super::{CleanStop, Disk, Flaw, Id, Inquiry, Rejoin, Replica, Role, Step, Watermarks, World};
 
 /// The state of the token in its holder's memory. A run has at most one clean stop, and so one token.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -17,21 +17,31 @@ pub enum Deposit {
 /// What speaks for the disk of an unproven replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Trust {
-    /// A watermark, the mark or a confirmed token says that it has forgotten nothing.
+    /// A trusted watermark, the mark or a confirmed token says that it has forgotten nothing.
     pub provisional: bool,
+    /// A watermark says so, which makes it a sound witness and no more.
+    pub watermarked: bool,
     /// The holder of its token has heard from this incarnation.
     has_met_holder: bool,
     /// It has left a token, and has not been started since.
     pub stopped: bool,
 }
 
-impl Trust {
-    pub fn new(provisional: bool) -> Trust {
-        Trust { provisional, ..Trust::default() }
-    }
-}
-
 impl Rejoin {
+    /// What a start makes of a mark and a watermark that speak for its disk.
+    pub(super) fn trust_of(&self, by_mark: bool, by_watermark: bool) -> Trust {
+        let is_trusted = self.watermarks == Watermarks::Trusted || self.has(Flaw::WatermarkExcusesSilence);
+        let provisional = by_mark || (by_watermark && is_trusted);
+        Trust { provisional, watermarked: by_watermark && !provisional, ..Trust::default() }
+    }
+
+    /// Whether the replica has lost data, or nothing says that it has not.
+    pub(super) fn may_have_forgotten(&self, replica: &Replica) -> bool {
+        let is_spoken_for =
+            replica.inquiry.is_none() || replica.trust.provisional || replica.trust.watermarked;
+        replica.disk.forgetful || !(is_spoken_for || self.has(Flaw::UnmarkedDiskIsSound))
+    }
+
     /// Adds the steps of this file that are possible in `world`.
     pub(super) fn trust_steps(&self, world: &World, steps: &mut Vec<Step>) {
         for (id, replica) in world.replicas.iter().enumerate() {
@@ -82,6 +92,7 @@ impl Rejoin {
         let CleanStop { owner, holder } = self.clean_stop?;
         let deposit = world.replicas[holder].deposit?;
         (deposit == Deposit::Held || self.has(Flaw::RelaysAfterReturn)).then_some(())?;
+        (!self.may_have_forgotten(&world.replicas[to])).then_some(())?;
         self.hear(world, owner, to, world.last_report?)?;
         // The owner is still asked for a report of its own.
         world.replicas[to].inquiry.iter_mut().for_each(|inquiry| inquiry.handle_restart(owner));
@@ -108,11 +119,11 @@ impl Rejoin {
         *deposit = deposit.filter(|_| self.has(Flaw::HolderSavesToken)).and(Some(Deposit::Held));
     }
 
-    /// Whether a watermark that was written for the disk `lost` accepts the copy that takes its place.
+    /// Whether the copy that takes the place of the disk `lost` gets past the watermark.
     pub(super) fn watermark_accepts(&self, copy: Disk, lost: Disk) -> bool {
         let lacks_only_entries = Disk { log: lost.log, ..copy } == lost;
         copy == lost
             || (lacks_only_entries && self.has(Flaw::SyncsSideBySide))
-            || (!copy.forgetful && self.has(Flaw::WatermarkGoesBack))
+            || self.watermarks != Watermarks::Trusted
     }
 }

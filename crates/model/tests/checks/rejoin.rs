@@ -10,12 +10,15 @@ const ONE_WIPE: Rejoin = Rejoin {
     amid_elections: true,
     restarts: 1,
     clean_stop: None,
-    watermarks: false,
+    watermarks: Watermarks::Restorable,
     flaw: None,
 };
 const OLD_DISK: Rejoin = Rejoin { backups: true, ..ONE_WIPE };
 const THREE_TERMS: Rejoin = Rejoin { terms: 3, backups: true, restarts: 0, ..ONE_WIPE };
 const TWO_WIPES: Rejoin = Rejoin { victims: &[0, 1], restarts: 0, ..ONE_WIPE };
+/// An old disk with no watermark, beside one that is wiped or old too.
+const TWO_UNMARKED: Rejoin =
+    Rejoin { backups: true, watermarks: Watermarks::None, candidates: &[1, 2], ..TWO_WIPES };
 const FIVE: Rejoin = Rejoin { replicas: 5, candidates: &[1, 2], restarts: 0, ..ONE_WIPE };
 /// The machine that is restored is the one that left a token.
 const OWN_TOKEN: Rejoin =
@@ -24,7 +27,7 @@ const OWN_TOKEN: Rejoin =
 const PEERS_TOKEN: Rejoin =
     Rejoin { clean_stop: Some(CleanStop { owner: 1, holder: 2 }), candidates: &[1, 2], ..OWN_TOKEN };
 const TOKEN_AND_RESTART: Rejoin = Rejoin { restarts: 1, terms: 1, candidates: &[1, 2], ..OWN_TOKEN };
-const WATERMARKS: Rejoin = Rejoin { watermarks: true, restarts: 0, ..OLD_DISK };
+const WATERMARKS: Rejoin = Rejoin { watermarks: Watermarks::Trusted, restarts: 0, ..OLD_DISK };
 const WATERMARKS_AND_RESTART: Rejoin = Rejoin { restarts: 1, terms: 1, ..WATERMARKS };
 
 fn with(flaw: Flaw, model: Rejoin) -> Rejoin {
@@ -44,6 +47,18 @@ fn an_old_or_empty_disk_over_three_terms() {
 #[test]
 fn two_wiped_disks_of_three() {
     verify(TWO_WIPES, &[ONLY_COPY, RECOVERS]);
+}
+
+#[test]
+fn two_disks_of_three_that_nothing_speaks_for() {
+    verify(TWO_UNMARKED, &[ONLY_COPY, RECOVERS]);
+    refute(with(Flaw::UnmarkedDiskIsSound, TWO_UNMARKED), NOTHING_LOST);
+}
+
+/// This is the documented limit: it cannot be told from a power cut with one lost disk.
+#[test]
+fn an_image_beside_a_lost_disk_loses_an_entry() {
+    refute(Rejoin { watermarks: Watermarks::Restorable, ..TWO_UNMARKED }, NOTHING_LOST);
 }
 
 #[test]
@@ -116,7 +131,7 @@ fn every_flaw_of_a_token_or_a_watermark_is_caught() {
         (Flaw::PromisesAfterToken, OWN_TOKEN),
         (Flaw::RelaysAfterReturn, PEERS_TOKEN),
         (Flaw::SyncsSideBySide, WATERMARKS),
-        (Flaw::WatermarkGoesBack, WATERMARKS),
+        (Flaw::WatermarkExcusesSilence, Rejoin { restarts: 0, ..OLD_DISK }),
     ] {
         refute(with(flaw, model), NOTHING_LOST);
     }
