@@ -18,7 +18,7 @@ mark names the running start. Each watermark has a random id, which the link hol
 ## Test
 
 The script `rule9-stale-mark-speaks-for-nothing`. With the planted bug `StaleMarkCounts`, which is the old rule, two replicas differ at one index.
-The disk's test `one_that_the_disk_has_left_is_not_revived_by_the_starts_of_another` covers the id. Seeds now move disks between computers.
+The disk's test `one_that_the_disk_has_left_is_not_revived_by_the_starts_of_another` covers the id, and `rule9-power-fails-again-and-again` the early claim. Seeds now move disks between computers.
 
 ## Cost
 

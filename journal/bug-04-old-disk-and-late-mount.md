@@ -31,7 +31,8 @@ The script `rule9-old-disk-and-late-mount`. With the planted bug `UnmarkedDiskIs
 ## Tests that changed
 
 - Simulated machines keep watermarks by default, as real ones do. So that old disks still go undetected, the scripts `rule9-*` and `rule12-*` that had none say `watermarks=false`, and in seeds two harmed disks in three lose their
-  watermark or go back with it. `old_rosters.rs`, `sole_voters.rs` and one test of `restarts.rs` restore the watermark with the disk, and `reboots.rs` of the processes deletes it.
+  watermark or go back with it. `old_rosters.rs`, `sole_voters.rs`, one test of `restarts.rs` and one of the processes' `reboots.rs` restore the watermark with the disk.
+- The model's checks that had no watermarks now have ones that may be restored with the disk, which lets the same old disks pass for sound. Two new checks have none. The flaw `WatermarkGoesBack` is now `WatermarkExcusesSilence`.
 - Six scripts in which two or more machines reboot with no operator now have the default watermarks: `rule9-power-cut`, `-long-uncommitted-tail`, `-vouch-while-catching-up`, `-token-none-when-all-stop`,
   `-token-holder-reports-for-the-stopped` and `rule12-missing-mounts`. `rule12-leftovers-under-the-mount-point` still has none, and vouches.
 - In four scripts a copy replaced a machine with a stand-in as its witness, which is now refused. They use an image with its watermark, which still gets that far, and vouch at the end:

@@ -29,4 +29,5 @@ Bug 64 stays open by default: a machine that loses power while another member is
 
 ## Tests that changed
 
-Those that had watermarks in order to serve without a silent voter now trust them: the scripts with `trust-watermarks=true`, `hung_witness.rs`, the seeds of `reboots.rs`, `reboots.rs` of the processes, and torture's flag.
+Those that had watermarks in order to serve without a silent voter now trust them: the scripts with `trust-watermarks=true`, `hung_witness.rs`, the seeds of `reboots.rs`, `reboots.rs` of the processes, torture's flag,
+and the five stories of `tools/audit` that hold D22.

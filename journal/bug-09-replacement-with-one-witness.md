@@ -14,10 +14,14 @@ The holder of the stopped member's token gave its last report to the replacement
 
 Only a disk that something speaks for uses a relayed report (`replica/rejoin.rs`).
 
+A token had the same flaw: a copy could use it to take its original's place, with the holder as the only witness. So the token of a machine that keeps a watermark now counts only together with that watermark or the mark.
+A machine that can keep none has only its token to show after a reboot (D23), so there a copy can still use it. Harm then takes the loss of the holder's disk and the return of the original.
+
 ## Test
 
 The script `rule12-replacement-needs-every-voter`. With the planted bug `RelayedReportServesAnyDisk`, which is the old rule, the replacement helps to acknowledge a write while the stopped member is away.
+`rule12-token-does-not-prove-a-copy` and `TokenProvesACopy` do the same for the token.
 
 ## Cost
 
-A replacement waits for a stopped member. A reboot beside a stopped member still needs no operator, unless the machine keeps no watermark.
+A replacement waits for a stopped member, and a disk that is moved while a member is down needs `vouch`. A reboot beside a stopped member still needs no operator, unless the machine keeps no watermark.

@@ -59,6 +59,8 @@ mod switch {
         RelayedReportServesAnyDisk,
         WatermarkNeedsNoToken,
         NoRollCall,
+        TokenProvesACopy,
+        ClaimBeforeMark,
         HeedReplacedProcess,
         FreePageEarly,
         ServeDamagedPage,

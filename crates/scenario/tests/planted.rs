@@ -66,6 +66,8 @@ mod hunt {
             Bug::WatermarkExcusesSilence => "rule9-image-waits-for-every-voter",
             Bug::RelayedReportServesAnyDisk => "rule12-replacement-needs-every-voter",
             Bug::WatermarkNeedsNoToken => "rule9-token-holds-back-the-original",
+            Bug::TokenProvesACopy => "rule12-token-does-not-prove-a-copy",
+            Bug::ClaimBeforeMark => "rule9-power-fails-again-and-again",
             Bug::NoRollCall => "rule9-token-just-after-a-freeze",
             Bug::HeedReplacedProcess => "rule12-replaced-machine-wakes",
             Bug::FreePageEarly => "disk-crash-after-mending",

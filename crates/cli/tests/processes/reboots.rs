@@ -47,19 +47,21 @@ async fn with_one_machine_down_the_others_are_stopped_cleanly_and_rebooted() {
     let acknowledged = load.finish().await;
 
     let copy = cluster.dir().join("copy");
+    let old_watermark = cluster.dir().join("old-watermark");
     for node in [1, 0] {
         cluster.local.stop(&[node]).unwrap();
         replace_with_copy(&cluster.local.data_dir(node), &copy);
+        replace_with_copy(&cluster.local.watermark_dir(node), &old_watermark);
         reboot(node);
         until_serving(&cluster).await;
         assert_holds_exactly(&cluster, &acknowledged).await;
     }
 
-    // The copy holds the token that has just been used, and no watermark gives it away.
+    // The copy holds the token that has just been used, and the watermark goes back with it.
     cluster.run("put 1/1/later x").succeeds();
     cluster.local.kill(&[0]).unwrap();
     replace_with_copy(&copy, &cluster.local.data_dir(0));
-    fs::remove_dir_all(cluster.local.watermark_dir(0)).unwrap();
+    replace_with_copy(&old_watermark, &cluster.local.watermark_dir(0));
     reboot(0);
     until("status asks for an operator", || cluster.run("status").stdout.contains("`rightlink vouch")).await;
     cluster.run("get 1/1/later --timeout 2s").fails(3, "refused");

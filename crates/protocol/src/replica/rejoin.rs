@@ -494,7 +494,8 @@ impl Inquiry {
         }
         if !core.incarnations.is_held() {
             // After a crash, a claim by a start that the mark does not name would look like one made on another computer.
-            if self.trust.evidence > Evidence::Nothing && !env.log.is_start_marked() {
+            let is_marked = env.log.is_start_marked() || planted!(ClaimBeforeMark);
+            if self.trust.evidence > Evidence::Nothing && !is_marked {
                 return;
             }
             let renews = is_spoken_for || self.trust.may_excuse_silence(env);

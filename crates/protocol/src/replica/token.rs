@@ -29,7 +29,7 @@ use crate::env::Env;
 use crate::health::Condition;
 use crate::persist::LogRecord;
 use crate::planted::planted;
-use crate::storage::LogSeq;
+use crate::storage::{LogSeq, WatermarkPlace};
 use crate::{MachineId, Moment, Time};
 
 /// How long a replica that is stopping waits to hear from a voter, before it takes that one to be away.
@@ -42,6 +42,8 @@ pub struct Token {
     pub holder: MachineId,
     /// The membership under which the token is valid.
     generation: u64,
+    /// The machine kept a watermark. A disk that shows the token without that is a copy, or has been moved.
+    pub needs_watermark: bool,
 }
 
 impl Token {
@@ -118,7 +120,9 @@ impl Departure {
         let can_hold =
             |&voter: &MachineId| staying(voter).is_some_and(|mate| mate.ability == Ability::Proven);
         let holder = others().filter(can_hold).min_by_key(|&voter| !can_report(voter))?;
-        let token = Token { secret: env.rng.u64(..), holder, generation: membership.generation };
+        let needs_watermark = env.health.watermark != WatermarkPlace::Nowhere;
+        let token =
+            Token { secret: env.rng.u64(..), holder, generation: membership.generation, needs_watermark };
         core.consensus.follow(core.consensus.term(), None);
         let logged_in = env.log.append(&LogRecord::Token { group: core.state.group(), token: Some(token) });
         env.moments |= Moment::TokenLogged;
@@ -182,7 +186,7 @@ mod tests {
     use super::*;
 
     const OWNER: MachineId = MachineId(1);
-    const TOKEN: Token = Token { secret: 7, holder: MachineId(2), generation: 3 };
+    const TOKEN: Token = Token { secret: 7, holder: MachineId(2), generation: 3, needs_watermark: false };
 
     fn five_voters(generation: u64) -> Membership {
         Membership { voters: (1..=5).map(MachineId).collect(), generation, ..Membership::default() }

@@ -99,10 +99,11 @@ impl Trust {
     pub fn has_confirmed_token(&self, reports: &BTreeMap<MachineId, Report>, core: &Core, env: &Env) -> bool {
         // A stand-in withdraws the mark's proof when it witnesses a replacement, which may be that of the holder.
         let mark = env.log.found_mark(core.state.group());
+        // A copy would replace its original with the holder as the only witness, whose disk may then be lost.
+        let may_be_copy = self.evidence == Evidence::Nothing && !planted!(TokenProvesACopy);
+        let token = self.token.filter(|token| !(token.needs_watermark && may_be_copy));
         mark.is_none_or(|mark| mark.has_proof())
-            && self
-                .token
-                .is_some_and(|token| token.is_confirmed(reports, core.consensus.membership(), env.me))
+            && token.is_some_and(|token| token.is_confirmed(reports, core.consensus.membership(), env.me))
     }
 
     /// If the disk is trusted, the moment that records why.
