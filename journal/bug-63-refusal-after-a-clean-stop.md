@@ -14,11 +14,12 @@ The frozen member still seemed to be in touch, so the stop left no token. Nor di
 
 A replica that is stopping waits for a fresh pulse from every voter, for half a second at most (`RollCall` in `replica/token.rs`). It leaves a token if one stays silent or says that its disk is slow, and chooses a holder that has answered.
 
-Three cases remain, and each ends with the third member's return or with `vouch`:
+A start before the volume was mounted also spent the token. It no longer does if the machine keeps a watermark, since that records whatever the stand-in promises. Without one it must (`rule9-stand-in-spends-the-token`).
+
+Two cases remain, and each ends with the third member's return or with `vouch`:
 
 - The holder goes down before the owner returns. If the owner could return without it, the unspent token would later prove a copy ([the argument](two-of-three.md#a-token-for-a-clean-stop)).
   `tests/known-issues/63-holder-of-the-token-goes-down.py` shows it.
-- A start without the volume spends the token. `rule9-stand-in-spends-the-token` shows why it must.
 - An abandoned claim fences a sound process. We did not try to change that.
 
 A disk that has hung with nothing to write is not known to be slow, and so still causes no token.
@@ -26,7 +27,8 @@ A disk that has hung with nothing to write is not known to be slow, and so still
 ## Test
 
 The script `rule9-token-just-after-a-freeze`. With the planted bug `NoRollCall`, which is the old rule, a put is refused after the reboot.
+`rule9-token-outlasts-a-late-mount` and `StandInSpendsToken` do the same for the late mount.
 
 ## Cost
 
-A clean stop takes about 50 ms longer, or up to half a second if a voter has just fallen silent.
+A clean stop takes about 50 ms longer, or up to half a second if a voter has just fallen silent. The request for a report says whether its sender has a token.

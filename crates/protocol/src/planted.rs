@@ -59,6 +59,7 @@ mod switch {
         RelayedReportServesAnyDisk,
         WatermarkNeedsNoToken,
         NoRollCall,
+        StandInSpendsToken,
         TokenProvesACopy,
         ClaimBeforeMark,
         HeedReplacedProcess,

@@ -68,6 +68,7 @@ mod hunt {
             Bug::WatermarkNeedsNoToken => "rule9-token-holds-back-the-original",
             Bug::TokenProvesACopy => "rule12-token-does-not-prove-a-copy",
             Bug::ClaimBeforeMark => "rule9-power-fails-again-and-again",
+            Bug::StandInSpendsToken => "rule9-token-outlasts-a-late-mount",
             Bug::NoRollCall => "rule9-token-just-after-a-freeze",
             Bug::HeedReplacedProcess => "rule12-replaced-machine-wakes",
             Bug::FreePageEarly => "disk-crash-after-mending",

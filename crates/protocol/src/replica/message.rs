@@ -41,7 +41,7 @@ impl ReplicaMessage {
         digest: IncarnationDigest,
         env: &mut Env,
     ) {
-        if let ReplicaMessage::Rejoin(RejoinMessage::Ask(number)) = self
+        if let ReplicaMessage::Rejoin(RejoinMessage::Ask { number, .. }) = self
             && !env.roster.has_removed_group(group)
         {
             let report = RejoinMessage::Report(number, Box::new(Report::blank(group, env)));

@@ -36,7 +36,10 @@ use crate::{Index, MachineId, Moment, Term, Time};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RejoinMessage {
     /// The number is drawn afresh, so that a report from before the disk was lost cannot pass for an answer.
-    Ask(u64),
+    Ask {
+        number: u64,
+        has_token: bool,
+    },
     Report(u64, Box<Report>),
     /// Tells the leader of this term how far an unproven replica's log goes. See [`receipt_for`].
     Receipt(Term, Index),
@@ -209,7 +212,8 @@ impl Proof {
     pub fn handle(&mut self, from: MachineId, message: RejoinMessage, core: &mut Core, env: &mut Env) {
         let proven = self.ability() == Ability::Proven;
         let group = core.state.group();
-        if matches!(message, RejoinMessage::Ask(_)) {
+        if let RejoinMessage::Ask { has_token, .. } = message {
+            self.deposits.handle_question(from, has_token);
             core.incarnations.prepare_report(from, group, env);
         }
         let may_return_alone = core.incarnations.is_held()
@@ -220,8 +224,8 @@ impl Proof {
         match (message, &mut self.inquiry) {
             // Rule 12: a report also promises that this replica will never count on an older incarnation. One that would
             // need everyone's word after a crash keeps that promise anyway, so its hung disk need delay nobody.
-            (RejoinMessage::Ask(_), _) if may_return_alone && !core.incarnations.is_synced() => {}
-            (RejoinMessage::Ask(number), _) => {
+            (RejoinMessage::Ask { .. }, _) if may_return_alone && !core.incarnations.is_synced() => {}
+            (RejoinMessage::Ask { number, .. }, _) => {
                 let confirms = self.deposits.reserved_for(from);
                 let may_have_forgotten = self.inquiry.as_ref().is_some_and(Inquiry::may_have_forgotten);
                 let report =
@@ -473,8 +477,9 @@ impl Inquiry {
         witnesses.extend(successors(core, env));
         witnesses.remove(&env.me);
         witnesses.retain(|&witness| self.wants_report_of(witness));
+        let (number, has_token) = (self.number, self.trust.token.is_some());
         for witness in witnesses {
-            core.send(witness, ReplicaMessage::Rejoin(RejoinMessage::Ask(self.number)), env);
+            core.send(witness, ReplicaMessage::Rejoin(RejoinMessage::Ask { number, has_token }), env);
         }
     }
 

@@ -155,19 +155,31 @@ struct Deposit {
     token: Token,
     /// The owner's last report, until the owner is heard from again.
     report: Option<Box<Report>>,
+    /// A process of the owner has asked for a report with a token on its disk.
+    was_shown: bool,
 }
 
 impl Deposits {
     pub fn accept(&mut self, owner: MachineId, token: Token, report: Box<Report>) {
-        self.0.insert(owner, Deposit { token, report: Some(report) });
+        self.0.insert(owner, Deposit { token, report: Some(report), was_shown: false });
     }
 
-    /// Reserves the token for the first new incarnation of its owner, and forgets it at the second.
+    /// Reserves the token for the first new process of its owner, and forgets it at the second.
+    ///
+    /// If the owner keeps a watermark, a process that had no token does not count, as when it started before its volume was
+    /// mounted. Whatever such a stand-in promises, the watermark records, and the token is of no use without that.
     pub fn handle_restart(&mut self, owner: MachineId) {
-        let is_first = self.0.get_mut(&owner).is_some_and(|deposit| deposit.report.take().is_some());
-        if !is_first && !planted!(TokenUsedTwice) {
+        let Some(deposit) = self.0.get_mut(&owner) else { return };
+        let is_first = deposit.report.take().is_some();
+        let outlasts_stand_in = deposit.token.needs_watermark && !planted!(StandInSpendsToken);
+        if (deposit.was_shown || !(is_first || outlasts_stand_in)) && !planted!(TokenUsedTwice) {
             self.0.remove(&owner);
         }
+    }
+
+    /// Call this before reporting to `asker`.
+    pub fn handle_question(&mut self, asker: MachineId, has_token: bool) {
+        self.0.entry(asker).and_modify(|deposit| deposit.was_shown |= has_token);
     }
 
     /// The token that the present incarnation of `owner` may use.
@@ -234,6 +246,19 @@ mod tests {
         assert_eq!(deposits.reserved_for(OWNER), None);
         deposits.handle_restart(OWNER);
         assert_eq!(deposits.reserved_for(OWNER), Some(TOKEN));
+        deposits.handle_restart(OWNER);
+        assert_eq!(deposits.reserved_for(OWNER), None);
+    }
+
+    #[test]
+    fn a_token_that_needs_a_watermark_is_spent_by_the_first_process_that_has_it() {
+        let (mut deposits, token) = (Deposits::default(), Token { needs_watermark: true, ..TOKEN });
+        deposits.accept(OWNER, token, Box::default());
+        for has_token in [false, false, true] {
+            deposits.handle_restart(OWNER);
+            deposits.handle_question(OWNER, has_token);
+            assert_eq!(deposits.reserved_for(OWNER), Some(token));
+        }
         deposits.handle_restart(OWNER);
         assert_eq!(deposits.reserved_for(OWNER), None);
     }
