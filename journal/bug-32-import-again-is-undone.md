@@ -24,3 +24,14 @@ An import of *other* input, or under another certificate's name, shuts nothing o
 ## Cost
 
 One more round trip and one more session for each 16 MiB of input. Of two imports of the same input that run at once, the earlier may end with 4. So may a repeat in the first minute after a restart of all machines, which sets the cluster's clock back.
+
+## Second reading
+
+An independent reader found that the fix lost acknowledged puts in a new way. After a restart has set the cluster's clock back, a proxy gives out the same stamp until the clock has caught up. Two imports of one input
+then had the same ids. On real processes, an import, a delete and the same import again printed "Imported 1 record" and stored nothing.
+
+An import now waits until it has seen the stamp change, and ten bits of its numbers are random, for two runs that meet one stamp by chance. `late_writes::an_import_that_is_given_an_earlier_imports_stamp_is_not_taken_for_its_retry`
+missed the record without this. Each stretch costs another round trip and a millisecond, and after such a restart an import through a proxy waits for up to a minute.
+The stamp now has 36 bits of a number, so the session changes once in two years, and a repeat across that moment shuts nothing out.
+
+The relay of the older test in that file became a function that both use. Its assertions are the same.

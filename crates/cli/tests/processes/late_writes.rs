@@ -1,12 +1,13 @@
 //! Writes that arrive after the command which sent them has ended.
 
 use std::io::{self, Read, Write as _};
-use std::net::{TcpListener, TcpStream};
-use std::sync::mpsc::{self, Sender};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+use std::sync::{Arc, mpsc};
 use std::thread;
 
 use bytes::Bytes;
-use rightlink_wire::{Op, Request, Response};
+use rightlink_wire::{Op, Outcome, Request, Response};
 
 use crate::support::*;
 
@@ -19,20 +20,42 @@ fn read_frame(socket: &mut TcpStream) -> io::Result<Bytes> {
     Ok([&length[..], &payload].concat().into())
 }
 
-/// Stands for a network that delays every write for as long as the test likes, and teaches no way round itself.
-fn relay(mut client: TcpStream, machine: &str, delayed: &Sender<Op>) -> io::Result<()> {
+/// Listens for clients, passes their requests to `machine` unless `passes` says no, and teaches no way round itself.
+/// Returns its address.
+fn start_relay(
+    machine: String,
+    passes: impl Fn(&Op) -> bool + Send + Sync + 'static,
+    edit: impl Fn(&mut Response) + Send + Sync + 'static,
+) -> SocketAddr {
+    let (listener, shared) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new((machine, passes, edit)));
+    let address = listener.local_addr().unwrap();
+    thread::spawn(move || {
+        for client in listener.incoming().flatten() {
+            let shared = shared.clone();
+            thread::spawn(move || relay(client, &shared.0, &shared.1, &shared.2));
+        }
+    });
+    address
+}
+
+fn relay(
+    mut client: TcpStream,
+    machine: &str,
+    passes: impl Fn(&Op) -> bool,
+    edit: impl Fn(&mut Response),
+) -> io::Result<()> {
     let mut machine = TcpStream::connect(machine)?;
     machine.write_all(&read_frame(&mut client)?)?;
     client.write_all(&read_frame(&mut machine)?)?;
     loop {
         let frame = read_frame(&mut client)?;
-        if let op @ Op::Write { .. } = Request::decode(frame.slice(4..)).unwrap().op {
-            delayed.send(op).map_err(io::Error::other)?;
+        if !passes(&Request::decode(frame.slice(4..)).unwrap().op) {
             continue;
         }
         machine.write_all(&frame)?;
-        let (response, mut out) =
+        let (mut response, mut out) =
             (Response::decode(read_frame(&mut machine)?.slice(4..)).unwrap(), Vec::new());
+        edit(&mut response);
         Response { route: None, ..response }.encode_frame(&mut out);
         client.write_all(&out)?;
     }
@@ -41,15 +64,16 @@ fn relay(mut client: TcpStream, machine: &str, delayed: &Sender<Op>) -> io::Resu
 #[tokio::test]
 async fn the_puts_of_a_failed_import_do_not_undo_its_repeat() {
     const INPUT: &str = "17,1,P,first\n17,1,P,corrected\n";
-    let (cluster, listener) = (Cluster::up(1, ""), TcpListener::bind("127.0.0.1:0").unwrap());
-    let (machine, (sender, delayed)) = (cluster.local.address(0), mpsc::channel());
-    let through_relay = format!("import --timeout 1s --cluster {}", listener.local_addr().unwrap());
-    thread::spawn(move || {
-        for client in listener.incoming().flatten() {
-            let (machine, sender) = (machine.clone(), sender.clone());
-            thread::spawn(move || relay(client, &machine, &sender));
+    let (cluster, (sender, delayed)) = (Cluster::up(1, ""), mpsc::channel());
+    let delay_writes = move |op: &Op| {
+        let is_write = matches!(op, Op::Write { .. });
+        if is_write {
+            _ = sender.send(op.clone());
         }
-    });
+        !is_write
+    };
+    let relay = start_relay(cluster.local.address(0), delay_writes, |_| {});
+    let through_relay = format!("import --timeout 1s --cluster {relay}");
     let late = eventually("an import sent a put", async || {
         assert_ne!(run(&mut cluster.command(&through_relay), INPUT).code, Some(0));
         delayed.try_recv().ok()
@@ -59,4 +83,26 @@ async fn the_puts_of_a_failed_import_do_not_undo_its_repeat() {
     run(&mut cluster.command("import"), INPUT).succeeds();
     RawConnection::open(&cluster.local.address(0)).insist(&late);
     assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "corrected");
+}
+
+/// After a restart has set the cluster's clock back, a proxy goes on giving out the highest stamp that it has heard.
+#[tokio::test]
+async fn an_import_that_is_given_an_earlier_imports_stamp_is_not_taken_for_its_retry() {
+    let cluster = Cluster::up(1, "");
+    let stamp = cluster.client().await.stamp("key").await.unwrap();
+    let stale_answers = Arc::new(AtomicU32::new(0));
+    let left = stale_answers.clone();
+    let keep_stamp = move |response: &mut Response| {
+        if left.load(SeqCst) > 0 {
+            response.stamp = Some(stamp);
+            left.fetch_sub(matches!(response.outcome, Outcome::Located { .. }).into(), SeqCst);
+        }
+    };
+    let relay = start_relay(cluster.local.address(0), |_| true, keep_stamp);
+    for _ in 0..4 {
+        stale_answers.store(3, SeqCst);
+        run(&mut cluster.command(&format!("import --cluster {relay}")), "17,1,P,scanned\n").succeeds();
+        assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "scanned");
+        cluster.run("delete 17/1/P").succeeds();
+    }
 }

@@ -19,7 +19,7 @@ use rightlink_client::Client;
 use rightlink_wire::Write;
 use tokio::sync::mpsc;
 
-use self::ids::WriteIds;
+use self::ids::{WriteIds, fresh_stamp};
 pub use self::parse::FORMATS;
 use self::parse::{BadLine, Line, Parsed};
 use self::source::Source;
@@ -110,9 +110,9 @@ async fn store(
     }
     let mut tally = Tally { bad_line, ..Tally::default() };
     let Some(first) = lines.first() else { return tally };
-    let ids = match client.stamp(first.key.clone()).await {
+    let ids = match fresh_stamp(&client, &first.key).await {
         Ok(stamp) => WriteIds::new(&records, stamp),
-        Err(error) => return Tally { failure: Some((first.number, error.into())), ..tally },
+        Err(failure) => return Tally { failure: Some((first.number, failure)), ..tally },
     };
     let put = |index: usize| {
         let Line { key, value, .. } = &lines[index];
