@@ -27,3 +27,10 @@ All but the deposed leader's failed with `Written` when the leader ignored its o
 ## Cost
 
 The client protocol gains `put_if_absent` and `kept`, for `restore` alone, and the log gains a command. A restore reads each leaf that it writes to, which its scan did already. Restoring a million records took as long as before.
+
+## Second reading
+
+An independent reader gave the simulator puts-if-absent that race with puts and with each other, through faults, splits, merges, moves and cold leaves (`sim/src/seed/contest.rs`). They run in clusters of their own,
+so that the other seeds stay what they were. `a_put_if_absent_overwrites_nothing_through_faults_splits_merges_and_moves` fails at once if the leader ignores its own proposals, or takes an unread leaf for empty.
+
+Of about 1,400 seeds, none overwrote a record. Seed 1259 was reported as stuck. Its tree was still merging interior nodes when the judge began a reading that took 24 of its 30 seconds, and it passes if the judge may read again.

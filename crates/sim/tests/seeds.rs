@@ -59,6 +59,26 @@ fn a_share_of_fresh_seeds_passes() {
     assert!(batch.coverage.operations > 50_000 && crashes > 0, "the runs did next to nothing:\n{batch}");
 }
 
+/// `CONTEST_SEEDS=0..5000` runs others, and `TRACE=1` tells the story of one that fails.
+#[test]
+fn a_put_if_absent_overwrites_nothing_through_faults_splits_merges_and_moves() {
+    let range = std::env::var("CONTEST_SEEDS").unwrap_or("0..60".into());
+    let (from, to) = range.split_once("..").unwrap();
+    let seeds: Vec<u64> = (from.parse().unwrap()..to.parse().unwrap()).collect();
+    let detail = if std::env::var_os("TRACE").is_some() { Detail::Story } else { Detail::Nothing };
+    let threads = std::thread::available_parallelism().map_or(1, usize::from);
+    std::thread::scope(|scope| {
+        for share in seeds.chunks(seeds.len().div_ceil(threads)) {
+            scope.spawn(move || {
+                for &seed in share {
+                    let run = seed::run_contested(seed, detail);
+                    run.verdict.unwrap_or_else(|violation| panic!("{}seed {seed}: {violation}", run.trace));
+                }
+            });
+        }
+    });
+}
+
 #[test]
 fn a_batch_that_is_too_small_misses_dangerous_moments() {
     let missed = assert_all_pass(0..1).missed();

@@ -1,6 +1,7 @@
 //! One seed's run: a cluster, a workload and faults are drawn, and then the cluster is healed and judged.
 
 mod ailment;
+mod contest;
 pub(crate) mod flood;
 mod incident;
 mod loss;
@@ -24,6 +25,7 @@ use fastrand::Rng;
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::Chore;
 
+use self::contest::Contests;
 use self::flood::Loader;
 use self::nemesis::Nemesis;
 pub use self::operator::Operator;
@@ -88,6 +90,13 @@ pub fn run_basic(seed: u64, detail: Detail) -> Run {
     run_cluster(Plan::draw_basic(&mut rng), detail, &mut rng)
 }
 
+/// Runs one cluster whose clients also send puts-if-absent. The other runs have none, so that their seeds stay what they were.
+pub fn run_contested(seed: u64, detail: Detail) -> Run {
+    let mut rng = Rng::with_seed(seed);
+    let plan = Plan::draw_further(1, &mut rng, |_| true).expect("every seed has one");
+    run_cluster(Plan { contests: true, mix: plan.mix.without_clears(), ..plan }, detail, &mut rng)
+}
+
 fn run_cluster(mut plan: Plan, detail: Detail, rng: &mut Rng) -> Run {
     plan.setup.detail = detail;
     let mut world = World::new(plan.setup.clone());
@@ -108,12 +117,14 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
     let mut nemesis = Nemesis::new(plan, &workload, rng.fork());
     let mut upkeep = Upkeep::new(plan);
     let mut loader = (plan.theme == Theme::Flood).then(|| Loader::new(rng.fork()));
+    let mut contests = plan.contests.then(|| Contests::new(rng.fork()));
     let end = world.now() + plan.length;
     while world.now() < end {
         match &mut loader {
             Some(loader) => loader.step(world, &mut workload)?,
             None => workload.step(world)?,
         }
+        contests.iter_mut().for_each(|contests| contests.step(world, &mut workload));
         nemesis.step(world)?;
         upkeep.as_mut().map_or(Ok(()), |upkeep| upkeep.step(world))?;
     }
@@ -131,8 +142,9 @@ fn play(plan: &Plan, world: &mut World, rng: &mut Rng) -> Result<(), Violation> 
         }
     }
     // A wrong answer explains more than the lack of progress that may follow from it.
-    let progress = demand_progress(world, &mut workload, rng).and_then(|()| match plan.theme {
-        Theme::Faults if world.machines().len() >= 3 => epilogue(plan, world, &mut workload, rng),
+    let progress = demand_progress(world, &mut workload, rng).and_then(|()| match (plan.theme, contests) {
+        (_, Some(contests)) => contests.judge(world),
+        (Theme::Faults, _) if world.machines().len() >= 3 => epilogue(plan, world, &mut workload, rng),
         _ => Ok(()),
     });
     world.check_history().and(progress)

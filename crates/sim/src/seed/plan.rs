@@ -50,6 +50,8 @@ pub struct Plan {
     pub length: Duration,
     /// Whether machines are also replaced and drained.
     pub upkeep: bool,
+    /// Whether puts-if-absent race with the other writes.
+    pub contests: bool,
 }
 
 impl Plan {
@@ -110,6 +112,7 @@ impl Plan {
             theme,
             setup,
             upkeep,
+            contests: false,
             mix: Mix::draw(rng).with_sizes(sizes),
             mischief,
             fault_gap: millis(&[60, 150, 300, 600], rng),

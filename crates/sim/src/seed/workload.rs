@@ -60,6 +60,11 @@ impl Mix {
         Mix { sizes, ..self }
     }
 
+    pub(super) fn without_clears(mut self) -> Mix {
+        self.kinds.retain(|kind| !matches!(kind, Kind::Clear));
+        self
+    }
+
     pub fn draw(rng: &mut Rng) -> Mix {
         let weights: [(Kind, &[usize]); 6] = [
             (Kind::Insert, &[4, 8, 16]),
