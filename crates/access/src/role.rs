@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::{Depots, codec};
+use rightlink_protocol::{Depots, codec, id_depot};
 use rightlink_wire::{Op, Scan, Write};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,6 +58,12 @@ impl Role {
                 _ => Err("may not operate the cluster"),
             },
             (Role::Proxy(None), _) => Ok(()),
+            // Its ids are taken as they come, so it could use up those of keys that are not its own.
+            (Role::Proxy(Some(depots)), Op::Write { write, .. })
+                if depots.run_around(write.key()).is_some() && id_depot(write).is_none() =>
+            {
+                Err("may write only scans with times before 2112 in a depot above 65,535")
+            }
 
             (Role::Scanner(_), Op::Admin(_)) => Err("may not inspect or operate the cluster"),
             (
@@ -121,6 +127,23 @@ mod tests {
         assert_eq!("scanner:9,3,4-6,5".parse::<Role>().unwrap().to_string(), "scanner:3-6,9");
         for bad in ["scanner:", "scanner:6-4", "scanner:1,", "scanner", "root"] {
             assert!(bad.parse::<Role>().is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn a_depots_proxy_may_write_only_where_the_write_ids_are_its_depots_own() {
+        let may =
+            |role: &str, write| role.parse::<Role>().unwrap().permits(&Op::Write { id: None, write }).is_ok();
+        let delete = |depot, rest: &[u8]| Write::Delete { key: key(depot, rest).into() };
+        let clear =
+            |rest: &[u8]| Write::Clear { from: key(70_000, rest).into(), to: Some(key(70_001, b"").into()) };
+        let time = 1_800_000_000_000_000u64.to_be_bytes();
+        for write in [delete(17, b"text"), delete(70_000, &time), clear(b""), clear(&time[..3])] {
+            assert!(may("proxy:17,70000", write));
+        }
+        for write in [delete(70_000, b"text of any length"), delete(70_000, b""), clear(b"text")] {
+            assert!(!may("proxy:17,70000", write.clone()));
+            assert!(may("proxy", write.clone()) && may("scanner:70000", write));
         }
     }
 

@@ -1,10 +1,44 @@
-//! A set of depots, as a scanner's role and a retention name them.
+//! A set of depots, as a scanner's role and a retention name them, and the depot whose ids a write uses.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
+use rightlink_wire::Write;
 use serde::{Deserialize, Serialize};
+
+/// A scan's key has a depot and a time, and then its parcel.
+const DEPOT_BYTES: usize = size_of::<u32>();
+const SCAN_BYTES: usize = DEPOT_BYTES + size_of::<u64>();
+/// In microseconds, this is in the year 2112. One random key in 4,096 seems to have an earlier time.
+const END_OF_TIMES: u64 = 1 << 52;
+
+/// Returns the depot whose write ids this write uses, or `None` if it uses those that all other keys share.
+///
+/// Each of the first 65,536 depots has ids of its own for all its keys, and each of the others has them for its scans. Text and
+/// hashes begin with so many different bytes that a group would otherwise keep a session for nearly every write of one.
+pub fn id_depot(write: &Write) -> Option<u32> {
+    match write {
+        Write::Clear { from, .. } => id_depot_of_key(&bound_as_key(from)),
+        _ => id_depot_of_key(write.key()),
+    }
+}
+
+pub(crate) fn id_depot_of_key(key: &[u8]) -> Option<u32> {
+    let (depot, rest) = key.split_first_chunk()?;
+    let is_scan = rest.first_chunk().is_some_and(|time| u64::from_be_bytes(*time) < END_OF_TIMES);
+    Some(u32::from_be_bytes(*depot)).filter(|&depot| depot <= u16::MAX.into() || is_scan)
+}
+
+/// Returns the key by which a range delete's id is kept. Its bound may name a depot and no time, or only part of one.
+pub(crate) fn bound_as_key(from: &[u8]) -> Cow<'_, [u8]> {
+    let mut key = Cow::Borrowed(from);
+    if (DEPOT_BYTES..SCAN_BYTES).contains(&from.len()) {
+        key.to_mut().resize(SCAN_BYTES, 0);
+    }
+    key
+}
 
 /// Written as `3,17,40-49`. A key is in the depot that its first four bytes name.
 ///

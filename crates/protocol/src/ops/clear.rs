@@ -5,6 +5,7 @@ use rightlink_tree::{Fences, Header, Key, Level, Point};
 use rightlink_wire::{FailureKind, Outcome, WriteId};
 
 use super::{Applied, split, write};
+use crate::depots::bound_as_key;
 use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes, Verdict};
 use crate::{Index, Limits};
 
@@ -33,6 +34,7 @@ pub fn step(
     let cleared =
         |upto: Option<&Key>| Outcome::Cleared { cursor: upto.map(|key| Bytes::copy_from_slice(key)) };
     // Every attempt finds its leaf by the low key, so that is the key with which the id must travel.
+    let low = &*bound_as_key(low);
     Applied::Done(match state.ledger.sessions.admit(id, low) {
         Verdict::New => {
             remove(&mut state.nodes);

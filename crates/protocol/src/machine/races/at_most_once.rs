@@ -1,5 +1,6 @@
 //! A write takes effect at most once (Rule 8), and never over a record that it promised to keep.
 
+use bytes::Bytes;
 use rightlink_tree::Key;
 use rightlink_wire::{Op, Outcome, SessionId, Stamp, Write, WriteId};
 
@@ -129,6 +130,23 @@ fn a_caller_that_knows_a_machines_write_ids_cannot_use_them_up() {
     }
     trio.write(forwarder, "new");
     assert_eq!(trio.call(leader, get()), found("new"));
+}
+
+#[test]
+fn the_ids_of_a_high_depots_scans_and_range_deletes_cannot_be_used_up_from_another() {
+    let mut trio = Trio::new();
+    let [leader, ..] = trio.roles();
+    let bound = |depot: u32| Bytes::copy_from_slice(&depot.to_be_bytes());
+    let scan =
+        |depot| Bytes::from([&bound(depot)[..], &1_800_000_000_000_000u64.to_be_bytes(), b"P"].concat());
+    let clear = |depot| Write::Clear { from: bound(depot), to: Some(bound(depot + 1)) };
+    trio.call(leader, with_id(id(1), Write::Delete { key: scan(70_017) }));
+    trio.call(leader, with_id(id(2), clear(70_017)));
+
+    trio.call(leader, with_id(id(1), Write::Put { key: scan(70_040), value: "scanned".into() }));
+    assert_eq!(trio.call(leader, Op::Get { key: scan(70_040) }), found("scanned"));
+    trio.call(leader, with_id(id(2), clear(70_040)));
+    assert_eq!(trio.call(leader, Op::Get { key: scan(70_040) }), Outcome::Value(None));
 }
 
 #[test]
