@@ -28,3 +28,7 @@ which is stricter. `a_delete_applies_once_and_a_clear_may_repeat` became `a_dele
 ## Cost
 
 Sessions have a new encoding, and one can hold 32 more keys.
+
+## Second reading
+
+An independent reader read the change and found no fault. The changed judge and its twin for Porcupine accept only histories that the old ones accepted, so they are stricter. The story that changed now demands a violation.

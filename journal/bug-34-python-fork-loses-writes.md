@@ -23,3 +23,7 @@ Without the fix that write has the parent's session.
 ## Cost
 
 None.
+
+## Second reading
+
+An independent reader read the change and found no fault, but ran no forks of its own.

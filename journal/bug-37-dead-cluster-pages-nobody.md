@@ -25,3 +25,7 @@ The older stories gained the series `rightlink_cluster_groups`, which every real
 ## Cost
 
 A job that is removed or renamed pages for a day, unless it is silenced.
+
+## Second reading
+
+An independent reader read the rules and found no fault, but did not run Prometheus. The changed stories keep all their expectations. A job whose name begins with `rightlink` and that scrapes something else would page.

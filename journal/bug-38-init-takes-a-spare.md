@@ -22,3 +22,7 @@ A spare that has reached none of its seeds cannot tell them from founders that h
 ## Cost
 
 None.
+
+## Second reading
+
+An independent reader read the change and found no fault, but ran no cases of its own.

@@ -22,3 +22,7 @@ Another backup's parts stay too, and so do files that end in `.partial` but have
 ## Cost
 
 A part that stays unreadable must be removed by hand, as the error says. A partial backup may hold damaged files that its manifest does not list.
+
+## Second reading
+
+An independent reader read the change and found no fault, but ran no cases of its own.

@@ -21,3 +21,7 @@ It leaves the watermarks' directory alone, and removes nothing if any node's fil
 ## Cost
 
 A failed start may leave watermarks behind. Each names its cluster, so no later cluster reads it.
+
+## Second reading
+
+An independent reader read the change and found no fault, but ran no cases of its own.

@@ -22,3 +22,7 @@ It still keeps the cluster's values and exits with 0, as it promises: records ca
 ## Cost
 
 None.
+
+## Second reading
+
+An independent reader read the change and found no fault, but ran no cases of its own.

@@ -22,3 +22,7 @@ A closed client makes no more attempts, and a call that meets a closed channel c
 ## Cost
 
 A call on a client that is already closed now raises `Refused`, where it raised `ValueError`.
+
+## Second reading
+
+An independent reader closed 50 clients under four writing threads each. Every call raised `Refused` or `OutcomeUnknown`, and no refused put was stored.

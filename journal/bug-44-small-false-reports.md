@@ -19,3 +19,9 @@ An outside review listed these. Each was reported without a script.
 ## Cost
 
 Input with a leap second, which was accepted, is refused. `put_many` holds all its encoded records in memory at once.
+
+## Second reading
+
+An independent reader found that `T06+06:00`, an hour with an offset, was refused as a leap second. That is fixed, and the leap second's test failed on it before.
+Of 150 random keys that Python printed, `rightlink get` found all but those of exactly 4 or 12 bytes, which print as bounds. That is open: `tests/known-issues/44-python-prints-a-key-as-a-bound.py`.
+The change to `test_any_key_can_be_shown` is as strict as before.

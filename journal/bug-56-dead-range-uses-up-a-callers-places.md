@@ -22,3 +22,7 @@ The places of a caller in the gRPC gateway and in a proxy are not fixed.
 ## Cost
 
 A batch of writes that needs a stamp, and whose first key is refused, reads its other keys once.
+
+## Second reading
+
+An independent reader repeated the Python case with the default timeout, and with values of 64 KiB already under the healthy keys, which the lookups then read. No healthy key failed.

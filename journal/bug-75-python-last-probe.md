@@ -25,3 +25,7 @@ Each call keeps its own reason, and a silence never replaces what a machine said
 ## Cost
 
 None.
+
+## Second reading
+
+An independent reader read the change and found no fault. The assertion in `test_budget.py` is unchanged.

@@ -121,7 +121,8 @@ fn nanos_since_1970(text: &str) -> Option<i128> {
 
 /// Says whether a valid time names second 60, which the parser reads as second 59.
 fn is_leap_second(text: &str) -> bool {
-    let clock = text.split(['T', 't', ' ']).nth(1).unwrap_or_default();
+    let time = text.split(['T', 't', ' ']).nth(1).unwrap_or_default();
+    let clock = time.split(['+', '-']).next().unwrap_or_default();
     clock.bytes().filter(|&byte| byte != b':').skip(4).take(2).eq(*b"60")
 }
 
@@ -176,6 +177,7 @@ mod tests {
         for text in ["2016-12-31T23:59:60Z", "2017-01-01 00:59:60.5+01:00", "20161231t235960Z"] {
             assert_eq!(ScanKey::parse_time(text), Err(KeyError::LeapSecond(text.into())));
         }
+        assert_eq!(ScanKey::parse_time("1970-01-01T06+06:00"), Ok(0));
         assert_eq!(ScanKey::parse_time("2016-12-31T23:59:59.60Z"), Ok(1_483_228_799_600_000));
     }
 
