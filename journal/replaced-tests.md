@@ -357,7 +357,7 @@ This reader wrote none of these changes.
 |---|---|
 | The offload's test needs five readings of saturation for the first rise, not one (`75fbe25`) | It is as strict about the new rule, which reacts a second later on purpose. With the new test of a burst it pins the wait from both sides, and the fall still starts from 100% |
 | The test of a slow leader runs without the window (`e88ff33`) | It was **weaker**, since no real client runs so, and the old test was not wrong. With the window its counts of writes, probes and pings are the same, but the slowest write takes 1,222 ms instead of 1,000. It now runs both ways, and allows 1,250 ms with the window |
-| The test of a deep pipeline runs without the window, and has a twin with it (`e88ff33`) | It is as strict about retries, and **weaker** about service. The old test demanded that all 150,000 writes succeed at machines that take a second over each answer. With the window 25,306 do, and the twin lets the rest be refused unsent. The client takes such latency for a queue. The promise was narrowed, and **this is not mended** |
+| The test of a deep pipeline runs without the window, and has a twin with it (`e88ff33`) | It is as strict about retries, and **weaker** about service. The old test demanded that all 150,000 writes succeed at machines that take a second over each answer. With the window 25,306 do, and the twin lets the rest be refused unsent. The client takes such latency for a queue. The promise was narrowed. It has [since been mended](bug-60-window-and-slow-disks.md), and the test runs with the window again |
 | The onset of an overload is bounded by its 99th percentile (`e88ff33`) | It is stricter. About 30 ms of the capacity may be slow, where 120 to 600 ms could be |
 | The test of sockets that change threads sleeps until it is woken, and a new test bounds relays (`27abdfc`) | The first is stricter, with the same load and the same changes of thread. The second only adds, and its upper bound is below what one message for each machine and move would cost |
 | `overload_does_not_feed_itself_on_slow_cores` (`861a980`) restores the test from before `e506c67` | It is as strict. The cluster, costs, rates, spans and bounds are the same, line for line |
