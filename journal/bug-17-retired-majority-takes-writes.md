@@ -9,23 +9,42 @@ overwritten values and acknowledged puts. When they heard of the recovery they d
 
 ## Cause
 
-A halted replica was dropped as soon as the recovery had ended, whether or not the recovery had read it.
+A halted replica was dropped as soon as the recovery had ended, whether or not the recovery had read it. And the check of the roster after a restart ended on a timeout, or as soon as the ports of the machines that it knew were closed.
 
 ## Fix
 
 The roster keeps for good how far each lost group's log was salvaged (`roster/remains.rs`). A replica that goes further stays on its disk. `status` lists it as a problem until
 `rightlink remains` has saved it as a backup or discarded it.
 
+A restarted machine votes only with proof (`roster_check.rs`): the word of a machine that has passed, the rosters of more than half of the machines, or an operator's word. It also asks the `--join` seeds that its roster does not list.
+
+## What is left
+
+Two cases still give old values. Neither destroys a write.
+
+- **A majority that runs on behind a partition.** It cannot tell a dead third member from one that has accepted the loss. "A range with a majority keeps serving" (B7) has it serve in the first case, and
+  "each key is linearizable" (B3) has it refuse in the second. Only a lease could fence it, and that would make answers depend on clocks, and every range on the lease's giver.
+- **A recovery on fewer than half of the machines, after which more than half restart out of reach of those.** A and B of three start, and C is silent. Their disks and all that they hear are the same whether C is dead, or
+  has accepted the loss and been stopped. So the same two promises conflict. Refusing would mean that no cluster comes back from a restart without an operator while any one machine is dead, since a recovery can be made on a single survivor.
+  The restart is far the commoner case, and serving destroys nothing, so they serve.
+
 ## Test
 
 `crates/sim/tests/unsalvaged.rs`: without the fix, nothing is reported or kept in `what_a_retired_majority_acknowledges_behind_a_partition_is_kept_and_reported`, nor in the tests of a returning
 member, a drained one, and a second run. `writes_that_only_a_returning_member_has_are_saved_by_the_advised_command_and_restored` runs the commands on real processes.
+
+`crates/sim/tests/roster_proof.rs`: without the proof, the retired group elects a leader in `closed_ports_do_not_let_a_retired_majority_elect_a_leader` and `silence_does_not_let_a_retired_majority_elect_a_leader`.
+`a_restarted_machine_takes_a_newer_roster_from_a_seed_that_its_own_does_not_list`, in the server's tests, times out if the seeds are not asked.
 
 ## Tests that changed
 
 Four scripts (`rule11-better-disk-returns`, `-handoff-to-a-sealed-group`, `-old-members-return-together` and `-returns-to-dead-neighbours`) and the seeds'
 recoveries expected old members to drop records that nobody had read. They now save those replicas as `status` advises, the scripts with an exact count of keys, and end with the same checks as before.
 
+`crates/sim/tests/rivals.rs` restarts two machines of five by themselves. It now gives the word that `status` asks for before it accepts the loss, and asserts what it did before.
+
 ## Cost
 
 A member that returns with even one more log entry than was salvaged needs an operator's command, and its disk space until then. The roster has a few more bytes for each group that was ever lost.
+
+If half of the machines or fewer restart, and reach none that has kept running, their groups wait for more machines or for `vouch`, even those that have a majority. They used to serve after a second.

@@ -209,6 +209,11 @@ impl Census {
         self.status(machine).is_some_and(|status| status.condition == Condition::Faulty)
     }
 
+    /// Whether the machine answers, but votes in no group, since it cannot tell that it has missed no recovery.
+    pub fn lacks_roster_proof(&self, machine: MachineId) -> bool {
+        self.status(machine).is_some_and(|status| status.lacks_roster_proof)
+    }
+
     pub fn status(&self, machine: MachineId) -> Option<&MachineStatus> {
         self.machines.get(&machine)?.status()
     }

@@ -44,7 +44,7 @@ pub enum AdminRequest {
     /// Suspends one kind of background work on this machine for so long. Zero resumes it.
     Hold(Chore, Duration),
     /// The operator's word that this machine's disk has forgotten nothing, for its unproven groups. It does not
-    /// cover a replica that knows better.
+    /// cover a replica that knows better. It is also the word that the machine has missed no recovery.
     Vouch,
     /// One step of a recovery from a lost majority.
     Recover(RecoveryRequest),
@@ -227,6 +227,8 @@ pub struct MachineStatus {
     pub traffic: Traffic,
     /// The lost groups of which it holds more than their recovery read. It keeps those replicas for an operator.
     pub unsalvaged: Vec<GroupId>,
+    /// It has heard too few machines since it started to know that it has missed no recovery, so it votes in no group.
+    pub lacks_roster_proof: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

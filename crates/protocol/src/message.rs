@@ -86,7 +86,7 @@ pub(crate) enum Message {
     Roster(Box<Roster>),
     /// From a machine that has restarted, and takes part in no election until it has [compared](crate::roster_check).
     CompareRosters(Start),
-    RostersCompared(Comparison),
+    RostersCompared(Box<Comparison>),
     /// The sender knows that it was removed.
     Farewell,
     /// A part of an envelope that is too large for a frame, and the request for the next part.

@@ -26,6 +26,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(10);
 const MAX_CALLERS: usize = 4;
+const MAX_SEEDS_ASKED: usize = 16;
 /// All that a restart will wait for machines that neither answer nor refuse.
 const RESTART_PATIENCE: Duration = Duration::from_millis(200);
 /// Once one seed has named its cluster, how long the others have to name a different one.
@@ -179,4 +180,33 @@ pub fn check_seeds(ours: ClusterId, seeds: &[Address], tls: Option<&Credentials>
         verdict = Err(ServerError::OtherCluster { ours, theirs, via });
     }
     verdict
+}
+
+/// Asks a few of the seeds for their rosters, all at once, and posts each that is of this cluster.
+pub fn fetch_rosters(
+    mut seeds: Vec<Address>,
+    ours: ClusterId,
+    guard: Option<Arc<Guard>>,
+    driver: Mailbox<Notice>,
+) {
+    seeds.truncate(MAX_SEEDS_ASKED);
+    let fetch_all = move || {
+        let fetch = |seed: &Address| {
+            let mut call = Call::open(seed, guard.as_deref().map(Guard::credentials)).ok()?;
+            call.require_machine(guard.as_deref()).ok().filter(|()| call.cluster == Some(ours))?;
+            let AdminReply::Roster(roster) = call.ask(&AdminRequest::Roster).ok()? else { return None };
+            driver.post(Notice::SeedRoster(Some(roster)));
+            Some(())
+        };
+        thread::scope(|scope| {
+            for seed in &seeds {
+                // Without a thread, this seed is as good as down.
+                let _ =
+                    thread::Builder::new().name("ask-seed".to_owned()).spawn_scoped(scope, || fetch(seed));
+            }
+        });
+        driver.post(Notice::SeedRoster(None));
+    };
+    // Without this one, the machine waits for them until its timeout.
+    let _ = thread::Builder::new().name("ask-seeds".to_owned()).spawn(fetch_all);
 }

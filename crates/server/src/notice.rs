@@ -21,6 +21,8 @@ pub enum Notice {
     Dialled(MachineId, io::Result<Stream>),
     /// A member of a cluster answered this waiting machine with a roster that lists it.
     Admitted(Box<Roster>),
+    /// The roster of a seed that a restarted machine has asked, or `None` once it has asked them all.
+    SeedRoster(Option<Box<Roster>>),
     Failed(ServerError),
     Stop,
 }

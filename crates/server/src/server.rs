@@ -35,7 +35,7 @@ pub struct Options {
     pub listen: String,
     /// Where others reach this machine, if not at `listen`. The cluster knows the machine by this address.
     pub advertise: Option<String>,
-    /// Machines to ask for admission. They are not needed once it has been admitted.
+    /// Machines to ask for admission. After a restart they are only asked whether the roster has changed.
     pub join: Vec<String>,
     /// The only cluster that it may be in. Without this, an empty directory joins the one that `join` leads to.
     pub cluster: Option<ClusterId>,
@@ -125,6 +125,7 @@ impl Server {
     pub(crate) fn serve_then(self, clean_up: impl FnOnce(Driver)) -> Result<(), ServerError> {
         let Server { host, contents, seeds, door } = self;
         let wait = |owner| {
+            let seeds = seeds.clone();
             let guard = host.sentry.as_ref().map(|sentry| sentry.guard.clone());
             guard.iter().for_each(|guard| guard.open_without_list());
             let (applicant, cluster) = (host.me.clone(), Arc::new(OnceLock::clone(&host.cluster)));
@@ -132,7 +133,12 @@ impl Server {
             Waiting::begin(joiner).map(Box::new).map_err(ServerError::while_trying_to("start a thread"))
         };
         let phase = match contents {
-            Contents::Member(identity) => Phase::Member(host.start_member(*identity)?),
+            Contents::Member(identity) => {
+                let mut member = host.start_member(*identity)?;
+                let guard = host.sentry.as_ref().map(|sentry| sentry.guard.clone());
+                member.ask_seeds(&seeds, guard, &host.notices);
+                Phase::Member(member)
+            }
             Contents::Orphaned(owner) => Phase::Waiting(wait(Some(owner))?),
             Contents::Drained(owner) => return host.erase(owner),
             Contents::Empty => Phase::Waiting(wait(None)?),

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use rightlink_census::diagnosis::{Advice, advice};
 use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{Machine, MachineId};
@@ -27,7 +28,15 @@ fn cluster_of_five() -> Result<World> {
 fn run_only(world: &mut World, chosen: &[MachineId]) -> Result {
     world.machines().into_iter().try_for_each(|machine| world.inject(Fault::Crash(machine, Crash::Kill)))?;
     chosen.iter().try_for_each(|&machine| world.inject(Fault::Restart(machine)))?;
-    world.run_for(3 * SECOND)
+    world.run_for(3 * SECOND)?;
+    // Fewer than half of the machines hold no election without an operator's word, which `status` asks for.
+    for advice in advice(&world.status(World::run_for)?) {
+        if let Advice::Vouch { machines } = advice {
+            machines.into_iter().for_each(|machine| world.tell(machine, &AdminRequest::Vouch));
+            world.run_for(SECOND)?;
+        }
+    }
+    Ok(())
 }
 
 /// Begins to give up every group that has no leader.

@@ -82,18 +82,21 @@ impl Remedy {
     /// a loss, which is refused while a sound majority answers. The operator is told to stop such a machine first.
     fn of(group: &Group, census: &Census) -> Remedy {
         let can_sync = |machine| census.is_up(machine) && !census.has_hung_disk(machine);
-        match Remedy::among(group, &can_sync) {
+        match Remedy::among(group, census, &can_sync) {
             remedy @ Remedy::Vouch(_) => remedy,
-            Remedy::Wait | Remedy::AcceptLoss => Remedy::among(group, &|machine| census.is_up(machine)),
+            Remedy::Wait | Remedy::AcceptLoss => {
+                Remedy::among(group, census, &|machine| census.is_up(machine))
+            }
         }
     }
 
     /// The remedy if only the machines that pass `is_present` can help.
-    fn among(group: &Group, is_present: &impl Fn(MachineId) -> bool) -> Remedy {
+    fn among(group: &Group, census: &Census, is_present: &impl Fn(MachineId) -> bool) -> Remedy {
         let (mut unaided, mut vouchable) = (0, Vec::new());
         let voters = group.replicas.iter().filter(|(machine, _)| group.voters().contains(machine));
         for &(machine, replica) in voters.filter(|&&(machine, _)| is_present(machine)) {
             match is_stuck(&replica.proof, is_present) {
+                None if census.lacks_roster_proof(machine) => vouchable.push(machine),
                 None => unaided += 1,
                 Some(Disk::Intact) => vouchable.push(machine),
                 Some(Disk::LostData) => {}
@@ -196,6 +199,17 @@ impl Advice {
             machines.iter().map(|&machine| census.address(machine)).collect::<Vec<_>>().join(" ")
         };
         match self {
+            Advice::Vouch { machines }
+                if machines.iter().any(|&machine| census.lacks_roster_proof(machine)) =>
+            {
+                format!(
+                    "Some machines have restarted, and hear too few others to know that no loss was accepted while they were \
+                 down. Start more than half of the machines. If you cannot, and no loss was accepted elsewhere, and these \
+                 disks were not wiped or restored, give your word: `rightlink vouch {} --cluster-id {}`",
+                    arguments(machines),
+                    census.roster.cluster
+                )
+            }
             Advice::Vouch { machines } => format!(
                 "Some machines cannot prove that their disks forgot nothing, because others are away or cannot sync, or \
                  because their watermarks are missing. If that cannot be put right, these disks were not wiped or restored, and no \

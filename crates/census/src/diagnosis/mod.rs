@@ -68,7 +68,10 @@ fn outage(census: &Census, group: &Group) -> String {
         format!("Group {} is not serving, so requests for its keys are refused", group.id)
     };
     let down: Vec<_> = group.voters().iter().copied().filter(|&member| !census.is_up(member)).collect();
-    let advice = if group.is_electing() {
+    let is_unsure = group.sound().any(|(machine, _)| census.lacks_roster_proof(machine));
+    let advice = if group.is_electing() && is_unsure {
+        "They hold no election until they have heard from more than half of the cluster's machines.".into()
+    } else if group.is_electing() {
         "It is electing a leader. If this lasts, check that they can reach each other.".into()
     } else if down.is_empty() {
         "The others have yet to prove that their disks forgot nothing.".into()

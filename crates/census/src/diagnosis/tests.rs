@@ -45,6 +45,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         roster_edition: 1,
         recoveries: Default::default(),
         replicas: vec![replica],
+        lacks_roster_proof: false,
         unsalvaged: Vec::new(),
         root_level: Level::LEAF,
         runs: 0,

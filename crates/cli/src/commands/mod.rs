@@ -115,7 +115,8 @@ pub enum Command {
     /// Give your word that machines' disks have forgotten nothing
     ///
     /// After a reboot, a replica serves only once the rest of its group has confirmed that its disk is current.
-    /// If one of them will never return, your word can stand in. Vouching for a disk that was wiped or restored
+    /// If one of them will never return, your word can stand in. It also stands in for the machines that could show
+    /// that no loss was accepted while these were down. Vouching for a disk that was wiped or restored
     /// can lose acknowledged writes, so do it only when `rightlink status` gives you the command. It exits with 3
     /// if the disks need no word, and with 1 if groups need the word for other machines too.
     Vouch(vouch::Args),

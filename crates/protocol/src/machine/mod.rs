@@ -122,7 +122,7 @@ impl Machine {
             polls: 0,
             congested: Vec::new(),
             rng: fastrand::Rng::with_seed(start.0),
-            roster_check: RosterCheck::new(now, me, &roster, !replicas.is_empty()),
+            roster_check: RosterCheck::new(now, (me, start), &roster, !replicas.is_empty()),
             roster: Arc::new(roster),
             confirmed_edition: None,
             limits,

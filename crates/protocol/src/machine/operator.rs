@@ -105,6 +105,7 @@ impl Machine {
             }
             AdminRequest::Vouch => {
                 self.replicas.vouch(self.env.now);
+                self.env.roster_check.vouch();
                 done
             }
             AdminRequest::Recover(request) => self.recover(request)?,
@@ -174,6 +175,7 @@ impl Machine {
             roster_edition: self.env.roster.edition,
             recoveries: self.env.roster.recoveries(),
             replicas: self.replicas.iter().map(|replica| replica.status(&self.env)).collect(),
+            lacks_roster_proof: self.env.roster_check.lacks_proof(),
             unsalvaged: self.replicas.unsalvaged(&self.env).collect(),
             root_level: self.copies.root_level(),
             runs: self.copies.runs() as u64,

@@ -47,6 +47,8 @@ impl Machine {
         }
         let wanted = roster.edition;
         self.adopt_roster(roster);
+        // The operator has chosen to go on from this roster.
+        self.env.roster_check.vouch();
         let env = &mut self.env;
         let logged = self.logged_roster.filter(|&(edition, _)| edition >= wanted).unwrap_or_else(|| {
             (env.roster.edition, env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone()))))

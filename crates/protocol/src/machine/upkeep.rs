@@ -132,6 +132,25 @@ impl Machine {
         self.upkeep.zone = Some(zone);
     }
 
+    /// Says that the driver is asking machines which the roster does not list for theirs. No election is held before
+    /// [`Machine::handle_seeds_asked`], or a timeout.
+    pub fn await_seeds(&mut self) {
+        self.env.roster_check.await_seeds(true);
+    }
+
+    /// Takes the roster of one such machine.
+    pub fn handle_seed_roster(&mut self, now: Time, roster: Roster) {
+        self.env.set_time(now);
+        if roster.cluster == self.env.roster.cluster && !self.stands_aside() {
+            self.adopt_roster(roster);
+        }
+    }
+
+    /// Says that every seed has answered or failed.
+    pub fn handle_seeds_asked(&mut self) {
+        self.env.roster_check.await_seeds(false);
+    }
+
     pub fn is_roster_confirmed(&self) -> bool {
         self.env.is_roster_confirmed()
     }

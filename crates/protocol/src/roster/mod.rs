@@ -277,6 +277,11 @@ impl Roster {
             && !self.machines.contains_key(&machine)
     }
 
+    /// Whether this very start of the machine founded or joined the cluster.
+    pub(crate) fn has_admitted(&self, machine: MachineId, start: Start) -> bool {
+        self.machines.get(&machine).is_some_and(|entry| entry.joined_as == start)
+    }
+
     pub fn is_missing(&self, machine: MachineId) -> bool {
         self.machines.get(&machine).is_some_and(|entry| entry.missing)
     }

@@ -48,13 +48,16 @@ pub struct Outgoing {
     pub number: HandoffNumber,
     /// The whole run, and the receiver. The nodes themselves arrive with the next version.
     pub forwarding: Fact,
+    /// A part of the run has come back, so the receiver must have taken it. `forwarding` then covers only one stretch of the
+    /// rest, which is kept until the receipt in case the receiver has been lost.
+    pub was_taken: bool,
 }
 
 impl Handoffs {
     pub fn give(&mut self, forwarding: Fact, facts_kept: usize) {
         let number = self.tally.given.entry(forwarding.group).or_default();
         *number = number.next();
-        self.outgoing.push(Outgoing { number: *number, forwarding: forwarding.clone() });
+        self.outgoing.push(Outgoing { number: *number, forwarding: forwarding.clone(), was_taken: false });
         self.forwarding.push_back(forwarding);
         if self.forwarding.len() > facts_kept {
             self.forwarding.pop_front();
@@ -85,6 +88,28 @@ impl Handoffs {
     /// Removes and returns the handoffs that are known to have arrived.
     pub fn confirm(&mut self, arrived: impl Fn(&Outgoing) -> bool) -> Vec<Outgoing> {
         self.outgoing.extract_if(.., |outgoing| arrived(outgoing)).collect()
+    }
+
+    /// Takes the keys of a run that has come back out of the open handoffs, and returns those that it overlapped.
+    pub fn note_returned(&mut self, returned: &Fact) -> Vec<Outgoing> {
+        let mut overlapped = Vec::new();
+        for open in std::mem::take(&mut self.outgoing) {
+            let Outgoing { number, forwarding, .. } = &open;
+            if forwarding.level != returned.level || !forwarding.fences.overlaps(&returned.fences) {
+                self.outgoing.push(open);
+                continue;
+            }
+            let rest = forwarding.fences.without(&returned.fences).filter_map(|rest| forwarding.clip(&rest));
+            // Interior nodes can be built again from the leaves.
+            let rest = rest.filter(|rest| rest.level == Level::LEAF);
+            self.outgoing.extend(rest.map(|forwarding| Outgoing {
+                number: *number,
+                forwarding,
+                was_taken: true,
+            }));
+            overlapped.push(open);
+        }
+        overlapped
     }
 
     /// The number up to which every handoff to `receiver` is known to have arrived.

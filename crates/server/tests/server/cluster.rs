@@ -73,3 +73,20 @@ fn founding_again_is_harmless_and_founding_another_cluster_is_refused() {
     let refusal = node.connect().admin(&AdminRequest::Found(new_roster(&founders))).unwrap_err();
     assert_eq!(refusal.kind, FailureKind::Invalid);
 }
+
+/// After a recovery the cluster may have moved, and left nobody at the addresses that an old member knows.
+#[test]
+fn a_restarted_machine_takes_a_newer_roster_from_a_seed_that_its_own_does_not_list() {
+    let roster_of = |node: &Node| match node.connect().admin(&AdminRequest::Roster) {
+        Ok(AdminReply::Roster(roster)) => roster,
+        other => panic!("it is no member: {other:?}"),
+    };
+    let (_root, nodes) = three_nodes();
+    put(&nodes[0], "kept");
+    let mut newer = roster_of(&nodes[0]);
+    newer.edition += 1000;
+    let [mut options, ..] = nodes.map(Node::stop);
+    options.join = vec![stand_in_member(newer.clone())];
+    let node = Node::start(options);
+    eventually("it has the seed's roster", || (roster_of(&node).edition == newer.edition).then_some(()));
+}

@@ -33,6 +33,8 @@ pub struct Giver {
 
 enum Shipment {
     Sending(PayloadStream),
+    /// The receiver is known to have the run, and is next asked for its receipt at this time.
+    AwaitingReceipt(Time),
     /// The receipt has come, and `Arrived` is proposed.
     Taken,
 }
@@ -131,8 +133,16 @@ impl Giver {
         self.shipments.retain(|shipped, _| open.iter().any(|outgoing| key(outgoing) == *shipped));
         for outgoing in open {
             let open = || Shipment::Sending(PayloadStream::new(outgoing, env));
-            if let Shipment::Sending(stream) = self.shipments.entry(key(outgoing)).or_insert_with(open) {
-                stream.poll(outgoing, state, env);
+            let shipment = self.shipments.entry(key(outgoing)).or_insert_with(open);
+            match shipment {
+                Shipment::Sending(_) if outgoing.was_taken => *shipment = Shipment::AwaitingReceipt(env.now),
+                Shipment::Sending(stream) => stream.poll(outgoing, state, env),
+                Shipment::AwaitingReceipt(ask_at) if env.now >= *ask_at => {
+                    *ask_at = env.now + PROBE_AFTER;
+                    env.doubt_if_silent(outgoing.forwarding.group, 2 * PROBE_AFTER);
+                    send(state.group(), outgoing.forwarding.group, HandoffMessage::WantReceipt, env);
+                }
+                Shipment::AwaitingReceipt(_) | Shipment::Taken => {}
             }
         }
     }
@@ -146,7 +156,7 @@ impl PayloadStream {
         PayloadStream { sender, cursor, sent_at: None }
     }
 
-    fn poll(&mut self, Outgoing { number, forwarding }: &Outgoing, state: &GroupState, env: &mut Env) {
+    fn poll(&mut self, Outgoing { number, forwarding, .. }: &Outgoing, state: &GroupState, env: &mut Env) {
         let receiver = forwarding.group;
         self.cursor.fill(&mut self.sender, forwarding, state, env);
         if self.sent_at.take_if(|at| env.now - *at >= PROBE_AFTER).is_some() {

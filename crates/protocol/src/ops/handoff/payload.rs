@@ -1,13 +1,13 @@
 //! What a handoff carries: the giver's leader writes it into a stream, and every replica of the receiver applies it.
 
-use rightlink_tree::{Fact, Fences, GroupId, Key, Level};
+use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level};
 use serde::{Deserialize, Serialize};
 
-use super::{drop_nodes, settle_in};
+use super::settle_in;
 use crate::env::Env;
 use crate::ops::Applied;
 use crate::planted::planted;
-use crate::state::{GroupState, HandoffNumber, Leaf, NodeImage, Sessions, read_ahead};
+use crate::state::{Body, GroupState, HandoffNumber, Leaf, Node, NodeImage, Outgoing, Sessions, read_ahead};
 use crate::transfer::{Piece, Sender};
 use crate::{Index, Moment};
 
@@ -129,10 +129,32 @@ fn take_over(
         return Applied::Nothing;
     }
     state.nodes.note(Moment::TakenOver);
-    // If these keys left here and have come back, their handoff arrived, even if its receipt did not.
-    drop_nodes(state, Moment::NodesReturned, |left| {
-        left.forwarding.level == forwarding.level && left.forwarding.fences.overlaps(&forwarding.fences)
-    });
+    make_room(forwarding, at, state);
     settle_in(nodes.into_iter().map(|image| image.map_leaf(Leaf::new)), forwarding, at, &mut state.nodes);
     Applied::Nothing
+}
+
+/// Drops what the group still keeps of keys that left here and have come back before the receipt of their handoff.
+///
+/// The other leaves of that handoff stay. Only a receipt shows that their receiver lives, and if it has been lost, these
+/// are the copies that a recovery salvages.
+fn make_room(returned: &Fact, at: Index, state: &mut GroupState) {
+    for Outgoing { forwarding, .. } in state.ledger.handoffs.note_returned(returned) {
+        state.nodes.note(Moment::NodesReturned);
+        for node in state.nodes.remove_overlapping(forwarding.level, &forwarding.fences) {
+            assert!(node.leaving, "a handoff's clean-up met a live node");
+            let Some(leaf) = node.leaf() else { continue };
+            if !node.fences().overlaps(&returned.fences) {
+                state.nodes.insert(node);
+                continue;
+            }
+            // The leaf has split since it left, so it may have come back only in part.
+            for fences in node.fences().without(&returned.fences) {
+                let body = Body::Leaf(leaf.part(&fences, 2));
+                let right = fences.high.key().map(|_| forwarding.link());
+                let header = Header { fences, right, is_root: false, ..node.header.clone() };
+                state.nodes.insert(Node { leaving: true, ..Node::new(header, body, at) });
+            }
+        }
+    }
 }

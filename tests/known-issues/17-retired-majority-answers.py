@@ -1,0 +1,44 @@
+"""Two members of three miss a recovery, and afterwards answer with a value that has been overwritten.
+
+  together   They were stopped, as the operator attested. Later they are started at once, while the others are down.
+             They are more than half of the machines that they know, so they take the third for a dead minority.
+  partition  They were running behind a partition all along, so the operator's word was false.
+
+In the control they are started while the others are up.
+"""
+
+# fails always: together
+# fails always: partition
+# passes: control
+
+import sys
+import time
+
+from partitions import OPERATOR, Site
+from verdict import give_up, judge
+
+MODE = sys.argv[1]
+with Site() as site:
+    site.found(3)
+    site.cli("put", "1/1/p", "old", check=True)
+    time.sleep(1)
+    if MODE == "partition":
+        site.cut([0, 1], [2, 3, OPERATOR])
+    else:
+        site.kill(0, 1)
+    site.start(3, join=[2])
+    done = site.accept_loss(at=[2])
+    if done.returncode:
+        give_up("the recovery did not finish: " + done.stderr)
+    site.until(lambda: site.cli("put", "1/1/p", "new", at=[2]).returncode == 0, "the put was not acknowledged")
+    if MODE == "partition":
+        site.heal(OPERATOR)
+    else:
+        if MODE == "together":
+            site.stop(2, 3)
+        site.start(0, 1)
+    deadline = time.time() + 20
+    while (read := site.cli("get", "1/1/p", at=[0, 1])).returncode and time.time() < deadline:
+        time.sleep(0.2)
+    value = read.stdout.strip()
+    judge(value == "old", "a lookup gave `old` after `new` was acknowledged", f"a lookup gave {value!r}")
