@@ -43,6 +43,9 @@ recoveries expected old members to drop records that nobody had read. They now s
 
 `crates/sim/tests/rivals.rs` restarts two machines of five by themselves. It now gives the word that `status` asks for before it accepts the loss, and asserts what it did before.
 
+The seeds' outage (`seed/outage.rs`) sometimes restarts every living machine. If those are no more than half of the cluster, it demanded the very election that this fix forbids. It now vouches for one of them in that
+case alone, and demands the same service in the same time.
+
 ## Cost
 
 A member that returns with even one more log entry than was salvaged needs an operator's command, and its disk space until then. The roster has a few more bytes for each group that was ever lost.

@@ -3,8 +3,11 @@
 //! At that moment each key of the lost ranges may go back to any value that it ever had, or to none. That is the whole
 //! concession: the key must be linearizable up to the moment, and again from it.
 
+use std::collections::HashSet;
+
 use crate::History;
-use crate::record::{KeyId, Status};
+use crate::by_key::ByKey;
+use crate::record::{Digest, KeyId, Status};
 use crate::register::{Access, Effect, FOREVER, Interval};
 
 /// The keys `[from, to)`, and when they may have gone back.
@@ -20,11 +23,26 @@ impl History {
         self.losses.push(Loss { from: from.into(), to: to.map(Into::into), at });
     }
 
+    /// A loss may take an acknowledged put out of service, but must not destroy it. Returns a key whose value at some loss
+    /// is certain, and is not among the `kept` records.
+    pub fn find_destroyed<'a>(&self, kept: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) -> Option<&[u8]> {
+        let kept: HashSet<_> = kept.into_iter().map(|(key, value)| (key, Digest::of(value).0)).collect();
+        ByKey::of(self).registers().find_map(|(id, accesses)| {
+            let key = self.key(id);
+            let mut values = self.losses_of(key).filter_map(|at| certain_value(&accesses, at));
+            values.any(|value| !kept.contains(&(key, value.0))).then_some(key)
+        })
+    }
+
+    /// When the key may have gone back, on the scale of an [`Interval`].
+    fn losses_of(&self, key: &[u8]) -> impl Iterator<Item = u64> {
+        let covers = move |loss: &&Loss| *loss.from <= *key && loss.to.as_deref().is_none_or(|to| key < to);
+        self.losses.iter().filter(covers).map(|loss| 2 * loss.at)
+    }
+
     /// Divides the accesses to a key at each of its losses, into parts that must each be linearizable.
     pub(crate) fn between_losses(&self, key: KeyId, accesses: Vec<Access>) -> Vec<Vec<Access>> {
-        let key = self.key(key);
-        let covers = |loss: &&Loss| *loss.from <= *key && loss.to.as_deref().is_none_or(|to| key < to);
-        let times: Vec<u64> = self.losses.iter().filter(covers).map(|loss| 2 * loss.at).collect();
+        let times: Vec<u64> = self.losses_of(self.key(key)).collect();
         if times.is_empty() {
             return vec![accesses];
         }
@@ -32,6 +50,16 @@ impl History {
         let ends = times.iter().copied().chain([FOREVER]);
         starts.zip(ends).map(|(start, end)| part(&accesses, Interval { start, end })).collect()
     }
+}
+
+/// The value of an acknowledged put that began after every other write before `at` had ended.
+fn certain_value(accesses: &[Access], at: u64) -> Option<Digest> {
+    let is_write = |access: &&Access| matches!(access.effect, Effect::Put(_) | Effect::Delete);
+    let writes = accesses.iter().filter(is_write).filter(|write| write.status != Status::Refused);
+    let mut earlier: Vec<_> = writes.filter(|write| write.interval.start < at).collect();
+    earlier.sort_by_key(|write| write.interval.start);
+    let last = earlier.pop().filter(|last| last.interval.end < at)?;
+    last.value().filter(|_| earlier.iter().all(|write| write.interval.end < last.interval.start))
 }
 
 /// What the accesses say of one period.
@@ -65,7 +93,7 @@ mod tests {
     use crate::{Ending, History, Timing};
 
     /// Each word is one operation on one key, after the last: `+a` puts, `a` finds, `-` misses, and `!` is a loss.
-    fn holds(story: &str) -> bool {
+    fn history(story: &str) -> History {
         let mut history = History::new();
         for (step, word) in (1..).zip(story.split(' ')) {
             let timing = Timing { client: 0, invoked: 10 * step, completed: 10 * step + 1 };
@@ -82,7 +110,18 @@ mod tests {
                 }
             }
         }
-        history.check().is_ok()
+        history
+    }
+
+    fn holds(story: &str) -> bool {
+        history(story).check().is_ok()
+    }
+
+    #[test]
+    fn the_value_that_a_key_had_at_a_loss_must_be_kept_somewhere() {
+        let is_destroyed = |story, kept: &[u8]| history(story).find_destroyed([(&b"k"[..], kept)]).is_some();
+        assert!(is_destroyed("+a +b ! a", b"a") && is_destroyed("+a ! +b ! a", b"a"));
+        assert!(!is_destroyed("+a +b ! a +c", b"b") && !is_destroyed("+a +b", b"z"));
     }
 
     #[test]

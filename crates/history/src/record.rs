@@ -220,7 +220,7 @@ impl Action {
 }
 
 impl Digest {
-    fn of(value: &[u8]) -> Digest {
+    pub fn of(value: &[u8]) -> Digest {
         Digest(FixedState::default().hash_one(value))
     }
 }

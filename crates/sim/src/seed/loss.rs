@@ -57,7 +57,8 @@ pub fn stage(
     rng: &mut Rng,
 ) -> Result<(), Violation> {
     world.await_groups()?;
-    let mut disaster = Disaster { world, workload, rng, dead: Vec::new(), has_drains: plan.upkeep };
+    let mut disaster =
+        Disaster { world, workload, rng, dead: Vec::new(), has_drains: plan.upkeep, has_wiped: false };
     disaster.run_for(&[100, 500])?;
     disaster.strike()?;
     for _ in 0..pick(&[0, 0, 1, 2], disaster.rng) {
@@ -65,7 +66,8 @@ pub fn stage(
     }
     disaster.follow_advice()?;
     disaster.demand_service()?;
-    disaster.bring_back_the_dead()
+    disaster.bring_back_the_dead()?;
+    if disaster.has_wiped { Ok(()) } else { world.check_nothing_destroyed() }
 }
 
 struct Disaster<'a> {
@@ -76,6 +78,8 @@ struct Disaster<'a> {
     dead: Vec<MachineId>,
     /// Whether a drain is begun just before each loss.
     has_drains: bool,
+    /// Whether a disk has been emptied, which may have been the last to hold some write.
+    has_wiped: bool,
 }
 
 impl Disaster<'_> {
@@ -124,6 +128,7 @@ impl Disaster<'_> {
             self.world.inject(Fault::Crash(victim, pick(&CRASHES, self.rng)))?;
             if self.rng.f64() < share_wiped {
                 self.world.inject(Fault::Injure(victim, Injury::Wipe))?;
+                self.has_wiped = true;
             } else if !self.dead.contains(&victim) {
                 self.dead.push(victim);
             }
@@ -223,6 +228,7 @@ impl Disaster<'_> {
                     return Err(Broken::Progress.by(format!("{machine} stands aside, and is no rival")));
                 }
                 self.world.discard_rival_history(machine)?;
+                self.has_wiped = true;
                 self.run_for(&[1000])?;
             }
         }

@@ -10,11 +10,12 @@ use bytes::Bytes;
 use rightlink_census::diagnosis;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Position};
 use rightlink_protocol::recovery::{
-    Action, Failure, Procedure, Progress, RecoveryReply, RecoveryRequest, RunId, Waivers,
+    Action, Contents, Failure, GroupRequest, Procedure, Progress, RecoveryReply, RecoveryRequest, RunId,
+    Waivers,
 };
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{MachineId, Time};
-use rightlink_tree::{Fences, GroupId, Key, Level, RangeSet};
+use rightlink_tree::{Fences, GroupId, Key, Level, RangeSet, Records};
 use rightlink_wire::Outcome;
 
 use super::agenda::Event;
@@ -37,6 +38,8 @@ pub struct Runs {
     under_way: BTreeMap<u64, Run>,
     /// How the latest run ended.
     result: Option<Result<(), Failure>>,
+    /// The records that some run has salvaged, or that the operator has saved.
+    read: Vec<(Bytes, Bytes)>,
 }
 
 /// A run that is under way.
@@ -158,7 +161,19 @@ impl World {
                 self.ask(machine, &AdminRequest::Recover(RecoveryRequest::Discard(group)))?;
             }
         }
+        self.recovery.read.extend(saved.iter().cloned());
         Ok(saved)
+    }
+
+    /// Fails unless each value that a key was known to have at a loss has been salvaged or saved. No disk may have been
+    /// wiped, every machine must have returned, and the operator must have saved what `status` listed.
+    pub fn check_nothing_destroyed(&mut self) -> Result<(), Violation> {
+        self.check_history()?;
+        let kept = self.recovery.read.iter().map(|(key, value)| (&key[..], &value[..]));
+        self.clients.history.find_destroyed(kept).map_or(Ok(()), |key| {
+            let key = Key::from(key);
+            Err(Broken::History.by(format!("an acknowledged put of {key:?} has left its last disk unread")))
+        })
     }
 
     fn read_remains(&mut self, machine: MachineId, group: GroupId) -> Result<Vec<(Bytes, Bytes)>, Violation> {
@@ -171,9 +186,7 @@ impl World {
             ));
             match self.ask(machine, &request)? {
                 Some(AdminReply::Recovery(RecoveryReply::Remnants { remnants, next, .. })) => {
-                    let records = remnants.iter().flat_map(|remnant| remnant.records.iter());
-                    let copy = Bytes::copy_from_slice;
-                    read.extend(records.filter_map(|record| Some((copy(record.key), copy(record.value?)))));
+                    read.extend(remnants.iter().flat_map(|remnant| pairs(&remnant.records)));
                     cursor = next;
                 }
                 _ if self.now < deadline => self.run_for(LOOK_EVERY)?,
@@ -213,6 +226,7 @@ impl World {
         let mut pause = LOOK_EVERY;
         match run.procedure.poll(self.now) {
             Action::Ask(requests) => {
+                self.recovery.read.extend(requests.iter().flat_map(|(_, request)| adopted_by(request)));
                 let ids = requests.into_iter().map(|(address, request)| {
                     let machine =
                         self.host_at(&address).filter(|&machine| self.machine(machine).is_some())?;
@@ -271,4 +285,21 @@ impl World {
         }
         Ok(())
     }
+}
+
+/// The records that a request of a recovery gives to the successor.
+fn adopted_by(request: &AdminRequest) -> Vec<(Bytes, Bytes)> {
+    let AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::Adopt(adoption))) = request else {
+        return Vec::new();
+    };
+    let leaves = adoption.nodes.iter().filter_map(|node| match &node.contents {
+        Contents::Records(records) => Some(records),
+        Contents::Children(_) => None,
+    });
+    leaves.flat_map(|records| pairs(records)).collect()
+}
+
+fn pairs(records: &Records) -> impl Iterator<Item = (Bytes, Bytes)> {
+    let copy = Bytes::copy_from_slice;
+    records.iter().filter_map(move |record| Some((copy(record.key), copy(record.value?))))
 }
