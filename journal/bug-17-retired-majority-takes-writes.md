@@ -41,7 +41,7 @@ member, a drained one, and a second run. `writes_that_only_a_returning_member_ha
 Four scripts (`rule11-better-disk-returns`, `-handoff-to-a-sealed-group`, `-old-members-return-together` and `-returns-to-dead-neighbours`) and the seeds'
 recoveries expected old members to drop records that nobody had read. They now save those replicas as `status` advises, the scripts with an exact count of keys, and end with the same checks as before.
 
-`crates/sim/tests/rivals.rs` restarts two machines of five by themselves. It now gives the word that `status` asks for before it accepts the loss, and asserts what it did before.
+`crates/sim/tests/rivals.rs` and `crates/cli/tests/processes/rival_histories.rs` restart two machines of five by themselves. They now give the word that `status` asks for, and assert what they did before.
 
 The seeds' outage (`seed/outage.rs`) sometimes restarts every living machine. If those are no more than half of the cluster, it demanded the very election that this fix forbids. It now vouches for one of them in that
 case alone, and demands the same service in the same time.

@@ -13,9 +13,20 @@ fn via(cluster: &Cluster, node: usize, words: &str) -> Ran {
     cluster.run(&format!("{words} --cluster {} --timeout 2s", cluster.local.address(node)))
 }
 
+/// Two machines of five that have restarted hold no election without the word that `status` asks for.
+fn vouch_if_advised(cluster: &Cluster) {
+    let status = cluster.run("status").stdout;
+    let mut commands = status.split('`').filter_map(|text| text.strip_prefix("rightlink "));
+    if let Some(command) = commands.find(|text| text.starts_with("vouch ") && !text.contains("--accept-loss"))
+    {
+        cluster.run(&format!("{command} --timeout 2s"));
+    }
+}
+
 /// Accepts the loss as `status` advises, with the two machines that are up.
 async fn recover(cluster: &Cluster) {
     until("the advised command succeeds", || {
+        vouch_if_advised(cluster);
         advised_command(cluster).is_some_and(|command| cluster.run(&command).code == Some(0))
     })
     .await;
@@ -95,7 +106,11 @@ async fn a_side_that_recovered_twice_erases_nothing_and_either_history_can_be_ch
 
     cluster.local.kill(&[SECOND_SIDE, FIRST_SIDE].concat()).unwrap();
     cluster.local.start(&FIRST_SIDE).unwrap();
-    await_value(&cluster, FIRST_SIDE[0], "first").await;
+    until("the first history serves", || {
+        vouch_if_advised(&cluster);
+        via(&cluster, FIRST_SIDE[0], "get k").stdout.trim() == "first"
+    })
+    .await;
     cluster.local.start(&[SECOND_SIDE[0]]).unwrap();
     await_standing_aside(&cluster, SECOND_SIDE[0]).await;
     assert_eq!(cluster.run("get k").succeeds().trim(), "first");
