@@ -36,6 +36,9 @@ member, a drained one, and a second run. `writes_that_only_a_returning_member_ha
 `crates/sim/tests/roster_proof.rs`: without the proof, the retired group elects a leader in `closed_ports_do_not_let_a_retired_majority_elect_a_leader` and `silence_does_not_let_a_retired_majority_elect_a_leader`.
 `a_restarted_machine_takes_a_newer_roster_from_a_seed_that_its_own_does_not_list`, in the server's tests, times out if the seeds are not asked.
 
+The seeds that lose a majority now demand that each value which a key was known to have at the loss is salvaged or saved, unless a disk was wiped. Without the fix, 17 of the first 300 seeds fail.
+In one run of the story `old-majority-cut-off`, 1,654 puts that were known to be their keys' last writes were not in the cluster afterwards. All were in the backups that the advised commands made.
+
 ## Tests that changed
 
 Four scripts (`rule11-better-disk-returns`, `-handoff-to-a-sealed-group`, `-old-members-return-together` and `-returns-to-dead-neighbours`) and the seeds'
