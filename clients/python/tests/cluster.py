@@ -76,6 +76,7 @@ class Cluster:
     def start_waiting(self, node: int) -> None:
         """A machine on which nobody has founded a cluster."""
         words = ["node", "--dir", str(self.dir / f"node-{node}"), "--listen", self.addresses[node]]
+        words += ["--watermark-dir", str(self.dir / "watermarks" / f"node-{node}")]
         (self.dir / f"node-{node}.pid").write_text(str(subprocess.Popen([PROGRAM, *words]).pid))
 
     def local(self, *words: object) -> None:
