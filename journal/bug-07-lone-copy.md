@@ -15,7 +15,7 @@ A sole voter needed nobody's word, and only waited a second for callers.
 That of [bug 4](bug-04-old-disk-and-late-mount.md). A group of one tolerates no disk that may have forgotten, so a sole voter is proven only by its mark, its watermark or an operator. A drained machine leaves its watermark
 behind, which gives a later copy away.
 
-An image that includes the watermark still serves until it hears another machine. While it hears none, it has the same bits as a cluster of one after a reboot, which must serve (D24).
+An image that includes the watermark still serves until it hears another machine, or gets a newer roster from one that `--join` names. While it hears none, it has the same bits as a cluster of one after a reboot, which must serve (D24).
 `tests/known-issues/07-image-of-a-lone-machine-serves.py` shows it.
 
 ## Test
