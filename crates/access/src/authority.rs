@@ -1,7 +1,7 @@
 //! A small certificate authority, which is a directory.
 //!
-//! `ca.pem` lists the certificates to trust, and `ca-key.pem` is the key of the first. Each identity gets a
-//! directory beside them, which [`Credentials`](crate::Credentials) reads.
+//! `ca.pem` lists the certificates to trust, and `ca-key.pem` is the key of the first, or of a later one if a rotation
+//! was interrupted. Each identity gets a directory beside them, which [`Credentials`](crate::Credentials) reads.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -30,6 +30,8 @@ const SECRET: u32 = 0o600;
 pub struct Authority {
     dir: PathBuf,
     trusted: String,
+    /// The one of those certificates whose key it has.
+    own: String,
     issuer: Issuer<'static, KeyPair>,
 }
 
@@ -48,9 +50,14 @@ impl Authority {
         let (trusted_path, key_path) = (dir.join(TRUSTED_FILE), dir.join(AUTHORITY_KEY_FILE));
         let key = KeyPair::from_pem(&read(&key_path)?).map_err(|e| AccessError::bad_file(&key_path, e))?;
         let trusted = read(&trusted_path)?;
+        let own = (trusted.split_inclusive(END_OF_CERTIFICATE).find(|pem| is_certificate_of(&key, pem)))
+            .ok_or_else(|| {
+                AccessError::bad_file(&key_path, format!("no certificate in {TRUSTED_FILE} has this key"))
+            })?
+            .to_owned();
         let issuer =
-            Issuer::from_ca_cert_pem(&trusted, key).map_err(|e| AccessError::bad_file(&trusted_path, e))?;
-        Ok(Authority { dir: dir.into(), trusted, issuer })
+            Issuer::from_ca_cert_pem(&own, key).map_err(|e| AccessError::bad_file(&trusted_path, e))?;
+        Ok(Authority { dir: dir.into(), trusted, own, issuer })
     }
 
     /// Signs with a new key from now on. What the old ones signed is still trusted.
@@ -60,8 +67,14 @@ impl Authority {
 
     /// Stops trusting what any key but the newest signed.
     pub fn retire_old_keys(self) -> Result<Authority, AccessError> {
-        let newest = self.trusted.split_inclusive(END_OF_CERTIFICATE).next().unwrap_or_default();
-        replace(&self.dir.join(TRUSTED_FILE), newest, PUBLIC)?;
+        if !self.trusted.starts_with(&self.own) {
+            return Err(AccessError::BadRequest(
+                "the last rotation was interrupted, and the old key still signs. Nothing was changed. Begin again \
+                 with `rightlink cert rotate`"
+                    .into(),
+            ));
+        }
+        replace(&self.dir.join(TRUSTED_FILE), &self.own, PUBLIC)?;
         Authority::open(&self.dir)?.spread_trust()
     }
 
@@ -112,6 +125,7 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let certificate = params.self_signed(&key).expect("these parameters are sound");
+        // The certificate goes first, so that whichever key a crash leaves is trusted.
         replace(&dir.join(TRUSTED_FILE), &(certificate.pem() + also_trusted), PUBLIC)?;
         replace(&dir.join(AUTHORITY_KEY_FILE), &key.serialize_pem(), SECRET)?;
         Authority::open(dir)
@@ -136,6 +150,12 @@ fn new_key() -> KeyPair {
         .expect("the operating system has a source of randomness")
 }
 
+fn is_certificate_of(key: &KeyPair, pem: &str) -> bool {
+    x509_parser::pem::parse_x509_pem(pem.as_bytes()).is_ok_and(|(_, pem)| {
+        pem.parse_x509().is_ok_and(|x509| *x509.public_key().subject_public_key.data == *key.public_key_raw())
+    })
+}
+
 fn blank(name: &str, life: Duration) -> CertificateParams {
     let (mut params, now) = (CertificateParams::default(), OffsetDateTime::now_utc());
     params.distinguished_name = DistinguishedName::new();
@@ -144,15 +164,17 @@ fn blank(name: &str, life: Duration) -> CertificateParams {
     params
 }
 
-/// A running machine may be reading the file, so it changes in one step.
+/// A running machine may be reading the file, so it changes in one step. A power cut keeps the order of two calls.
 fn replace(path: &Path, text: &str, mode: u32) -> Result<(), AccessError> {
     let write = || -> io::Result<()> {
-        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        let dir = path.parent().filter(|dir| !dir.as_os_str().is_empty()).unwrap_or(Path::new("."));
+        fs::create_dir_all(dir)?;
         let draft = path.with_extension("new");
         let mut file = File::options().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        fs::rename(draft, path)
+        fs::rename(draft, path)?;
+        File::open(dir)?.sync_all()
     };
     write().map_err(|error| AccessError::Unwritten { path: path.into(), reason: error.to_string() })
 }

@@ -165,3 +165,20 @@ fn a_handshake_is_cut_off_after_a_few_kilobytes_however_it_is_split() {
     while session.shake_hands(&mut socket).is_ok() {}
     assert_eq!(sent - socket.0.len(), 16 * 1024);
 }
+
+#[test]
+fn a_rotation_that_stops_between_its_two_files_leaves_an_authority_that_works() {
+    let (authority, dir) = authority();
+    let machine = issue(&authority, "m1", "machine");
+    let key_path = dir.path().join("ca-key.pem");
+    let old_key = fs::read(&key_path).unwrap();
+    authority.rotate().unwrap();
+    fs::write(&key_path, old_key).unwrap();
+
+    let open = || Authority::open(dir.path()).unwrap();
+    connect(&issue(&open(), "gate-4", "reader"), &machine, ADDRESS).unwrap();
+    assert!(open().retire_old_keys().is_err(), "it would distrust the only key that it has");
+
+    let authority = open().rotate().unwrap().retire_old_keys().unwrap();
+    connect(&issue(&authority, "gate-4", "reader"), &issue(&authority, "m1", "machine"), ADDRESS).unwrap();
+}
