@@ -9,7 +9,7 @@ use rightlink_wire::{Outcome, Request};
 use tokio::time::{Instant, timeout_at};
 
 use crate::binding::OtherCluster;
-use crate::client::check_address;
+use crate::client::{MAX_TIMEOUT, check_address};
 use crate::connection::Connection;
 use crate::{Binding, Error};
 
@@ -35,7 +35,7 @@ pub struct AdminConnection {
 }
 
 impl AdminConnection {
-    /// `timeout` is for each call.
+    /// `timeout` is for each call. Like a [`Client`](crate::Client)'s, it is at most eight minutes.
     pub fn new(
         address: &str,
         binding: &Binding,
@@ -43,6 +43,7 @@ impl AdminConnection {
         tls: Option<&Credentials>,
     ) -> AdminConnection {
         let (address, binding, tls) = (address.into(), binding.clone(), tls.cloned());
+        let timeout = timeout.min(MAX_TIMEOUT);
         AdminConnection { address, binding, timeout, tls, connection: None, other_cluster: None }
     }
 

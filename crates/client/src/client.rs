@@ -17,7 +17,7 @@ use crate::lane::Lane;
 use crate::{AdminConnection, Binding, Error, Pages, Principal, ScanKey, ScanRange};
 
 /// Groups remember a write's id for ten minutes, so retrying for longer could settle nothing.
-const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
+pub(crate) const MAX_TIMEOUT: Duration = Duration::from_secs(8 * 60);
 
 #[derive(Clone, Debug)]
 pub struct Options {

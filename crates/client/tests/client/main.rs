@@ -207,3 +207,11 @@ async fn a_clone_with_its_own_limit_does_not_queue_behind_the_others() {
         tokio::time::timeout(AMPLE / 2, arrival).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn an_operators_request_takes_any_timeout() {
+    let closed = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = closed.local_addr().unwrap().to_string();
+    std::thread::spawn(move || closed.incoming().for_each(drop));
+    assert!(admin(&address, AdminRequest::Status, Duration::MAX, None).await.is_err());
+}
