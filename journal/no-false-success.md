@@ -25,5 +25,7 @@ a revocation in an emergency must not wait for a file.
 
 ## Left as it is
 
-- `bench` exits with 0 when requests fail but no answer is wrong. Its report counts them.
-- `check` ends by lifting its hold on moves, and so lifts an operator's too.
+- `bench` exited with 0 when requests failed but no answer was wrong.
+- `check` ended by lifting its hold on moves, and so lifted an operator's too.
+
+Both were [fixed later](bug-44-small-false-reports.md).

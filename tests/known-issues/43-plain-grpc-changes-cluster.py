@@ -1,6 +1,6 @@
-"""A gRPC caller that does what grpc.md calls "all that a simple caller needs" is bound to no cluster. When its address
-passes to a machine of another cluster, a lookup of its acknowledged put says "not found", and its next put is
-acknowledged by the wrong cluster.
+"""A gRPC caller that sends no `rightlink-cluster-id` is bound to no cluster. When its address passes to a machine of
+another cluster that runs without `--require-cluster-id`, a lookup of its acknowledged put says "not found", and its
+next put is acknowledged by the wrong cluster.
 
 In the control, it sends the header `rightlink-cluster-id`.
 """

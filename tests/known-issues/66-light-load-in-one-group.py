@@ -21,7 +21,7 @@ from verdict import judge
 P = 26170
 edges = [struct.pack(">IQ", depot, 1 << 60) + b"p" for depot in range(1, 201)]
 with Cluster(P, 12, "--cache-mb", 32) as c:
-    c.cli(
+    load = c.cli(
         "bench",
         "--preload",
         200_000,
@@ -35,8 +35,8 @@ with Cluster(P, 12, "--cache-mb", 32) as c:
         4,
         "--duration",
         "50s",
-        check=True,
     )
+    assert load.returncode in (0, 4), load.stderr
     routes = [reply[5] for reply in Conn(P).many([blob(9, key) for key in edges])]
     members = [frozenset(int(port) - P for port in re.findall(rb"127.0.0.1:(\d{5})", route)) for route in routes]
     spread = collections.Counter(members).most_common()

@@ -34,13 +34,14 @@ with Cluster(14230, 3, "--cache-mb", 4) as c:
 
     def pages_a_lookup():
         before = pages()
-        c.cli("bench", *data, "--mix", "0/100/0", "--old-reads", 1, "--rate", 2000, "--duration", "2s", check=True)
+        load = c.cli("bench", *data, "--mix", "0/100/0", "--old-reads", 1, "--rate", 2000, "--duration", "2s")
+        assert load.returncode in (0, 4), load.stderr
         return (pages() - before) / 4000
 
     c.cli("bench", "--seed", 5, "--preload", 8_000_000, "--duration", "0s", check=True)
     time.sleep(6)
     print(f"before: {pages_a_lookup():.1f} pages a lookup")
-    c.cli(
+    load = c.cli(
         "bench",
         *data,
         "--mix",
@@ -55,8 +56,8 @@ with Cluster(14230, 3, "--cache-mb", 4) as c:
         rate,
         "--duration",
         f"{900_000 // rate}s",
-        check=True,
     )
+    assert load.returncode in (0, 4), load.stderr
     time.sleep(5.5)  # until a checkpoint, since a write that is replayed queues its leaf again
     c.cli("local", "down", "--dir", c.dir + "/c", check=True)
     c.up()

@@ -58,14 +58,18 @@ impl Suspicion {
         if census.tree_groups().iter().any(Group::is_unavailable) {
             return None;
         }
-        let (mut anomalies, mut served) = (Vec::new(), Coverage::default());
+        let (mut anomalies, mut served, mut held) = (Vec::new(), Coverage::default(), Coverage::default());
         for group in census.groups() {
             let Some(leader) = group.leading_replica() else { continue };
             served.merge(&leader.served);
+            held.merge(&leader.leaving);
             anomalies.extend(of_group(&group, leader));
         }
-        let imbalance = served.imbalance();
-        let unbalanced = (0..imbalance.len()).filter(|&bucket| imbalance[bucket] != 0);
+        held.merge(&served);
+        // A bucket that the open handoffs account for is in order. One that does not finish is an anomaly by itself.
+        let (imbalance, unexplained) = (served.imbalance(), held.imbalance());
+        let unbalanced =
+            (0..imbalance.len()).filter(|&bucket| imbalance[bucket] != 0 && unexplained[bucket] != 0);
         anomalies.extend(unbalanced.map(|bucket| Anomaly::Coverage { bucket }));
         anomalies.extend(census.up().flat_map(|status| of_machine(status, census)));
         let expects_gaps = census.roster.recovery().is_some();

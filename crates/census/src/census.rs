@@ -35,6 +35,8 @@ pub struct Census {
     suspicion: Option<Suspicion>,
     /// The groups that were electing a leader in the census before this one.
     were_electing: Vec<GroupId>,
+    /// Likewise the machines that were [out of touch](Census::out_of_touch).
+    were_out_of_touch: BTreeSet<MachineId>,
     looks: u32,
     /// The groups that were found to serve, although no machine that answered leads them.
     pub out_of_sight: BTreeSet<GroupId>,
@@ -71,6 +73,7 @@ impl Census {
             lags: Vec::new(),
             suspicion: None,
             were_electing: Vec::new(),
+            were_out_of_touch: BTreeSet::new(),
             looks: 1,
             out_of_sight: BTreeSet::new(),
         };
@@ -117,11 +120,13 @@ impl Census {
         self.groups().into_iter().filter(may_serve).flat_map(tries).collect()
     }
 
-    /// Whether it shows trouble that may be only a moment's: an election, a machine or a replica that seems behind,
-    /// or an anomaly.
+    /// Whether it shows trouble that may be only a moment's: an election, a silence, a machine or a replica that seems
+    /// behind, or an anomaly.
     pub fn needs_another_look(&self) -> bool {
         let has_new_election = self.electing().any(|group| !self.were_electing.contains(&group));
-        let is_changing = has_new_election || self.returning().next().is_some();
+        let has_new_silence =
+            self.out_of_touch().keys().any(|machine| !self.were_out_of_touch.contains(machine));
+        let is_changing = has_new_election || has_new_silence || self.returning().next().is_some();
         (is_changing && self.looks < MOST_LOOKS_FOR_ELECTIONS)
             || (self.looks == 1 && !lag::apparent(self).is_empty())
             || self.suspicion.as_ref().is_some_and(Suspicion::is_undecided)
@@ -131,13 +136,23 @@ impl Census {
         self.groups().into_iter().filter(Group::is_electing).map(|group| group.id)
     }
 
+    /// The machines that answer here, each with the groups in which it is [out of touch](Group::out_of_touch).
+    pub fn out_of_touch(&self) -> BTreeMap<MachineId, Vec<GroupId>> {
+        let mut machines: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for group in self.groups() {
+            group.out_of_touch().for_each(|machine| machines.entry(machine).or_default().push(group.id));
+        }
+        machines
+    }
+
     /// Makes this census the next of a run. It keeps only the anomalies that the earlier ones had too.
     pub fn after(mut self, earlier: &Census) -> Census {
         if let (Some(now), Some(before)) = (&mut self.suspicion, &earlier.suspicion) {
             now.narrow(before);
         }
         let (lags, were_electing) = (lag::confirmed(earlier, &self), earlier.electing().collect());
-        Census { lags, were_electing, looks: earlier.looks + 1, ..self }
+        let were_out_of_touch = earlier.out_of_touch().into_keys().collect();
+        Census { lags, were_electing, were_out_of_touch, looks: earlier.looks + 1, ..self }
     }
 
     /// The anomalies that have lasted through a whole run of censuses.
@@ -252,7 +267,8 @@ impl Census {
         for (&id, entry) in &self.roster.groups {
             let has_laggard = self.lags.iter().any(|lag| lag.group == id);
             let (members, replicas) = (&entry.members[..], Vec::new());
-            let has_faulty_disk = members.iter().any(|&member| self.has_faulty_disk(member));
+            let faulty_disks =
+                members.iter().copied().filter(|&member| self.has_faulty_disk(member)).collect();
             let (copies_due, is_out_of_sight) = (self.roster.copies_due(), self.out_of_sight.contains(&id));
             groups.insert(
                 id,
@@ -264,7 +280,7 @@ impl Census {
                     copies_due,
                     is_out_of_sight,
                     has_laggard,
-                    has_faulty_disk,
+                    faulty_disks,
                 },
             );
         }

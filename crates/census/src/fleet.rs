@@ -61,12 +61,17 @@ impl Fleet {
         &self.seeds
     }
 
+    /// Settles which cluster is meant, unless that is known. Every request but those of [`Fleet::connect`] does so.
+    pub async fn bind(&self) -> Result<(), Error> {
+        self.binding.compare(&self.compared, self.timeout, self.tls.as_ref()).await
+    }
+
     pub async fn ask(&self, address: &str, request: AdminRequest) -> Reply {
         self.ask_within(self.timeout, address, request).await
     }
 
     async fn ask_within(&self, timeout: Duration, address: &str, request: AdminRequest) -> Reply {
-        self.binding.compare(&self.compared, self.timeout, self.tls.as_ref()).await?;
+        self.bind().await?;
         AdminConnection::new(address, &self.binding, timeout, self.tls.as_ref()).call(request).await
     }
 

@@ -18,8 +18,8 @@ pub struct Group<'a> {
     /// No machine that answered leads it, but one of them could read from it.
     pub is_out_of_sight: bool,
     pub(crate) has_laggard: bool,
-    /// The disk of some member has hung, fails reads or is full.
-    pub(crate) has_faulty_disk: bool,
+    /// The members whose disks have hung, fail reads or are full.
+    pub(crate) faulty_disks: Vec<MachineId>,
 }
 
 /// Whether a machine's replica takes itself to count toward a majority.
@@ -83,9 +83,27 @@ impl<'a> Group<'a> {
         self.sound_members() < self.members.len().max(self.voters().len()).max(self.copies_due)
     }
 
-    /// Whether the loss of one more machine could stop it, for good or until a laggard or a faulty disk has recovered.
+    /// The voters of a serving group that take themselves for sound, but do not hear its leader or are not heard by a
+    /// mate. Their mates take faulty disks for silent too, but those are reported as what they are.
+    pub fn out_of_touch(&self) -> impl Iterator<Item = MachineId> {
+        let is_unheard = |member| {
+            let mut silences = self.sound().flat_map(|(_, mate)| &mate.repair.silences);
+            silences.any(|&(silent, _)| silent == member)
+        };
+        let judged = self.sound().filter(|(member, _)| !self.faulty_disks.contains(member));
+        judged
+            .filter(move |&(member, replica)| {
+                self.leader().is_some() && (!replica.hears_leader || is_unheard(member))
+            })
+            .map(|(member, _)| member)
+    }
+
+    /// Whether the loss of one more machine could stop it, for good or until a member has recovered.
     pub fn is_under_replicated(&self) -> bool {
-        self.lacks_a_voter() || self.has_laggard || self.has_faulty_disk
+        self.lacks_a_voter()
+            || self.has_laggard
+            || !self.faulty_disks.is_empty()
+            || self.out_of_touch().next().is_some()
     }
 
     pub fn majority(&self) -> usize {

@@ -5,15 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use rightlink_protocol::admin::ReplicaStatus;
+use rightlink_protocol::admin::{ReplicaStatus, is_far_behind};
 use rightlink_protocol::{Index, MachineId};
 use rightlink_tree::GroupId;
 
 use crate::Census;
-
-/// Entries differ much in size, and under retention a group's size says nothing. So either measure will do.
-const FAR_ENTRIES: u64 = 5000;
-const FAR_BYTES: u64 = 32 << 20;
 
 /// How far one replica is behind the freshest of its group.
 pub struct Lag {
@@ -40,7 +36,7 @@ impl Lag {
     }
 
     fn is_far(&self) -> bool {
-        self.entries >= FAR_ENTRIES || (self.entries > 0 && self.bytes >= FAR_BYTES)
+        is_far_behind(self.entries, self.bytes)
     }
 }
 

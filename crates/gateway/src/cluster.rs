@@ -1,7 +1,8 @@
 //! Keeping gRPC and HTTP callers to one cluster.
 //!
 //! These protocols have no greeting, and their libraries reconnect without telling the caller. So each response
-//! names the machine's cluster in a header, and a request that names another in the same header is refused.
+//! names the machine's cluster in a header, and a request that names another in the same header is refused. A machine
+//! can also be told to refuse the store's calls that name none.
 
 use axum::extract::{Request, State};
 use axum::http::{HeaderName, HeaderValue};
@@ -26,6 +27,16 @@ pub async fn enforce(State(ours): State<Binding>, request: Request, next: Next) 
         response.headers_mut().insert(CLUSTER_ID, value);
     }
     response
+}
+
+/// Refuses a call that names no cluster, since its caller may have meant another.
+pub async fn require_name(request: Request, next: Next) -> Response {
+    if request.headers().contains_key(CLUSTER_ID) {
+        return next.run(request).await;
+    }
+    let reason =
+        format!("this machine serves only calls that name their cluster, in the metadata `{CLUSTER_ID}`");
+    Refusal::WrongCluster(reason).answer(&request)
 }
 
 fn check(theirs: &HeaderValue, ours: Option<ClusterId>) -> Result<(), Refusal> {

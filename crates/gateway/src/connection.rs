@@ -33,14 +33,19 @@ type Ended = Result<(), Box<dyn Error + Send + Sync>>;
 
 /// Every request carries its caller among its extensions, as an `Arc<Identity>` and as an `Arc<Visitor>`.
 pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Arc<Client>, router: Router) {
-    let WebCaller { socket, tls, share, .. } = caller;
+    let WebCaller { socket, tls, share, readings, .. } = caller;
     let identity = Arc::new(tls.as_ref().map_or_else(Identity::anyone, |(_, pass)| pass.identity().clone()));
     let pass = tls.as_ref().map(|(_, pass)| pass.clone());
     let tab = Tab::new(share);
     let (router, charged) = (TowerToHyperService::new(router), tab.clone());
     let service = service_fn(move |request: Request<Incoming>| {
         let (mut request, bill) = charged.charge_request(request);
-        let visitor = Visitor { pass: pass.clone(), bill: bill.clone(), lane: lane.clone() };
+        let visitor = Visitor {
+            pass: pass.clone(),
+            bill: bill.clone(),
+            lane: lane.clone(),
+            readings: readings.clone(),
+        };
         request.extensions_mut().insert(identity.clone());
         request.extensions_mut().insert(Arc::new(visitor));
         router.call(request).map_ok(move |response| bill.pass_to(response))

@@ -22,6 +22,8 @@ pub struct Options {
     /// The host names, besides IP addresses and `localhost`, under which browsers are served without TLS.
     pub hosts: Vec<String>,
     pub threads: usize,
+    /// Whether the store's gRPC calls are refused unless they name their cluster.
+    pub requires_cluster_id: bool,
     /// The machine's own. The store lets it do anything, so every route must check its caller's role.
     pub tls: Option<Credentials>,
     /// Present if the port is a proxy's. Calls then go through that proxy, and HTTP shows only its own figures.
@@ -73,7 +75,7 @@ impl Gateway {
 
 impl Running {
     fn start(options: &Options, cluster: Binding) -> Result<Running, Box<dyn Error>> {
-        let Options { address, hosts, threads, tls, proxy } = options.clone();
+        let Options { address, hosts, threads, requires_cluster_id, tls, proxy } = options.clone();
         let hosts = if tls.is_some() { Hosts::Certified } else { Hosts::Listed(hosts.into()) };
         let runtime = Builder::new_multi_thread()
             .worker_threads(threads)
@@ -86,7 +88,8 @@ impl Running {
             rightlink_client::Options { tls, cluster: cluster.clone(), ..Default::default() },
         ))?;
         let store = Store { client, address, inquiry: Default::default(), proxy };
-        let router = runtime.block_on(async { grpc::routes(&store).merge(http::routes(&store)) });
+        let router =
+            runtime.block_on(async { grpc::routes(&store, requires_cluster_id).merge(http::routes(&store)) });
         let router = router
             .layer(from_fn_with_state(cluster, cluster::enforce))
             .layer(from_fn_with_state(hosts, browsers::enforce));

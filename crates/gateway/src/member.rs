@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use rightlink_client::{Error, FailureKind};
-use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus, ReplicaStatus};
+use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Roster, Stage, is_roster_group};
 use tokio::sync::Mutex;
 
@@ -70,15 +70,7 @@ impl Member {
             !entry.arriving().contains(me) && !entry.leaving().contains(me)
         };
         self.replicas().filter(is_settled).find_map(|replica| {
-            let trouble = match replica.proof {
-                ProofStatus::Proven if replica.leader.is_some() && replica.repair.stranded_runs == 0 => {
-                    return None;
-                }
-                ProofStatus::Proven => "has no leader",
-                ProofStatus::Forked => "has another history than its leader",
-                ProofStatus::CatchingUp => "is catching up",
-                _ => "has yet to prove that its disk forgot nothing",
-            };
+            let trouble = replica.unreadiness()?;
             Some(format!("its replica of group {} {trouble}. See `rightlink status`", replica.group))
         })
     }

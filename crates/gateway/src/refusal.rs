@@ -11,7 +11,7 @@ use crate::grpc::{self, proto::Failure};
 pub enum Refusal {
     /// A header cannot be read.
     Malformed(String),
-    /// The request names a cluster that the machine is not in.
+    /// The request names a cluster that the machine is not in, or names none where it must.
     WrongCluster(String),
     /// The request may have been made by another site's web page.
     CrossSite(String),

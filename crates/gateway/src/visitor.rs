@@ -3,8 +3,10 @@
 
 use std::sync::Arc;
 
-use rightlink_access::Pass;
+use rightlink_access::{Denied, Pass};
 use rightlink_client::{Client, Principal};
+use rightlink_server::Readings;
+use rightlink_wire::FailureKind;
 
 use crate::tab::Bill;
 
@@ -15,9 +17,15 @@ pub struct Visitor {
     pub bill: Arc<Bill>,
     /// Its party's. A party that hangs up and calls again finds its earlier operations still in it.
     pub lane: Arc<Client>,
+    pub readings: Readings,
 }
 
 impl Visitor {
+    /// Passes on a verdict on the visitor's rights, and counts it if it is a denial.
+    pub fn record(&self, verdict: Result<(), Denied>) -> Result<(), Denied> {
+        verdict.inspect_err(|_| self.readings.note_failure(FailureKind::Denied))
+    }
+
     /// Returns the client with which to do what the visitor asks.
     pub fn client(self: &Arc<Visitor>) -> Client {
         Client::clone(&self.lane).on_behalf_of(self.clone())

@@ -115,6 +115,8 @@ pub enum Chore {
     RightLinks,
     /// Answering a misled search with the forwarding fact of a handoff.
     Forwarding,
+    /// The same work as `Moves`. A check holds it under this name, so that it cannot shorten an operator's hold.
+    MovesDuringCheck,
 }
 
 /// A request that fails is answered with [`Outcome::Failed`](rightlink_wire::Outcome::Failed) instead.
@@ -260,8 +262,12 @@ pub struct ReplicaStatus {
     pub oldest_handoff: Option<OpenHandoff>,
     /// The keys that it serves, if it leads.
     pub served: Coverage,
+    /// The keys of its open handoffs, if it leads. Their receivers may or may not serve them yet.
+    pub leaving: Coverage,
     /// Its log has entries after `applied`.
     pub has_unapplied: bool,
+    /// It is [far behind](is_far_behind) what a mate last said that it had applied.
+    pub is_far_behind: bool,
     pub damaged_pages: u64,
     /// The first run of keys that it cannot read until a damaged page is repaired.
     pub unreadable: Option<UnreadableRun>,
@@ -271,10 +277,27 @@ pub struct ReplicaStatus {
 }
 
 impl ReplicaStatus {
+    /// Why its group could not go on at once without one of its mates, as far as this replica knows.
+    pub fn unreadiness(&self) -> Option<&'static str> {
+        match self.proof {
+            ProofStatus::Proven if self.is_far_behind => Some("is far behind its mates"),
+            ProofStatus::Proven => (!self.hears_leader).then_some("has no leader"),
+            ProofStatus::Forked => Some("has another history than its leader"),
+            ProofStatus::CatchingUp => Some("is catching up"),
+            _ => Some("has yet to prove that its disk forgot nothing"),
+        }
+    }
+
     /// False for a replica of the roster's group, and for one that began empty and has been sent nothing yet.
     pub fn may_hold_nodes(&self) -> bool {
         !is_roster_group(self.group) && !self.voters.is_empty()
     }
+}
+
+/// Whether a replica that lacks so many log entries and bytes of a mate's would keep writes waiting if it were needed.
+/// Entries differ much in size, and under retention a group's size says nothing. So either measure will do.
+pub fn is_far_behind(entries: u64, bytes: u64) -> bool {
+    entries >= 5000 || (entries > 0 && bytes >= 32 << 20)
 }
 
 /// A handoff that the giver has let go of, and that the receiver has not confirmed.

@@ -196,7 +196,8 @@ impl Env {
     }
 
     pub fn is_held(&self, chore: Chore) -> bool {
-        self.holds.get(&chore).is_some_and(|&until| self.now < until)
+        let lasts = |chore| self.holds.get(&chore).is_some_and(|&until| self.now < until);
+        lasts(chore) || (chore == Chore::Moves && lasts(Chore::MovesDuringCheck))
     }
 
     pub fn wake_at(&mut self, time: Time) {

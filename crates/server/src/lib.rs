@@ -47,6 +47,7 @@ mod web;
 pub use clients::IoThreads;
 pub use door::{Charge, OVER_ALLOWANCE, Party, Share};
 pub use error::{ServerError, is_wrong_path};
+pub use meter::Readings;
 pub use process::{LogFormat, run, run_proxy};
 pub use proxy::{ProxyMonitor, ProxyOptions, ProxyServer, ProxyStatus, UpstreamCounts};
 pub use server::{Options, Server, Stopper};

@@ -65,6 +65,11 @@ impl Readings {
         traffic
     }
 
+    /// Counts a request that failed.
+    pub fn note_failure(&self, kind: FailureKind) {
+        *self.lock().traffic.failures.entry(kind).or_default() += 1;
+    }
+
     fn lock(&self) -> MutexGuard<'_, Totals> {
         self.0.lock().expect("a panic ends the process")
     }
@@ -115,7 +120,7 @@ impl Meter {
 
     /// Also for a request that is refused at once, whose speed would only flatter the latencies.
     pub fn note_failure(&self, kind: FailureKind) {
-        *self.readings.lock().traffic.failures.entry(kind).or_default() += 1;
+        self.readings.note_failure(kind);
     }
 
     #[cold]

@@ -180,7 +180,12 @@ fn start_threads(
     let notices = events.mailbox();
     let readings = Readings::default();
     let clients = Clients::new(io_threads, &events, &readings)?;
-    let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web: options.web };
+    let rooms = Rooms {
+        clients: clients.entrances(),
+        driver: notices.clone(),
+        web: options.web,
+        readings: readings.clone(),
+    };
     let sentry = options.tls.map(Sentry::start).transpose()?;
     // The number of I/O threads is already fitted to the machine.
     let tls = sentry.as_ref().map(|sentry| (&sentry.guard, io_threads.count().max(1)));

@@ -8,6 +8,7 @@ use rightlink_access::{Pass, Session};
 use rightlink_protocol::ClusterId;
 
 use crate::door::Share;
+use crate::meter::Readings;
 
 /// A connection that speaks HTTP or gRPC.
 pub struct WebCaller {
@@ -18,6 +19,8 @@ pub struct WebCaller {
     pub share: Share,
     /// The machine's cluster, which is filled in when it enters one.
     pub cluster: Arc<OnceLock<ClusterId>>,
+    /// Where to count the requests that are denied, which never reach the machine.
+    pub readings: Readings,
 }
 
 /// Who serves the connections that speak HTTP or gRPC.

@@ -160,3 +160,59 @@ fn leaves_that_no_replica_can_read_are_reported_and_the_command_frees_their_keys
     Operator::new(&mut world, &mut workload, rng).restore_service()?;
     assert_well_once_healed(&mut world)
 }
+
+/// Cuts the link between two machines of the first group, or all of one machine's, and checks that `status` names them.
+fn assert_out_of_touch(one: MachineId, others: &[MachineId], mut world: World) -> Result {
+    world.inject(Fault::Cut(
+        vec![Party::Machine(one)],
+        others.iter().copied().map(Party::Machine).collect(),
+    ))?;
+    world.run_for(2 * SECOND)?;
+    let census = world.status(World::run_for)?;
+    let problems = problems(&census).join("\n");
+    assert!(census.is_serving() && problems.contains(&format!("{one} answers here, but")), "{problems}");
+    assert!(census.groups().iter().any(|group| group.id == FIRST_GROUP && group.is_under_replicated()));
+    assert_well_once_healed(&mut world)
+}
+
+fn followers(world: &mut World) -> Result<Vec<MachineId>> {
+    let census = world.status(World::run_for)?;
+    let leader =
+        census.groups().iter().find(|group| group.id == FIRST_GROUP).and_then(|group| group.leader());
+    Ok(NEAR.into_iter().filter(|&member| Some(member) != leader).collect())
+}
+
+#[test]
+fn a_member_that_answers_the_operator_but_none_of_its_mates_is_reported() -> Result {
+    assert_out_of_touch(NEAR[2], &NEAR[..2], cluster()?)
+}
+
+/// They could not elect a successor to their leader.
+#[test]
+fn two_followers_that_cannot_reach_each_other_are_reported() -> Result {
+    let mut world = cluster()?;
+    let followers = followers(&mut world)?;
+    assert_out_of_touch(followers[0], &followers[1..], world)
+}
+
+#[test]
+fn a_replica_is_not_ready_while_it_is_far_behind() -> Result {
+    let mut world = cluster()?;
+    let slow = followers(&mut world)?[0];
+    let unreadiness = |world: &World| {
+        let replicas = world.machine(slow).expect("it is up").status().replicas;
+        replicas.iter().find(|replica| replica.group == FIRST_GROUP).expect("it is a member").unreadiness()
+    };
+    assert_eq!(unreadiness(&world), None);
+    world.inject(Fault::Disk(slow, DiskHealth::Slow(1000)))?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    for number in 0..2000 {
+        let value = format!("{number:04}").repeat(16_000).into();
+        let write = Write::Put { key: format!("large {number:04}").into(), value };
+        assert!(world.call(client, Op::Write { id: None, write }, 5 * SECOND)?.result.is_ok());
+    }
+    assert!(world.run_until(SECOND, |world| unreadiness(world) == Some("is far behind its mates"))?);
+    assert_well_once_healed(&mut world)?;
+    assert_eq!(unreadiness(&world), None);
+    Ok(())
+}

@@ -49,6 +49,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(returning_machines(census));
     problems.extend(sole_voters(&serving));
     problems.extend(missing_voters(&serving));
+    problems.extend(members_out_of_touch(census));
     problems.extend(laggards(census));
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
     problems.extend(health::faulty_disks(census));
@@ -215,6 +216,18 @@ fn missing_voters(serving: &[&Group]) -> Option<String> {
              failure there may stop a range.",
             count(weak.len(), "group"),
             list(&weak)
+        )
+    })
+}
+
+fn members_out_of_touch(census: &Census) -> impl Iterator<Item = String> {
+    census.out_of_touch().into_iter().map(|(machine, groups)| {
+        format!(
+            "{} answers here, but is out of touch with other members of {} ({}). Nothing is lost, but another failure \
+             there may stop a range. Check its disk and its links to them, and stop none of the others.",
+            census.address(machine),
+            count(groups.len(), "group"),
+            list(&groups)
         )
     })
 }

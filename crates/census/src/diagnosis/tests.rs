@@ -31,7 +31,9 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         handoffs: 0,
         oldest_handoff: None,
         served,
+        leaving: Coverage::default(),
         has_unapplied: false,
+        is_far_behind: false,
         damaged_pages: 0,
         unreadable: None,
         load: 0,
@@ -77,7 +79,12 @@ fn census(proofs: [Option<ProofStatus>; 3], serving: bool) -> Census {
     let presence = |(id, proof): (MachineId, Option<_>)| {
         (id, proof.map_or(Presence::Down, |proof| up(id, proof, serving && id == MEMBERS[0])))
     };
-    let machines = MEMBERS.into_iter().zip(proofs).map(presence).collect();
+    let mut machines: BTreeMap<_, _> = MEMBERS.into_iter().zip(proofs).map(presence).collect();
+    for presence in machines.values_mut() {
+        if let Presence::Up(status) = presence {
+            status.replicas[0].hears_leader = serving;
+        }
+    }
     Census::new(roster, machines)
 }
 
@@ -189,11 +196,20 @@ fn the_usual_lag_of_a_follower_and_a_wrong_estimate_of_size_are_no_trouble() {
 
 /// Looks for as long as `status` would, at a group whose leader serves these ranges at each look. Returns what is said.
 fn confirm(served_at: impl Fn(u8) -> Vec<Fences>) -> String {
+    confirm_during(|_| None, served_at)
+}
+
+/// Likewise, where the leader has also let go of some keys at each look.
+fn confirm_during(
+    leaving_at: impl Fn(u8) -> Option<Fences>,
+    served_at: impl Fn(u8) -> Vec<Fences>,
+) -> String {
     let look = |number| {
         let Census { roster, mut machines, .. } = census([PROVEN, PROVEN, PROVEN], true);
         let Some(Presence::Up(leader)) = machines.get_mut(&MEMBERS[0]) else { unreachable!("all are up") };
         leader.replicas[0].served = Coverage::default();
         served_at(number).iter().for_each(|range| leader.replicas[0].served.insert(range));
+        leaving_at(number).iter().for_each(|range| leader.replicas[0].leaving.insert(range));
         Census::new(roster, machines)
     };
     let mut census = look(0);
@@ -243,6 +259,16 @@ fn a_leaf_that_is_caught_moving_at_a_dozen_looks_in_a_row_is_no_problem() {
         _ => all_but([3]),
     };
     assert_eq!(confirm(served_at), "");
+}
+
+/// The fence between the two runs is off balance at every look, first one way and then the other.
+#[test]
+fn neighbouring_runs_that_move_one_after_the_other_are_no_problem_and_hide_no_gap() {
+    let moving = |look| if look < 8 { 20 } else { 21 };
+    let leaving_at = |look| Some(Fences::new(&[moving(look)], Some(&[moving(look) + 1])));
+    assert_eq!(confirm_during(leaving_at, |look| all_but([moving(look)])), "");
+    let said = confirm_during(leaving_at, |look| all_but([19, moving(look)]));
+    assert!(said.starts_with("The groups do not serve every key exactly once"), "{said}");
 }
 
 #[test]

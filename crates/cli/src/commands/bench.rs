@@ -30,7 +30,11 @@ pub fn run(target: &Target, args: Args) -> Result {
         output::line(&report)?
     }
     match (report.wrong_answers, report.read_back.and_then(|read_back| read_back.gave_up)) {
-        (0, None) => Ok(()),
+        (0, None) if report.overall.worst.errors == 0 => Ok(()),
+        // Other requests have changed the cluster, and so may some of these.
+        (0, None) => {
+            Err(Exit::Unknown.because(format!("{} failed.", count(report.overall.worst.errors, "request"))))
+        }
         (0, Some(cause)) => {
             Err(Exit::Refused.because(format!("not everything could be read back.\n{cause}")))
         }

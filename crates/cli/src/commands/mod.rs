@@ -126,7 +126,7 @@ pub enum Command {
     /// writes that the cluster lacks. `rightlink status` lists it, and gives this command. It exits with 1, and the
     /// replica stays, if some of its leaves cannot be read.
     Remains(remains::Args),
-    /// Measure the standard workload, checking every answer. Exits with 1 on a wrong one
+    /// Measure the standard workload, checking every answer. Exits with 1 on a wrong one, and with 4 if a request failed
     Bench(Box<rightlink_bench::Args>),
     /// Print a script that makes a shell complete commands and flags
     #[command(after_help = "For this shell:\n  source <(rightlink completions bash)")]

@@ -43,6 +43,9 @@ pub struct Args {
     /// Further host names by which a browser may open the console, where there is no TLS
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     console_hosts: Vec<String>,
+    /// Refuse gRPC calls that do not name their cluster, so that a caller of another cluster cannot stray into this one
+    #[arg(long)]
+    require_cluster_id: bool,
     /// Write the log as one JSON object a line
     #[arg(long)]
     log_json: bool,
@@ -61,6 +64,7 @@ pub fn run(
         cache_mb,
         insecure,
         console_hosts,
+        require_cluster_id,
         log_json,
     }: Args,
 ) -> Result {
@@ -85,7 +89,7 @@ pub fn run(
         .map(|dir| Credentials::load_for_machine(dir, address(&options)))
         .transpose()
         .map_err(at_start)?;
-    options.web = Some(gateway(&options, console_hosts));
+    options.web = Some(gateway(&options, console_hosts, require_cluster_id));
     if options.is_small() {
         crate::memory::keep_small();
     } else {
@@ -99,11 +103,18 @@ fn address(options: &Options) -> &str {
     options.advertise.as_ref().unwrap_or(&options.listen)
 }
 
-fn gateway(options: &Options, mut hosts: Vec<String>) -> Web {
+fn gateway(options: &Options, mut hosts: Vec<String>, requires_cluster_id: bool) -> Web {
     hosts.extend([&options.listen, address(options)].map(String::from));
     let (address, tls) = (address(options).into(), options.tls.clone());
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let threads = if options.is_small() { 1 } else { cores.div_ceil(2) };
-    let gateway = Gateway::new(rightlink_gateway::Options { address, hosts, threads, tls, proxy: None });
+    let gateway = Gateway::new(rightlink_gateway::Options {
+        address,
+        hosts,
+        threads,
+        requires_cluster_id,
+        tls,
+        proxy: None,
+    });
     Web::new(move |caller| gateway.serve(caller))
 }

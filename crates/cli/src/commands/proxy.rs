@@ -28,6 +28,9 @@ pub struct Args {
     /// Listen beyond loopback without TLS. Whoever can reach the port may then read or change any key
     #[arg(long)]
     insecure: bool,
+    /// Refuse gRPC calls that do not name their cluster, so that a caller of another cluster cannot stray into this one
+    #[arg(long)]
+    require_cluster_id: bool,
     /// Write the log as one JSON object a line
     #[arg(long)]
     log_json: bool,
@@ -51,7 +54,10 @@ fn own_address(listen: &str, target: &Target) -> Result<String> {
     Ok(format!("{}:{}", if socket.is_ipv4() { "127.0.0.1" } else { "[::1]" }, socket.port()))
 }
 
-pub fn run(target: &Target, Args { listen, advertise, gather, insecure, log_json }: Args) -> Result {
+pub fn run(
+    target: &Target,
+    Args { listen, advertise, gather, insecure, require_cluster_id, log_json }: Args,
+) -> Result {
     let address = advertise.map_or_else(|| own_address(&listen, target), Ok)?;
     let tls = target
         .tls_dir()
@@ -66,6 +72,7 @@ pub fn run(target: &Target, Args { listen, advertise, gather, insecure, log_json
         hosts: vec![listen.clone(), address.clone()],
         address: address.clone(),
         threads: std::thread::available_parallelism().map_or(1, usize::from).div_ceil(2),
+        requires_cluster_id: require_cluster_id,
         tls: tls.clone(),
         proxy: Some(monitor.clone()),
     });

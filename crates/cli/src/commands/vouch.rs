@@ -7,6 +7,8 @@ use std::time::{Duration, Instant};
 use rightlink_census::diagnosis::{self, Advice};
 use rightlink_census::words::{count, list};
 use rightlink_census::{Census, Fleet};
+use rightlink_client::AdminConnection;
+use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, MachineStatus, ProofStatus};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_tree::GroupId;
@@ -45,34 +47,58 @@ pub async fn run(target: &Target, args: Args) -> Result {
         return super::accept_loss::run(&fleet, args.accept_loss.into_iter().map(GroupId).collect(), waivers)
             .await;
     }
-    let unproven = unproven_machines(&fleet).await?;
+    let (census, unproven) = unproven_machines(&fleet).await?;
     if unproven.is_empty() {
         return Err(Exit::Refused
             .because("there is nothing to vouch for.")
             .and("Nothing was changed. See `rightlink status`."));
     }
-    let stopped = stopped_groups(&Census::take(&fleet).await?);
-    for (done, address) in unproven.into_iter().enumerate() {
-        fleet.ask(address, AdminRequest::Vouch).await.map_err(|error| partway(done, error))?;
-        note(format!("Vouched for the disk of {address}."));
+    let stopped = stopped_groups(&census);
+    for (done, (name, mut connection)) in unproven.into_iter().enumerate() {
+        connection.call(AdminRequest::Vouch).await.map_err(|error| partway(done, error))?;
+        note(format!("Vouched for the disk of {name}."));
     }
     await_service(&fleet, &stopped, target.timeout).await
 }
 
 /// Returns the named machines that a word would help, and says why it would not help the others. It asks them all, so
 /// that a mistyped address is found before any machine has been vouched for.
-async fn unproven_machines(fleet: &Fleet) -> Result<Vec<&Address>> {
-    let mut unproven = Vec::new();
+///
+/// The word must go over the connection that is returned, since a name may lead to another machine the next time.
+async fn unproven_machines(fleet: &Fleet) -> Result<(Census, Vec<(String, AdminConnection)>)> {
+    fleet.bind().await?;
+    let mut answers = Vec::new();
     for address in fleet.seeds() {
-        let AdminReply::Status(status) = fleet.ask(address, AdminRequest::Status).await? else {
+        let mut connection = fleet.connect(address);
+        let AdminReply::Status(status) = connection.call(AdminRequest::Status).await? else {
             return Err(unexpected(address));
         };
+        answers.push((status, connection));
+    }
+    let (census, mut unproven) = (Census::take(fleet).await?, Vec::new());
+    for (status, connection) in answers {
+        let name = identify(connection.address(), status.machine, &census)?;
         match reason_not_to_vouch(&status) {
-            Some(reason) => note(format!("The disk of {address} {reason}.")),
-            None => unproven.push(address),
+            Some(reason) => note(format!("The disk of {name} {reason}.")),
+            None => unproven.push((name, connection)),
         }
     }
-    Ok(unproven)
+    Ok((census, unproven))
+}
+
+/// Returns the name by which to speak of the machine that answered at `address`. It fails if that is the address of
+/// another. An address that the roster does not list is taken, or a machine that has moved could never be vouched for.
+fn identify(address: &str, machine: MachineId, census: &Census) -> Result<String> {
+    let listed = census.address(machine);
+    if *listed == *address {
+        Ok(address.into())
+    } else if census.roster.machines.values().any(|entry| *entry.address == *address) {
+        Err(Exit::Refused
+            .because(format!("{address} leads to another machine, which the cluster knows as {listed}."))
+            .and("Nothing was changed. Check the name, and which directory the node there runs on."))
+    } else {
+        Ok(format!("{listed} (reached at {address})"))
+    }
 }
 
 fn reason_not_to_vouch(status: &MachineStatus) -> Option<&'static str> {

@@ -11,7 +11,7 @@ use crate::support::{Cluster, fetch_with};
 const LANGUAGE: (&str, &str) = ("accept-language", "en");
 
 /// Sends a put of `key` over HTTP/1.1, and returns the response.
-fn send_put(address: &str, method: &str, headers: &str, key: &str) -> String {
+pub fn send_put(address: &str, method: &str, headers: &str, key: &str) -> String {
     let key = key.parse::<rightlink_client::ScanKey>().unwrap().encode();
     let message = PutRequest { key, value: "forged".into(), id: None }.encode_to_vec();
     let head = format!(

@@ -7,7 +7,7 @@ use std::thread;
 
 use bytes::Bytes;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, ContentsReport, Move};
-use rightlink_protocol::codec;
+use rightlink_protocol::{Index, codec};
 use rightlink_tree::{Fences, GroupId, Level};
 use rightlink_wire::{FailureKind, Outcome, Response};
 
@@ -103,6 +103,22 @@ async fn a_check_reports_damage_on_any_replica_and_copies_that_it_could_not_read
         text.contains(&format!("interior nodes on {name}.")) && !text.contains("The tree is sound."),
         "{text}"
     );
+}
+
+#[tokio::test]
+async fn a_check_is_not_complete_while_a_replica_has_none_of_the_records() {
+    let cluster = Cluster::up(3, "--leaf-records 4");
+    put_all(&cluster.client().await, &(0..20).map(|_| (key(1), "v".into())).collect()).await;
+    cluster.converged().await;
+    let empty = |reply| match reply {
+        AdminReply::Nodes { .. } => AdminReply::Nodes { applied: Index(0), nodes: vec![], next: None }.into(),
+        reply => Outcome::from(reply),
+    };
+    for node in 0..3 {
+        let (ran, name) = check_with(&cluster, node, "--json --settle 0s", empty);
+        let report = ran.json();
+        assert!(report["complete"] == false && report["unverified"].to_string().contains(&name), "{report}");
+    }
 }
 
 #[tokio::test]

@@ -204,3 +204,43 @@ fn bench_reports_the_standard_figures() {
     let report = ran.json();
     assert!(report["operations"].as_u64() > Some(0) && report["wrong_answers"] == 0, "{report}");
 }
+
+#[test]
+fn bench_does_not_succeed_if_its_requests_fail() {
+    use std::io::{BufRead, BufReader};
+    use std::process::Stdio;
+
+    let cluster = Cluster::up(3, "");
+    let mut command = cluster.command("bench --rate 100 --clients 4 --duration 8s --timeout 10s --json");
+    let mut bench = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut notes = BufReader::new(bench.stderr.take().unwrap()).lines();
+    assert!(notes.any(|line| line.unwrap() == "measuring"));
+    cluster.local.kill(&[1, 2]).unwrap();
+    let output = bench.wait_with_output().unwrap();
+    let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["errors"].as_u64() > Some(0), "{report}");
+    assert_eq!(output.status.code(), Some(4));
+}
+
+#[test]
+fn vouch_does_not_take_one_machine_for_another() {
+    let cluster = Cluster::up(3, "");
+    cluster.local.kill(&[2]).unwrap();
+    let (living, dead) = (cluster.local.address(0), cluster.local.address(2));
+    // The dead machine's address now leads to a mate of its.
+    let listener = std::net::TcpListener::bind(&dead).unwrap();
+    let target = living.clone();
+    std::thread::spawn(move || {
+        for caller in listener.incoming().flatten() {
+            let Ok(machine) = std::net::TcpStream::connect(&target) else { return };
+            let ends = [(caller.try_clone().unwrap(), machine.try_clone().unwrap()), (machine, caller)];
+            for (mut from, mut to) in ends {
+                std::thread::spawn(move || {
+                    _ = std::io::copy(&mut from, &mut to);
+                    _ = to.shutdown(std::net::Shutdown::Both);
+                });
+            }
+        }
+    });
+    cluster.run(&format!("vouch {dead}")).fails(3, &format!("which the cluster knows as {living}"));
+}

@@ -93,6 +93,21 @@ async fn retention_removes_exactly_the_old_dated_records_and_a_stale_replica_bri
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_check_does_not_lift_an_operators_hold_on_retention() {
+    let cluster = Cluster::up(1, "");
+    let old = scans(micros_now() - 9 * HOUR, 10);
+    put_all(&cluster.client().await, &old).await;
+    cluster.run("hold moves 1h").succeeds();
+    cluster.run("set retention 8h --depots 1-8 --yes").succeeds();
+    cluster.run("check").succeeds();
+    // Nothing is to happen, so there is nothing to wait for. A slow machine can only make this pass.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    assert_eq!(cluster.run("scan").succeeds().lines().count(), old.len());
+    cluster.run("hold moves 0s").succeeds();
+    until_it_holds(&cluster, &Records::new()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn under_retention_the_benchmark_finds_live_records_there_and_old_ones_gone() {
     let cluster = Cluster::up(3, "--leaf-records 16 --fanout 16 --cache-mb 1");
     let bench = || {

@@ -132,3 +132,20 @@ async fn a_local_node_that_lost_its_disk_returns_after_the_founder_has_gone() {
     cluster.local_command("start --node 1").succeeds();
     until("it is back", || cluster.status()["nodes_up"] == 4).await;
 }
+
+#[test]
+fn a_machine_can_refuse_grpc_calls_that_name_no_cluster() {
+    let cluster = Cluster::up(1, "");
+    cluster.local_command("down").succeeds();
+    let mut up = cluster.command(&format!("local up --dir {}", cluster.dir().display()));
+    crate::support::run(up.env("RIGHTLINK_REQUIRE_CLUSTER_ID", "true"), "").succeeds();
+    let put = |headers: &str| {
+        let headers = format!("content-type: application/grpc\r\n{headers}");
+        crate::browsers::send_put(&cluster.local.address(0), "POST", &headers, "1/1/a")
+    };
+    let response = put("");
+    assert!(response.contains("rightlink-outcome: refused"), "{response}");
+    assert_eq!(cluster.run("scan").succeeds(), "");
+    put(&format!("rightlink-cluster-id: {}\r\n", cluster.status()["cluster"].as_str().unwrap()));
+    cluster.run("get 1/1/a").succeeds();
+}

@@ -37,14 +37,14 @@ impl Caller {
 
     /// The client with which to do `op`, if the caller's role allows it.
     pub fn admit(&self, op: &mut Op) -> Result<&Client, Failure> {
-        self.identity.admit(op)?;
+        self.visitor.record(self.identity.admit(op))?;
         if let Some(pass) = &self.visitor.pass {
             if pass.is_provisional() {
                 return Err(
                     Error::Refused { reason: UNINFORMED.into(), kind: Some(FailureKind::Busy) }.into()
                 );
             }
-            pass.check()?;
+            self.visitor.record(pass.check())?;
         }
         Ok(&self.client)
     }

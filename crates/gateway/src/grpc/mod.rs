@@ -32,7 +32,7 @@ const SCHEMA: &[u8] = tonic::include_file_descriptor_set!("schema");
 /// A request for health or for a schema holds one name. tonic reserves whatever length a message claims, up to this.
 const MAX_NAME_BYTES: usize = 4096;
 
-pub(crate) fn routes(store: &Store) -> Router {
+pub(crate) fn routes(store: &Store, requires_cluster_id: bool) -> Router {
     let reflection = || {
         Builder::configure()
             .register_encoded_file_descriptor_set(SCHEMA)
@@ -45,9 +45,14 @@ pub(crate) fn routes(store: &Store) -> Router {
     let current = current.max_decoding_message_size(MAX_NAME_BYTES);
     let older = older.max_decoding_message_size(MAX_NAME_BYTES);
     // Not tonic's own router, which would also answer every path that is left for HTTP.
-    Router::new()
+    let mut router = Router::new()
         .route_service(&methods_of(&service), service)
-        .route_layer(from_fn(intake::enforce_limits))
+        .route_layer(from_fn(intake::enforce_limits));
+    // A health check stays open to all, since a caller may learn the id from it.
+    if requires_cluster_id {
+        router = router.route_layer(from_fn(crate::cluster::require_name));
+    }
+    router
         .route_service(&methods_of(&health), health)
         .route_service(&methods_of(&current), current)
         // Many tools still speak only this version.

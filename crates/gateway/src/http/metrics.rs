@@ -169,7 +169,7 @@ impl Page<'_> {
         };
         gauge("serving", "Whether it leads its group and has a majority", &|r| r.serving.into())?;
         gauge("sound", "Whether it counts toward a majority", &|r| {
-            is_sound(member.status.machine, r).into()
+            (is_sound(member.status.machine, r) && r.hears_leader).into()
         })?;
         gauge("voters", "The voters of its group", &|r| r.voters.len() as u64)?;
         gauge(

@@ -25,6 +25,7 @@ use self::console::Lookout;
 use self::problem::Problem;
 use crate::gateway::Store;
 use crate::member::Member;
+use crate::visitor::Visitor;
 
 pub(crate) fn routes(store: &Store) -> Router {
     if let Some(monitor) = &store.proxy {
@@ -43,10 +44,11 @@ pub(crate) fn routes(store: &Store) -> Router {
 
 async fn require_sight(
     Extension(caller): Extension<Arc<Identity>>,
+    Extension(visitor): Extension<Arc<Visitor>>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    caller.admit(&mut Op::from(&AdminRequest::Status))?;
+    visitor.record(caller.admit(&mut Op::from(&AdminRequest::Status)))?;
     Ok(next.run(request).await)
 }
 

@@ -21,6 +21,9 @@ impl Replica {
         let Core { consensus, state, .. } = &self.core;
         let leads = self.outlook(env) == Outlook::Leading;
         let oldest_handoff = state.ledger.handoffs.outgoing().first();
+        let mut leaving = Coverage::default();
+        let runs = state.ledger.handoffs.outgoing().iter().map(|open| &open.forwarding);
+        runs.filter(|run| leads && run.level == Level::LEAF).for_each(|run| leaving.insert(&run.fences));
         ReplicaStatus {
             group: state.group(),
             term: consensus.term(),
@@ -44,7 +47,9 @@ impl Replica {
             oldest_handoff: oldest_handoff
                 .map(|open| OpenHandoff { number: open.number, to: open.forwarding.clone() }),
             served: if leads { state.nodes.coverage().clone() } else { Coverage::default() },
+            leaving,
             has_unapplied: consensus.last().index > consensus.applied().index,
+            is_far_behind: self.core.mates.are_far_ahead(&self.core),
             damaged_pages: self.mender.damaged() as u64,
             unreadable: self.mender.first_unreadable_run(&self.core, env),
             load: env.loads.get(state.group()).filter(|_| leads).map_or(0, |load| load.rate as u64),

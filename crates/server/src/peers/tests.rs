@@ -23,7 +23,8 @@ impl End {
         let address = listener.local_addr().unwrap().to_string().into();
         let events = EventLoop::new().unwrap();
         let notices = events.mailbox();
-        let rooms = Rooms { clients: Vec::new(), driver: notices.clone(), web: None };
+        let rooms =
+            Rooms { clients: Vec::new(), driver: notices.clone(), web: None, readings: Default::default() };
         let _door = Door::open(listener, Arc::default(), None, rooms).unwrap();
         let me = Me { cluster: ClusterId(1), machine: MachineId(id), start: Start(0), address };
         let peers = Peers::new(Instant::now(), me, events.registry().unwrap(), notices.clone(), None);

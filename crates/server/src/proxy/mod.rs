@@ -108,7 +108,12 @@ impl ProxyServer {
             Clients::reporting_departures(io_threads, &events, monitor.readings(), Some(departed.clone()))?;
         let sentry = tls.map(Sentry::start).transpose()?;
         let guard = sentry.as_ref().map(|sentry| &sentry.guard);
-        let rooms = Rooms { clients: clients.entrances(), driver: notices.clone(), web };
+        let rooms = Rooms {
+            clients: clients.entrances(),
+            driver: notices.clone(),
+            web,
+            readings: monitor.readings().clone(),
+        };
         let door = Door::open(
             listener,
             cluster.clone(),

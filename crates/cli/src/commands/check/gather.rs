@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_census::fleet::for_each;
-use rightlink_census::{Census, Fleet};
+use rightlink_census::{Census, Fleet, Group};
 use rightlink_check::{Copies, Evidence, Replica};
-use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Stage;
+use rightlink_protocol::{Index, MachineId};
 use rightlink_tree::{Fences, GroupId, Level};
 use rightlink_wire::Address;
 
@@ -20,8 +20,20 @@ pub struct Gathered {
     pub unreachable: BTreeSet<GroupId>,
     /// The members that gave no replica, or only part of it.
     pub unread: BTreeSet<(Address, GroupId)>,
+    /// The members that were read before they had reached their [`Goals`]. What they lack was compared with nothing.
+    pub behind: BTreeSet<(Address, GroupId)>,
     /// The machines that are up and did not give all their copies of interior nodes, each with the reason.
     pub unread_copies: BTreeMap<Address, String>,
+}
+
+/// How much of its log each group had applied when the check began. A follower gets there even under load.
+pub struct Goals(BTreeMap<GroupId, Index>);
+
+impl Goals {
+    pub fn of(census: &Census) -> Goals {
+        let goal = |group: &Group| Some((group.id, group.leading_replica().or(group.freshest())?.applied));
+        Goals(census.tree_groups().iter().filter_map(goal).collect())
+    }
 }
 
 struct Reader<'a> {
@@ -34,7 +46,7 @@ struct Reader<'a> {
 /// ahead. The parents are then read again, and now none may be behind.
 ///
 /// Every replica is asked, whatever the parents say, or a node that should not exist would never be seen.
-pub async fn gather(fleet: &Fleet, census: &Census, slice: &Fences) -> Gathered {
+pub async fn gather(fleet: &Fleet, census: &Census, slice: &Fences, goals: &Goals) -> Gathered {
     let reader = Reader { fleet, census, reach: rightlink_check::reach_of(slice) };
     let mut groups = census.tree_groups();
     groups.retain(|group| group.entry.stage != Stage::Unborn);
@@ -75,7 +87,21 @@ pub async fn gather(fleet: &Fleet, census: &Census, slice: &Fences) -> Gathered 
     let seats =
         groups.iter().flat_map(|group| group.members.iter().chain(group.voters()).map(|&m| (m, group.id)));
     let unread = seats.filter(|seat| !read.contains(seat));
+    // A group that was born, or came back, since the check began is judged by what it has now.
+    let present = Goals::of(census);
+    let is_behind = |replica: &&Replica| {
+        let goal = goals.0.get(&replica.group).or(present.0.get(&replica.group));
+        let is_member = |group: &Group| {
+            group.id == replica.group
+                && group.members.iter().chain(group.voters()).any(|&m| m == replica.machine)
+        };
+        replica.pages.iter().any(|page| Some(&page.applied) < goal) && groups.iter().any(is_member)
+    };
     Gathered {
+        behind: whole()
+            .filter(is_behind)
+            .map(|replica| (census.address(replica.machine), replica.group))
+            .collect(),
         unread: unread.map(|(machine, group)| (census.address(machine), group)).collect(),
         unread_copies,
         unreachable: groups.iter().map(|group| group.id).filter(|group| !led.contains(group)).collect(),

@@ -15,6 +15,7 @@ use rightlink_tree::Fences;
 use rightlink_wire::Address;
 use tokio::sync::oneshot;
 
+use self::gather::Goals;
 use self::verdict::Verdict;
 use crate::crew::Crew;
 use crate::divide::{cuts, divide};
@@ -46,17 +47,17 @@ pub struct Args {
 
 pub fn run(target: &Target, args: Args) -> Result {
     let fleet = target.fleet()?;
-    let (machines, slices) = block_on(async {
+    let (machines, slices, goals) = block_on(async {
         let census = Census::take(&fleet).await?;
         let machines: Vec<_> = census.up().map(|status| census.address(status.machine)).collect();
         let slices = slices(&fleet, &census).await;
         hold_moves(&fleet, &machines, LEASE).await;
-        Ok((machines, slices))
+        Ok((machines, slices, Goals::of(&census)))
     })?;
     let (began, progress) =
         (Instant::now(), (slices.len() > 1).then(|| Progress::begin("Checking", slices.len() as u64)));
     let check = async |_: &Client, slice: &Fences| {
-        let verdict = until_settled(&fleet, slice, began, args.settle).await?;
+        let verdict = until_settled(&fleet, slice, &goals, began, args.settle).await?;
         progress.iter().for_each(|progress| progress.advance(1, verdict.report.records));
         Ok(verdict)
     };
@@ -87,7 +88,7 @@ async fn slices(fleet: &Fleet, census: &Census) -> Vec<Fences> {
 
 /// A machine that misses this can only make the tree look unsettled, so failures are passed over.
 async fn hold_moves(fleet: &Fleet, machines: &[Address], lease: Duration) {
-    fleet.probe_all(machines, &AdminRequest::Hold(Chore::Moves, lease)).await;
+    fleet.probe_all(machines, &AdminRequest::Hold(Chore::MovesDuringCheck, lease)).await;
 }
 
 async fn hold_moves_until(
@@ -103,19 +104,22 @@ async fn hold_moves_until(
 }
 
 /// A violation is final. Anything else fails the check only in a reading that began after `settle`, however
-/// long one reading takes.
+/// long one reading takes. A replica that is behind is waited for only once, and not again for each slice.
 async fn until_settled(
     fleet: &Fleet,
     slice: &Fences,
+    goals: &Goals,
     check_began: Instant,
     settle: Duration,
 ) -> Result<Verdict> {
     let start = Instant::now();
     loop {
         let is_last = start.elapsed() >= settle;
-        let verdict = read_and_verify(fleet, slice).await?;
-        let is_good =
-            verdict.is_ok() && (verdict.report.is_converged() || check_began.elapsed() > CONVERGENCE);
+        let awaits_laggards = check_began.elapsed() < settle;
+        let verdict = read_and_verify(fleet, slice, goals).await?;
+        let is_good = verdict.is_ok()
+            && (verdict.behind.is_empty() || !awaits_laggards)
+            && (verdict.report.is_converged() || check_began.elapsed() > CONVERGENCE);
         if is_last || is_good || !verdict.report.violations.is_empty() {
             return Ok(verdict);
         }
@@ -123,16 +127,17 @@ async fn until_settled(
     }
 }
 
-async fn read_and_verify(fleet: &Fleet, slice: &Fences) -> Result<Verdict> {
+async fn read_and_verify(fleet: &Fleet, slice: &Fences, goals: &Goals) -> Result<Verdict> {
     let census = Census::take(fleet).await?;
-    let gather::Gathered { evidence, unreachable, unread, unread_copies } =
-        gather::gather(fleet, &census, slice).await;
+    let gather::Gathered { evidence, unreachable, unread, behind, unread_copies } =
+        gather::gather(fleet, &census, slice, goals).await;
     Ok(Verdict {
         report: rightlink_check::verify_slice(&evidence, slice),
         fanout: census.roster.settings.fanout,
         stray_replicas: census.stray_replicas(),
         unreachable,
         unread,
+        behind,
         unread_copies,
         addresses: census.roster.machines.iter().map(|(&id, entry)| (id, entry.address.clone())).collect(),
     })

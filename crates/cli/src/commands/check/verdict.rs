@@ -18,6 +18,7 @@ pub struct Verdict {
     pub stray_replicas: usize,
     pub unreachable: BTreeSet<GroupId>,
     pub unread: BTreeSet<(Address, GroupId)>,
+    pub behind: BTreeSet<(Address, GroupId)>,
     pub unread_copies: BTreeMap<Address, String>,
     /// For naming the machines of the report.
     pub addresses: BTreeMap<MachineId, Address>,
@@ -30,6 +31,7 @@ impl Verdict {
         self.stray_replicas = self.stray_replicas.max(other.stray_replicas);
         self.unreachable.extend(other.unreachable);
         self.unread.extend(other.unread);
+        self.behind.extend(other.behind);
         self.unread_copies.extend(other.unread_copies);
         self.addresses.extend(other.addresses);
         self
@@ -40,7 +42,7 @@ impl Verdict {
         self.report.is_whole() && self.report.damaged.is_empty() && self.unreachable.is_empty()
     }
 
-    /// Every leaf of every replica was read, and every machine's copies.
+    /// Every replica had caught up and every leaf of it was read, and so were every machine's copies.
     fn is_complete(&self) -> bool {
         self.unverified().is_none() && self.unreachable.is_empty() && self.report.damaged.is_empty()
     }
@@ -61,6 +63,7 @@ impl Verdict {
             "nodes_by_level": report.nodes,
             "most_children": report.most_children,
             "replicas_unread": self.unread.len(),
+            "replicas_behind": self.behind.len(),
             "damaged_leaves": report.damaged.values().sum::<u64>(),
             "stray_replicas": self.stray_replicas,
             "unreachable_groups": self.unreachable,
@@ -99,23 +102,29 @@ impl Verdict {
 
     /// What this check cannot speak for.
     pub fn unverified(&self) -> Option<String> {
-        let (machines, groups): (BTreeSet<_>, BTreeSet<_>) = self.unread.iter().cloned().unzip();
-        let replicas = (!self.unread.is_empty()).then(|| {
-            format!(
-                "Not verified: {} on {}, of group {}. They could not be read, so they may be damaged or differ \
-                 from the others. See `rightlink status`, and check again when they are back.",
-                count(self.unread.len(), "replica"),
-                list(machines),
-                list(groups),
-            )
-        });
+        let name = |seats: &BTreeSet<(Address, GroupId)>, reason: &str| {
+            let (machines, groups): (BTreeSet<_>, BTreeSet<_>) = seats.iter().cloned().unzip();
+            let (replicas, machines, groups) = (count(seats.len(), "replica"), list(machines), list(groups));
+            (!seats.is_empty())
+                .then(|| format!("Not verified: {replicas} on {machines}, of group {groups}. {reason}"))
+        };
+        let unread = name(
+            &self.unread,
+            "They could not be read, so they may be damaged or differ from the others. See `rightlink status`, and \
+             check again when they are back.",
+        );
+        let behind = name(
+            &self.behind,
+            "They lack writes from before this check began. See `rightlink status`, and check again when they have \
+             caught up.",
+        );
         let copies = self.unread_copies.values().next().map(|reason| {
             let machines = list(self.unread_copies.keys());
             format!(
                 "Not verified: the copies of interior nodes on {machines}. They could not be read ({reason})."
             )
         });
-        replicas.into_iter().chain(copies).reduce(|replicas, copies| format!("{replicas} {copies}"))
+        [unread, behind, copies].into_iter().flatten().reduce(|so_far, next| format!("{so_far} {next}"))
     }
 
     fn problems(&self) -> Vec<String> {

@@ -221,3 +221,24 @@ async fn one_identity_cannot_use_up_the_write_ids_of_another() {
     native(&victim, 2, &keys[3], "again".into());
     assert_holds_exactly(&cluster, &keys.map(|key| (key.clone(), value_of(&key))).into()).await;
 }
+
+#[tokio::test]
+async fn denials_are_counted_in_every_protocol() {
+    let cluster = Cluster::up(1, "--secure");
+    let (scanner, reader) = (issue(&cluster, "gate", "scanner:17"), issue(&cluster, "audit", "reader"));
+    let (scanner, foreign) = (Intruder::new(&cluster, 0, Some(&scanner)), start_of(18));
+    assert_eq!(failure(&scanner.connect().unwrap().call(&get(&foreign)).unwrap()), Some(FailureKind::Denied));
+    let web = scanner.connect_to_web().await.unwrap();
+    assert_eq!(web.status_of("/metrics").await.unwrap(), 403);
+    _ = web.call("Get", &rightlink_gateway::proto::GetRequest { key: foreign }).await;
+
+    let mut reader = Intruder::new(&cluster, 0, Some(&reader)).connect().unwrap();
+    crate::support::until("three denials were counted", || {
+        let Outcome::Admin(reply) = reader.call(&admin(&AdminRequest::Status)).unwrap().outcome else {
+            return false;
+        };
+        let Ok(AdminReply::Status(status)) = rightlink_protocol::codec::decode(&reply) else { return false };
+        status.traffic.failures.get(&FailureKind::Denied) == Some(&3)
+    })
+    .await;
+}

@@ -55,6 +55,6 @@ async fn path(
     Query(sought): Query<Sought>,
 ) -> Result<Json<Value>, Problem> {
     let key = ScanKey::parse_bound(&sought.key)?;
-    caller.admit(&mut Op::Locate { key: key.clone() })?;
+    visitor.record(caller.admit(&mut Op::Locate { key: key.clone() }))?;
     Ok(Json(rightlink_census::path::to_json(&visitor.client().locate(key).await?)))
 }

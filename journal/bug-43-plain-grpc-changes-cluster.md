@@ -1,0 +1,34 @@
+# Bug 43: a gRPC caller that names no cluster passes into another
+
+Status: partly fixed
+
+## How it showed
+
+An outside review followed "all that a simple caller needs" in the gRPC guide, and then gave the machine's address to another cluster. A lookup of an acknowledged put said
+"not found", and the next put was acknowledged by the wrong cluster.
+
+## Cause
+
+gRPC's libraries reconnect in silence, and a call without the header `rightlink-cluster-id` says nothing of where the caller's last call went.
+
+## Fix
+
+The guide's instructions for a simple caller now include the header. Nodes and proxies have `--require-cluster-id`, with which they refuse the store's calls that lack it. The files of
+`deploy/` set it, so no caller strays into a cluster that was deployed from them. A caller that forgets the header learns so at its first call.
+
+## What is left, and why
+
+Without the flag, such a call is still served. A stray caller's call is the same, byte for byte, as the first call of a new caller that means this cluster, so a machine that refuses one must
+refuse the other. Remembering callers does not help: the machine that must refuse is the one that has never met them. For callers without the header, then, D48 (every client keeps to one cluster)
+conflicts with D50 (neighbouring releases work together), since the last release told them that they need none.
+
+Refusing by default would close the bug. It would also stop every such caller on the day of an upgrade, although it is in the right cluster. We left that step to the operator, who knows
+when the callers send the header. A configuration that was copied from an earlier `deploy/` does not have the flag.
+
+## Test
+
+`a_machine_can_refuse_grpc_calls_that_name_no_cluster` in `cli/tests/processes/other_clusters.rs`. Without the fix, the put is stored. `tests/known-issues/43-plain-grpc-changes-cluster.py` shows the rest.
+
+## Cost
+
+One more setting. Where it is set, tools such as `grpcurl` need the header too.
