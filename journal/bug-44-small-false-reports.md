@@ -1,6 +1,6 @@
 # Bug 44: small false reports
 
-Status: partly fixed
+Status: fixed
 
 An outside review listed these. Each was reported without a script.
 
@@ -31,6 +31,7 @@ The split storm of `tools/audit` took `bench`'s exit code 0 to mean no wrong ans
 also reads the count. The known issues' scripts that load a cluster with `bench` take both codes too.
 
 `test_any_key_can_be_shown` expected `b'k'` for the key `k`, which is the false report. It now expects `k`.
+It also expected `17` for `str(Key(17))`, which `get` reads as another key. It now expects that of `repr`, and the exact bytes of `str`.
 
 ## Cost
 
@@ -42,5 +43,6 @@ leads with a handoff open. A machine that is far behind is unready. One request 
 ## Second reading
 
 An independent reader found that `T06+06:00`, an hour with an offset, was refused as a leap second. That is fixed, and the leap second's test failed on it before.
-Of 150 random keys that Python printed, `rightlink get` found all but those of exactly 4 or 12 bytes, which print as bounds. That is open: `tests/known-issues/44-python-prints-a-key-as-a-bound.py`.
+Of 150 random keys that Python printed, `rightlink get` found all but those of exactly 4 or 12 bytes, which printed as bounds. `str` now prints those as plain text with escapes, which the program reads
+as the same bytes both as a key and as a bound, and `repr` keeps the readable form. The test of awkward keys has such keys now, and failed on them before.
 The change to `test_any_key_can_be_shown` is as strict as before.

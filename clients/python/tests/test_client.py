@@ -36,7 +36,8 @@ def test_the_program_reads_an_awkward_key_back_from_its_text(shared: Cluster, cl
     parcels = [rb"a\x41", b"\0\n\xff'", "\u0085/".encode()]
     last_second = datetime(9999, 12, 31, 23, 59, 59, tzinfo=timezone.utc)
     keys = [Key(7, 1, parcel) for parcel in parcels] + [Key(7, last_second, "P")]
-    for key in keys + [Key.of(text) for text in [b"k", b"a/b", b"-x", b"17"]]:
+    texts = [b"k", b"a/b", b"-x", b"17", b"user", b"twelve bytes"]
+    for key in keys + [Key.of(text) for text in texts]:
         client.put(key, key.hex().encode())
         assert shared.run("get", key) == key.hex() + "\n"
 

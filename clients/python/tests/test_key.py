@@ -23,7 +23,8 @@ def test_bounds_sort_before_the_keys_that_begin_with_them() -> None:
 def test_any_key_can_be_shown() -> None:
     keys = [Key(17), Key(17, 0), Key(17, EIGHT, b"\xff"), Key(17, 1 << 63, "P"), Key.of(b"k")]
     texts = ["17", "17/1970-01-01T00:00:00Z", r"17/2027-01-01T08:00:00.000001Z/\xff", f"17/{1 << 63}/P", "k"]
-    assert list(map(str, keys)) == texts
+    assert list(map(repr, keys)) == [f"<Key {text}>" for text in texts]
+    assert list(map(str, keys)) == [r"\x00\x00\x00\x11", r"\x00\x00\x00\x11" + 8 * r"\x00", *texts[2:]]
 
 
 @pytest.mark.parametrize("depot, time", [(-1, 0), (1 << 32, 0), (1, -1), (1, None), (1, datetime(2027, 1, 1))])

@@ -56,20 +56,26 @@ class Key(bytes):
         return int.from_bytes(self[start:end], "big")
 
     def __str__(self) -> str:
-        """DEPOT/TIME/PARCEL, as the `rightlink` program reads it. A key that is too short for that is plain text."""
-        if len(self) == DEPOT_END:
-            return str(self.depot)
-        if len(self) < TIME_END:
+        """Text that the `rightlink` program reads as these very bytes, both as a key and as a bound.
+
+        That is DEPOT/TIME/PARCEL. A key that is too short to have a parcel is plain text, with escapes.
+        """
+        if len(self) <= TIME_END:
             # The program would take a slash for the end of a depot, digits for a depot, and a hyphen for a flag.
             return escape(self, also=r"|/|^[-0-9]")
+        return f"{self._depot_and_time()}/{escape(self[TIME_END:])}"
+
+    def __repr__(self) -> str:
+        if len(self) == DEPOT_END:
+            return f"<Key {self.depot}>"
+        return f"<Key {self._depot_and_time() if len(self) == TIME_END else self}>"
+
+    def _depot_and_time(self) -> str:
         try:
             time = self.time.isoformat().replace("+00:00", "Z")
         except OverflowError:  # A scanner's clock can be wrong by more than a datetime can say.
             time = str(self.micros)
-        return f"{self.depot}/{time}/{escape(self[TIME_END:])}" if len(self) > TIME_END else f"{self.depot}/{time}"
-
-    def __repr__(self) -> str:
-        return f"<Key {self}>"
+        return f"{self.depot}/{time}"
 
     def __reduce__(self) -> tuple[Callable[[bytes], Key], tuple[bytes]]:
         return Key.of, (bytes(self),)
