@@ -57,7 +57,10 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
     let origin = Origin { cluster, began: SystemTime::now(), retention: None };
     for (done, &group) in groups.iter().enumerate() {
         if let Some(dir) = &save {
-            let replica = Replica { fleet: &fleet, machine: &machine, group, patience: target.timeout };
+            let listed = status.replicas.iter().find(|replica| replica.group == group);
+            let last_logged = listed.ok_or_else(|| unexpected(&machine))?.last_logged;
+            let replica =
+                Replica { fleet: &fleet, machine: &machine, group, last_logged, patience: target.timeout };
             let dir = dir.join(format!("group-{group}-of-{}", status.machine));
             let kept = |failure: Failure| {
                 failure.and(&format!("{machine} still keeps its replica of group {group}."))
@@ -82,6 +85,8 @@ struct Replica<'a> {
     fleet: &'a Fleet,
     machine: &'a Address,
     group: GroupId,
+    /// Every read names it, so that no page comes from an older disk on which the machine has restarted meanwhile.
+    last_logged: Position,
     patience: Duration,
 }
 
@@ -147,7 +152,7 @@ impl Replica<'_> {
         let request = AdminRequest::Recover(RecoveryRequest::Remains(
             self.group,
             Fences::new(from, None),
-            Position::default(),
+            self.last_logged,
         ));
         let deadline = Instant::now() + self.patience;
         loop {

@@ -16,6 +16,7 @@ mod races;
 mod recovery;
 mod replicas;
 mod rivals;
+mod roll_call;
 #[cfg(test)]
 mod tests;
 mod upkeep;

@@ -81,8 +81,9 @@ impl Machine {
     }
 
     fn read_remains(&mut self, group: GroupId, keys: Fences, seen: Position) -> Result<Sequel, Outcome> {
+        let is_lost = self.env.roster.salvaged_up_to(group).is_some();
         let replica =
-            self.replicas.get_mut(group).filter(|_| self.env.roster.salvaged_up_to(group).is_some());
+            self.replicas.get_mut(group).filter(|replica| is_lost || replica.is_unsalvaged(&self.env));
         let replica =
             replica.ok_or_else(|| invalid(format!("this machine has no remains of group {group}")))?;
         if replica.core().consensus.last() < seen {

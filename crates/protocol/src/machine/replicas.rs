@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rightlink_tree::{Fact, GroupId, Level, Point};
 use rightlink_wire::Op;
 
+use super::roll_call::RollCall;
 use crate::consensus::Membership;
 use crate::env::Env;
 use crate::message::Message;
@@ -26,6 +27,7 @@ pub struct Replicas {
     dropped: BTreeSet<GroupId>,
     checkpoints: Checkpoints,
     started_at: Time,
+    pub roll_call: RollCall,
 }
 
 impl Replicas {
@@ -37,7 +39,8 @@ impl Replicas {
         let by_group: BTreeMap<_, _> =
             recovered.into_iter().map(|(group, replica)| (group, Replica::new(replica, env))).collect();
         by_group.values().for_each(|replica| replica.spare_mark(env));
-        let mut replicas = Replicas { by_group, dropped: BTreeSet::new(), checkpoints, started_at: env.now };
+        let (dropped, roll_call) = Default::default();
+        let mut replicas = Replicas { by_group, dropped, checkpoints, started_at: env.now, roll_call };
         replicas.follow_roster(env);
         replicas
     }
@@ -267,8 +270,13 @@ impl Replicas {
     }
 
     pub fn tick(&mut self, env: &mut Env) {
+        // Only the roster says that such a replica's records went elsewhere, and that may have been long ago.
+        let needs_roll_call = |replica: &Replica| replica.is_halted() && replica.may_hold_records();
+        let is_wanted = self.iter().any(|replica| needs_roll_call(replica) && replica.is_dismissed(env));
+        let all_are_led = self.roll_call.tick(is_wanted, env);
         let dismissed = self
             .iter()
+            .filter(|replica| all_are_led || !needs_roll_call(replica))
             .filter(|replica| replica.is_dismissed(env) || replica.needs_rebuilding(env))
             .map(|replica| replica.core().state.group());
         for group in dismissed.collect::<Vec<_>>() {

@@ -14,6 +14,7 @@ use crate::health::Condition;
 use crate::message::Message;
 use crate::persist::LogRecord;
 use crate::query::Outlook;
+use crate::replica::Replica;
 use crate::roster::{Amendment, Change, Description, Roster, Stage};
 use crate::{MachineId, Moment, Start, Time};
 
@@ -185,7 +186,9 @@ impl Machine {
         if !edit(Arc::make_mut(&mut env.roster)) {
             return;
         }
-        if history(&env.roster) != before || env.roster.settings.revoked != revoked {
+        let is_gone = |replica: &Replica| env.roster.has_removed_group(replica.core().state.group());
+        let halts_any = self.replicas.active().any(is_gone);
+        if history(&env.roster) != before || halts_any || env.roster.settings.revoked != revoked {
             // No restart may find a replica of this lineage beside an older roster, which a rival's could replace. Nor may
             // it take a group for live whose replica has applied its whole log. And a restart that cannot reach the
             // roster's group goes by the revoked names on its disk.

@@ -43,6 +43,8 @@ type Extents = BTreeMap<Key, Fact>;
 struct Tally {
     records: u64,
     unreadable: RangeSet,
+    /// The keys for which no leaf was found. They are gaps until the roster knows of them.
+    unfound: RangeSet,
     /// Some of the unreadable leaves were not given up, and are still gaps.
     has_gaps: bool,
 }
@@ -69,6 +71,7 @@ impl Rebuild<'_> {
         for gap in gaps(below.values()) {
             self.fill_with_leaves(&gap, &below, sources, &mut tally).await?;
         }
+        self.fill_with_nothing(tally.unfound.iter().collect(), &below).await?;
         self.link.tell(Progress::Salvaged { records: tally.records }).await;
         self.note(Finding::Unreadable(Ranges::covering(tally.unreadable.iter().collect()))).await?;
         if tally.has_gaps {
@@ -120,7 +123,7 @@ impl Rebuild<'_> {
         Ok(extents)
     }
 
-    /// Fills a gap among the leaves, but for the keys whose latest leaf cannot be read and is not given up.
+    /// Fills a gap among the leaves, but for the keys that have no leaf, or whose latest cannot be read and is not given up.
     async fn fill_with_leaves(
         &self,
         gap: &Fences,
@@ -130,9 +133,15 @@ impl Rebuild<'_> {
     ) -> Attempt<()> {
         let mut salvage = Salvage::new(self.link, self.machines, sources, gap);
         let (mut nodes, mut bytes) = (Vec::new(), 0);
-        while let Some(SalvagedLeaf { fences, records, unreadable_in }) = salvage.next_leaf().await? {
-            let stays_a_gap =
+        while let Some(SalvagedLeaf { fences, records, unreadable_in, is_found }) =
+            salvage.next_leaf().await?
+        {
+            let is_passed_over =
                 !unreadable_in.is_empty() && !self.gives_up(&fences, unreadable_in, tally).await?;
+            if !is_found && !is_passed_over {
+                tally.unfound.insert(&fences);
+            }
+            let stays_a_gap = is_passed_over || !is_found;
             let size = overhead(&fences) + records.bytes();
             // The nodes of one adoption are neighbours.
             if bytes > 0 && (stays_a_gap || bytes + size > self.piece_bytes) {
@@ -146,7 +155,21 @@ impl Rebuild<'_> {
             let header = self.header(Level::LEAF, fences, extents);
             nodes.push(NewNode { header, contents: Contents::Records(records) });
         }
-        self.adopt(nodes).await
+        if nodes.is_empty() { Ok(()) } else { self.adopt(nodes).await }
+    }
+
+    /// Makes empty leaves for the keys that have none. The roster is told first, so that a replica which returns with a
+    /// leaf for them is kept, even if this run gets no further.
+    async fn fill_with_nothing(&self, unfound: Vec<Fences>, extents: &Extents) -> Attempt<()> {
+        if !unfound.is_empty() {
+            let version = self.recovery.number.first_version();
+            self.note(Finding::Unfound(version, Ranges::covering(unfound.clone()))).await?;
+        }
+        for fences in unfound {
+            let header = self.header(Level::LEAF, fences, extents);
+            self.adopt(vec![NewNode { header, contents: Contents::Records(Default::default()) }]).await?;
+        }
+        Ok(())
     }
 
     /// Reports an unreadable leaf, and returns whether it is given up. That takes the word of an operator who has been

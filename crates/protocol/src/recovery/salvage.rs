@@ -51,6 +51,8 @@ pub struct SalvagedLeaf {
     pub records: Arc<Records>,
     /// The groups that have a leaf for these keys which cannot be read, and which may be later.
     pub unreadable_in: Vec<GroupId>,
+    /// Some source had a leaf for these keys that could be read.
+    pub is_found: bool,
 }
 
 /// A leaf that a source has, or a part of one.
@@ -110,6 +112,7 @@ impl<'a> Salvage<'a> {
         let unreadable_in = unreadable.into_iter().map(Source::group).collect();
         let latest =
             latest_of_group.into_values().map(|(_, remnant)| remnant).max_by_key(|remnant| remnant.version);
+        let is_found = latest.is_some();
         let records = latest.map_or_else(Arc::default, |remnant| Arc::new(remnant.records.clip(&fences)));
 
         self.rest = rest.without(&fences).next();
@@ -118,7 +121,7 @@ impl<'a> Salvage<'a> {
                 reader.pieces.pop_front();
             }
         }
-        Ok(Some(SalvagedLeaf { fences, records, unreadable_in }))
+        Ok(Some(SalvagedLeaf { fences, records, unreadable_in, is_found }))
     }
 
     /// Reads until every source has a piece at hand, or has no more.

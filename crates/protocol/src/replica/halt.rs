@@ -27,19 +27,30 @@ impl Replica {
     }
 
     /// Whether it has a leaf, or log entries that may give it one.
-    pub(super) fn may_hold_records(&self) -> bool {
+    pub fn may_hold_records(&self) -> bool {
         let Core { consensus, state, .. } = &self.core;
         let has_leaf = state.nodes.overlapping(Level::LEAF, &Fences::all()).next().is_some();
         !is_roster_group(state.group()) && (has_leaf || consensus.last().index > consensus.applied().index)
     }
 
-    /// Whether its group was lost, and it may hold writes that the recovery did not read.
+    /// Whether its group is gone, and it may hold writes that a recovery did not read.
     pub fn is_unsalvaged(&self, env: &Env) -> bool {
         let group = self.core.state.group();
+        let goes_further =
+            || env.roster.salvaged_up_to(group).is_some_and(|read| self.core.consensus.last() > read);
         self.is_halted
             && !env.roster.is_salvaging(group)
-            && env.roster.salvaged_up_to(group).is_some_and(|read| self.core.consensus.last() > read)
+            && (goes_further() || self.may_hold_unfound_leaf(env))
             && self.may_hold_records()
+    }
+
+    /// Whether it has a leaf of keys for which some recovery found none, or log entries that may give it one.
+    fn may_hold_unfound_leaf(&self, env: &Env) -> bool {
+        let Core { consensus, state, .. } = &self.core;
+        env.roster.unfound().any(|(keys, replaced_at)| {
+            consensus.last().index > consensus.applied().index
+                || state.nodes.overlapping(Level::LEAF, keys).any(|leaf| leaf.header.version < replaced_at)
+        })
     }
 
     /// Passes on the reads that were waiting, and lets what is in the log reach the disk.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use rightlink_tree::{Fences, GroupId};
+use rightlink_tree::{Fences, GroupId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Roster, RunId};
@@ -21,6 +21,8 @@ pub enum Finding {
     AtRisk(Ranges),
     /// The leaves that the run could not read, whether it left them without an owner or gave them up.
     Unreadable(Ranges),
+    /// The keys for which the run found no leaf, and is about to make empty ones of this version.
+    Unfound(Version, Ranges),
 }
 
 /// The machines on which replicas of the lost groups were found, and how far the log of each replica went.
@@ -97,13 +99,13 @@ impl Ranges {
 
 /// Records a finding, unless a later run has taken over.
 pub fn note(roster: &mut Roster, run: RunId, finding: Finding) {
-    let Some(recovery) = roster.recoveries.open.as_mut().filter(|recovery| recovery.run == run) else {
-        return;
-    };
-    match finding {
-        Finding::Survivors(survivors) => recovery.survivors.merge(survivors),
-        Finding::AtRisk(ranges) => recovery.at_risk = ranges,
-        Finding::Unreadable(ranges) => recovery.unreadable = ranges,
+    match (finding, roster.recoveries.open.as_mut().filter(|recovery| recovery.run == run)) {
+        // This counts even then, since the run can go on making leaves until the later one has fenced its successor.
+        (Finding::Unfound(version, ranges), _) => roster.recoveries.remains.note_unfound(version, ranges),
+        (_, None) => {}
+        (Finding::Survivors(survivors), Some(recovery)) => recovery.survivors.merge(survivors),
+        (Finding::AtRisk(ranges), Some(recovery)) => recovery.at_risk = ranges,
+        (Finding::Unreadable(ranges), Some(recovery)) => recovery.unreadable = ranges,
     }
 }
 
