@@ -1,9 +1,10 @@
-//! Syncs that fail or hang.
+//! Syncs that fail or hang, and reads that hang.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, RwLock};
 
+use rightlink_disk::fs::{Call, MemoryFs};
 use rightlink_protocol::storage::*;
 
 use crate::rig::*;
@@ -73,4 +74,27 @@ fn a_hung_checkpoint_holds_up_neither_the_log_nor_reads() {
     assert_eq!(open.read(3), Some(page(3)));
     drop(shut);
     assert!(matches!(open.event(), DiskEvent::Stored));
+}
+
+#[test]
+fn reads_that_hang_hold_up_no_others_although_they_outnumber_the_threads() {
+    const HUNG: usize = 40;
+    let (fs, gate) = (MemoryFs::new(1 << 30, 1), Arc::new(RwLock::new(())));
+    let (open, _) = Rig::on(&fs).open();
+    open.store(adding(0..50));
+    let (passage, reads) = (gate.clone(), AtomicUsize::new(0));
+    fs.set_hook(move |call, path| {
+        let hangs =
+            call == Call::Read && path.ends_with("pages") && reads.fetch_add(1, Ordering::SeqCst) < HUNG;
+        drop(hangs.then(|| passage.read()));
+        Ok(())
+    });
+    let await_reads = |count| {
+        (0..count).for_each(|_| assert!(matches!(open.event(), DiskEvent::Read(_, Some(_)))));
+    };
+    let shut = gate.write();
+    (0..50).for_each(|id| open.disk.submit(DiskRequest::Verify(PageId(id))));
+    await_reads(50 - HUNG);
+    drop(shut);
+    await_reads(HUNG);
 }
