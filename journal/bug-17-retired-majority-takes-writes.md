@@ -54,3 +54,21 @@ case alone, and demands the same service in the same time.
 A member that returns with even one more log entry than was salvaged needs an operator's command, and its disk space until then. The roster has a few more bytes for each group that was ever lost.
 
 If half of the machines or fewer restart, and reach none that has kept running, their groups wait for more machines or for `vouch`, even those that have a majority. They used to serve after a second.
+
+## Second reading
+
+An independent reader **broke the rule that a replica may be dropped if its log goes no further than what was read.** In three scripts the last copy of acknowledged records was destroyed with no operator's word, and
+`save-remains` found no keys:
+
+- `rule11-last-copy-is-behind`: a member missed a handoff, and the receiver then lost every disk.
+- `rule11-returns-after-a-second-loss`: the successor lost every disk before an old member returned.
+- `rule11-returns-during-a-second-loss`: the same, but the member was started before the second loss was accepted, as `status` advises.
+
+Now a run tells the roster of the keys for which it found no leaf, before it makes empty leaves for them. A replica of any removed group that has an earlier leaf for those keys is unsalvaged. And a replica with records is dropped on
+the roster's word only when no recovery is open and every group has shown a leader (`machine/roll_call.rs`). That costs one question to each member of each group, the replica's disk space for as long as any group is down, and up to
+48 KiB in the roster. It does not cover a member of a group that still lives: when that catches up with its leader, it drops what the group has given away, as it always does.
+
+`rightlink remains` round-tripped 50,000 records, some of 60 KB, from a drained machine that had been killed and restarted. The scan after `restore` was the same as before the loss. Its reads now name the log that they expect, as the salvage's do;
+that is by reading, and has no test. The changed scripts and tests end with the same checks as before.
+
+In seed 3330 the simulator took every member, because it counted a drained machine that was still running as one. It now spares the last member, as it was meant to. With no member left, there is no way to save what such a machine keeps.

@@ -25,3 +25,8 @@ in `crates/cli/tests/processes/drain.rs`, tests the refusal.
 ## Cost
 
 A dead machine cannot be drained during an outage. A drained machine that reaches no leader of an old group does not exit until it does. The roster lists up to 256 such machines, and `status` asks them too.
+
+## Second reading
+
+An independent reader found that "a recovery has read at least as much" and "the group has retired" are no proof that the copy still exists. See [bug 17](bug-17-retired-majority-takes-writes.md#second-reading) for the cases and their fix,
+which applies to drained machines too. On real processes, a drained machine kept its unsalvaged replicas through a restart, and erased itself only after they were saved.

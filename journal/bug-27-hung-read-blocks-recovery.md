@@ -21,4 +21,12 @@ up only with `--unreadable`.
 
 ## Cost
 
-Each outstanding read carries its starting time. Reads that hang still keep their threads, so a disk on which many do may read nothing more until its process is restarted.
+Each outstanding read carries its starting time. Reads that hang keep their threads, so a disk on which more than 1,024 do reads nothing more until its process is restarted.
+
+## Second reading
+
+An independent reader made one mebibyte of the survivor's pages hang, on real processes, and **broke the fix**. Those reads took all sixteen threads, so every later leaf seemed unreadable too. The command that
+`status` gave then gave up 35,926 of 40,000 records. A restart would have met the same pages first.
+
+A thread whose read has taken half a second no longer counts against the sixteen (`disk/src/store/readers.rs`). `reads_that_hang_hold_up_no_others_although_they_outnumber_the_threads`, in the
+disk's tests, got no read at all without that. It costs one reading of the clock for each read of the device, and more threads on a disk that is that slow.

@@ -121,8 +121,11 @@ impl Disaster<'_> {
         }
         let share_wiped = pick(&[0.0, 0.5, 1.0], self.rng);
         for victim in victims {
-            // An empty disk gets the roster from another machine. With none left, there is no cluster to recover.
-            if self.living() == [victim] {
+            // An empty disk gets the roster from another machine. With none left, there is no cluster to recover. A drained
+            // machine may run on for the sake of a replica, but it is no member.
+            let is_no_help =
+                |&other: &MachineId| other == victim || self.world.roster().has_removed_machine(other);
+            if self.living().contains(&victim) && self.living().iter().all(is_no_help) {
                 continue;
             }
             self.world.inject(Fault::Crash(victim, pick(&CRASHES, self.rng)))?;
