@@ -12,7 +12,7 @@ An outside review listed these. Each was reported without a script.
 | Python's `str(Key)`, typed back, named another key | It escaped no backslash, and showed a short key as `b'k'` | It escapes as the program does | `test_the_program_reads_an_awkward_key_back_from_its_text` |
 | The guide's wait between two machines of an upgrade ended when no machine answered | `jq -e` of version 1.6 succeeds on empty input | The loop uses `jq -n` and `input`, which fails on it | `the_documented_wait_of_an_upgrade_ends_only_when_every_machine_is_up` in `cli/tests/processes/monitoring.rs` |
 | `check` lifted an operator's `hold moves`, so retention resumed | Both used one timer, which `check` overwrote and then cleared | `check` holds the same work under a name of its own | `a_check_does_not_lift_an_operators_hold_on_retention` in `cli/tests/processes/expiry.rs` |
-| `vouch` spoke of a dead machine's disk when its address led to another member, and could have vouched for that one | It never compared the id in the answer with the roster | It refuses an address of one member at which another answers. For an address that the roster lacks, it says who answered. The word goes over the connection that was checked | `vouch_does_not_take_one_machine_for_another` in `cli/tests/processes/commands.rs` |
+| `vouch` spoke of a dead machine's disk when its address led to another member, and could have vouched for that one | It never compared the id in the answer with the roster | It refuses an address of one member at which another answers. For an address that the roster lacks, it says who answered. The word goes over the connection that was checked. `hold`, which said that it had told every machine, checks too | `vouch_and_hold_do_not_take_one_machine_for_another` in `cli/tests/processes/commands.rs` |
 | `bench` exited with 0 although requests had failed | Only wrong answers counted | It prints its report and exits with 4 | `bench_does_not_succeed_if_its_requests_fail`, in the same file |
 | The failure metric's `denied` stayed at 0 | Only the machine's replies were counted, and a denied request never reaches it | Connections count whatever they refuse, and the gateway counts its denials | `denials_are_counted_in_every_protocol` in `cli/tests/processes/access/roles.rs` |
 | `/readyz` succeeded on a machine that was far behind | A replica did not compare itself with its mates | Pulses carry each replica's size, and `/readyz` applies the limits of `status` | `a_replica_is_not_ready_while_it_is_far_behind` in `sim/tests/status.rs` |

@@ -110,7 +110,7 @@ impl Fleet {
 
     /// A connection that gives up as early as [`Fleet::probe`] does. Some request must have been made before, which
     /// binds the fleet to its cluster.
-    pub(crate) fn connect_to_probe(&self, address: &str) -> AdminConnection {
+    pub fn connect_to_probe(&self, address: &str) -> AdminConnection {
         AdminConnection::new(address, &self.binding, self.probe_timeout(), self.tls.as_ref())
     }
 

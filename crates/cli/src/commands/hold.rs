@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use rightlink_census::Census;
+use rightlink_census::fleet::{Reply, for_each};
+use rightlink_census::{Census, Fleet};
 use rightlink_client::Error;
-use rightlink_protocol::admin::{AdminRequest, Chore};
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore};
 
 use crate::failure::{Exit, Result};
 use crate::output::{count, list, note};
@@ -45,8 +47,10 @@ pub async fn run(target: &Target, args: Args) -> Result {
     };
     let fleet = target.fleet()?;
     let roster = Census::take(&fleet).await?.roster;
-    let addresses: Vec<_> = roster.machines.into_values().map(|entry| entry.address).collect();
-    let replies = fleet.probe_all(&addresses, &AdminRequest::Hold(chore, args.duration)).await;
+    let addresses: Vec<_> = roster.machines.values().map(|entry| &entry.address).collect();
+    let hold = AdminRequest::Hold(chore, args.duration);
+    let replies =
+        for_each(&roster.machines, |(&id, entry)| tell(&fleet, id, &entry.address, hold.clone())).await;
     let missed: Vec<_> =
         addresses.iter().zip(replies).filter_map(|(at, reply)| Some((at, reply.err()?))).collect();
     if let Some((_, error)) = missed.first() {
@@ -61,4 +65,15 @@ pub async fn run(target: &Target, args: Args) -> Result {
     }
     note(format!("Told {}.", count(addresses.len(), "machine")));
     Ok(())
+}
+
+/// Sends the request to `machine`, and not to another that answers at its address.
+async fn tell(fleet: &Fleet, machine: MachineId, address: &str, request: AdminRequest) -> Reply {
+    let mut connection = fleet.connect_to_probe(address);
+    match connection.call(AdminRequest::Status).await? {
+        AdminReply::Status(status) if status.machine != machine => {
+            Err(Error::Refused { reason: format!("{address} leads to another machine"), kind: None })
+        }
+        _ => connection.call(request).await,
+    }
 }

@@ -223,7 +223,7 @@ fn bench_does_not_succeed_if_its_requests_fail() {
 }
 
 #[test]
-fn vouch_does_not_take_one_machine_for_another() {
+fn vouch_and_hold_do_not_take_one_machine_for_another() {
     let cluster = Cluster::up(3, "");
     cluster.local.kill(&[2]).unwrap();
     let (living, dead) = (cluster.local.address(0), cluster.local.address(2));
@@ -243,4 +243,5 @@ fn vouch_does_not_take_one_machine_for_another() {
         }
     });
     cluster.run(&format!("vouch {dead}")).fails(3, &format!("which the cluster knows as {living}"));
+    cluster.run("hold moves 1m").fails(4, &format!("not confirmed by {dead}"));
 }
