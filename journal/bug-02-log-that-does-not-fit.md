@@ -31,3 +31,7 @@ The list from which seeds draw a disk's injury has one more, and none fewer.
 ## Cost
 
 Format: two records of the log have a term more, and there is one new record.
+
+## Second reading
+
+An independent reader traced the replay through restarts, snapshots and dropped replicas, and found neither a missed misfit nor a false one. The added injury makes the seeds no weaker.

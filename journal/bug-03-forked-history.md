@@ -1,6 +1,6 @@
 # A replica with another history kept its wrong leaves, and led
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -28,3 +28,20 @@ other history's value.
 Format and protocol: about 12 bytes more in each Raft message and each line of a pulse, and up to 7 KiB in a group's row and in a snapshot.
 Availability: a replica that has missed more than 512 terms gets a whole snapshot, and supplies no page until then. A kept replica needs an operator.
 While it runs, a mate that reboots cannot prove its disk, since it lacks what that witness has applied.
+
+## Second reading
+
+An independent reader looked for other ways to lose the kept replica, or to use it. Three were real, and each has a test in `races::forks` that failed first.
+
+| Hole | Now | Test |
+|---|---|---|
+| A kept replica that had been replaced while it was down was dropped on its return | It stays | `a_kept_replica_is_not_dropped_when_another_takes_its_seat` |
+| `vouch --accept-loss` went ahead with survivors of two histories, of which it reads the log that looks newest | It refuses while two that are in touch differ | `no_loss_is_accepted_while_the_survivors_have_two_histories` |
+| It was read as the older copy of an unreadable leaf | It refuses | `a_kept_replica_is_not_read_as_an_older_copy` |
+
+A replica's status has one more field for this. A paused leader of the other history, in the same term as the group's, served no read. Reading found no way for the hashes of two honest replicas to differ.
+While a kept replica runs, a newcomer cannot prove its disk either, so that replica must be stopped before it can be replaced.
+
+**Still open:** rosters are compared by edition alone. On real processes, a disk of another history gave the cluster its own `repair-after` (`tests/known-issues/03-*`).
+It takes a majority that went back together with its watermarks, which is bug 5. No fix was tried: it needs a hash of history in the roster, and a rule for which history wins.
+By reading, such a roster could also retire groups, and a kept replica is still dropped if its group is retired, or overwritten if it has missed more than 512 terms.

@@ -21,3 +21,7 @@ An erasure begins with a durable note, `data-CLUSTER-MACHINE.drained`, and remov
 ## Cost
 
 None.
+
+## Second reading
+
+An independent reader traced a crash after each step of the erasure, and found nothing. That was by reading only.

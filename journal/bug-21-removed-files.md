@@ -14,7 +14,7 @@ Everything went through open descriptors, and nothing compared those with the na
 
 The log's name and length are checked before each sync is reported. Every file's name is checked before each checkpoint is reported, and ten times a
 second while the log is written. If one is gone, the node stops. To stop would close the last copy, so files that were only removed are first written back
-from their descriptors. That needs room, and the folder must still be there. The scrub now also restores a missing `identity`.
+from their descriptors. The scrub now also restores a missing `identity`.
 
 ## Test
 
@@ -24,3 +24,13 @@ Without the fix, the batch and the checkpoint were confirmed.
 ## Cost
 
 Speed: one `stat` for each sync of the log, which was not measured. Availability: a node whose directory is moved or removed now stops.
+
+## Second reading
+
+The fix made some slips worse, since a node that stops lets go of the last copy. An independent reader removed all the files of three running nodes, and in another run their directories.
+Neither cluster served again: the identity was not written back, and nothing was without its folder. A file that was removed during the writing was missed too.
+
+A node now also writes back its directory and its identity, and looks again after half a second until all the names stay. If there is no room for a second copy, it frees the removed file as it goes.
+`names::all_that_a_restart_needs_is_written_back_whatever_was_removed` failed without that, and `opened::tests` covers the full disk. The cost is that a directory which is wiped under a running node comes back.
+
+A node that is killed or loses power before it has noticed, which takes an idle one up to 20 seconds, has a wiped disk. Reading found no way for the check to stop a healthy node.

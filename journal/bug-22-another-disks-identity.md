@@ -13,7 +13,7 @@ The scrub repaired by name, and the name had come to mean another file. A waitin
 ## Fix
 
 Each of them first checks that the directory's name still leads to the directory that was opened, and so does the upkeep of the ballast.
-A member whose directory is covered also stops ([bug 21](bug-21-removed-files.md)). A cluster that has lost every `identity` file in some other way still cannot start.
+A member whose directory is covered also stops ([bug 21](bug-21-removed-files.md)).
 
 ## Test
 
@@ -23,3 +23,10 @@ Without the fix, both found the other disk's file overwritten.
 ## Cost
 
 None.
+
+## Second reading
+
+An independent reader removed `identity` from three stopped nodes, and the cluster never started again, although its data was whole. The data folder now holds a second copy, `identity.mirror`,
+from which a start restores the first. `startup::a_lost_identity_is_restored_from_its_mirror` failed without it. Only a node that has lost both must ask the cluster.
+
+`a_lost_identity_is_asked_for_again` and `data_without_its_identity_goes_to_no_other_cluster_or_machine` now remove the mirror too, and demand what they did before.

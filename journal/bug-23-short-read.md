@@ -21,3 +21,7 @@ A short read is a failed read, and is tried again. It counts as the end of the f
 ## Cost
 
 None.
+
+## Second reading
+
+An independent reader traced each read of a start, and found none that takes a short read for the end. That was by reading only.

@@ -13,7 +13,7 @@ Nothing else says which commit of the index counts, and the stamp's two copies w
 ## Fix
 
 The stamp is also kept in `stamp.mirror`, which is written before a commit is reported. A start uses it if the stamp is lost or leads to no sound index.
-A store is now set aside only if both files of the stamp, or both of the index, are damaged. What is set aside is still given up when the disk is full.
+A store is now set aside only if both files of the stamp, or both of the index, are damaged.
 
 ## Test
 
@@ -28,3 +28,10 @@ Four tests that demand that a lost, old or foreign stamp is noticed now do that 
 ## Cost
 
 Speed: two more small syncs for each checkpoint. Format: one more file.
+
+## Second reading
+
+An independent reader found the changed tests as strict as before. But a start on a full disk still deleted an unusable store, before it knew of any other copy. The store is now always set aside,
+and may be given up only once enough sound members of each of the machine's groups have answered to rebuild it. `recovery::what_was_set_aside_is_kept_on_a_full_disk_until_it_is_released` failed
+without that, and `races::set_aside` tests when the files are released. `what_was_set_aside_gives_way_to_the_copy_that_replaces_it` now releases them first.
+The cost is that a start fails on a disk with no room at all, even without its ballast, until an operator makes some.

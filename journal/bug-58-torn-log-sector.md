@@ -22,3 +22,7 @@ nothing that was confirmed, and are overwritten. Otherwise, and if no mark or wa
 ## Cost
 
 None.
+
+## Second reading
+
+An independent reader looked for a confirmed frame that could be overwritten, with a mark that is stale, missing or a stand-in's, and found none. That was by reading only.

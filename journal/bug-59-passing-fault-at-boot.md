@@ -27,3 +27,7 @@ found bad input. The failed reads have no test.
 ## Cost
 
 A node with a misspelt name or an expired certificate is now restarted every second, and says why each time.
+
+## Second reading
+
+An independent reader found the changed test as strict as before. A port that is in use still exits with 2, by design: it usually means a second node for the same machine, which must stay down.

@@ -24,3 +24,7 @@ Without the fix the second finds `Damaged`, and in the first the node waits to r
 
 Format and protocol: there is no rolling upgrade from format 5. Data comes over by a backup with the old program and a restore with the new.
 The client protocol and the format of backups are unchanged.
+
+## Second reading
+
+An independent reader checked that nothing is written before the format is known, with and without the identity file. That was by reading only.

@@ -33,12 +33,13 @@ impl Context {
     pub fn new(
         fs: Arc<dyn FileSystem>,
         dir: PathBuf,
+        constant_files: Vec<(PathBuf, Vec<u8>)>,
         before_sync: Option<SyncHook>,
         on_event: OnEvent,
         on_full: Box<dyn Fn() + Send + Sync>,
     ) -> Result<Context> {
         Ok(Context {
-            opened: Opened::new(fs.clone(), &dir)?,
+            opened: Opened::new(fs.clone(), &dir, constant_files)?,
             room: Room::new(fs.clone(), &dir),
             fs,
             dir,

@@ -11,7 +11,7 @@
 //! | `stamp.mirror` | The same, for when that is lost |
 //! | `watermark.link` | Which watermark belongs to this disk, if it has ever had one |
 //! | `ballast` | Nothing. It is given up when the disk is full |
-//! | `damaged/` | The files that were last found to be unusable. They are given up when the disk is full |
+//! | `damaged/` | The files that were last found to be unusable. They are given up when the disk is full, once the machine has released them |
 //!
 //! One thread writes the log, one writes the store, one the watermark if there is one, and a few read pages.
 //! None wakes without work to do. There is no clean shutdown: every start recovers as if from a crash.
@@ -63,7 +63,7 @@ pub struct Options {
     pub mark_path: Option<PathBuf>,
     /// Where the watermark is kept, as an absolute path: see [`watermark_path`]. With `None` there is none.
     pub watermark_path: Option<PathBuf>,
-    /// Small files outside the directory that a restart depends on, and that do not change while the disk is open.
+    /// Other small files that a restart depends on, and that do not change while the disk is open.
     /// Each comes with what it should hold, which the scrub restores if it is damaged.
     pub constant_files: Vec<(PathBuf, Vec<u8>)>,
     /// Lets a test make the disk fail or hang.
@@ -111,6 +111,7 @@ impl Disk {
         let context = Arc::new(Context::new(
             options.fs,
             dir.as_ref().to_owned(),
+            options.constant_files.clone(),
             options.before_sync,
             Box::new(on_event),
             Box::new(move || drop(wake_store.send(Job::WatchRoom))),
@@ -153,6 +154,7 @@ impl Disk {
             DiskRequest::Store(write) => drop(self.store.send(Job::Write(write))),
             DiskRequest::Read(page) => self.readers.submit(page, Source::Cache),
             DiskRequest::Verify(page) => self.readers.submit(page, Source::Device),
+            DiskRequest::ReleaseSetAside => self.context.room.release_set_aside(),
         }
     }
 }

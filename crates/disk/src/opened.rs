@@ -3,17 +3,25 @@
 //! A file that was removed, or hidden by a mount, can still be written and read through its descriptor, but no restart
 //! would find it. So the log's name is checked before each sync is reported, and every name before each checkpoint is.
 //! If one is gone, the disk fails. The descriptors may lead to the last copy of the data, as when a cleaning job runs on
-//! every machine. So files that were only removed are first written back, as a crash would have left them.
+//! every machine. So files that were only removed are first written back, as a crash would have left them, together with
+//! their directory and the constant files.
 
 use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
+use std::thread;
+use std::time::Duration;
 
-use crate::error::{DiskError, Doing, Result};
-use crate::fs::{File, FileId, FileSystem, replace_durably_with, retry_read};
+use crate::error::{DiskError, Doing, Result, is_out_of_room};
+use crate::fs::{
+    File, FileId, FileSystem, create_dir_durably, replace_durably, replace_durably_with, retry_read,
+};
 
 const COPY_BYTES: u64 = 1 << 20;
+/// Whatever removed one file may still be at work. So the names are looked at again after a pause, up to so many times.
+const PASSES: usize = 10;
+const PAUSE: Duration = Duration::from_millis(500);
 
 /// The data directory and the files in it, as this process opened them.
 pub(crate) struct Opened {
@@ -21,6 +29,8 @@ pub(crate) struct Opened {
     dir: PathBuf,
     dir_id: FileId,
     files: Mutex<BTreeMap<PathBuf, OpenedFile>>,
+    /// Each with what it should hold.
+    constant_files: Vec<(PathBuf, Vec<u8>)>,
     /// Says whether the files have been given up. Each write holds this, so that none changes them while they are copied.
     is_closed: RwLock<bool>,
 }
@@ -32,10 +42,21 @@ struct OpenedFile {
 }
 
 impl Opened {
-    pub fn new(fs: Arc<dyn FileSystem>, dir: &Path) -> Result<Opened> {
+    pub fn new(
+        fs: Arc<dyn FileSystem>,
+        dir: &Path,
+        constant_files: Vec<(PathBuf, Vec<u8>)>,
+    ) -> Result<Opened> {
         let found = fs.look_up(dir).and_then(|found| found.ok_or(io::ErrorKind::NotFound.into()));
         let (dir_id, _) = found.doing("look for", dir)?;
-        Ok(Opened { fs, dir: dir.to_owned(), dir_id, files: Mutex::default(), is_closed: RwLock::default() })
+        Ok(Opened {
+            fs,
+            dir: dir.to_owned(),
+            dir_id,
+            files: Mutex::default(),
+            constant_files,
+            is_closed: RwLock::default(),
+        })
     }
 
     pub fn add(&self, path: &Path, file: Arc<dyn File>) -> Result<()> {
@@ -82,28 +103,93 @@ impl Opened {
         paths.iter().try_for_each(|path| self.check(path, 0))
     }
 
-    /// Copies the files that were removed to their names. If anything else has taken a name, the directory is left alone.
+    /// Copies the files that were removed to their names, until they all stay there.
     fn write_back(&self) -> io::Result<()> {
+        let (mut files, mut dir_id) = (self.files.lock().unwrap().clone(), self.dir_id);
+        let mut last_error = io::Error::other("they were removed again and again");
+        for _ in 0..PASSES {
+            match self.write_back_once(&mut files, &mut dir_id) {
+                Ok(false) => return Ok(()),
+                Ok(true) => {}
+                Err(error) => last_error = error,
+            }
+            thread::sleep(PAUSE);
+        }
+        Err(last_error)
+    }
+
+    /// Notes the ids of what it creates, and returns whether there was anything to do. If something else has taken a
+    /// name, or the directory was only moved or hidden, all is left alone.
+    fn write_back_once(
+        &self,
+        files: &mut BTreeMap<PathBuf, OpenedFile>,
+        dir_id: &mut FileId,
+    ) -> io::Result<bool> {
+        let fs = &*self.fs;
+        let id_of = |path: &Path| fs.look_up(path).map(|found| found.map(|(id, _)| id));
+        let dir = id_of(&self.dir)?;
         let mut removed = Vec::new();
-        let files = self.files.lock().unwrap().clone();
-        for (path, OpenedFile { id, file }) in files {
-            match self.fs.look_up(&path)? {
-                Some((found, _)) if found == id => {}
-                None if self.is_in_place() => removed.push((path, file)),
-                _ => return Ok(()),
+        for (path, opened) in files {
+            match id_of(path)? {
+                Some(found) if found == opened.id => {}
+                None if dir == Some(*dir_id) || (dir.is_none() && opened.file.is_nameless()?) => {
+                    removed.push((path, opened));
+                }
+                _ => return Ok(false),
             }
         }
-        removed
-            .iter()
-            .try_for_each(|(path, file)| replace_durably_with(&*self.fs, path, |to| copy(&**file, to)))
+        if dir.is_none() {
+            create_dir_durably(fs, &self.dir)?;
+            *dir_id = id_of(&self.dir)?.ok_or(io::ErrorKind::NotFound)?;
+        }
+        let mut has_written = !removed.is_empty();
+        for (path, OpenedFile { id, file }) in removed {
+            replace_durably_with(fs, path, |to| {
+                *id = to.id()?;
+                copy(&**file, to, file.is_nameless()?)
+            })?;
+        }
+        for (path, contents) in &self.constant_files {
+            if !fs.exists(path)? {
+                replace_durably(fs, path, contents)?;
+                has_written = true;
+            }
+        }
+        Ok(has_written)
     }
 }
 
-fn copy(from: &dyn File, to: &dyn File) -> io::Result<()> {
+/// If there is no room for both, and `from` is about to be lost anyway, it gives up the space of what has been read.
+fn copy(from: &dyn File, to: &dyn File, may_consume: bool) -> io::Result<()> {
     let len = from.size()?;
-    (0..len).step_by(COPY_BYTES as usize).try_for_each(|offset| {
+    for offset in (0..len).step_by(COPY_BYTES as usize) {
         let mut bytes = vec![0; COPY_BYTES.min(len - offset) as usize];
         retry_read(|| from.read(offset, &mut bytes))?;
-        to.write(offset, &bytes)
-    })
+        match to.write(offset, &bytes) {
+            Err(error) if may_consume && is_out_of_room(&error) => {
+                from.punch_hole(0, offset + COPY_BYTES)?;
+                // Some file systems give space back only once that is durable.
+                from.sync()?;
+                to.write(offset, &bytes)?;
+            }
+            result => result?,
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fs::{MemoryFs, read_whole};
+
+    #[test]
+    fn a_file_that_fills_most_of_the_disk_can_be_written_back() {
+        let (fs, bytes) = (MemoryFs::new(8 << 20, 0), (0..7 << 20).map(|nth| nth as u8).collect::<Vec<_>>());
+        let [from, to] = ["/from", "/to"].map(|name| fs.open(Path::new(name)).unwrap());
+        from.write(0, &bytes).unwrap();
+        assert!(copy(&*from, &*to, false).is_err());
+        copy(&*from, &*to, true).and_then(|()| to.sync()).unwrap();
+        assert!(read_whole(&fs, Path::new("/to")).unwrap() == Some(bytes));
+    }
 }

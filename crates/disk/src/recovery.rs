@@ -82,6 +82,7 @@ pub(crate) fn recover(
             log: batches,
             mark,
             damaged: stamp.damaged,
+            has_set_aside: context.exists(SET_ASIDE)?,
             watermark,
             watermark_place,
         },
@@ -123,13 +124,11 @@ fn start_empty(context: &Arc<Context>, stamp_files: &StampFiles, found: Option<S
     Ok((Stamp { disk: Some(disk), ..stamp }, found))
 }
 
-/// Removes the data files. If they are `damaged` it keeps them for a person to look at, unless the disk is full.
-fn clear_data_files(context: &Context, damaged: bool) -> Result<()> {
+/// Removes the data files. With `keep` it sets them aside, since nobody knows yet whether there is another copy.
+fn clear_data_files(context: &Context, keep: bool) -> Result<()> {
     let (fs, aside) = (&*context.fs, context.dir.join(SET_ASIDE));
-    context.check_room();
-    let keep = damaged && !context.room.is_full();
     if keep {
-        create_dir_durably(fs, &aside).doing("create the directory", &aside)?;
+        context.with_room(|| create_dir_durably(fs, &aside)).doing("create the directory", &aside)?;
     }
     for name in data_files(context)? {
         let (path, kept) = (context.dir.join(name), aside.join(name));

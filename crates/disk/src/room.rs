@@ -5,7 +5,7 @@
 //! third, of its own.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -28,6 +28,7 @@ pub(crate) struct Room {
     waiting_writes: AtomicUsize,
     /// As of the last check, or `u64::MAX` before the first.
     free_bytes: AtomicU64,
+    is_set_aside_released: AtomicBool,
 }
 
 /// A write that found no room. The disk counts as full until this is dropped, whatever the file system
@@ -42,6 +43,7 @@ impl Room {
             full: Mutex::new(false),
             waiting_writes: AtomicUsize::new(0),
             free_bytes: AtomicU64::new(u64::MAX),
+            is_set_aside_released: AtomicBool::new(false),
         }
     }
 
@@ -72,13 +74,20 @@ impl Room {
         Waiting(self)
     }
 
-    /// Removes the files that were set aside. The copy that replaces them needs their room more than a person
-    /// needs to look at them.
-    pub fn drop_set_aside(&self) {
-        let _ = self.fs.remove(&self.dir.join(SET_ASIDE));
+    /// Allows the files that were set aside to be removed. Until now they may have been the last copy.
+    pub fn release_set_aside(&self) {
+        self.is_set_aside_released.store(true, Ordering::Relaxed);
     }
 
-    /// Gives up the ballast, and anything that was set aside.
+    /// Removes the files that were set aside, if they are released. The copy that replaces them needs their room more
+    /// than a person needs to look at them.
+    pub fn drop_set_aside(&self) {
+        if self.is_set_aside_released.load(Ordering::Relaxed) {
+            let _ = self.fs.remove(&self.dir.join(SET_ASIDE));
+        }
+    }
+
+    /// Gives up the ballast, and anything that was set aside and released.
     pub fn drop_ballast(&self) {
         self.drop_set_aside();
         let _ = self.fs.remove(&self.dir.join(BALLAST));

@@ -245,6 +245,8 @@ pub struct ReplicaStatus {
     pub proof: ProofStatus,
     /// It knows that it has lost data, and has not caught up since.
     pub is_forgetful: bool,
+    /// It is in touch with a replica that has applied other entries.
+    pub has_forked_mate: bool,
     pub voters: Vec<MachineId>,
     pub learners: Vec<MachineId>,
     pub applied: Index,

@@ -138,6 +138,8 @@ pub enum DiskRequest {
     Read(PageId),
     /// A read that the system's cache may not serve, so that it shows what a reboot would find.
     Verify(PageId),
+    /// The other machines hold all that this one did, so the files that were set aside may be given up for room. It has no answer.
+    ReleaseSetAside,
 }
 
 /// Append the batch, sync it, save the mark, sync the watermark, and only then report [`DiskEvent::Logged`]. Batches that are
@@ -209,4 +211,6 @@ pub struct Recovered {
     pub watermark_place: WatermarkPlace,
     /// Something that had been synced is known to be lost. A torn last batch does not count.
     pub damaged: bool,
+    /// This start or an earlier one found the store unusable, and its files are still kept.
+    pub has_set_aside: bool,
 }

@@ -15,6 +15,8 @@ use crate::identity::{Identity, Owner, Unreadable};
 
 /// The name of the file that says which machine of which cluster this is.
 pub const IDENTITY: &str = "identity";
+/// A second copy, in the data folder. If every machine lost the first, there would be nobody to ask.
+pub const IDENTITY_MIRROR: &str = "identity.mirror";
 const IDENTITY_DRAFT: &str = "identity.new";
 /// An empty file with the data folder's name and this ending says that an erasure has begun.
 const DRAINED: &str = ".drained";
@@ -30,7 +32,7 @@ pub struct Directory {
 pub enum Contents {
     Empty,
     Member(Box<Identity>),
-    /// There is data, but the identity file is missing or damaged. The cluster can tell us what was in it.
+    /// There is data, but both identity files are missing or damaged. The cluster can tell us what was in them.
     Orphaned(Owner),
     /// The machine has left its cluster, and was interrupted while it erased its data.
     Drained(Owner),
@@ -54,18 +56,20 @@ impl Directory {
         if let Some(owner) = self.entries()?.iter().find_map(drained_owner) {
             return Ok(Contents::Drained(owner));
         }
-        let path = self.path.join(IDENTITY);
-        // A read that fails says nothing about the file, so it ends this start and the next one tries again.
-        let file =
-            read_whole(&OsFs, &path).map_err(ServerError::while_trying_to("read the identity file"))?;
-        match file.as_deref().map(Identity::decode) {
-            Some(Ok(identity)) if identity.address == *address => Ok(Contents::Member(Box::new(identity))),
-            Some(Ok(other)) => {
-                Err(ServerError::OtherAddress { owner: other.address, address: address.clone() })
+        let identity = match read_identity(self.path.join(IDENTITY))? {
+            Some(identity) => identity,
+            None => {
+                let Some(owner) = self.owner_of_data()? else { return Ok(Contents::Empty) };
+                match read_identity(self.path.join(owner.folder_name()).join(IDENTITY_MIRROR))? {
+                    Some(identity) if identity.owner() == owner => identity,
+                    _ => return Ok(Contents::Orphaned(owner)),
+                }
             }
-            Some(Err(Unreadable::Format(version))) => Err(ServerError::UnknownFormat { path, version }),
-            Some(Err(Unreadable::Damaged)) | None => self.inspect_without_identity(),
+        };
+        if identity.address != *address {
+            return Err(ServerError::OtherAddress { owner: identity.address, address: address.clone() });
         }
+        Ok(Contents::Member(Box::new(identity)))
     }
 
     fn entries(&self) -> Result<Vec<String>, ServerError> {
@@ -86,20 +90,34 @@ impl Directory {
         )))
     }
 
-    fn inspect_without_identity(&self) -> Result<Contents, ServerError> {
-        let mut contents = Contents::Empty;
+    /// Returns whose data folder there is, in a directory without an identity.
+    fn owner_of_data(&self) -> Result<Option<Owner>, ServerError> {
+        let mut found = None;
         for entry in self.entries()? {
-            match (Owner::of_folder(&entry), &contents) {
-                (Some(owner), Contents::Empty) => contents = Contents::Orphaned(owner),
+            match (Owner::of_folder(&entry), found) {
+                (Some(owner), None) => found = Some(owner),
                 _ if EXPECTED_ENTRIES.contains(&entry.as_str()) => {}
                 _ => return Err(ServerError::NotOurs { path: self.path.clone(), entry }),
             }
         }
-        if let Contents::Orphaned(owner) = contents {
+        if let Some(owner) = found {
             // Otherwise it would be given an identity of this format, which the release that wrote it refuses.
             rightlink_disk::check_format(&OsFs, &self.path.join(owner.folder_name()))?;
         }
-        Ok(contents)
+        Ok(found)
+    }
+
+    /// Writes whichever of the identity's two files is missing or differs. The data folder must exist.
+    pub fn restore_identity(&self, identity: &Identity) {
+        let mirror = self.path.join(identity.owner().folder_name()).join(IDENTITY_MIRROR);
+        let contents = identity.encode();
+        for path in [self.path.join(IDENTITY), mirror] {
+            let differs = read_whole(&OsFs, &path).is_ok_and(|found| found.as_ref() != Some(&contents));
+            if differs && self.check_in_place().is_ok() {
+                // A full disk must not prevent a start, and the scrub tries again.
+                let _ = replace_durably(&OsFs, &path, &contents);
+            }
+        }
     }
 
     /// After a crash at any point, the file is either as it was or whole.
@@ -132,6 +150,17 @@ impl Directory {
         let path = self.path.join(owner.folder_name());
         create_dir_durably(&OsFs, &path)?;
         Ok(path)
+    }
+}
+
+/// Returns `None` if the file is missing or damaged.
+fn read_identity(path: PathBuf) -> Result<Option<Identity>, ServerError> {
+    // A read that fails says nothing about the file, so it ends this start and the next one tries again.
+    let file = read_whole(&OsFs, &path).map_err(ServerError::while_trying_to("read the identity file"))?;
+    match file.as_deref().map(Identity::decode) {
+        Some(Ok(identity)) => Ok(Some(identity)),
+        Some(Err(Unreadable::Format(version))) => Err(ServerError::UnknownFormat { path, version }),
+        Some(Err(Unreadable::Damaged)) | None => Ok(None),
     }
 }
 

@@ -20,6 +20,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         serving,
         proof,
         is_forgetful: false,
+        has_forked_mate: false,
         voters: MEMBERS.into(),
         learners: vec![],
         applied: Index(1),

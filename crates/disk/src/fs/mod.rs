@@ -90,6 +90,9 @@ pub trait File: Send + Sync {
 
     fn id(&self) -> io::Result<FileId>;
 
+    /// Says whether the file has no name anywhere, so that it is gone once it is closed.
+    fn is_nameless(&self) -> io::Result<bool>;
+
     /// Returns the file's length.
     fn size(&self) -> io::Result<u64>;
 

@@ -141,6 +141,10 @@ impl File for OsFile {
         self.cached.metadata().map(|about| FileId(about.dev(), about.ino()))
     }
 
+    fn is_nameless(&self) -> io::Result<bool> {
+        Ok(self.cached.metadata()?.nlink() == 0)
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.cached.metadata()?.len())
     }

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::mpsc;
 
 use rightlink_disk::{Disk, Options};
-use rightlink_protocol::storage::{DiskEvent, DiskRequest};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, StoreWrite};
 
 use crate::rig::*;
 
@@ -59,6 +59,38 @@ fn removed_files_fail_the_next_checkpoint_and_are_written_back() {
         let (open, recovered) = rig.open();
         assert!(!recovered.damaged && recovered.log == batches(3..=5), "{names:?}");
         assert_holds(&open, &recovered, 0..25);
+    }
+}
+
+/// A cleaning job takes the identity too, and perhaps the directories. It may not have finished when it is noticed.
+#[test]
+fn all_that_a_restart_needs_is_written_back_whatever_was_removed() {
+    let mishaps: [fn(&Rig); 3] = [
+        |rig| FILES.iter().chain(&["../identity"]).for_each(|name| fs::remove_file(rig.path(name)).unwrap()),
+        |rig| fs::remove_dir_all(rig.dir.parent().unwrap()).unwrap(),
+        // Writing the log back clears the name of its draft, and with that takes away the pages.
+        |rig| {
+            fs::create_dir(rig.path("log.new")).unwrap();
+            fs::rename(rig.path("pages"), rig.path("log.new/pages")).unwrap();
+            std::os::unix::fs::symlink("log.new/pages", rig.path("pages")).unwrap();
+            fs::remove_file(rig.path("log")).unwrap();
+        },
+    ];
+    for mishap in mishaps {
+        let root = Rig::in_memory();
+        let (rig, identity) = (Rig::borrowed(root.path("node/data")), root.path("node/identity"));
+        drop(filled(&rig));
+        fs::write(&identity, "mine").unwrap();
+        let options =
+            Options { constant_files: vec![(identity.clone(), b"mine".into())], ..Options::default() };
+        let (disk, _) = Disk::open(&rig.dir, options, drop).unwrap();
+        mishap(&rig);
+        disk.submit(DiskRequest::Store(covering(2, StoreWrite::default())));
+        drop(disk);
+        assert_eq!(fs::read_to_string(&identity).unwrap(), "mine");
+        let (open, recovered) = rig.open();
+        assert!(!recovered.damaged && recovered.log == batches(3..=5));
+        assert_holds(&open, &recovered, 0..20);
     }
 }
 

@@ -316,6 +316,25 @@ fn starts_that_fail_keep_what_is_being_set_aside() {
 }
 
 #[test]
+fn what_was_set_aside_is_kept_on_a_full_disk_until_it_is_released() {
+    let fs = MemoryFs::new(16 * MIB, 0);
+    let rig = Rig::on(&fs);
+    rig.open().0.store(adding(0..60));
+    let pages = read_whole(&fs, &rig.path("pages")).unwrap();
+    ruin_index(&rig, &fs);
+    fs.open(Path::new("/other"))
+        .unwrap()
+        .reserve(0, fs.capacity(&rig.dir).unwrap().free_bytes - MIB)
+        .unwrap();
+    for _ in 0..2 {
+        let (open, recovered) = rig.open();
+        open.store(adding(0..1));
+        assert!(read_whole(&fs, &rig.path("damaged/pages")).unwrap() == pages);
+        assert!(open.full.get() && recovered.has_set_aside);
+    }
+}
+
+#[test]
 fn what_was_set_aside_gives_way_to_the_copy_that_replaces_it() {
     let fs = MemoryFs::new(16 * MIB, 0);
     let rig = Rig::on(&fs);
@@ -324,6 +343,7 @@ fn what_was_set_aside_gives_way_to_the_copy_that_replaces_it() {
     ruin_index(&rig, &fs);
     let (open, _) = rig.open();
     assert!(fs.exists(&rig.path("damaged/pages")).unwrap());
+    open.disk.submit(DiskRequest::ReleaseSetAside);
     fill(&open);
     assert!(!open.full.get() && !fs.exists(&rig.path("damaged")).unwrap());
 }

@@ -106,13 +106,15 @@ pub struct Machine {
     /// The edition of the roster that a recovery last had written to the log, and the batch that holds it.
     logged_roster: Option<(u64, LogSeq)>,
     beat: Beat,
+    /// The disk keeps the files of an unusable store, and has not been told that it may give them up.
+    guards_set_aside: bool,
 }
 
 impl Machine {
     pub fn new(now: Time, config: Config, recovered: Recovered) -> Machine {
         let Config { me, start, roster, cache_bytes, limits } = config;
         let address = roster.address_of(me).cloned();
-        let watermark = recovered.watermark_place;
+        let (watermark, guards_set_aside) = (recovered.watermark_place, recovered.has_set_aside);
         let Recovery { replicas, lineage, roster, clock, log, pages } =
             Recovery::new(recovered, roster, start);
         let mut env = Env {
@@ -176,6 +178,7 @@ impl Machine {
             to_self: Vec::new(),
             logged_roster: None,
             beat: Beat::new(now),
+            guards_set_aside,
             env,
         }
     }
@@ -299,6 +302,10 @@ impl Machine {
             self.replicas.pulse(&mut self.env);
         }
         self.replicas.persist(&mut self.env, |request| effects.push(Effect::Disk(request)));
+        if self.guards_set_aside && self.replicas.are_held_elsewhere(&self.env) {
+            self.guards_set_aside = false;
+            effects.push(Effect::Disk(DiskRequest::ReleaseSetAside));
+        }
         self.post_envelopes(effects);
         effects.extend(self.env.replies.drain(..).map(|(client, response)| Effect::Reply(client, response)));
         let wake = self.env.wake.min(self.env.peers.next_due());

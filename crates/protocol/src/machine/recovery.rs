@@ -75,6 +75,12 @@ impl Machine {
         let replica = self.replicas.get(group);
         let replica =
             replica.ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
+        if replica.has_forked_from_leader(&self.env) {
+            return Err(invalid(format!(
+                "this machine has another history of group {group}, and no older copy. To go on without it, stop it, and \
+                 ask `rightlink status` again"
+            )));
+        }
         let page = replica.read_older_copy(&keys, &mut self.env);
         page.map(Sequel::Answer)
             .map_err(|_| Outcome::failed(FailureKind::Busy, "the machine is still reading its copy"))

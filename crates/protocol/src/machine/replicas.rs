@@ -135,6 +135,12 @@ impl Replicas {
             && self.active().all(|replica| replica.outlook(env) == Outlook::NoMajority)
     }
 
+    /// Whether the roster is up to date, and enough sound members of each group have answered to rebuild its replica here.
+    pub fn are_held_elsewhere(&self, env: &Env) -> bool {
+        let is_roster_known = !env.roster_check.is_pending() && !env.roster_check.awaits_callers();
+        is_roster_known && self.iter().all(Replica::has_word_of_mates)
+    }
+
     /// The group's state, if this machine leads it and has applied all that came before its term.
     pub fn current_state(&self, group: GroupId, env: &Env) -> Result<&GroupState, Outlook> {
         match (self.outlook(group, env), self.get(group).map(Replica::core)) {

@@ -179,6 +179,16 @@ impl View {
             let is_known = self.roster.has_removed_group(group) || group == self.roster.home();
             return if is_known { Ok(()) } else { Err(format!("there is no group {group}")) };
         }
+        // The log that looks newest would be salvaged, and the other replica then dropped.
+        let forked = self.replicas(group).filter(|(_, replica)| replica.has_forked_mate);
+        let forked: Vec<_> = forked.map(|(machine, _)| self.address(machine).to_string()).collect();
+        if !forked.is_empty() {
+            return Err(format!(
+                "each of {} has another history of group {group} than some other, and only one history can be kept. \
+                 Stop the machine that ran on an old disk, move its directory away, and ask `rightlink status` again",
+                forked.join(" and ")
+            ));
+        }
         let voters = self.voters(group);
         let is_sound = |(machine, replica): &(MachineId, &ReplicaStatus)| {
             voters.contains(machine)

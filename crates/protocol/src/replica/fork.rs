@@ -5,7 +5,8 @@
 //!
 //! One of the two has a history that is not the group's. If it is known to have lost data, and the other leads, it
 //! is emptied and rebuilt as a wiped disk is. Otherwise it may hold the last copy of acknowledged writes, as when
-//! a majority has gone back together. It is then kept as it is, takes no part, and tells operators so.
+//! a majority has gone back together. It is then kept as it is, even once it has lost its seat, takes no part, and tells
+//! operators so.
 
 use super::{Core, Replica, Standing};
 use crate::env::Env;
@@ -20,9 +21,15 @@ impl Standing {
 
 impl Replica {
     /// Whether the group is led by a replica with another history, on a membership no older than this one's.
-    pub(super) fn has_forked_from_leader(&self, env: &Env) -> bool {
+    pub fn has_forked_from_leader(&self, env: &Env) -> bool {
         let generation = self.core.consensus.membership().generation;
         self.core.mates.live_leaders(generation, env).any(|leader| leader.shows_fork(&self.core))
+    }
+
+    /// Whether any replica that is in touch has another history, even if nobody leads.
+    pub fn has_forked_mate(&self, env: &Env) -> bool {
+        let mates = self.mates(env).into_iter();
+        mates.filter_map(|mate| self.core.mates.live(mate, env)).any(|mate| mate.shows_fork(&self.core))
     }
 
     /// Whether this replica must be dropped, so that an empty one can take its place.

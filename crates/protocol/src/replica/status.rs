@@ -35,6 +35,7 @@ impl Replica {
                 false => self.proof.status(&self.core, env),
             },
             is_forgetful: self.is_forgetful(),
+            has_forked_mate: self.has_forked_mate(env),
             voters: consensus.membership().voters.clone(),
             learners: consensus.membership().learners.clone(),
             applied: consensus.applied().index,

@@ -26,6 +26,12 @@ fn stopped_member() -> (TempDir, Options, Box<Roster>) {
     (dir, node.stop(), roster)
 }
 
+/// Removes the second copy of a stopped member's identity.
+fn remove_mirror(options: &Options) {
+    let mirror = files(&options.dir).into_keys().find(|path| path.ends_with("identity.mirror"));
+    fs::remove_file(mirror.unwrap()).unwrap();
+}
+
 #[test]
 fn a_port_in_use_is_reported_before_the_directory_is_made() {
     let parent = tempdir().unwrap();
@@ -109,6 +115,19 @@ fn a_wiped_directory_waits_again() {
     assert_eq!(Node::start(options).applicants().len(), 1);
 }
 
+/// There may be nobody to ask, as when every machine has lost the file.
+#[test]
+fn a_lost_identity_is_restored_from_its_mirror() {
+    let (dir, options, _) = stopped_member();
+    let path = dir.path().join("identity");
+    let identity = fs::read(&path).unwrap();
+    for damage in [Some(&identity[1..]), None] {
+        damage.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+        let _node = Node::start(options.clone());
+        eventually("the file is back", || fs::read(&path).ok().filter(|file| *file == identity));
+    }
+}
+
 #[test]
 fn a_lost_identity_is_asked_for_again() {
     let (dir, options, roster) = stopped_member();
@@ -117,6 +136,7 @@ fn a_lost_identity_is_asked_for_again() {
     let options = Options { join: vec![stand_in_member(roster)], ..options };
     for damage in [Some(&identity[1..]), None] {
         damage.map_or_else(|| fs::remove_file(&path), |bytes| fs::write(&path, bytes)).unwrap();
+        remove_mirror(&options);
         let _node = Node::start(options.clone());
         eventually("the file is back", || fs::read(&path).ok().filter(|file| *file == identity));
     }
@@ -126,6 +146,7 @@ fn a_lost_identity_is_asked_for_again() {
 fn data_without_its_identity_goes_to_no_other_cluster_or_machine() {
     let (dir, own, roster) = stopped_member();
     fs::remove_file(dir.path().join("identity")).unwrap();
+    remove_mirror(&own);
     let before = files(dir.path());
 
     let elsewhere = Node::start(joining(dir.path(), &stand_in_member(roster.clone())));

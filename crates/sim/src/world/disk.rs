@@ -260,6 +260,7 @@ impl Disk {
                 WatermarkPlace::Nowhere
             },
             damaged: image.damaged,
+            has_set_aside: false,
         }
     }
 
@@ -283,6 +284,7 @@ impl Disk {
             DiskRequest::Store(write) => self.stores.push_back(write),
             DiskRequest::Read(page) | DiskRequest::Verify(page) if self.image.hung.contains(&page) => {}
             DiskRequest::Read(page) | DiskRequest::Verify(page) => self.reads.push(page),
+            DiskRequest::ReleaseSetAside => {}
         }
     }
 

@@ -349,6 +349,10 @@ impl File for MemoryFile {
         Ok(FileId(0, self.inode as u64))
     }
 
+    fn is_nameless(&self) -> io::Result<bool> {
+        Ok(!self.fs.state().names.values().any(|entry| *entry == Entry::File(self.inode)))
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.call(Call::Stat, |inode, _| Ok(inode.len))
     }

@@ -16,6 +16,8 @@ pub struct Disk {
     watermark: Option<Mark>,
     /// While this is set, batches wait for [`Disk::sync_one`].
     pub is_stalled: bool,
+    /// An unusable store is kept, and has not been released.
+    pub has_set_aside: bool,
 }
 
 impl Disk {
@@ -28,6 +30,10 @@ impl Disk {
             }
             DiskRequest::Read(page) | DiskRequest::Verify(page) => {
                 Some(DiskEvent::Read(page, self.pages.get(&page).cloned()))
+            }
+            DiskRequest::ReleaseSetAside => {
+                self.has_set_aside = false;
+                None
             }
             DiskRequest::Store(write) => {
                 self.pages.extend(write.pages.iter().map(|(id, records)| (*id, Records::clone(records))));
@@ -63,6 +69,11 @@ impl Disk {
         (self.rows, self.pages, self.covered) = (backup.rows, backup.pages, backup.covered);
     }
 
+    /// Sets the whole store aside, as a start does that finds it unusable.
+    pub fn set_aside(&mut self) {
+        self.restore(Disk { has_set_aside: true, ..Disk::default() });
+    }
+
     /// Makes every page read as damaged.
     pub fn lose_pages(&mut self) {
         self.pages.clear();
@@ -83,6 +94,7 @@ impl Disk {
             covered: self.covered,
             log: log.map(|batch| batch.bytes.clone()).collect(),
             mark: self.watermark.clone(),
+            has_set_aside: self.has_set_aside,
             ..Recovered::default()
         }
     }

@@ -1,12 +1,17 @@
 //! A replica that has applied other entries than its group is found out before anyone relies on it.
 
-use rightlink_wire::{Op, Outcome, Write};
+use std::time::Duration;
+
+use rightlink_tree::Fences;
+use rightlink_wire::{Address, Op, Outcome, Write};
 
 use super::disk::Disk;
-use super::trio::{Packet, Trio, found, get};
-use crate::MachineId;
-use crate::admin::ProofStatus;
+use super::trio::{GROUP, Packet, Trio, found, get};
+use crate::admin::{AdminRequest, ProofStatus};
 use crate::consensus::Kind;
+use crate::recovery::{Action, Failure, Procedure, Progress, RecoveryRequest, Waivers};
+use crate::roster::RunId;
+use crate::{Limits, MachineId, Time};
 
 const ALL: [MachineId; 3] = [MachineId(1), MachineId(2), MachineId(3)];
 const FORKED: MachineId = ALL[0];
@@ -109,6 +114,76 @@ fn a_sound_disk_with_another_history_is_kept_and_takes_no_part() {
         demand_no_wrong_answer(&mut trio, FORKED);
         assert_eq!((trio.led_term(FORKED), trio.nodes(FORKED)), (None, kept));
     }
+}
+
+/// Returns a group in which [`FORKED`] is kept, with another history whose log looks the newest.
+fn with_kept_replica() -> Trio {
+    let (mut trio, forked) = fork(4, 40);
+    *trio.disk(FORKED) = forked;
+    trio.restart(FORKED);
+    trio.run_ms(3000);
+    assert_eq!(trio.proof(FORKED), ProofStatus::Forked);
+    trio
+}
+
+#[test]
+fn a_kept_replica_is_not_dropped_when_another_takes_its_seat() {
+    let mut trio = with_kept_replica();
+    let (kept, leader) = (trio.nodes(FORKED), await_leader(&mut trio));
+    trio.suspend(FORKED);
+    trio.add_spare(leader);
+    trio.ask(leader, &AdminRequest::Drain(FORKED)).unwrap();
+    trio.run_ms(20_000);
+    trio.restart(FORKED);
+    trio.run_ms(5000);
+    let status = trio.machine(OTHERS[0]).status();
+    assert!(
+        status.replicas.iter().any(|replica| replica.group == GROUP && !replica.voters.contains(&FORKED))
+    );
+    assert!(!trio.machine(FORKED).roster().members_of(GROUP).contains(&FORKED));
+    assert!(trio.machine(FORKED).status().replicas.iter().any(|replica| replica.group == GROUP));
+    assert_eq!((trio.proof(FORKED), trio.nodes(FORKED)), (ProofStatus::Forked, kept));
+}
+
+#[test]
+fn a_kept_replica_is_not_read_as_an_older_copy() {
+    let request = AdminRequest::Recover(RecoveryRequest::OlderCopy(GROUP, Fences::all()));
+    assert!(with_kept_replica().ask(FORKED, &request).is_err_and(|why| why.contains("another history")));
+}
+
+/// A recovery would take the records of the log that looks newest, and then drop the other replica.
+#[test]
+fn no_loss_is_accepted_while_the_survivors_have_two_histories() {
+    let (mut trio, [survivor, gone]) = (with_kept_replica(), OTHERS);
+    trio.suspend(gone);
+    // After a reboot it waits for the third, so the group has one sound disk and counts as lost.
+    trio.disk(FORKED).lose_mark();
+    trio.restart(FORKED);
+    trio.run_ms(3000);
+    let roster = trio.machine(survivor).roster().clone();
+    let (groups, seeds) =
+        (roster.groups.keys().copied().collect(), vec![roster.machines[&survivor].address.clone()]);
+    let mut procedure =
+        Procedure::new(RunId(1), groups, seeds, Waivers::default(), Duration::ZERO, &Limits::default());
+    let mut now = Time::ZERO;
+    let result = loop {
+        match procedure.poll(now) {
+            Action::Ask(requests) => {
+                let ask = |(address, request): (Address, _)| match roster.machine_at(&address) {
+                    Some(machine) if machine != gone => trio.ask(machine, &request),
+                    _ => Err("it is down".into()),
+                };
+                procedure.handle_replies(requests.into_iter().map(ask).collect());
+            }
+            Action::Wait(span) => {
+                trio.run_ms(span.as_millis() as u32);
+                now = now + span;
+            }
+            Action::Tell(progress) => assert!(!matches!(progress, Progress::Planned(_)), "{progress:?}"),
+            Action::Finish(result) => break result,
+        }
+    };
+    assert!(matches!(&result, Err(Failure::Refused(why)) if why.contains("another history")), "{result:?}");
 }
 
 #[test]

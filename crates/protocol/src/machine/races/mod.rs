@@ -11,6 +11,7 @@ mod forks;
 mod incarnations;
 mod reads;
 mod recovery;
+mod set_aside;
 mod thrifty;
 mod trio;
 mod votes;

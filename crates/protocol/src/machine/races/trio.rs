@@ -8,7 +8,7 @@ use rightlink_tree::{Fact, GroupId};
 use rightlink_wire::{Op, Outcome, Request, Write};
 
 use super::disk::Disk;
-use crate::admin::{AdminRequest, Chore, ProofStatus};
+use crate::admin::{AdminReply, AdminRequest, Chore, ProofStatus};
 use crate::consensus::{Kind, RaftMessage};
 use crate::message::Message;
 use crate::replica::ReplicaMessage;
@@ -112,6 +112,18 @@ impl Trio {
         let config = Config { me, start, roster, cache_bytes: 1 << 20, limits: Limits::default() };
         let machine = Machine::new(Time::ZERO, config, disk.recover());
         self.hosts.insert(me, Host { machine, disk, now: Time::ZERO, is_suspended: false });
+    }
+
+    /// Admits a fourth machine through `member`, for a test that needs somewhere to move a replica to.
+    pub fn add_spare(&mut self, member: MachineId) {
+        let applicant =
+            Applicant { address: "m4".into(), zone: String::new(), start: Start(self.serial + 2) };
+        let Ok(AdminReply::Roster(roster)) = self.ask(member, &AdminRequest::Join(applicant)) else {
+            panic!("the machine was not admitted")
+        };
+        let founding = std::mem::replace(&mut self.roster, *roster);
+        self.boot(MachineId(4), Disk::default());
+        self.roster = founding;
     }
 
     /// Kills a machine's process and starts another at once.
@@ -255,8 +267,7 @@ impl Trio {
     }
 
     fn deliver(&mut self, packet: Packet) {
-        let host = self.host(packet.to);
-        if !host.is_suspended {
+        if let Some(host) = self.hosts.get_mut(&packet.to).filter(|host| !host.is_suspended) {
             host.machine.handle_envelope(host.now, packet.envelope);
         }
     }
@@ -294,6 +305,15 @@ impl Trio {
     pub fn call(&mut self, to: MachineId, op: Op) -> Outcome {
         let request = self.submit(to, op);
         self.wait(request)
+    }
+
+    /// Makes an operator's request, and returns the reply or the reason for its failure.
+    #[track_caller]
+    pub fn ask(&mut self, to: MachineId, request: &AdminRequest) -> Result<AdminReply, String> {
+        match self.call(to, request.into()) {
+            Outcome::Admin(reply) => Ok(crate::codec::decode(&reply).expect("it is a reply")),
+            other => Err(format!("{other:?}")),
+        }
     }
 
     /// Writes the tests' one key, which must succeed.
