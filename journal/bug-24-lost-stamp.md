@@ -35,3 +35,10 @@ An independent reader found the changed tests as strict as before. But a start o
 and may be given up only once enough sound members of each of the machine's groups have answered to rebuild it. `recovery::what_was_set_aside_is_kept_on_a_full_disk_until_it_is_released` failed
 without that, and `races::set_aside` tests when the files are released. `what_was_set_aside_gives_way_to_the_copy_that_replaces_it` now releases them first.
 The cost is that a start fails on a disk with no room at all, even without its ballast, until an operator makes some.
+
+The log's head had the same weakness, and its loss cut the whole log. It is now also kept in `log.head.mirror`, at two more small syncs for each start and each change of the log's length.
+And a stamp that could not be read failed the start although its mirror was sound. `damaged_log::either_file_of_the_head_is_enough_and_restores_the_other` and
+`recovery::a_start_needs_only_one_readable_file_of_a_note` failed first. Two tests that lose the head now lose both its files (`a_missing_file_of_the_log_is_damage_and_spares_the_store`,
+`a_power_cut_during_a_repair_does_not_hide_the_damage`). Four tests of a note's two copies now remove the mirror, which would hide a failure (`either_copy_of_a_note_is_enough`,
+`the_scrub_repairs_one_copy_before_the_other_is_damaged`, `a_torn_copy_of_a_note_is_repaired_before_the_other_is_written_over`, `a_lost_write_of_one_copy_of_a_note_costs_nothing`).
+The disk's seeds let the log wait for a stalled repair of the head's mirror, as they did for the head.

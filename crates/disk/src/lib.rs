@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `log` | Frames of batches, written over space that older frames have used |
 //! | `log.head` | The log's length, and which of its frames count |
+//! | `log.head.mirror` | The same, for when that is lost |
 //! | `pages` | Pages of records, wherever there was room |
 //! | `index` | The rows, and the place and checksum of each page, in sorted runs |
 //! | `index.mirror` | A second copy of the index |

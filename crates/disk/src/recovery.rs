@@ -21,8 +21,14 @@ use crate::stamp::{self, DiskId, Stamp, StampFiles};
 use crate::store::{self, FoundStore, Store};
 use crate::watermark::Watermark;
 
-const DATA_FILES: [&str; 5] =
-    [store::INDEX_FILES[0], store::INDEX_FILES[1], store::PAGE_FILE, log::FILE, log::HEAD_FILE];
+const DATA_FILES: [&str; 6] = [
+    store::INDEX_FILES[0],
+    store::INDEX_FILES[1],
+    store::PAGE_FILE,
+    log::FILE,
+    log::HEAD_FILES[0],
+    log::HEAD_FILES[1],
+];
 
 /// Creates the directory if need be, and keeps other processes out of it.
 pub(crate) fn lock(fs: &dyn FileSystem, dir: &Path) -> Result<Lock> {
@@ -51,10 +57,12 @@ pub(crate) fn recover(
     mark_path: Option<PathBuf>,
     watermark_file: Option<&Watermark>,
 ) -> Result<(Log, Store, Recovered)> {
-    let (stamp_files, stamps) = StampFiles::open(context)?;
-    let (mut stamp, (mut found_store, found_log)) = match find(context, &stamps)? {
-        Some(found) => found,
-        None => start_empty(context, &stamp_files, stamps.first().copied())?,
+    let (stamp_files, stamps, failed_read) = StampFiles::open(context)?;
+    let (mut stamp, (mut found_store, found_log)) = match (find(context, &stamps)?, failed_read) {
+        (Some(found), _) => found,
+        // The file that could not be read may lead to a sound store.
+        (None, Some(error)) => return Err(error),
+        (None, None) => start_empty(context, &stamp_files, stamps.first().copied())?,
     };
 
     // A mark that is ahead of the log stays, since it is the only evidence that the disk has gone back. The batch that

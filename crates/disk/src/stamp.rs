@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
-use crate::error::Result;
+use crate::error::{DiskError, Result};
 use crate::note::Note;
 use crate::space::Place;
 
@@ -31,11 +31,17 @@ pub(crate) struct Stamp {
 pub(crate) struct StampFiles([Note; 2]);
 
 impl StampFiles {
-    /// Returns the stamps that are intact, the one to try first in front.
-    pub fn open(context: &Arc<Context>) -> Result<(StampFiles, Vec<Stamp>)> {
-        let (main, first) = Note::open(context, FILES[0])?;
-        let (mirror, second) = Note::open(context, FILES[1])?;
-        Ok((StampFiles([main, mirror]), first.into_iter().chain(second).collect()))
+    /// Returns the stamps that are intact, the one to try first in front, and the error if a file could not be read.
+    pub fn open(context: &Arc<Context>) -> Result<(StampFiles, Vec<Stamp>, Option<DiskError>)> {
+        let notes = [Note::open_unread(context, &FILES[..1])?, Note::open_unread(context, &FILES[1..])?];
+        let (mut stamps, mut failed_read) = (Vec::new(), None);
+        for note in &notes {
+            match note.load::<Stamp>() {
+                Err(error) if error.is_failed_read() => failed_read = Some(error),
+                stamp => stamps.extend(stamp?),
+            }
+        }
+        Ok((StampFiles(notes), stamps, failed_read))
     }
 
     /// Makes `stamp` durable.

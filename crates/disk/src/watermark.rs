@@ -88,7 +88,7 @@ impl Watermark {
         if path.is_none() && !has_link {
             return Ok(None);
         }
-        let (note, link) = Note::open::<Link>(context, LINK_FILE)?;
+        let (note, link) = Note::open::<Link>(context, &[LINK_FILE])?;
         let note = Arc::new(note);
         // A damaged link may have said that the watermark is stale.
         let may_have_kept_one = has_link && link.as_ref().is_none_or(|link| link.id.is_some());

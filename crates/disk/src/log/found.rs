@@ -8,7 +8,7 @@ use rightlink_protocol::storage::{LogSeq, Mark};
 use super::file::{Head, LogFile};
 use super::frame::{RunId, SECTOR_BYTES};
 use super::scan::{Prefix, Run, scan};
-use super::{FILE, HEAD_FILE, Log};
+use super::{FILE, HEAD_FILES, Log};
 use crate::context::Context;
 use crate::error::{DiskError, Result};
 use crate::file::DataFile;
@@ -45,7 +45,7 @@ impl FoundLog {
 
     pub fn read(context: &Arc<Context>, disk: DiskId, covered: LogSeq) -> Result<FoundLog> {
         let file = DataFile::open(context, FILE)?;
-        let (note, head) = Note::open::<Head>(context, HEAD_FILE)?;
+        let (note, head) = Note::open::<Head>(context, &HEAD_FILES)?;
         let head = head.filter(|head| head.disk == disk);
         let mut lost = head.is_none();
         let mut head = head.unwrap_or(Head { disk, len: 0, runs: Vec::new() });

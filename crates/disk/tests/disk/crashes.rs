@@ -111,7 +111,7 @@ fn a_power_cut_during_a_repair_does_not_hide_the_damage() {
     rig.open().0.append_all(1..=5);
     rig.open().0.store(covering(1, adding(1..=5)));
     let good = rig.backup();
-    for names in [&["log"][..], &["log.head"], &["pages"], &INDEX, &STAMP] {
+    for names in [&["log"][..], &HEAD, &["pages"], &INDEX, &STAMP] {
         let mut damaged = good.clone();
         names.iter().for_each(|name| damaged.0.get_mut(*name).unwrap().truncate(10));
         for cut in cuts_during(&damaged, |rig, _| drop(rig.open())) {

@@ -70,12 +70,23 @@ fn a_truncated_log_is_damaged_wherever_it_ends() {
 }
 
 #[test]
+fn either_file_of_the_head_is_enough_and_restores_the_other() {
+    let rig = Rig::in_memory();
+    eight_batches(&rig);
+    for name in [HEAD[0], HEAD[1], HEAD[0]] {
+        fs::write(rig.path(name), [0; 8192]).unwrap();
+        let (_, recovered) = rig.open();
+        assert!(!recovered.damaged && recovered.log == batches(1..=8), "{name}");
+    }
+}
+
+#[test]
 fn a_missing_file_of_the_log_is_damage_and_spares_the_store() {
-    for name in ["log", "log.head"] {
+    for names in [&["log"][..], &HEAD] {
         let rig = Rig::new();
         eight_batches(&rig);
         rig.open().0.store(covering(2, adding(1..=3)));
-        fs::remove_file(rig.path(name)).unwrap();
+        names.iter().for_each(|name| fs::remove_file(rig.path(name)).unwrap());
         let (open, recovered) = rig.open();
         assert!(recovered.damaged && recovered.log.is_empty());
         assert_holds(&open, &recovered, 1..=3);

@@ -210,8 +210,8 @@ fn either_copy_of_a_note_is_enough() {
         for offset in (0..48).chain(4096..4096 + 48) {
             for damage in [Rig::flip, Rig::garble] {
                 rig.restore(&backup);
-                // The mirror would make up for both copies of the stamp.
-                fs::remove_file(rig.path(STAMP[1])).unwrap();
+                // The mirror would make up for both copies.
+                fs::remove_file(rig.path(&format!("{name}.mirror"))).unwrap();
                 damage(&rig, name, offset, offset);
                 assert!(!assert_all_or_nothing(&rig, name));
             }

@@ -41,7 +41,7 @@ fn nothing_is_reported_after_a_failed_sync() {
 
 #[test]
 fn a_failed_sync_at_the_start_is_an_error_and_not_damage() {
-    for name in ["log", "log.head", "pages", "index", "stamp", "stamp.mirror"] {
+    for name in ["log", "log.head", "log.head.mirror", "pages", "index", "stamp", "stamp.mirror"] {
         let mut rig = Rig::new();
         rig.open().0.store(adding(1..=3));
         rig.before_sync =

@@ -138,6 +138,29 @@ fn verifying_a_page_finds_damage_that_the_cache_hides() {
     assert_eq!((open.read(0), open.verify(0)), (Some(page(0)), None));
 }
 
+/// Leaves a note with only the two copies in its first file.
+fn remove_mirror(rig: &Rig, fs: &MemoryFs, name: &str) {
+    fs.remove(&rig.path(&format!("{name}.mirror"))).and_then(|()| fs.sync_dir(&rig.dir)).unwrap();
+}
+
+#[test]
+fn a_start_needs_only_one_readable_file_of_a_note() {
+    for names in [STAMP, HEAD] {
+        let spoil =
+            |rig: &Rig, fs: &MemoryFs, name| [0, 4096].map(|at| fs.make_unreadable(&rig.path(name), at));
+        for (name, other) in [(names[0], names[1]), (names[1], names[0])] {
+            let (rig, fs) = filled(0);
+            spoil(&rig, &fs, name);
+            assert_intact(&rig);
+
+            // The error may pass, so nothing is given up for it.
+            spoil(&rig, &fs, name);
+            fs.remove(&rig.path(other)).unwrap();
+            assert!(rig.try_open().is_err(), "{name}");
+        }
+    }
+}
+
 #[test]
 fn the_scrub_repairs_one_copy_before_the_other_is_damaged() {
     let spoilers: [fn(&MemoryFs, &Path, u64); 2] = [MemoryFs::make_unreadable, |fs, path, sector| {
@@ -165,6 +188,7 @@ fn the_scrub_repairs_one_copy_before_the_other_is_damaged() {
         (0..5).for_each(|_| open.store(covering(2, StoreWrite::default())));
         drop(open);
         spoil_copy(1);
+        remove_mirror(&rig, &fs, "log.head");
         fs.power_cut();
         let (_, recovered) = rig.open();
         assert!(!recovered.damaged && recovered.log == batches(3..=5) && recovered.rows[20..] == rows);
@@ -246,6 +270,7 @@ fn a_torn_copy_of_a_note_is_repaired_before_the_other_is_written_over() {
             });
             assert!(rig.try_open().is_err());
             fs.power_cut();
+            remove_mirror(&rig, &fs, name);
             assert_intact(&rig);
         }
     }
@@ -262,6 +287,7 @@ fn a_lost_write_of_one_copy_of_a_note_costs_nothing() {
         drop(open);
         let file = fs.open(&rig.path(name)).unwrap();
         file.write(offset as u64, &old[offset..offset + 4096]).and_then(|()| file.sync()).unwrap();
+        remove_mirror(&rig, &fs, name);
         let (open, recovered) = rig.open();
         assert!(!recovered.damaged && recovered.log == batches(3..=8), "{name} at {offset}");
         assert_holds(&open, &recovered, 0..=20);

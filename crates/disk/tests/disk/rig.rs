@@ -22,6 +22,9 @@ pub const INDEX: [&str; 2] = ["index", "index.mirror"];
 /// The two files that hold the stamp.
 pub const STAMP: [&str; 2] = ["stamp", "stamp.mirror"];
 
+/// The two files that hold the log's head.
+pub const HEAD: [&str; 2] = ["log.head", "log.head.mirror"];
+
 pub struct Rig {
     _root: Option<TempDir>,
     pub dir: PathBuf,

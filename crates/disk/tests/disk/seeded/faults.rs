@@ -12,6 +12,7 @@ use fastrand::Rng;
 use rightlink_disk::fs::{Call, MemoryFs};
 
 use super::life::Notice;
+use crate::rig::HEAD;
 
 /// Which of the disk's threads makes a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,7 +140,7 @@ impl Faults {
         let (mut state, mut effect) = (self.state(), None);
         for rule in state.rules.iter_mut().filter(|rule| rule.caller == caller) {
             // The log may wait for the store while the store repairs the log's head.
-            let is_exempt = rule.effect == Effect::Stall && path.ends_with("log.head");
+            let is_exempt = rule.effect == Effect::Stall && HEAD.iter().any(|name| path.ends_with(name));
             if is_exempt || rule.call.is_some_and(|wanted| wanted != call) {
             } else if rule.skip > 0 {
                 rule.skip -= 1;
