@@ -22,7 +22,8 @@ with Site(watermarks=True) as site:
         site.copy(machine, name), site.copy(f"computer-{machine}/second-disk", f"{name}-watermark")
 
     def restore(machine, name):
-        site.reboot(machine), site.copy(name, machine), site.copy(f"{name}-watermark", f"computer-{machine}/second-disk")
+        site.reboot(machine), site.copy(name, machine)
+        site.copy(f"{name}-watermark", f"computer-{machine}/second-disk")
 
     def set_delay(minutes):
         site.until(lambda: site.cli("set", "repair-after", f"{minutes}m").returncode == 0, "the setting was refused")
