@@ -1,6 +1,8 @@
 """A call is interrupted by a signal's handler, or by another thread that closes the client."""
 
+import itertools
 import sys
+import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -67,6 +69,40 @@ def test_a_scan_keeps_its_place_wherever_it_is_interrupted(client: Client) -> No
         sys.settrace(None)
         assert [key for key, _ in rows + list(scan)] == list(records)[:18], f"interrupted at call {moment}"
     assert moment > 18
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_a_client_serves_every_thread_wherever_its_first_calls_were_interrupted(shared: Cluster) -> None:
+    """The start of every function counts here, in whichever library it is."""
+    key = Key(4, 1, "P")
+    calls_left = 0
+
+    def interrupt(*_: Any) -> None:
+        nonlocal calls_left
+        calls_left -= 1
+        if calls_left == 0:
+            raise Interruption
+
+    def use(client: Client, scans: list[object]) -> None:
+        client.put(key, b"value")
+        scans.append(list(client.scan(Key(4), Key(5))))
+
+    for moment in itertools.count(1):
+        client, calls_left = shared.client(), moment
+        scans: list[object] = []
+        with suppress(Interruption):
+            sys.settrace(interrupt)
+            use(client, [])
+            sys.settrace(None)
+        sys.settrace(None)
+        other = threading.Thread(target=use, args=(client, scans), daemon=True)
+        other.start()
+        other.join(PATIENCE_S)
+        assert scans == [[(key, b"value")]], f"interrupted at call {moment}"
+        client.close()
+        if calls_left > 0:
+            break
+    assert moment > 20
 
 
 def test_closing_a_client_leaves_a_write_in_flight_unknown_and_refuses_later_calls(shared: Cluster) -> None:

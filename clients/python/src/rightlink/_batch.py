@@ -1,11 +1,13 @@
 """Carrying out lookups, puts and deletes. One alone is a batch of one."""
 
 from collections.abc import Iterable, Iterator, Sequence
+from functools import partial
 
 from . import store_pb2 as pb
 from ._errors import Error
 from ._machines import Machine, Machines, Trouble
 from ._setbacks import CALL_ERRORS, Setbacks, failure_of
+from ._shield import shielded
 
 MAX_OPERATIONS = 1000
 MAX_BYTES = 1 << 20
@@ -53,6 +55,6 @@ def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) 
 
 def ask(machine: Machine, operations: list[pb.Operation], patience: float) -> Sequence[pb.OperationResult]:
     try:
-        return machine.batch(pb.BatchRequest(operations=operations), patience).results
+        return shielded(partial(machine.batch, pb.BatchRequest(operations=operations), patience)).results
     except CALL_ERRORS as error:
         return [pb.OperationResult(failure=failure_of(error, machine.address))] * len(operations)

@@ -13,7 +13,9 @@ class RetryBudget:
     """All the threads of one client share it. A retry that succeeds earns two tokens, so a failover is not held up."""
 
     def __init__(self) -> None:
-        self._changed = threading.Condition()
+        # The lock is taken directly. A signal's handler could raise inside the condition's `__exit__`, and leave it held.
+        self._lock = threading.RLock()
+        self._changed = threading.Condition(self._lock)
         self._tokens = RESERVE
         self._next_trickle = 0.0
 
@@ -26,7 +28,7 @@ class RetryBudget:
 
     def spend(self, deadline: float) -> bool:
         """Waits until it can pay for one retry. Returns false if the deadline comes first."""
-        with self._changed:
+        with self._lock:
             while (now := time.monotonic()) < deadline:
                 if self._tokens >= 1:
                     self._tokens -= 1
@@ -38,7 +40,7 @@ class RetryBudget:
         return False
 
     def _add(self, tokens: float) -> None:
-        with self._changed:
+        with self._lock:
             self._tokens = min(self._tokens + tokens, RESERVE)
             if self._tokens >= 1:
                 self._changed.notify(int(self._tokens))

@@ -6,6 +6,7 @@ import random
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -16,6 +17,7 @@ from . import store_pb2 as pb
 from ._binding import Binding, cluster_of
 from ._budget import RetryBudget
 from ._setbacks import CALL_ERRORS, Setbacks, failure_of
+from ._shield import shielded
 
 T = TypeVar("T")
 
@@ -106,7 +108,7 @@ class Machines:
                 trouble.note("the client is closed.", was_said=True)
                 return
             if self.binding.cluster_id is None and len(self._all) > 1:
-                self._compare_clusters(min(probe_patience, (deadline - now) / 2))
+                shielded(lambda: self._compare_clusters(min(probe_patience, (deadline - now) / 2)))
             place = self._current
             machine = self._renewed(place)
             if machine.is_trusted or self._probe(machine, min(probe_patience, deadline - time.monotonic()), trouble):
@@ -129,7 +131,7 @@ class Machines:
         setbacks, trouble = Setbacks(writes=False), Trouble()
         for retries, (machine, patience) in enumerate(self.attempts(deadline, trouble)):
             try:
-                answer = call(machine, patience)
+                answer = shielded(partial(call, machine, patience))
             except CALL_ERRORS as error:
                 setbacks.note(failure_of(error, machine.address))
                 if setbacks.is_hopeless:
@@ -162,7 +164,7 @@ class Machines:
     def _probe(self, machine: Machine, patience: float, trouble: Trouble) -> bool:
         """gRPC does not say whether a failed call was ever sent, so a write to a dead machine would be left in doubt."""
         try:
-            health, call = machine.health.with_call(HealthCheckRequest(), patience)
+            health, call = shielded(lambda: machine.health.with_call(HealthCheckRequest(), patience))
             if health.status != HealthCheckResponse.SERVING or (theirs := cluster_of(call)) is None:
                 trouble.note(f"{machine.address} is not serving.", was_said=True)
             # So the client is bound before its first real call, and every one of those names the cluster.
@@ -179,4 +181,4 @@ class Machines:
     def close(self) -> None:
         self._is_closed = True
         for machine in self._all:
-            machine.channel.close()
+            shielded(machine.channel.close)

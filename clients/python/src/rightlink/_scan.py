@@ -11,6 +11,7 @@ import grpc
 from . import store_pb2 as pb
 from ._key import Key
 from ._machines import Machine, Machines
+from ._shield import ShieldedStream
 
 Stream = Iterator[pb.ScanResponse]
 
@@ -54,7 +55,7 @@ class Scan(Iterator[tuple[Key, bytes]]):
         def begin(machine: Machine, patience: float) -> tuple[pb.ScanResponse, Stream]:
             stream = machine.scan(rest, patience)
             # A machine answers a scan of an empty range with no page at all.
-            return next(stream, pb.ScanResponse()), stream
+            return next(stream, pb.ScanResponse()), ShieldedStream(stream)
 
         return self._machines.read(begin, time.monotonic() + self._timeout)
 

@@ -1,0 +1,74 @@
+"""Keeping exceptions from signal handlers out of gRPC's own Python code.
+
+A handler can raise as any function begins. Inside gRPC that can leave a lock held, or a channel without the thread that
+serves it, and later calls on that channel then wait for ever. Handlers run only on the main thread, so gRPC is called
+from threads of its own. They are started and awaited through built-in functions, which have no such moments.
+"""
+
+from __future__ import annotations
+
+import _thread
+import sys
+from collections.abc import Callable, Iterator
+from queue import SimpleQueue
+from typing import TypeVar
+
+from ._process import this_process
+
+T = TypeVar("T")
+Jobs = SimpleQueue[Callable[[], None]]
+
+# The queue of each idle thread, by process, since a forked child has none of its parent's threads.
+_idle: dict[tuple[int, int], list[Jobs]] = {}
+
+
+def shielded(work: Callable[[], T]) -> T:
+    """Does `work` on another thread and waits for it. If the wait is interrupted, the work still runs to its end."""
+    ended: SimpleQueue[tuple[T] | BaseException] = SimpleQueue()
+
+    def run() -> None:
+        try:
+            ended.put((work(),))
+        except BaseException as error:
+            ended.put(error)
+
+    start(run)
+    outcome = ended.get()
+    if isinstance(outcome, BaseException):
+        raise outcome
+    return outcome[0]
+
+
+def start(work: Callable[[], None]) -> None:
+    """Gives `work` to an idle thread, or to a new one. On a busy host, a new one waits milliseconds for a core."""
+    if sys.is_finalizing():  # No other thread will run again.
+        return work()
+    idle = _idle.setdefault(this_process(), [])
+    try:
+        jobs = idle.pop()
+    except IndexError:
+        jobs = SimpleQueue()
+        try:
+            _thread.start_new_thread(serve, (jobs, idle))
+        except RuntimeError:  # The process can have no more threads.
+            return work()
+    jobs.put(work)
+
+
+def serve(jobs: Jobs, idle: list[Jobs]) -> None:
+    while True:
+        jobs.get()()
+        idle.append(jobs)
+
+
+class ShieldedStream(Iterator[T]):
+    """A gRPC stream that is read on other threads. It is dropped on one too, since that runs gRPC's code to cancel it."""
+
+    def __init__(self, stream: Iterator[T]) -> None:
+        self._held = [stream]
+
+    def __next__(self) -> T:
+        return shielded(lambda: next(self._held[0]))
+
+    def __del__(self) -> None:
+        start(self._held.clear)
