@@ -23,3 +23,8 @@ The disk's test `one_that_the_disk_has_left_is_not_revived_by_the_starts_of_anot
 ## Cost
 
 A disk that has moved needs the word of every voter, as the documents always said. The formats of the mark, the watermark and its link have changed.
+
+## Second reading
+
+An independent reader followed a disk through moves between two computers, through marks and watermarks of its own on one computer, and through starts that were cut short. No mark was found to speak for a disk
+that had run elsewhere. That was by reading, and the outside review's scripts were run again. The fix held.

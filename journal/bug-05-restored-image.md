@@ -15,7 +15,7 @@ A watermark stood in for the report of a silent voter, although it may have gone
 A watermark makes a disk a sound witness, and excuses no silent voter (`replica/trust.rs`). The mark lists such groups apart, so that a crash does not turn the watermark's word into the mark's.
 An operator whose machines are never restored from images can have the old rule with `--trust-watermark`.
 
-One image in a group is now harmless. No fix is possible for a majority that goes back at once with its watermarks, or for one image beside a lost disk. Those leave the same bits as a power cut, with or without a lost disk.
+One image in a group is now harmless. No fix is possible for a majority that goes back at once with its watermarks, or for one image beside a disk that was lost with its watermark. Those leave the same bits as a power cut, with or without a lost disk.
 So "never a wrong answer" conflicts with "after a power cut every group serves once all its machines are back" (D24), and only `vouch` after every power cut would keep the first.
 `tests/known-issues/05-two-images-are-believed.py` shows it.
 
@@ -31,3 +31,16 @@ Bug 64 stays open by default: a machine that loses power while another member is
 
 Those that had watermarks in order to serve without a silent voter now trust them: the scripts with `trust-watermarks=true`, `hung_witness.rs`, the seeds of `reboots.rs`, `reboots.rs` of the processes, torture's flag,
 and the five stories of `tools/audit` that hold D22.
+
+## Second reading
+
+An independent reader found the argument too wide. It holds for two images. But one image beside a lost or unmounted disk does *not* leave the same bits as a power cut, if that disk's watermark survives and says what was committed.
+It said nothing of that, so an image and a late mount overruled the intact disk, with all three machines up.
+
+Marks now hold each proven replica's last committed entry, and a machine that has lost its data reports it. If no voter's log has that entry, every unproven voter counts as one that may have forgotten. This refuses only when an entry
+is known to be missing. The test is `rule9-image-and-late-mount`, which fails with the planted bug `LostDiskShowsNoCommit`. Marks and reports have a further field, of a few bytes for each group. The models do not have this rule.
+
+What is left of that case is a true conflict between B17 and B7 (two sound disks serve, here after a power cut in which the third was lost): the watermark is lost too, or the image lacks only entries that were committed after the
+lost disk's last sync. Those look like the uncommitted end of a log.
+
+The reader also saw in the simulator that an image is believed beside a replaced process that wakes with the image's token in its memory. To those two it is a clean reboot while a member is down, so the conflict is the same.

@@ -21,3 +21,8 @@ The script `rule9-two-copies-do-not-serve`. With the planted bug `UnmarkedDiskIs
 ## Cost
 
 Two members that are moved at once need `vouch`. Moved one after the other, they do not.
+
+## Second reading
+
+An independent reader went through copies that were moved one after the other, and whose originals all returned, with and without changes of membership. Each original meets a member that knows of its successor.
+That was by reading, and the outside review's scripts were run again. The fix held.

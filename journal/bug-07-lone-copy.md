@@ -25,3 +25,13 @@ The script `rule9-lone-copy-does-not-serve`. With the planted bug `UnmarkedDiskI
 ## Cost
 
 A cluster of one that loses its watermark needs `vouch`.
+
+## Second reading
+
+An independent reader restored such an image of a machine that had been drained, while its `--join` seeds were down or paused. It asked them only once, and nobody calls a drained machine. So it served old values
+and took writes for good, under "All is well", after the others were back. This was seen on real processes.
+
+A machine that takes itself for the whole cluster now asks its seeds every second. If a seed's roster lists a machine that it never admitted, it stands aside, and so keeps whatever it has acknowledged. Before, such a roster made it erase its disk.
+The test is `a_machine_that_is_alone_goes_on_asking_its_seeds_and_stands_aside_if_they_know_better`, which timed out while the seeds were asked once. It costs a cluster of one a connection each second to each seed.
+
+The argument for the rest holds: while it hears nobody, the image cannot be told from a cluster of one, so B17 conflicts with D24. An image of a drained machine that is started without `--join` hears nobody for good.

@@ -22,3 +22,7 @@ The disk's test `a_start_that_does_not_continue_it_has_no_proof_from_the_mark_ei
 ## Cost
 
 That one start needs the word of every voter, or `vouch`.
+
+## Second reading
+
+An independent reader went through a crash between any two steps of `Watermark::open`, a second process on one computer, and a change of the default place. That was by reading, and the outside review's script was run again. The fix held.

@@ -15,7 +15,7 @@ The holder of the stopped member's token gave its last report to the replacement
 Only a disk that something speaks for uses a relayed report (`replica/rejoin.rs`).
 
 A token had the same flaw: a copy could use it to take its original's place, with the holder as the only witness. So the token of a machine that keeps a watermark now counts only together with that watermark or the mark.
-A machine that can keep none has only its token to show after a reboot (D23), so there a copy can still use it. Harm then takes the loss of the holder's disk and the return of the original.
+A machine that can keep none has only its token to show after a reboot (D23), so there a copy can still use it. [The second reading](#second-reading) made that harmless.
 
 ## Test
 
@@ -25,3 +25,10 @@ The script `rule12-replacement-needs-every-voter`. With the planted bug `Relayed
 ## Cost
 
 A replacement waits for a stopped member, and a disk that is moved while a member is down needs `vouch`. A reboot beside a stopped member still needs no operator, unless the machine keeps no watermark.
+
+## Second reading
+
+The case that was left, on a machine without a watermark, could be fixed. An independent reader showed it in the simulator: a copy used the token, the holder lost its disk, and the original overruled an acknowledged write.
+
+A disk with such a token now counts as one that may have forgotten, until a holder that has forgotten nothing reports, or the membership changes (`Token::may_have_been_used`). The test is `rule12-holder-of-a-used-token-forgets`,
+which fails with the planted bug `ForgetfulHolderFreesToken`. It costs nothing with default settings. Without watermarks, `vouch` is needed if the holder reboots or loses its disk before the owner returns. The models do not have this rule.

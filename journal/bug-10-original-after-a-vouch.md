@@ -24,3 +24,9 @@ The script `rule9-token-holds-back-the-original`. With the planted bug `Watermar
 ## Cost
 
 A machine with a watermark now waits for the holder of its token, as one without always did.
+
+## Second reading
+
+An independent reader checked the argument, and it holds. The original and the member that was away have the same disks, marks and messages as after a plain crash, so B7 conflicts with B17 once `vouch` may speak for a copy.
+`vouch` could refuse every copy, but a moved disk beside a dead member would then have no way out but `--accept-loss`. So everything rests on the operator's word, which was not always asked for: neither `vouch --help` nor the advice to machines
+that lack proof of their roster spoke of other copies. Both now do. The README also said that any clean stop holds the original back. Only a stop while a member is away leaves a token, and it now says so.

@@ -32,3 +32,13 @@ The script `rule9-token-just-after-a-freeze`. With the planted bug `NoRollCall`,
 ## Cost
 
 A clean stop takes about 50 ms longer, or up to half a second if a voter has just fallen silent. The request for a report says whether its sender has a token.
+
+## Second reading
+
+An independent reader ran 400 seeds of eight clean reboots each, with a member down, paused or cut off, and none needed an operator.
+
+The argument about the holder holds, though with a watermark it is an image, and no longer a mere copy, that the unspent token would prove. The owner returns with the third member and acknowledges a write, and an image from the time
+of the stop returns with the holder, which was only cut off. So B7 conflicts with B17, as long as a clean reboot may go on with one member. The abandoned claim has no such argument, and is simply open.
+
+One more case is open. If two members start on bare mount points at once, and both report to a third that has just claimed its incarnation after a reboot, both real disks lose their proofs, and the group needs `vouch`. Nothing is lost.
+The simulator met it once in 700 seeds. It takes a race, since a machine that has heard both claims nothing.

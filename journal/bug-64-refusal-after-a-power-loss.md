@@ -22,3 +22,11 @@ None by default. With `--trust-watermark` the operator rules out the image, and 
 ## Cost
 
 `--watermark-dir` alone used to be enough for D22, and no longer is.
+
+## Second reading
+
+An independent reader checked the argument, and it holds. The third member is silent in both runs, so nothing that the other two could store or tell each other separates them: whatever the restored machine stored is in the image,
+and the lagging member may have been cut off before the image was taken. Only a counter that cannot be restored would help.
+
+The same reader checked the other cases that no proof covers. Two images are a power cut (B17 against D24), and a process that is cloned with its memory is a pause (B17 against B7). A false word cannot be checked where it is needed, since it is needed
+only when nothing else tells the runs apart. One image beside a lost disk could be [narrowed](bug-05-restored-image.md#second-reading).

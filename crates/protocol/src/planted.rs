@@ -55,6 +55,8 @@ mod switch {
         MarkIgnoresToken,
         StaleMarkCounts,
         UnmarkedDiskIsSound,
+        LostDiskShowsNoCommit,
+        ForgetfulHolderFreesToken,
         WatermarkExcusesSilence,
         RelayedReportServesAnyDisk,
         WatermarkNeedsNoToken,

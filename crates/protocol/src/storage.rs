@@ -15,6 +15,7 @@ use rightlink_tree::{GroupId, Records};
 use serde::{Deserialize, Serialize};
 
 use crate::Start;
+use crate::consensus::Position;
 
 /// The log is written in units of this size.
 pub const LOG_SECTOR_BYTES: u64 = 4096;
@@ -48,6 +49,9 @@ pub struct Mark {
     /// The groups for which only a watermark says so. That may have been restored together with the disk, so their
     /// replicas must hear every voter.
     pub watermarked: Vec<GroupId>,
+    /// The last entry that each proven replica knew to be committed. It outlives the loss of the disk, and shows when
+    /// the other voters have gone back too.
+    pub committed: Vec<(GroupId, Position)>,
     /// The groups in which this disk may have lost data and has promised nothing since, each with what the mark
     /// said before, if there was one. The disk may be standing in by mistake, as when a volume is not mounted, and
     /// then the real one must find its mark as it left it.
@@ -62,9 +66,15 @@ pub struct GroupMark {
     pub proven: bool,
     pub provisional: bool,
     pub watermarked: bool,
+    pub committed: Position,
 }
 
 impl GroupMark {
+    /// The same mark, which still shows how far the disk had got, but does not speak for it.
+    pub fn without_proof(self) -> GroupMark {
+        GroupMark { proven: false, provisional: false, watermarked: false, ..self }
+    }
+
     /// Whether it speaks for the disk at all, and does not only show how far that had got.
     pub fn has_proof(&self) -> bool {
         self.proven || self.provisional || self.watermarked
@@ -81,6 +91,12 @@ impl Mark {
                 proven: self.proven.contains(&group),
                 provisional: self.provisional.contains(&group),
                 watermarked: self.watermarked.contains(&group),
+                committed: self
+                    .committed
+                    .iter()
+                    .find(|(of, _)| *of == group)
+                    .map(|&(_, at)| at)
+                    .unwrap_or_default(),
             }),
         }
     }
@@ -95,7 +111,7 @@ impl Mark {
     pub fn without_proofs(mut self) -> Mark {
         (self.proven, self.provisional, self.watermarked) = Default::default();
         for earlier in self.untouched.iter_mut().filter_map(|(_, earlier)| earlier.as_mut()) {
-            *earlier = GroupMark { reached: earlier.reached, ..GroupMark::default() };
+            *earlier = earlier.without_proof();
         }
         self
     }

@@ -63,6 +63,8 @@ mod hunt {
             Bug::MarkIgnoresToken => "rule9-token-outranks-the-mark",
             Bug::StaleMarkCounts => "rule9-stale-mark-speaks-for-nothing",
             Bug::UnmarkedDiskIsSound => "rule9-old-disk-and-late-mount",
+            Bug::LostDiskShowsNoCommit => "rule9-image-and-late-mount",
+            Bug::ForgetfulHolderFreesToken => "rule12-holder-of-a-used-token-forgets",
             Bug::WatermarkExcusesSilence => "rule9-image-waits-for-every-voter",
             Bug::RelayedReportServesAnyDisk => "rule12-replacement-needs-every-voter",
             Bug::WatermarkNeedsNoToken => "rule9-token-holds-back-the-original",

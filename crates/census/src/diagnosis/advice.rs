@@ -205,7 +205,7 @@ impl Advice {
                 format!(
                     "Some machines have restarted, and hear too few others to know that no loss was accepted while they were \
                  down. Start more than half of the machines. If you cannot, and no loss was accepted elsewhere, and these \
-                 disks were not wiped or restored, give your word: `rightlink vouch {} --cluster-id {}`",
+                 disks were not wiped or restored, and no other copy of them will ever be started, give your word: `rightlink vouch {} --cluster-id {}`",
                     arguments(machines),
                     census.roster.cluster
                 )

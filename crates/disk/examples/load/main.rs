@@ -94,6 +94,7 @@ fn run(
             proven: Vec::new(),
             provisional: Vec::new(),
             watermarked: Vec::new(),
+            committed: Vec::new(),
             untouched: Vec::new(),
         };
         disk.submit(DiskRequest::Append(LogBatch { seq, bytes: bytes.clone(), mark }));

@@ -313,6 +313,9 @@ impl Replicas {
         if let Some(mut batch) = env.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
             batch.mark.provisional = groups(|replica| replica.evidence() == Evidence::Mark);
             batch.mark.watermarked = groups(|replica| replica.evidence() == Evidence::Watermark);
+            let proven = self.by_group.iter().filter(|(_, replica)| replica.is_proven());
+            batch.mark.committed =
+                proven.map(|(&group, replica)| (group, replica.core().consensus.applied())).collect();
             if env.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would
                 // be fenced and exit again, whereas one that asks first catches up.

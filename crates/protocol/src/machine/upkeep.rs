@@ -142,7 +142,9 @@ impl Machine {
     /// Takes the roster of one such machine.
     pub fn handle_seed_roster(&mut self, now: Time, roster: Roster) {
         self.env.set_time(now);
-        if roster.cluster == self.env.roster.cluster && !self.stands_aside() {
+        // A machine that has run alone on an old disk may have acknowledged writes, and must keep them.
+        let is_ours = roster.cluster == self.env.roster.cluster && !self.stands_aside();
+        if is_ours && !roster.machines.keys().any(|&machine| self.screens_out(machine)) {
             self.adopt_roster(roster);
         }
     }

@@ -60,7 +60,7 @@ pub struct Report {
     /// Memberships in its log that it has not applied. Another replica may have.
     coming: Vec<Membership>,
     /// The reporter has lost data, or nothing says that it has not.
-    may_have_forgotten: bool,
+    pub(super) may_have_forgotten: bool,
     /// From a machine that has no replica, or an empty one: who the roster says may have one. It may have left the
     /// group and been given its seat back, so those that are only now leaving count too.
     successors: Vec<MachineId>,
@@ -70,6 +70,8 @@ pub struct Report {
     pub(super) confirms: Option<Token>,
     /// The reporter left this report with the holder of its token, and then stopped.
     is_last: bool,
+    /// From a machine that has lost data: what its mark or its watermark still shows to be committed.
+    committed: Position,
 }
 
 /// Whether a replica may take part in its group.
@@ -112,6 +114,7 @@ impl Report {
             coming,
             may_have_forgotten,
             successors: successors(core, env),
+            committed: env.log.committed_on_lost_disk(core.state.group()),
             ..Report::default()
         }
     }
@@ -385,7 +388,7 @@ impl Witnesses {
 
 impl Inquiry {
     fn may_have_forgotten(&self) -> bool {
-        self.forgetful || self.trust.is_lacking()
+        self.forgetful || self.trust.is_lacking(&self.reports)
     }
 
     /// The voters of the newest membership that anyone has applied, and of any that may have followed it.
@@ -440,7 +443,16 @@ impl Inquiry {
         if !is_voter && !newest.is_some_and(|(_, leads)| leads) {
             return Some(ProofStatus::CatchingUp);
         }
-        (lossy + usize::from(self.may_have_forgotten() && is_voter) > tolerated)
+        // If a committed entry is in no log, some disk has gone back together with its watermark. It may be any unproven one.
+        let own = Report::of(core, self.may_have_forgotten(), env);
+        let reports = || heard().chain(is_voter.then_some(&own));
+        let is_entry_missing = reports().map(|report| report.committed).max()
+            > reports().map(|report| report.last).max()
+            && !planted!(LostDiskShowsNoCommit);
+        let is_suspect = |report: &&Report| {
+            report.may_have_forgotten || (is_entry_missing && !report.proven && !report.is_last)
+        };
+        (reports().filter(is_suspect).count() > tolerated)
             .then_some(ProofStatus::MajorityForgot { forgetful })
     }
 

@@ -63,11 +63,23 @@ impl Token {
             && membership.has_majority(agrees)
     }
 
+    /// Whether a copy of the disk may have gone on by this token with nobody left to say so. Without a watermark a copy can
+    /// use it, and the holder is the only witness of that.
+    pub fn may_have_been_used(&self, reports: &BTreeMap<MachineId, Report>) -> bool {
+        !self.needs_watermark
+            && reports.get(&self.holder).is_none_or(|report| report.may_have_forgotten)
+            && !self.is_void(reports)
+            && !planted!(ForgetfulHolderFreesToken)
+            && !planted!(MarkIgnoresToken)
+    }
+
+    fn is_void(&self, reports: &BTreeMap<MachineId, Report>) -> bool {
+        reports.values().any(|report| report.membership.generation > self.generation)
+    }
+
     /// Whether it is certain that no later incarnation can have this token confirmed.
     pub fn is_spent(&self, reports: &BTreeMap<MachineId, Report>) -> bool {
-        reports.contains_key(&self.holder)
-            || reports.values().any(|report| report.membership.generation > self.generation)
-            || planted!(MarkIgnoresToken)
+        reports.contains_key(&self.holder) || self.is_void(reports) || planted!(MarkIgnoresToken)
     }
 }
 

@@ -89,7 +89,7 @@ impl Trust {
             self.granted.get_or_insert((Ground::Token, env.now));
         } else if self.may_excuse_silence(env)
             && has_waited
-            && self.token.is_none_or(|token| token.is_spent(reports))
+            && self.token.is_none_or(|token| token.is_spent(reports) && !token.may_have_been_used(reports))
         {
             self.granted.get_or_insert((Ground::Mark, env.now));
         }
@@ -124,9 +124,13 @@ impl Trust {
         }
     }
 
-    /// Whether nothing speaks for the disk: no mark, no watermark, no token and no operator.
-    pub fn is_lacking(&self) -> bool {
-        self.evidence == Evidence::Nothing && self.granted.is_none() && !planted!(UnmarkedDiskIsSound)
+    /// Whether nothing speaks for the disk: no mark, no watermark, no token and no operator. A mark says nothing of a copy
+    /// that has used the token on another computer.
+    pub fn is_lacking(&self, reports: &BTreeMap<MachineId, Report>) -> bool {
+        let may_be_replaced = self.token.is_some_and(|token| token.may_have_been_used(reports));
+        (self.evidence == Evidence::Nothing || may_be_replaced)
+            && self.granted.is_none()
+            && !planted!(UnmarkedDiskIsSound)
     }
 
     /// Whether the replica should go on waiting for the log of `witness`. A trusted one does so only while that

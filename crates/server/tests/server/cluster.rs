@@ -3,7 +3,9 @@
 use std::fs;
 
 use bytes::Bytes;
+use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
+use rightlink_server::Options;
 use rightlink_wire::{FailureKind, Op, Outcome, Write};
 use tempfile::{TempDir, tempdir};
 
@@ -89,4 +91,28 @@ fn a_restarted_machine_takes_a_newer_roster_from_a_seed_that_its_own_does_not_li
     options.join = vec![stand_in_member(newer.clone())];
     let node = Node::start(options);
     eventually("it has the seed's roster", || (roster_of(&node).edition == newer.edition).then_some(()));
+}
+
+/// Its disk may be an image from before the cluster grew. If it was drained since, no machine will ever call it.
+#[test]
+fn a_machine_that_is_alone_goes_on_asking_its_seeds_and_stands_aside_if_they_know_better() {
+    let dir = tempdir().unwrap();
+    let node = Node::start(options(dir.path()));
+    node.found_alone();
+    put(&node, "old");
+    let Ok(AdminReply::Roster(mut later)) = node.connect().admin(&AdminRequest::Roster) else {
+        panic!("it is no member")
+    };
+    let (seed, (_, mut entry)) = (free_address(), later.machines.pop_first().unwrap());
+    entry.address = seed.as_str().into();
+    later.machines.insert(MachineId(2), entry);
+    later.edition += 1000;
+
+    let node = Node::start(Options { join: vec![seed.clone()], ..node.stop() });
+    put(&node, "acknowledged while the seed was down");
+    stand_in_member_at(seed, later);
+    eventually("it stands aside", || match node.connect().ask(Op::Get { key: "old".into() }) {
+        Outcome::Failed(failure) => failure.message.contains("stood aside").then_some(()),
+        _ => None,
+    });
 }

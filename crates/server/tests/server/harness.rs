@@ -235,7 +235,10 @@ impl Wire {
 
 /// Plays a member of `roster` that answers every request with it, and returns its address.
 pub fn stand_in_member(roster: Box<Roster>) -> String {
-    let address = free_address();
+    stand_in_member_at(free_address(), roster)
+}
+
+pub fn stand_in_member_at(address: String, roster: Box<Roster>) -> String {
     let listener = TcpListener::bind(&address).unwrap();
     let hello = Hello::of_machine(Some(roster.cluster.0));
     let answer = Response::plain(1, Outcome::Admin(codec::encode(&AdminReply::Roster(roster)).into()));
