@@ -28,3 +28,6 @@ A disk that has moved needs the word of every voter, as the documents always sai
 
 An independent reader followed a disk through moves between two computers, through marks and watermarks of its own on one computer, and through starts that were cut short. No mark was found to speak for a disk
 that had run elsewhere. That was by reading, and the outside review's scripts were run again. The fix held.
+
+The simulator then played 1,500 seeds in which one machine of three to six was wiped, restored with and without its watermark, or moved, or had its watermark lost or swapped, again and again, while all the machines crashed,
+lost power, were cut off and were joined by others. Each settled with no operator and a correct history.
