@@ -39,7 +39,8 @@ An independent reader looked for other ways to lose the kept replica, or to use 
 | `vouch --accept-loss` went ahead with survivors of two histories, of which it reads the log that looks newest | It refuses while two that are in touch differ | `no_loss_is_accepted_while_the_survivors_have_two_histories` |
 | It was read as the older copy of an unreadable leaf | It refuses | `a_kept_replica_is_not_read_as_an_older_copy` |
 
-A replica's status has one more field for this. A paused leader of the other history, in the same term as the group's, served no read. Reading found no way for the hashes of two honest replicas to differ.
+A replica's status has one more field for this. A paused leader of the other history, in the same term as the group's, served no read.
+Reading found no way for the hashes of two honest replicas to differ, and nor did seeds 50000 to 50499 with a panic on any difference. Without the leader's signature, every test of `races::forks` fails.
 While a kept replica runs, a newcomer cannot prove its disk either, so that replica must be stopped before it can be replaced.
 
 **Still open:** rosters are compared by edition alone. On real processes, a disk of another history gave the cluster its own `repair-after` (`tests/known-issues/03-*`).
