@@ -31,3 +31,8 @@ The review suggested that the recovered side stand aside instead. Then one spare
 ## Cost
 
 A machine that joined in editions which were lost needs an operator to empty it. The roster has eight more bytes for each era.
+
+## Second reading
+
+An independent reader found no way round it by reading, and saw its test fail once an overlooked machine was let take the new roster. The outside review's script passes. The two changed tests now
+demand that the machine keeps its data, and end with the same checks as before.

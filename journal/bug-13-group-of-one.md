@@ -27,3 +27,7 @@ In `protocol/src/roster/tests.rs`, `a_group_that_is_short_of_members_takes_no_re
 ## Cost
 
 While a recovery leaves only two machines of a larger cluster running, no records move between its groups. A short group may be copied to a machine that then fills up.
+
+## Second reading
+
+An independent reader followed the ways in which a group is given records (an offer, a retirement, an adoption), and found none open to a group of one. The outside review's script passes.

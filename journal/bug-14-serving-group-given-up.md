@@ -25,3 +25,7 @@ In `status_does_not_take_a_group_that_only_the_operator_cannot_reach_for_stopped
 ## Cost
 
 The plan sends two more requests to each machine for each named group. While a group is stopped, `status` may take a quarter of its timeout longer.
+
+## Second reading
+
+An independent reader found no way round it by reading, and saw its test fail with the tries ignored. The outside review's script passes.

@@ -27,3 +27,8 @@ In `sim/tests/salvage.rs`. Without the fix, the run succeeded in `a_survivor_tha
 ## Cost
 
 The roster and the request that reads a survivor changed their formats. The command has a new flag. It waits five seconds whenever a member has a new disk.
+
+## Second reading
+
+An independent reader saw two of its tests fail with the check of the survivors ignored, and both cases of the outside review's script pass. `status` does put `--without` into its command for a survivor that is only
+restarting. It warns first, and a disk that returns later is [kept](bug-17-retired-majority-takes-writes.md#second-reading) if it holds more. The simulator's operator passes the flags on, and asserts what it did before.

@@ -26,3 +26,8 @@ In `sim/tests/salvage.rs`: `read_errors_that_pass_cost_no_records`, `an_older_co
 ## Cost
 
 A survivor with a damaged page takes two runs, and no data moves between groups until the second. The roster changed its format, and the command has a new flag.
+
+## Second reading
+
+An independent reader saw `read_errors_that_pass_cost_no_records` fail once the flag covered leaves that no run had shown. The outside review's script passes. But many hung reads made
+sound leaves seem unreadable, so that the flag gave them up: see [bug 27](bug-27-hung-read-blocks-recovery.md#second-reading).

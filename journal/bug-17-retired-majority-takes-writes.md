@@ -72,3 +72,4 @@ the roster's word only when no recovery is open and every group has shown a lead
 that is by reading, and has no test. The changed scripts and tests end with the same checks as before.
 
 In seed 3330 the simulator took every member, because it counted a drained machine that was still running as one. It now spares the last member, as it was meant to. With no member left, there is no way to save what such a machine keeps.
+`status` then gave a command with no address in it. It now gives none (`no_command_is_given_when_no_member_is_up_to_run_it`, in the census's tests, found the command without that).

@@ -23,3 +23,8 @@ A member that returns later still is not read by that run, whose leaves are alre
 ## Cost
 
 One more round of requests, which waits for one timeout if some machine drops packets.
+
+## Second reading
+
+An independent reader found no way round it by reading. The outside review's script passes. A member that returns later, with a log that is behind, could still lose the last copy of
+some leaves: see [bug 17](bug-17-retired-majority-takes-writes.md#second-reading).

@@ -22,3 +22,8 @@ Once the roster has three machines, a group with one voter refuses every write a
 
 Availability: from the third machine's admission, a group takes no writes until a second machine has copied it, and none for as long as both newcomers are down. To grow without
 that pause, add the third machine only when `status` shows that the second has caught up.
+
+## Second reading
+
+An independent reader saw its test fail with a sole voter let write. The outside review's script passes. The rule goes by the leader's copy of the roster and applies as a write is admitted. So, by reading, a write that was
+admitted before the leader heard of the third machine is still acknowledged as in a cluster of two.

@@ -22,3 +22,8 @@ The script `rule11-part-of-a-stranded-run-returns`. Without the fix, the scan af
 ## Cost
 
 One more message between leaders, and a flag for each open handoff.
+
+## Second reading
+
+An independent reader followed a partly returned run through a change of leader, the receiver's retirement and a fence, by reading, and found no fault. In 900 seeds of losses, nodes returned before
+their receipt six times, with no violation.

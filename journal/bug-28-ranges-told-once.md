@@ -22,3 +22,7 @@ repeat of the command. A list of more than 16 KiB, some 300 ranges, is shortened
 ## Cost
 
 The roster changed its format. After recoveries, each amendment of it is larger by those lists, at most 48 KiB.
+
+## Second reading
+
+An independent reader found no way round it by reading, and saw the note on real processes, after one run and after two. The outside review's script passes.

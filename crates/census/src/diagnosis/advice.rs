@@ -153,7 +153,7 @@ fn accept_loss(lost: &[&Group], census: &Census) -> Option<Advice> {
             unreadable: !recovery.unreadable.list.is_empty(),
         }
     });
-    (!groups.is_empty()).then(|| Advice::AcceptLoss {
+    (!groups.is_empty() && !machines.is_empty()).then(|| Advice::AcceptLoss {
         groups: groups.into_iter().collect(),
         machines,
         waivers,

@@ -309,3 +309,10 @@ fn a_group_with_fewer_than_three_voters_is_a_problem_although_all_its_members_ar
         assert!(census.groups()[0].is_under_replicated() && text.starts_with(said), "{text}");
     }
 }
+
+/// The roster may come from a drained machine, which runs on for the sake of a replica.
+#[test]
+fn no_command_is_given_when_no_member_is_up_to_run_it() {
+    let text = diagnose([None, None, None], false);
+    assert!(text.contains("No answer from") && !text.contains("--accept-loss"), "{text}");
+}
