@@ -47,3 +47,6 @@ of one machine and of all; and repeated clean reboots while a member was down, p
 A fourth kind crashed all the founders in the first 300 ms. Of 400 seeds, 127 needed an operator, because founders had not synced their first batch. Such a cluster has acknowledged no write. We left that as it is.
 
 The fix held for a copy of the data directory. With an image in its place, [it did not](bug-05-restored-image.md#second-reading).
+
+The reader also checked the tests that changed for this bug and for bug 5. Every check of an answer or a lost write is as strict as before, and the seeds' disks are harmed in more ways. The added `vouch` commands come where the new rule demands one.
+Two things had lost cover. The only test of the note "No watermark" had been turned round, so `machines_that_keep_no_watermark_are_noted` now holds it. And no seed runs a whole cluster without watermarks any more: only scripts do, and we left it so.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_census::diagnosis::{Advice, LostLeaves, advice, problems};
+use rightlink_census::diagnosis::{Advice, LostLeaves, advice, notes, problems};
 use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{MachineId, Moment};
@@ -214,5 +214,17 @@ fn a_replica_is_not_ready_while_it_is_far_behind() -> Result {
     assert!(world.run_until(SECOND, |world| unreadiness(world) == Some("is far behind its mates"))?);
     assert_well_once_healed(&mut world)?;
     assert_eq!(unreadiness(&world), None);
+    Ok(())
+}
+
+#[test]
+fn machines_that_keep_no_watermark_are_noted() -> Result {
+    for watermarks in [true, false] {
+        let mut world = World::new(Setup { watermarks, ..Setup::default() });
+        world.await_groups()?;
+        let notes = notes(&world.status(World::run_for)?);
+        let is_noted = notes.iter().any(|note| note.starts_with("No watermark is kept by m1, m2 and m3."));
+        assert_eq!(is_noted, !watermarks, "{notes:?}");
+    }
     Ok(())
 }
