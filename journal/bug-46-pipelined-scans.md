@@ -32,3 +32,11 @@ In `machine/races/callers.rs`: `the_pages_of_a_burst_of_scans_are_built_a_few_at
 
 A burst of more than 2 MiB takes several polls. One that would take over a second is partly refused, and clients try again. Callers behind one proxy, or one machine's gRPC gateway,
 take turns as one party, though lookups never wait behind scans. We did not measure the cost in throughput. No format changes.
+
+## Second reading
+
+An independent reader followed a queued read through a handoff, a split and the loss of the lead, by reading only. Its round is confirmed before it is queued, its fences are checked when it is served, and a leader that resigns
+sends it elsewhere. It found no fault. With the bound on a poll lifted, the three tests of scans fail.
+
+The fix did break a test of floods, once, on a busy computer. An I/O thread's 32 MiB were shared by all parties, so while one party's pages kept the thread behind, another's scan was refused. Beside that test's flood, 10 of
+31,425 scans were. Each party is now given 1 MiB more until the thread has caught up. `a_thread_that_is_behind_refuses_only_the_party_that_has_been_given_much` fails without that.

@@ -1,6 +1,6 @@
 //! A thread that borrows a room while the machine is busy, and does its clients' system calls, decoding and encoding.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::{Duration, Instant};
 use std::{io, mem, thread};
 
-use rightlink_protocol::ClientId;
+use rightlink_protocol::{ClientId, PartyId};
 use rightlink_wire::{FailureKind, Outcome, Request, Response};
 
 use super::PolledRoom;
@@ -19,6 +19,8 @@ use crate::pacer::{Pacer, Tempo};
 /// Replies count against their party only once the thread has written them. While it is this far behind, reads lose their
 /// answers, unless those are small.
 const MAX_UNWRITTEN_BYTES: usize = 32 << 20;
+/// But each party is still handed this much until the thread has caught up, so that only the greedy ones are refused.
+const MODEST_PARTY_BYTES: usize = 1 << 20;
 const SMALL_REPLY_BYTES: usize = 1024;
 
 /// What the driver and all its I/O threads share.
@@ -57,6 +59,8 @@ pub struct IoThread {
     returns: Receiver<PolledRoom>,
     inbox: Inbox,
     batch: VecDeque<(ClientId, Response)>,
+    /// The size of the large replies that each party has been given since the thread fell behind.
+    given_while_behind: BTreeMap<PartyId, usize>,
 }
 
 /// What the driver sends to a thread that has its room.
@@ -75,7 +79,13 @@ impl IoThread {
         let ((loans, lent), (give_back, returns)) = (mpsc::channel(), mpsc::channel());
         let inbox =
             Inbox { replies: events.mailbox(), unwritten_bytes: Arc::default(), recall: events.mailbox() };
-        let handle = IoThread { loans, returns, inbox: inbox.clone(), batch: VecDeque::new() };
+        let handle = IoThread {
+            loans,
+            returns,
+            inbox: inbox.clone(),
+            batch: VecDeque::new(),
+            given_while_behind: BTreeMap::new(),
+        };
         thread::Builder::new().name(format!("io-{number}")).spawn(move || {
             for mut polled in lent {
                 serve_until_recalled(&mut polled, &inbox, &shared);
@@ -92,15 +102,26 @@ impl IoThread {
 
     /// Queues a reply, which [`IoThread::flush`] hands to the thread.
     pub fn reply(&mut self, client: ClientId, mut response: Response) {
-        let (bytes, unwritten) = (large_bytes(&response), &self.inbox.unwritten_bytes);
+        let bytes = large_bytes(&response);
         let is_read = matches!(response.outcome, Outcome::Value(_) | Outcome::Page(_));
-        if bytes > 0 && is_read && unwritten.load(Relaxed) > MAX_UNWRITTEN_BYTES {
+        if bytes > 0 && is_read && !self.claim_room(client.party(), bytes) {
             let message = "this machine has more rows to send than it can. Nothing was changed.";
             response.outcome = Outcome::failed(FailureKind::Overloaded, message);
         } else if bytes > 0 {
-            unwritten.fetch_add(bytes, Relaxed);
+            self.inbox.unwritten_bytes.fetch_add(bytes, Relaxed);
         }
         self.batch.push_back((client, response));
+    }
+
+    fn claim_room(&mut self, party: PartyId, bytes: usize) -> bool {
+        if self.inbox.unwritten_bytes.load(Relaxed) <= MAX_UNWRITTEN_BYTES {
+            self.given_while_behind.clear();
+            return true;
+        }
+        let given = self.given_while_behind.entry(party).or_default();
+        let has_room = *given < MODEST_PARTY_BYTES;
+        *given += if has_room { bytes } else { 0 };
+        has_room
     }
 
     pub fn flush(&mut self) {
@@ -157,5 +178,25 @@ fn serve_until_recalled(polled: &mut PolledRoom, inbox: &Inbox, shared: &Shared)
         pacer.note_requests(now, read, connections, Tempo::SOCKETS);
         pacer.nap();
         polled.events.sleep(polled.room.is_busy().then_some(Duration::ZERO));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thread_that_is_behind_refuses_only_the_party_that_has_been_given_much() {
+        let events = EventLoop::new().unwrap();
+        // It is lent no room, so it writes nothing.
+        let mut thread = IoThread::spawn(0, &events, Arc::new(Shared::new(&events, 1))).unwrap();
+        let value = Outcome::Value(Some(vec![7; 1 << 16].into()));
+        let mut is_served = |client| {
+            thread.reply(ClientId(client), Response::plain(1, value.clone()));
+            thread.batch.pop_back().unwrap().1.outcome == value
+        };
+        let served = (0..1000).filter(|_| is_served(1)).count();
+        assert!((512..540).contains(&served), "{served}");
+        assert!(is_served(2));
     }
 }
