@@ -30,7 +30,8 @@ A node that was down when a name was revoked, or that has lost its disk, can lea
 
 - It takes a revoked *machine's* key for a peer's until it has heard, and peers believe each other. Refusing peers until then would not help while the thief has that machine's address,
   which the node dials. It would also shut out the machines that an old disk does not know, whose calls keep that disk from serving stale data (Rules 9 and 11). We chose the data.
-- If it cannot reach the roster's group for three seconds, it goes by the list that it has. Here D84 ("out of a machine that restarts") conflicts with Rule 5, that no request depends on the roster's group.
+- If it reaches nobody for three seconds, it takes operators' requests by the list that it has. Here D84 ("out of a machine that restarts") conflicts with D53: it may be waiting for `vouch`.
+- If it reaches only machines that have missed the revocation too, it goes by their list for everything. Here D84 conflicts with D21, that no healthy range depends on the roster's group.
 
 `tests/known-issues/45-revoked-machine-greets-a-returning-node.py` shows the first.
 
@@ -51,3 +52,15 @@ A node that was down when a name was revoked, or that has lost its disk, can lea
 
 With TLS, a node that has just joined or founded a cluster serves clients only once the roster's leader has answered it, or after 3 s, and a node admits no other during that wait.
 A gRPC call or a proxied request whose caller hangs up is no longer retried. Its outcome was unknown to that caller already.
+
+## Second reading
+
+An independent reader broke the fix. A node was down for a revocation and restarted while its peers were paused. After three seconds it took a revoked scanner's puts, and when the peers woke, one reached the leader before
+the list reached the node. That stored a forged record in one round of four. Rule 5 does not force this, since any machine that has the revocation can tell of it.
+
+Such a node now takes no request for records, and gives no proxy its list, until its [check of the roster](../crates/protocol/src/roster_check.rs) has passed. It holds no election before that either.
+`a_machine_that_returns_alone_takes_no_request_for_records_by_its_old_list` fails without this, because the node searches for the scanner's key. The cost is that such a node refuses the native protocol as `UNAVAILABLE` and gRPC as
+busy, with no word of which group is down.
+
+The argument about a machine's key holds for a thief who also has that machine's address, so no fix is complete. It does not cover a thief without the address, as in the expected-to-fail test.
+A node that believed only the peers that it had dialled, until it had the list, would keep that one out. It would then need another way to hear from machines that its disk does not know. We have not tried that.

@@ -20,8 +20,15 @@ pub struct Guard {
     credentials: Credentials,
     list: Mutex<List>,
     is_open: AtomicBool,
-    /// Whether the list is one to go by. Every pass shares this.
-    is_informed: Arc<AtomicBool>,
+    /// Every pass shares this.
+    trust: Arc<Trust>,
+}
+
+/// How far the guard's list is one to go by.
+#[derive(Default)]
+struct Trust {
+    for_operators: AtomicBool,
+    for_all: AtomicBool,
 }
 
 #[derive(Default)]
@@ -38,20 +45,26 @@ pub struct Pass {
     /// Why it is no longer good.
     void: OnceLock<Denied>,
     hang_up: Mutex<Option<Box<dyn FnOnce() + Send>>>,
-    guard_is_informed: Arc<AtomicBool>,
+    trust: Arc<Trust>,
 }
 
 impl Guard {
     /// Until [`Guard::open`] it lets in only machines that speak the native protocol, since it must hear from them who
     /// is revoked.
     pub fn new(credentials: Credentials) -> Guard {
-        let (list, is_open, is_informed) = Default::default();
-        Guard { credentials, list, is_open, is_informed }
+        let (list, is_open, trust) = Default::default();
+        Guard { credentials, list, is_open, trust }
     }
 
     /// Call this after [`Guard::set_revoked`], once that has been given a list to go by.
     pub fn open(&self) {
-        self.is_informed.store(true, SeqCst);
+        self.trust.for_all.store(true, SeqCst);
+        self.open_to_operators();
+    }
+
+    /// The same for a list that may be old. Only operators' requests go by it, since it may take one to end the wait.
+    pub fn open_to_operators(&self) {
+        self.trust.for_operators.store(true, SeqCst);
         self.is_open.store(true, Relaxed);
     }
 
@@ -94,8 +107,7 @@ impl Guard {
             return Ok(None);
         }
         let (edition, void, hang_up) = (session.edition.into(), OnceLock::new(), Mutex::default());
-        let guard_is_informed = self.is_informed.clone();
-        let pass = Arc::new(Pass { certificate, chain, edition, void, hang_up, guard_is_informed });
+        let pass = Arc::new(Pass { certificate, chain, edition, void, hang_up, trust: self.trust.clone() });
         list.passes.push(Arc::downgrade(&pass));
         Ok(Some(pass))
     }
@@ -143,7 +155,19 @@ impl Pass {
     /// Whether the guard has yet to hear who is revoked. No request may reach the store on such a pass. Ask this before
     /// [`Pass::check`], since the guard voids passes before it goes by its list.
     pub fn is_provisional(&self) -> bool {
-        !self.guard_is_informed.load(SeqCst)
+        !self.trust.for_all.load(SeqCst)
+    }
+
+    /// Whether the guard has waited in vain for news of its list, which suggests that the machine is cut off.
+    pub fn has_old_list(&self) -> bool {
+        self.trust.for_operators.load(SeqCst) && self.is_provisional()
+    }
+
+    /// Whether `op` is refused because the pass is provisional. A proxy is no operator: it would let its own callers
+    /// through to every machine by this one's list.
+    pub fn must_wait_with(&self, op: &Op) -> bool {
+        let is_operators = matches!(op, Op::Admin(_)) && !matches!(self.identity().role, Role::Proxy(_));
+        !if is_operators { &self.trust.for_operators } else { &self.trust.for_all }.load(SeqCst)
     }
 
     /// [`Identity::admit`], for as long as the pass is good.

@@ -52,7 +52,8 @@ impl Sentry {
 pub struct Revocations {
     guard: Arc<Guard>,
     roster_edition: u64,
-    /// A name may have been revoked while this machine was down. Clients wait until it knows, or until then.
+    /// A name may have been revoked while this machine was down. Clients wait until the roster's leader has confirmed the
+    /// list. From this time on it is enough to have compared it with other machines', and operators wait no longer.
     closed_until: Option<Instant>,
 }
 
@@ -70,8 +71,12 @@ impl Revocations {
         if std::mem::replace(&mut self.roster_edition, roster.edition) != roster.edition {
             self.guard.set_revoked(&roster.settings.revoked);
         }
-        if self.closed_until.take_if(|until| machine.is_roster_confirmed() || now >= *until).is_some() {
+        let Some(is_overdue) = self.closed_until.map(|until| now >= until) else { return };
+        if machine.is_roster_confirmed() || (is_overdue && machine.has_compared_rosters()) {
+            self.closed_until = None;
             self.guard.open();
+        } else if is_overdue {
+            self.guard.open_to_operators();
         }
     }
 }

@@ -158,6 +158,12 @@ impl Machine {
         self.env.is_roster_confirmed()
     }
 
+    /// Whether the roster is as new as that of a machine which kept running, or as those of most machines. It takes no
+    /// particular group to find that out.
+    pub fn has_compared_rosters(&self) -> bool {
+        !self.env.roster_check.is_pending()
+    }
+
     pub(super) fn adopt_roster(&mut self, roster: Roster) {
         let own = &self.env.roster;
         if roster.edition <= own.edition || own.is_rival_of(roster.edition, roster.lineage()) {

@@ -6,7 +6,7 @@ use rightlink_gateway::proto::{GetRequest, PutRequest};
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::roster::{Applicant, Roster, Settings};
 use rightlink_protocol::{ClusterId, Start};
-use rightlink_wire::FailureKind;
+use rightlink_wire::{FailureKind, Outcome, Response};
 
 use super::intruder::{Intruder, failure};
 use super::{admin, cert, get, issue, log_of};
@@ -56,6 +56,41 @@ async fn a_machine_that_was_down_for_a_revocation_leaves_no_gap_when_it_returns(
     cert(&cluster, "revoke stolen");
     cluster.local.start(&[2]).unwrap();
     assert_never_let_in(&thief);
+}
+
+/// Its peers could come back at any moment, and a request that it had taken would reach them before their list reached it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_machine_that_returns_alone_takes_no_request_for_records_by_its_old_list() {
+    let cluster = Cluster::up(3, "--secure");
+    let [scanner, proxy] = [("scanner", "scanner:1"), ("proxy", "proxy:1 --host 127.0.0.1")]
+        .map(|(name, role)| Intruder::new(&cluster, 2, Some(&issue(&cluster, name, role))));
+    cluster.local.kill(&[2]).unwrap();
+    cert(&cluster, "revoke scanner");
+    cluster.local.kill(&[0, 1]).unwrap();
+    cluster.local.start(&[2]).unwrap();
+
+    let mut line =
+        eventually("it stops waiting for the roster's group", async || scanner.connect().ok()).await;
+    let for_want_of_a_list = |response: Response| match response.outcome {
+        Outcome::Failed(failure) => assert!(failure.message.contains("revoked"), "{failure:?}"),
+        outcome => panic!("{outcome:?}"),
+    };
+    for_want_of_a_list(line.call(&get(&key(1))).unwrap());
+    let put = PutRequest { key: key(1), value: "forged".into(), id: None };
+    let response =
+        scanner.connect_to_web().await.unwrap().begin("Put", &put, true).await.unwrap().await.unwrap();
+    assert!(response.headers()["grpc-message"].to_str().unwrap().contains("revoked"), "{response:?}");
+    // A proxy would let the scanner through to any machine by that list.
+    let list = admin(&AdminRequest::Revocations { known: None });
+    for_want_of_a_list(proxy.connect().unwrap().call(&list).unwrap());
+    // An operator must be able to ask it what is wrong, and to vouch.
+    let operator = Intruder::new(&cluster, 2, cluster.local.admin_dir().as_deref());
+    assert_eq!(failure(&operator.connect().unwrap().call(&admin(&AdminRequest::Roster)).unwrap()), None);
+
+    cluster.local.start(&[0, 1]).unwrap();
+    let mut line = proxy.connect().unwrap();
+    until("it serves", || failure(&line.call(&get(&key(1))).unwrap()).is_none()).await;
+    assert_never_let_in(&scanner);
 }
 
 /// A machine's certificate is let in before the list has come, since the list comes from machines.
