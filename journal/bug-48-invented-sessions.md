@@ -31,3 +31,11 @@ Each write computes a SipHash on each replica. No format changes.
 
 `half_a_million_sessions_go_with_a_snapshot_and_with_a_leaf` made 520,000 sessions in one depot, which a leader now refuses. It raises `session_bytes` to 64 MiB, and keeps its workload and
 all its assertions.
+
+## Second reading
+
+An independent reader broke the bound. A leader judges a write by the sessions that it has applied, so every write of a burst looked like a known session's first new block. One depot could thus pass any size, and at twice the
+budget no other depot of the group could begin a session. Known sessions now grow only while their depot has less than nine tenths of the budget. `bursts_under_known_sessions_do_not_use_up_the_room_of_other_depots`
+left another depot no session without this. A flood can now get the flooded depot's known clients refused too.
+
+The refusal comes before anything is proposed, and forgets nothing, so by reading it can neither apply a write twice nor drop one that is acknowledged. The changed test is as strict as before.
