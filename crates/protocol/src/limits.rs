@@ -33,6 +33,10 @@ pub struct Limits {
     pub facts_a_post: usize,
     /// Bounds the work of one log entry.
     pub leaves_a_clear: usize,
+    /// A range delete looks at so many of the group's leaves on either side. A group with fewer may always be cut.
+    pub neighbours_of_a_clear: usize,
+    /// It cuts none of them if, on average, they hold less than this part of what a leaf may. With zero, all are that small.
+    pub small_leaf_divisor: usize,
     /// How long a group remembers a client that has stopped writing to it.
     pub session_life: Duration,
     /// With this much of sessions, when encoded, a leader takes few new ones. It is room for about 280,000.
@@ -84,6 +88,8 @@ impl Default for Limits {
             forwarding_facts_kept: 512,
             facts_a_post: 256,
             leaves_a_clear: 512,
+            neighbours_of_a_clear: 128,
+            small_leaf_divisor: 8,
             session_life: Duration::from_secs(600),
             session_bytes: 24 << 20,
             shortest_scrub_rest: Duration::from_secs(60),

@@ -62,7 +62,17 @@ fn a_share_of_fresh_seeds_passes() {
 /// `CONTEST_SEEDS=0..5000` runs others, and `TRACE=1` tells the story of one that fails.
 #[test]
 fn a_put_if_absent_overwrites_nothing_through_faults_splits_merges_and_moves() {
-    let range = std::env::var("CONTEST_SEEDS").unwrap_or("0..60".into());
+    assert_runs_pass("CONTEST_SEEDS", seed::run_contested);
+}
+
+/// The same with `CLEAR_SEEDS`.
+#[test]
+fn range_deletes_that_cut_no_leaf_remove_exactly_their_keys_through_faults_splits_merges_and_moves() {
+    assert_runs_pass("CLEAR_SEEDS", seed::run_clearing_in_place);
+}
+
+fn assert_runs_pass(variable: &str, run: fn(u64, Detail) -> seed::Run) {
+    let range = std::env::var(variable).unwrap_or("0..60".into());
     let (from, to) = range.split_once("..").unwrap();
     let seeds: Vec<u64> = (from.parse().unwrap()..to.parse().unwrap()).collect();
     let detail = if std::env::var_os("TRACE").is_some() { Detail::Story } else { Detail::Nothing };
@@ -71,7 +81,7 @@ fn a_put_if_absent_overwrites_nothing_through_faults_splits_merges_and_moves() {
         for share in seeds.chunks(seeds.len().div_ceil(threads)) {
             scope.spawn(move || {
                 for &seed in share {
-                    let run = seed::run_contested(seed, detail);
+                    let run = run(seed, detail);
                     run.verdict.unwrap_or_else(|violation| panic!("{}seed {seed}: {violation}", run.trace));
                 }
             });

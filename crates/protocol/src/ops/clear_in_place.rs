@@ -3,46 +3,46 @@
 //! The [usual step](super::clear) cuts the tree at both its bounds, and only empty leaves are merged again. Many small
 //! range deletes would thus leave one leaf for each record, and every leaf takes memory. So where the leaves are small
 //! already, the leader reads the one in question, and the step names the keys to delete from it.
+//!
+//! It names those of the leader's proposals too, which may be stored by then. As with a
+//! [put-if-absent](super::put_if_absent), Raft commits the step behind exactly those entries or not at all.
 
-use rightlink_tree::{Fences, Key, LeafLimits, Level, Point, Record};
+use rightlink_tree::{Fences, Key, Level, Point, Record};
 use rightlink_wire::{FailureKind, Op, Outcome, Write, WriteId};
 use serde::{Deserialize, Serialize};
 
 use super::{Applied, Command, Proposals, clear, write};
-use crate::Index;
 use crate::env::Env;
 use crate::query::{Answer, Ask, Query};
 use crate::state::{GroupState, Node, Nodes};
+use crate::{Index, Limits};
 
-/// So many of the group's leaves on either side of a range are looked at. A group with fewer may always be cut.
-const NEIGHBOURS: usize = 128;
-/// They are too small to be cut further if, on average, they hold less than this part of what a leaf may.
-const SMALL_DIVISOR: usize = 8;
 /// A step ends with the key that reaches this size, so that a small request makes no large log entry.
 const KEY_BYTES_A_STEP: usize = 4096;
 
-/// A replica cannot tell what a leaf on its disk holds. So the leader looks, and names the entry that last changed what it saw.
+/// A replica cannot tell what a leaf on its disk holds, so the leader looks.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ClearInPlace {
     id: WriteId,
-    pub from: Key,
-    changed_at: Index,
-    /// All that the leaf has from `from` up to the cursor, or to the end of the range if there is none.
+    /// The part of the range that this step empties.
+    pub fences: Fences,
+    /// All that may have a record there at this place in the log.
     keys: Vec<Key>,
-    cursor: Option<Key>,
+    is_last: bool,
 }
 
 impl ClearInPlace {
     pub fn apply(self, at: Index, state: &mut GroupState) -> Applied {
-        let ClearInPlace { id, from, changed_at, keys, cursor } = self;
-        let Some(leaf) = state.nodes.serving(Level::LEAF, Point::At(&from)) else {
+        let ClearInPlace { id, fences, keys, is_last } = self;
+        let Some(extent) = state.nodes.extent(Level::LEAF, Point::At(&fences.low)) else {
             return Applied::Elsewhere;
         };
-        if leaf.changed_at != changed_at {
-            let reason = "the leaf changed while the range delete waited in the log";
+        if extent.high < fences.high {
+            let reason = "some of the keys moved while the range delete waited in the log";
             return Applied::Done(Outcome::failed(FailureKind::Busy, reason));
         }
-        clear::step(&id, &from, cursor, state, |nodes| {
+        let cursor = fences.high.key().filter(|_| !is_last).cloned();
+        clear::step(&id, &fences.low, cursor, state, |nodes| {
             for key in &keys {
                 let delete = |leaf: &mut Node| write::change_leaf(Record { key, value: None }, leaf);
                 nodes.edit(Level::LEAF, Point::At(key), at, delete);
@@ -50,20 +50,27 @@ impl ClearInPlace {
         })
     }
 
-    /// Returns `None` while the leaf is being read.
-    fn plan(id: WriteId, range: &Fences, nodes: &mut Nodes, env: &mut Env) -> Option<ClearInPlace> {
+    /// `coming` is from [`keys_to_be_stored`]. Returns `None` while the leaf is being read.
+    fn plan(query: &Query, coming: &[&[u8]], nodes: &mut Nodes, env: &mut Env) -> Option<ClearInPlace> {
+        let (id, range) = parts(query);
         let (leaf, records) = nodes.fetch(Point::At(&range.low), &mut env.pages, &mut env.cache)?;
-        let mut cursor = leaf.fences().high.key().filter(|_| leaf.fences().high < range.high).cloned();
+        let mut fences = leaf.fences().intersect(&range)?;
+        let coming = coming[coming.partition_point(|&key| key < &range.low[..])..].iter().copied();
+        let coming = coming.take_while(|key| fences.covers(Point::At(key))).take(KEY_BYTES_A_STEP + 1);
+        let mut all: Vec<&[u8]> =
+            records.ok()?.within(&fences).map(|record| record.key).chain(coming).collect();
+        all.sort();
+        all.dedup();
         let (mut keys, mut bytes) = (Vec::new(), 0);
-        for Record { key, .. } in records.ok()?.within(range) {
+        for key in all {
             if bytes >= KEY_BYTES_A_STEP {
-                cursor = Some(key.into());
+                fences = Fences::new(&range.low, Some(key));
                 break;
             }
             bytes += key.len() + 1;
             keys.push(key.into());
         }
-        Some(ClearInPlace { id, from: range.low.clone(), changed_at: leaf.changed_at, keys, cursor })
+        Some(ClearInPlace { id, is_last: fences.high == range.high, fences, keys })
     }
 }
 
@@ -72,28 +79,46 @@ impl ClearInPlace {
 pub struct Clears {
     /// Proposed and not yet applied. Each may be about to add two leaves.
     pending: usize,
+    /// Those that are to cut no leaf. They are planned together, with one look at the proposals.
+    waiting: Vec<Query>,
 }
 
 impl Clears {
     /// Takes a range delete whose first key the group serves.
-    pub fn propose(&mut self, query: Query, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) {
-        let Ask::Op(Op::Write { id: Some(id), write: Write::Clear { from, to } }) = &query.ask else {
-            unreachable!("only these come here, and admission saw their ids")
-        };
-        let (id, fences) = (*id, Fences::new(from, to.as_deref()));
-        let limits = env.roster.settings.leaf_limits();
-        let command = if !adds_leaves(&fences, nodes) || !self.is_fragmented(&fences.low, limits, nodes) {
-            Command::Clear { id, fences }
-        } else if let Some(step) = ClearInPlace::plan(id, &fences, nodes, env) {
-            Command::ClearInPlace(step)
+    pub fn push(&mut self, query: Query, nodes: &Nodes, proposals: &mut Proposals, env: &Env) {
+        let (id, fences) = parts(&query);
+        if adds_leaves(&fences, nodes) && self.is_fragmented(&fences.low, nodes, env) {
+            self.waiting.push(query);
         } else {
-            return env.answer(
-                query,
-                Answer::failed(FailureKind::Busy, "the key's leaf has yet to be read from disk"),
-            );
-        };
-        self.pending += 1;
-        proposals.push_for(query, |_| command);
+            self.pending += 1;
+            proposals.push_for(query, |_| Command::Clear { id, fences });
+        }
+    }
+
+    /// Proposes or refuses all that wait, but for those whose keys have left the group, which it returns. The leader must
+    /// have applied an entry of its own term.
+    pub fn poll(&mut self, nodes: &mut Nodes, proposals: &mut Proposals, env: &mut Env) -> Vec<Query> {
+        if self.waiting.is_empty() {
+            return Vec::new();
+        }
+        let is_here = |query: &Query| nodes.serves(Level::LEAF, Point::At(&parts(query).1.low));
+        let (here, elsewhere): (Vec<_>, _) = std::mem::take(&mut self.waiting).into_iter().partition(is_here);
+        let coming = keys_to_be_stored(proposals);
+        let plan = |query| ClearInPlace::plan(query, coming.as_ref()?, nodes, env);
+        let steps: Vec<_> = here.iter().map(plan).collect();
+        for (query, step) in here.into_iter().zip(steps) {
+            if let Some(step) = step {
+                self.pending += 1;
+                proposals.push_for(query, |_| Command::ClearInPlace(step));
+            } else {
+                env.answer(query, Answer::failed(FailureKind::Busy, "the key's leaf has yet to be read"));
+            }
+        }
+        elsewhere
+    }
+
+    pub fn abandon(self) -> Vec<Query> {
+        self.waiting
     }
 
     /// Notes that the command which was proposed for `query` has been applied.
@@ -103,15 +128,17 @@ impl Clears {
         }
     }
 
-    fn is_fragmented(&self, around: &Key, limits: LeafLimits, nodes: &Nodes) -> bool {
-        let left = nodes.overlapping(Level::LEAF, &Fences::new(&[], Some(around))).rev().take(NEIGHBOURS);
-        let right = nodes.overlapping(Level::LEAF, &Fences::new(around, None)).take(NEIGHBOURS);
+    fn is_fragmented(&self, around: &Key, nodes: &Nodes, env: &Env) -> bool {
+        let Limits { neighbours_of_a_clear: neighbours, small_leaf_divisor, .. } = env.limits;
+        let limits = env.roster.settings.leaf_limits();
+        let left = nodes.overlapping(Level::LEAF, &Fences::new(&[], Some(around))).rev().take(neighbours);
+        let right = nodes.overlapping(Level::LEAF, &Fences::new(around, None)).take(neighbours);
         let (mut leaves, mut records, mut bytes) = (2 * self.pending, 0, 0);
         for size in left.chain(right).filter_map(Node::leaf).map(|leaf| leaf.size()) {
             (leaves, records, bytes) = (leaves + 1, records + size.records, bytes + size.bytes);
         }
-        let is_small = |held: usize, limit: usize| SMALL_DIVISOR * held < leaves * limit;
-        leaves >= NEIGHBOURS && is_small(records, limits.records) && is_small(bytes, limits.bytes)
+        let is_small = |held: usize, limit: usize| small_leaf_divisor * held < leaves * limit;
+        leaves >= neighbours && is_small(records, limits.records) && is_small(bytes, limits.bytes)
     }
 }
 
@@ -122,4 +149,29 @@ fn adds_leaves(range: &Fences, nodes: &Nodes) -> bool {
     });
     let here = nodes.extent(Level::LEAF, Point::At(&range.low)).and_then(|extent| extent.intersect(range));
     here.is_some_and(|here| cuts.count() >= nodes.overlapping(Level::LEAF, &here).take(3).count())
+}
+
+/// Returns, in order, the keys that commands which are not applied yet may give a record. There is no telling while a
+/// recovery is replacing whole leaves.
+fn keys_to_be_stored(proposals: &Proposals) -> Option<Vec<&[u8]>> {
+    let mut keys = Vec::new();
+    for query in proposals.pending() {
+        match &query.ask {
+            Ask::Op(Op::Write { write, .. }) if write.value().is_some() => keys.push(&write.key()[..]),
+            Ask::Recover(..) => return None,
+            _ => {}
+        }
+    }
+    keys.sort();
+    keys.dedup();
+    Some(keys)
+}
+
+fn parts(query: &Query) -> (WriteId, Fences) {
+    match &query.ask {
+        Ask::Op(Op::Write { id: Some(id), write: Write::Clear { from, to } }) => {
+            (*id, Fences::new(from, to.as_deref()))
+        }
+        _ => unreachable!("only these come here, and admission saw their ids"),
+    }
 }

@@ -53,9 +53,7 @@ fn nodes_named_by<'a>(command: &Command<'_>, nodes: &'a Nodes, limits: &Limits) 
         Command::Clear { fences, .. } => {
             nodes.overlapping(Level::LEAF, fences).take(limits.leaves_a_clear).collect()
         }
-        Command::ClearInPlace(step) => {
-            nodes.covering(Level::LEAF, Point::At(&step.from)).into_iter().collect()
-        }
+        Command::ClearInPlace(step) => nodes.overlapping(Level::LEAF, &step.fences).collect(),
         Command::LetGo(run, _) => nodes.overlapping(run.level, &run.fences).collect(),
         Command::Merge(merge) => {
             let (level, low) = merge.node();

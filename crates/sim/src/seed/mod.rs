@@ -97,6 +97,14 @@ pub fn run_contested(seed: u64, detail: Detail) -> Run {
     run_cluster(Plan { contests: true, mix: plan.mix.without_clears(), ..plan }, detail, &mut rng)
 }
 
+/// Runs one cluster with many range deletes, of which none adds a leaf. The leaves of other runs are never small enough.
+pub fn run_clearing_in_place(seed: u64, detail: Detail) -> Run {
+    let mut rng = Rng::with_seed(seed);
+    let mut plan = Plan::draw_further(1, &mut rng, |_| true).expect("every seed has one");
+    (plan.setup.limits.neighbours_of_a_clear, plan.setup.limits.small_leaf_divisor) = (1, 0);
+    run_cluster(Plan { mix: plan.mix.with_many_clears(), ..plan }, detail, &mut rng)
+}
+
 fn run_cluster(mut plan: Plan, detail: Detail, rng: &mut Rng) -> Run {
     plan.setup.detail = detail;
     let mut world = World::new(plan.setup.clone());

@@ -60,6 +60,11 @@ impl Mix {
         Mix { sizes, ..self }
     }
 
+    pub(super) fn with_many_clears(mut self) -> Mix {
+        self.kinds.extend(vec![Kind::Clear; self.kinds.len() / 6]);
+        self
+    }
+
     pub(super) fn without_clears(mut self) -> Mix {
         self.kinds.retain(|kind| !matches!(kind, Kind::Clear));
         self

@@ -195,3 +195,22 @@ fn a_range_delete_that_cuts_no_leaf_removes_exactly_its_keys() {
     }
     assert_eq!(keys_left(&mut trio, leader), expected);
 }
+
+#[test]
+fn a_range_delete_that_cuts_no_leaf_is_not_starved_by_puts_to_that_leaf() {
+    let (mut trio, leader) = after_small_range_deletes();
+    let (from, to) = (991, 995);
+    let mut step = None;
+    for ms in 0..200 {
+        // So some put is always ahead of it in the log.
+        trio.submit(leader, put_numbered(to + 1));
+        if ms == 5 {
+            trio.submit(leader, put_numbered(from + 2));
+            step = Some(trio.submit(leader, clear(numbered(from), numbered(to))));
+        }
+        trio.run_ms(1);
+    }
+    assert!(step.is_some_and(|step| trio.is_answered(step)), "it is still being tried");
+    assert_eq!(trio.wait(step.unwrap()), Outcome::Cleared { cursor: None });
+    assert!(keys_left(&mut trio, leader).ends_with(&[990, 996, 998].map(numbered)));
+}
