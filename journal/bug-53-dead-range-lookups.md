@@ -26,3 +26,7 @@ that another search needed, which inquired again. On the machine that makes the 
 ## Cost
 
 A machine may send its elder up to 16 inquiries about the same extent, where it sent one. No format changed.
+
+## Second reading
+
+An independent reader looked for a search that is never woken and for a poll that drops what it has left, by reading only. A search that waits keeps its own timer, and a poll that yields asks for the next at once. It found no fault.

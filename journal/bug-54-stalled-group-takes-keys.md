@@ -32,3 +32,7 @@ kept its replica for an operator. The script now waits 30 ms. Its assertions are
 ## Cost
 
 Each handoff takes one more commit in the receiver, while the giver still serves the keys. A group that takes over two seconds to commit is given nothing. The log has a new command, `Probe`.
+
+## Second reading
+
+An independent reader checked the two changed scripts. They keep their assertions, and the test of planted bugs still has each catch its bug.

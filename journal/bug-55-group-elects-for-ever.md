@@ -1,6 +1,6 @@
 # A group that elected for ever was never taken for down, and filled every machine's searches
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -32,3 +32,11 @@ In `crates/sim/tests/dead_ranges.rs`. Without the fix:
 ## Cost
 
 A group that needs more than five seconds for one election or commit is refused meanwhile, where its requests used to wait. A forwarded write that is ended to make room is in doubt if its query was out. Heartbeats have two more flags.
+
+## Second reading
+
+An independent reader confirmed on real processes that a put is left in doubt three seconds after two disks have hung, against D20. `tests/known-issues/55-first-seconds-of-a-stall.py` shows it. A shorter patience would refuse
+groups whose disks are only slow (B7). The run whose giver died has no test.
+
+No test noticed if a displaced write was called refused and then applied. The code was right, and `a_write_that_gives_up_its_place_is_not_called_refused_if_it_may_still_apply` now fails if it is not. A second opinion on a dead range costs nothing from the retry budget.
+`a_flood_for_a_dead_range_leaves_retries_for_a_healthy_one` sends 1,000 lookups a second to one, and a healthy put still gets its retries. A range that stays `BUSY` does use that budget, which is part of bug 56.

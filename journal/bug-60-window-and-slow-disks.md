@@ -1,6 +1,6 @@
 # The Rust client refused writes that slow disks could take
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -34,3 +34,8 @@ Its twin, `nor_does_one_that_is_held_back_by_its_window`, switches that off, and
 ## Cost
 
 Responses have a new field, `commit_wait_us`, of up to five bytes and a tag. Where the disks' bandwidth is the limit, the window no longer holds writes back: they wait at the leader, which refuses them as `OVERLOADED` once its queue is full.
+
+## Second reading
+
+An independent reader confirmed one of the cases that are left, against D27. A client's link became half a second slower, and 2,928 of its 15,000 inserts failed. `tests/known-issues/60-window-refuses-after-a-link-slows.py`
+shows it. Nothing was tried for it. The changed tests are as strict as before: one has its window back, and its twin hears no commit wait, as it did not before.

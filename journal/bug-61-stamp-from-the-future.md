@@ -24,3 +24,8 @@ A failure carries no stamp. So if a write has been `BUSY` for a second and no st
 ## Cost
 
 Writes that got their stamp before the client learned of the change are still refused, at their deadline. No format changed.
+
+## Second reading
+
+An independent reader looked for a write that applies twice under a lower stamp, by reading only. A write keeps its stamp through all its attempts, and forgetting a session raises the floor above its greatest stamp, so a lower one can
+only be turned away. The Python client keeps no greatest stamp.

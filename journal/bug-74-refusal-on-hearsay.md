@@ -30,3 +30,8 @@ In `client/tests/retries.rs`, `nor_while_a_machine_that_is_not_cut_off_is_merely
 ## Cost
 
 Where only machines that may be cut off answer, and the others are frozen or have no power, a refusal takes 1.85 s. It could take as little as 0.3 s.
+
+## Second reading
+
+An independent reader read the rules, and found no other way to a refusal on hearsay. The refusal that remains breaks no promise. To a client, machines that answer neither a request nor a ping for 1.85 s are the same as machines
+that are down, and D20 then demands a refusal in about two seconds. It is a clean one: a write whose attempt is out is not refused. With hearsay counted again, `nor_while_a_machine_that_is_not_cut_off_is_merely_slow` fails.

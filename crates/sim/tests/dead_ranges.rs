@@ -11,7 +11,7 @@ use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Ended, Fault, Setup, Ticket, World};
 use rightlink_tree::{GroupId, Key, Level};
-use rightlink_wire::{FailureKind, Op, Write};
+use rightlink_wire::{FailureKind, Op, Outcome, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
@@ -224,6 +224,39 @@ fn searches_that_wait_for_one_group_leave_room_for_those_of_the_others() -> Resu
         }
         cluster.world.check_history()?;
     }
+    Ok(())
+}
+
+/// The searches that make way for the healthy put have reached their leader, which commits them later.
+#[test]
+fn a_write_that_gives_up_its_place_is_not_called_refused_if_it_may_still_apply() -> Result {
+    let mut cluster = Cluster::with_leaves(4)?;
+    cluster.move_leaves([1], FIRST_GROUP, SECOND_GROUP)?;
+    let warm_up = cluster.overwrite(1);
+    assert!(cluster.ask_one(9, warm_up)?.result.is_ok());
+    let (_, followers) = cluster.members(SECOND_GROUP);
+    cluster.set_disks(&followers, DiskHealth::Hung)?;
+    let (low, client) =
+        (cluster.leaves[1].clone(), cluster.world.add_client(ClientKind::Simple(MachineId(9))));
+    let keys: Vec<Bytes> = (0..4200u32).map(|n| [&low[..], &n.to_be_bytes()].concat().into()).collect();
+    let submit = |cluster: &mut Cluster, op| cluster.world.submit(client, op, 3 * SECOND);
+    let puts: Vec<_> = keys.iter().map(|key| cluster.put(key)).collect();
+    let flood: Vec<_> = puts.into_iter().map(|put| submit(&mut cluster, put)).collect();
+    cluster.world.run_for(100 * MS)?;
+    let healthy = cluster.overwrite(0);
+    let healthy = submit(&mut cluster, healthy);
+    assert!(cluster.world.wait(healthy)?.result.is_ok());
+
+    cluster.set_disks(&followers, DiskHealth::Sound)?;
+    let mut in_doubt = 0;
+    for (ticket, key) in flood.into_iter().zip(keys) {
+        match cluster.world.wait(ticket)?.result {
+            Err(Error::Unknown(_)) => in_doubt += 1,
+            Err(_) => assert_eq!(cluster.ask_one(9, Op::Get { key })?.result, Ok(Outcome::Value(None))),
+            Ok(_) => {}
+        }
+    }
+    assert!(in_doubt > 0, "no write gave up its place");
     Ok(())
 }
 

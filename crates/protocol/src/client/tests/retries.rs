@@ -197,3 +197,22 @@ fn nor_does_one_that_is_held_back_by_its_window() {
     );
     assert!(world.ended.values().all(|ended| ended.completion.hops > 0 || ended.is_refused()));
 }
+
+#[test]
+fn a_flood_for_a_dead_range_leaves_retries_for_a_healthy_one() {
+    for busy_ms in [2, 30, 200] {
+        let mut world = World::warm(9);
+        let mut healthy = None;
+        for ms in 0..9000 {
+            let is_busy = (3000..3000 + busy_ms).contains(&ms);
+            world.moods.fill(if is_busy { Mood::Fails(Busy, 1) } else { Mood::Searches });
+            world.submit(get("dead"));
+            if ms == 3000 {
+                healthy = Some(world.submit(put("a")));
+            }
+            world.pass(1);
+        }
+        let ended = world.finish(healthy.unwrap());
+        assert!(ended.is_ok(), "it failed after {busy_ms} ms of being busy");
+    }
+}
