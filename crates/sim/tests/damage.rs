@@ -7,6 +7,7 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_census::diagnosis::{Advice, LostLeaves, advice, problems};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ContentsReport, Move};
+use rightlink_protocol::recovery::{GroupRequest, RecoveryReply, RecoveryRequest, Reversion};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Limits, MachineId};
 use rightlink_sim::Violation;
@@ -411,5 +412,92 @@ fn an_older_copy_of_many_pages_is_brought_back_whole() -> Result {
     for number in 0..RECORDS {
         assert_eq!(stage.value_of(key("m", number))?, Some(vec![7].into()), "record {number}");
     }
+    Ok(())
+}
+
+impl Stage {
+    fn write(&mut self, write: Write) -> Result {
+        assert!(self.succeeds(Op::Write { id: None, write })?);
+        Ok(())
+    }
+
+    /// Makes the machines find their damage, and does what `status` says.
+    fn follow_advice(&mut self) -> Result {
+        self.restart_all()?;
+        let keys = self.keys_to_give_up()?;
+        self.world.revert_leaves(FIRST_GROUP, keys, &[])?.expect("the leaves are reverted");
+        self.world.settle()?;
+        self.world.demand_all_is_well()
+    }
+}
+
+/// No machine knows of the damage yet, and a write needs no page.
+#[test]
+fn writes_that_were_acknowledged_beside_a_damaged_page_are_not_given_up_with_it() -> Result {
+    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    stage.fill("k", 3, 1)?;
+    stage.damage(&stage.world.machines(), 1.0)?;
+    stage.write(Write::Put { key: key("k", 1), value: "new".into() })?;
+    stage.write(Write::Put { key: key("k", 7), value: "added".into() })?;
+    stage.follow_advice()?;
+    assert_eq!(stage.value_of(key("k", 0))?, None);
+    assert_eq!(stage.value_of(key("k", 1))?, Some("new".into()));
+    assert_eq!(stage.value_of(key("k", 7))?, Some("added".into()));
+    stage.world.check_history()
+}
+
+#[test]
+fn sound_writes_that_fill_several_frames_are_all_kept() -> Result {
+    const RECORDS: usize = 40;
+    let mut stage = Stage::with_leaves_of(1000, Setup::default().latency)?;
+    stage.fill("a", 3, 1)?;
+    stage.damage(&stage.world.machines(), 1.0)?;
+    stage.fill("b", RECORDS, MAX_VALUE_BYTES)?;
+    stage.follow_advice()?;
+    for number in 0..RECORDS {
+        assert!(stage.value_of(key("b", number))?.is_some(), "record {number}");
+    }
+    Ok(())
+}
+
+/// No replica can read any of these leaves whole, yet between them they have every write.
+#[test]
+fn the_sound_pages_of_all_replicas_are_put_together() -> Result {
+    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    let machines = stage.world.machines();
+    stage.fill("a", 3, 100)?;
+    stage.damage(&machines[1..], 1.0)?;
+    stage.write(Write::Delete { key: key("a", 1) })?;
+    stage.fill("b", 1, 1)?;
+    stage.world.inject(Fault::Injure(machines[0], Injury::DamageNewestPage))?;
+    stage.follow_advice()?;
+    assert!(stage.value_of(key("a", 0))?.is_some(), "the first replica had this in a sound page");
+    assert!(stage.value_of(key("b", 0))?.is_some(), "the others had this in a sound page");
+    assert_eq!(stage.value_of(key("a", 1))?, None, "and this delete");
+    stage.world.check_history()
+}
+
+/// Deletes are taken even by a leaf that is known to be damaged.
+#[test]
+fn a_revert_does_not_undo_a_write_that_came_after_the_leaf_was_read() -> Result {
+    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    stage.fill("k", 1, 1)?;
+    stage.damage(&stage.world.machines(), 1.0)?;
+    stage.write(Write::Put { key: key("k", 1), value: "new".into() })?;
+    stage.restart_all()?;
+    let leader = stage.world.leader_of(FIRST_GROUP).expect("it is led");
+    let read = RecoveryRequest::SoundPart(FIRST_GROUP, stage.keys_to_give_up()?);
+    let Some(AdminReply::Recovery(RecoveryReply::SoundPart { keys, changed_at, part })) =
+        stage.world.ask(leader, &AdminRequest::Recover(read))?
+    else {
+        panic!("the leaf is there")
+    };
+    stage.write(Write::Delete { key: key("k", 1) })?;
+    let revert = GroupRequest::Revert(Reversion { keys, changed_at, records: part.newer.into() });
+    let reply =
+        stage.world.ask(leader, &AdminRequest::Recover(RecoveryRequest::Live(FIRST_GROUP, revert)))?;
+    assert_eq!(reply, Some(AdminReply::Recovery(RecoveryReply::Outdated)));
+    stage.follow_advice()?;
+    assert_eq!(stage.value_of(key("k", 1))?, None);
     Ok(())
 }

@@ -108,6 +108,20 @@ fn leaves_that_become_unreadable_in_a_handoff_are_reported_and_the_command_frees
     assert_well_once_healed(&mut world)
 }
 
+/// This is `delete --in-handoff` without `--unreadable`, which reads nothing.
+#[test]
+fn unreadable_leaves_in_a_handoff_can_be_emptied_whole() -> Result {
+    let mut world = cluster()?;
+    damage_leaves_in_a_handoff(&mut world)?;
+    let advice = assert_reported(&mut world, "--in-handoff 1 --yes")?;
+    let [Advice::Delete(leaves)] = &advice[..] else { panic!("{advice:?}") };
+    assert!(world.delete_in_handoff(FIRST_GROUP, leaves.keys.clone())?);
+    let mut rng = Rng::with_seed(0);
+    let mut workload = Workload::new(Mix::draw(&mut rng), &mut world, rng.fork());
+    Operator::new(&mut world, &mut workload, rng).restore_service()?;
+    assert_well_once_healed(&mut world)
+}
+
 #[test]
 fn a_leaf_in_a_handoff_cannot_be_given_up_while_it_can_be_read() -> Result {
     let mut world = cluster()?;

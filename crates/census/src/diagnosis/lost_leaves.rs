@@ -22,6 +22,16 @@ pub struct LostLeaves {
     pub without: Vec<MachineId>,
 }
 
+/// The replicas that answer, of a group that has lost leaves.
+#[derive(Clone, Debug)]
+pub struct Copies {
+    pub group: GroupId,
+    /// Those that have the leaves, each with a damaged page.
+    pub holders: Vec<MachineId>,
+    /// Those that may hold an older copy, the newest first. They need a snapshot, which would erase that copy.
+    pub laggards: Vec<MachineId>,
+}
+
 impl LostLeaves {
     /// The first such run of each group that has one.
     pub(super) fn all(census: &Census) -> impl Iterator<Item = LostLeaves> {
@@ -52,19 +62,24 @@ impl LostLeaves {
         })
     }
 
-    /// Returns the leaves' group and its replicas that may hold an older copy of them, the newest first, if it has any.
-    /// Such a replica needs a snapshot, which would erase that copy, so the leaves are reverted to it and not emptied.
-    pub fn older_copies(&self, census: &Census) -> Option<(GroupId, Vec<MachineId>)> {
+    /// Returns the replicas from which the rest of the leaves can be read, if the census shows them as lost.
+    pub fn copies(&self, census: &Census) -> Option<Copies> {
         let id = census.anomalies().iter().find_map(|anomaly| match anomaly {
             Anomaly::Unreadable { group, keys } if keys.encloses(&self.keys) => Some(*group),
             _ => None,
         })?;
         let group = census.groups().into_iter().find(|group| group.id == id)?;
-        let holders = &group.leading_replica()?.unreadable.as_ref()?.holders;
+        let current = &group.leading_replica()?.unreadable.as_ref()?.holders;
         let mut laggards = group.replicas;
-        laggards.retain(|(machine, replica)| !holders.contains(machine) && replica.may_hold_nodes());
+        let holders =
+            laggards.iter().map(|&(machine, _)| machine).filter(|id| current.contains(id)).collect();
+        laggards.retain(|(machine, replica)| !current.contains(machine) && replica.may_hold_nodes());
         laggards.sort_by_key(|(_, replica)| Reverse(replica.applied));
-        (!laggards.is_empty()).then(|| (id, laggards.into_iter().map(|(machine, _)| machine).collect()))
+        Some(Copies {
+            group: id,
+            holders,
+            laggards: laggards.into_iter().map(|(machine, _)| machine).collect(),
+        })
     }
 
     /// The advice to give them up, which ends with its command.
@@ -80,7 +95,9 @@ impl LostLeaves {
         };
         let without: String =
             self.without.iter().map(|&machine| format!(" --without {}", census.address(machine))).collect();
-        let kept = self.older_copies(census).map_or(String::new(), |(_, laggards)| {
+        let laggards =
+            self.copies(census).map(|copies| copies.laggards).filter(|laggards| !laggards.is_empty());
+        let kept = laggards.map_or(String::new(), |laggards| {
             format!(" (they go back to the older copy on {}, where it has them)", addresses(census, laggards))
         });
         format!(

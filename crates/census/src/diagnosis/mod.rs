@@ -21,7 +21,7 @@ use rightlink_protocol::{MachineId, RIVAL_HISTORIES};
 use rightlink_tree::Fences;
 
 pub use self::advice::{Advice, advice, stopped_groups};
-pub use self::lost_leaves::LostLeaves;
+pub use self::lost_leaves::{Copies, LostLeaves};
 pub use self::notes::{notes, past_losses};
 pub use self::remains::unsalvaged;
 pub use self::repairs::{activities, obstacle};

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use indicatif::ProgressBar;
 use rightlink_census::Census;
-use rightlink_census::diagnosis::LostLeaves;
+use rightlink_census::diagnosis::{Copies, LostLeaves};
 use rightlink_client::{Client, ScanKey};
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::Procedure;
@@ -30,7 +30,7 @@ pub struct Args {
     /// The first key to keep, written likewise [default: the end]
     #[arg(long, value_name = "K")]
     to: Option<String>,
-    /// Go ahead only if no replica can read the range, and keep any older copy that one still has. Use it as `rightlink status` gives it
+    /// Go ahead only if no replica can read the range, and keep its sound pages and any older copy. Use it as `rightlink status` gives it
     #[arg(long, conflicts_with = "key")]
     unreadable: bool,
     /// Go ahead although the disk of this machine is away and may hold a sound copy, or cannot read its older one
@@ -68,17 +68,22 @@ pub async fn run(target: &Target, args: Args) -> Result {
     }
     consent.require()?;
     if unreadable {
-        let (census, leaves) = require_lost(target, &range, in_handoff, &without).await?;
-        if let Some((group, laggards)) = leaves.older_copies(&census) {
-            let laggards: Vec<_> = laggards.into_iter().map(|machine| census.address(machine)).collect();
+        let (census, copies) = require_lost(target, &range, in_handoff, &without).await?;
+        let [holders, laggards]: [Vec<_>; 2] = [copies.holders, copies.laggards]
+            .map(|machines| machines.into_iter().map(|machine| census.address(machine)).collect());
+        note(
+            "Whatever can still be read of them is kept. A key whose latest write was in a damaged page loses its \
+             record, or goes back to an earlier one.",
+        );
+        if !laggards.is_empty() {
             note(format!(
                 "They go back to the older copy on {}, which lacks the latest writes.",
                 list(&laggards)
             ));
-            let may_give_up = laggards.iter().all(|laggard| without.contains(laggard));
-            let procedure = Procedure::revert_leaves(group, range, laggards, may_give_up);
-            return accept_loss::drive(&target.fleet()?, procedure, true).await.map(drop);
         }
+        let may_give_up = laggards.iter().all(|laggard| without.contains(laggard));
+        let procedure = Procedure::revert_leaves(copies.group, range, holders, laggards, may_give_up);
+        return accept_loss::drive(&target.fleet()?, procedure, true).await.map(drop);
     }
     if let Some(group) = in_handoff {
         target.fleet()?.ask_any(AdminRequest::EmptyLeaving { group, keys: range }).await?;
@@ -96,12 +101,12 @@ async fn require_lost(
     keys: &Fences,
     in_handoff: Option<GroupId>,
     without: &[Address],
-) -> Result<(Census, LostLeaves)> {
+) -> Result<(Census, Copies)> {
     let census = Census::take_confirmed(&target.fleet()?).await?;
     let named = census.machines.keys().copied().filter(|&machine| without.contains(&census.address(machine)));
     let leaves = LostLeaves { keys: keys.clone(), in_handoff, without: named.collect() };
-    if leaves.are_still_lost(&census) {
-        return Ok((census, leaves));
+    if let Some(copies) = leaves.copies(&census).filter(|_| leaves.are_still_lost(&census)) {
+        return Ok((census, copies));
     }
     Err(Exit::Refused
         .because("some of those records can be read now, or may be on a disk that is away.")

@@ -6,6 +6,7 @@ use rightlink_wire::{FailureKind, Outcome};
 use super::Machine;
 use super::operator::{Sequel, invalid};
 use crate::admin::{AdminReply, Position};
+use crate::ops::recover;
 use crate::persist::LogRecord;
 use crate::query::Ask;
 use crate::recovery::RecoveryRequest;
@@ -26,6 +27,7 @@ impl Machine {
             RecoveryRequest::OlderCopy(group, keys) => self.read_older_copy(group, keys)?,
             RecoveryRequest::NoteSalvage(read) => Sequel::Search(Ask::Roster(Change::NoteSalvage(read))),
             RecoveryRequest::Discard(group) => self.discard(group)?,
+            RecoveryRequest::SoundPart(group, keys) => self.read_sound_part(group, &keys)?,
         })
     }
 
@@ -83,6 +85,15 @@ impl Machine {
         }
         let page = replica.read_older_copy(&keys, &mut self.env);
         page.map(Sequel::Answer)
+            .map_err(|_| Outcome::failed(FailureKind::Busy, "the machine is still reading its copy"))
+    }
+
+    fn read_sound_part(&mut self, group: GroupId, keys: &Fences) -> Result<Sequel, Outcome> {
+        let replica = self.replicas.get(group);
+        let replica =
+            replica.ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
+        let part = recover::read_sound_part(keys, &replica.core().state.nodes, &mut self.env.pages);
+        part.map(|part| Sequel::Reply(AdminReply::Recovery(part)))
             .map_err(|_| Outcome::failed(FailureKind::Busy, "the machine is still reading its copy"))
     }
 

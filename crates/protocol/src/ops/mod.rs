@@ -21,15 +21,13 @@ pub mod write;
 
 use std::collections::BTreeMap;
 
-use std::sync::Arc;
-
-use rightlink_tree::{Fact, Fences, GroupId, Key, Record, Records, Visit};
+use rightlink_tree::{Fact, Fences, GroupId, Key, Record, Visit};
 use rightlink_wire::{Outcome, Stamp, WriteId};
 use serde::{Deserialize, Serialize};
 
 pub use self::proposals::{Probe, Proposals};
 use crate::admin::Counters;
-use crate::recovery::{Adoption, Fence};
+use crate::recovery::{Adoption, Fence, Reversion};
 use crate::roster::{Change, RecoveryNumber};
 use crate::state::{GroupState, HandoffNumber};
 use crate::transfer::Piece;
@@ -81,8 +79,7 @@ pub enum Command<'a> {
     Resume(RecoveryNumber),
     /// Gives up the records of the leaves in this range that are in an open handoff.
     EmptyLeaving(Fences),
-    /// Replaces the records of the leaf that has these fences with an older copy.
-    Revert(Fences, Arc<Records>),
+    Revert(Reversion),
     /// Changes nothing. That it is applied shows that the group can commit.
     Probe,
     /// It has no value if the key has a record at this place in the log.
@@ -145,7 +142,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::ForgetGroup { gone, edition } => retire::forget(gone, edition, at, state),
         Command::Fence(fence) => recover::fence(&fence, state),
         Command::Adopt(adoption) => recover::adopt(adoption, at, state),
-        Command::Revert(leaf, records) => recover::revert(&leaf, records, at, &mut state.nodes),
+        Command::Revert(reversion) => recover::revert(reversion, at, &mut state.nodes),
         Command::Resume(recovery) => recover::resume(recovery, state),
         Command::Probe => Applied::Nothing,
         Command::Roster(change) => match &mut state.ledger.roster {

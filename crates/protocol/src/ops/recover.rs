@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rightlink_tree::{Fact, Fences, High, Key, Level, Point, Records};
 use rightlink_wire::{FailureKind, Outcome};
 
-use super::{Applied, Command, Proposals, handoff, preview};
+use super::{Applied, Command, Proposals, handoff, preview, split};
 use crate::admin::AdminReply;
 use crate::consensus::Consensus;
 use crate::dated::TimeOfDay;
@@ -17,16 +17,19 @@ use crate::env::Env;
 use crate::persist::{Pages, Unread};
 use crate::planted::planted;
 use crate::recovery::{
-    Adoption, Contents, Fence, Fenced, GroupRequest, Listing, NewNode, RecoveryReply, Remnant, overhead,
+    Adoption, Contents, Fence, Fenced, GroupRequest, Listing, NewNode, RecoveryReply, Remnant, Reversion,
+    overhead,
 };
 use crate::roster::RecoveryNumber;
-use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes};
+use crate::state::{Body, Duties, GroupState, Leaf, Node, Nodes, SoundPart};
 use crate::{Index, Moment};
 
 /// With the longest keys, so many facts take about 256 KiB.
 const FACTS_PER_PAGE: usize = 128;
 /// How many leaves one page may ask the disk for.
 const LEAVES_PER_PAGE: usize = 64;
+/// Twice this, and two of the largest records, fit into one frame.
+pub const SOUND_PART_BYTES: usize = 256 << 10;
 
 /// Stops the group's dealings with the lost groups for good, and its own handoffs until the recovery is over.
 ///
@@ -105,23 +108,42 @@ fn build(header: rightlink_tree::Header, contents: Contents, at: Index) -> Node 
 
 /// Whether `request` is to revert leaves that have been repaired or reverted since the operator saw them.
 pub fn is_needless_revert(request: &GroupRequest, nodes: &Nodes, pages: &Pages) -> bool {
-    let GroupRequest::Revert(fences, _) = request else { return false };
-    !nodes.overlapping(Level::LEAF, fences).any(|leaf| leaf.is_unreadable(pages))
+    let GroupRequest::Revert(Reversion { keys, .. }) = request else { return false };
+    !nodes.overlapping(Level::LEAF, keys).any(|leaf| leaf.is_unreadable(pages))
 }
 
-/// Gives a leaf other records. It keeps its fences and version, and stays in its handoff if it is in one.
-pub fn revert(fences: &Fences, records: Arc<Records>, at: Index, nodes: &mut Nodes) -> Applied {
-    let Some(key) = leaf_with(fences, nodes).map(Node::key) else {
+/// Gives a leaf other records, unless that would undo a write. It stays in its handoff if it is in one.
+pub fn revert(Reversion { keys, changed_at, records }: Reversion, at: Index, nodes: &mut Nodes) -> Applied {
+    let leaf = nodes.covering(Level::LEAF, Point::At(&keys.low));
+    let Some(leaf) = leaf.filter(|leaf| leaf.changed_at == changed_at && leaf.fences().encloses(&keys))
+    else {
+        return reply(RecoveryReply::Outdated);
+    };
+    let (key, cut) = (leaf.key(), keys.high.key().filter(|_| keys.high < leaf.fences().high));
+    if leaf.fences().low != keys.low || (leaf.leaving && cut.is_some()) {
         let reason = "only whole leaves can be reverted, so use the range that `rightlink status` gives now";
         return Applied::Done(Outcome::failed(FailureKind::Invalid, reason));
-    };
+    }
+    if let Some(cut) = cut {
+        split::half_split(&key, std::slice::from_ref(cut), at, nodes);
+    }
     let Node { header, duties, leaving, .. } = nodes.remove(&key);
     nodes.insert(Node { duties, leaving, ..build(header, Contents::Records(records), at) });
     Applied::Done(AdminReply::Done.into())
 }
 
-fn leaf_with<'a>(fences: &Fences, nodes: &'a Nodes) -> Option<&'a Node> {
-    nodes.covering(Level::LEAF, Point::At(&fences.low)).filter(|leaf| leaf.fences() == fences)
+/// Reads what is sound of the leaf at the start of `keys`, as far as it fits into one answer.
+pub fn read_sound_part(keys: &Fences, nodes: &Nodes, pages: &mut Pages) -> Result<RecoveryReply, Unread> {
+    let node = nodes.covering(Level::LEAF, Point::At(&keys.low));
+    let Some((node, mut keys)) = node.and_then(|node| Some((node, node.fences().intersect(keys)?))) else {
+        return Ok(RecoveryReply::Outdated);
+    };
+    let SoundPart { older, newer } = node.leaf().expect("the lowest level").sound_part(&keys, pages)?;
+    for records in older.iter().chain([&newer]) {
+        keys.high = end_of_part(records, &keys, SOUND_PART_BYTES);
+    }
+    let part = SoundPart { older: older.map(|older| older.clip(&keys)), newer: newer.clip(&keys) };
+    Ok(RecoveryReply::SoundPart { keys, changed_at: node.changed_at, part })
 }
 
 /// The leader's half of resuming. A roster that has not heard of the recovery cannot say that it is over.
@@ -220,7 +242,7 @@ fn page_of_leaves(keys: &Fences, nodes: &mut Nodes, env: &mut Env) -> Result<Rec
 }
 
 /// The high key up to which the records inside `fences` fill `room`, which must be above zero.
-fn end_of_part(records: &Records, fences: &Fences, room: usize) -> High {
+pub fn end_of_part(records: &Records, fences: &Fences, room: usize) -> High {
     let mut bytes = 0;
     let beyond = records.within(fences).find(|record| {
         let is_full = bytes >= room;

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level, Records, Version};
 use serde::{Deserialize, Serialize};
 
+use crate::Index;
 use crate::consensus::Position;
 use crate::roster::{Finding, Loss, RecoveryNumber, Roster, RunId, SpentGroups};
+use crate::state::SoundPart;
 
 /// A request of a recovery to one machine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +33,8 @@ pub enum RecoveryRequest {
     Discard(GroupId),
     /// Asks the roster to remember what this run has found out.
     Note(RunId, Finding),
+    /// Reads what is sound of the leaf at the start of these keys, in this machine's own replica of a live group.
+    SoundPart(GroupId, Fences),
 }
 
 /// A request of a recovery to a live group.
@@ -40,8 +44,18 @@ pub enum GroupRequest {
     Adopt(Adoption),
     /// This is a linearizable read, since a deposed leader might leave out keys that its group has since taken.
     List(Listing),
-    /// Replaces the records of the leaf that has these fences, if the leader cannot read it.
-    Revert(Fences, Arc<Records>),
+    /// The leader does this only if it cannot read the leaf.
+    Revert(Reversion),
+}
+
+/// A log entry that replaces the records of a damaged leaf with those that could be read.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reversion {
+    /// They begin where the leaf does. If they end sooner, the rest is split off and stays as it is.
+    pub keys: Fences,
+    /// The entry that had last changed the leaf when it was read. If there is a later one, nothing is replaced.
+    pub changed_at: Index,
+    pub records: Arc<Records>,
 }
 
 /// A log entry after which a group takes nothing from a lost group, and gives nothing to any group.
@@ -126,6 +140,14 @@ pub enum RecoveryReply {
         remnants: Vec<Remnant>,
         next: Option<Key>,
     },
+    /// `keys` are the first of those that were asked for, and `changed_at` is the entry that last changed their leaf.
+    SoundPart {
+        keys: Fences,
+        changed_at: Index,
+        part: SoundPart,
+    },
+    /// The replica has no leaf for the key, or the leaf has changed since it was read.
+    Outdated,
 }
 
 /// Roughly how many bytes it takes to encode something that has these fences, apart from its records.

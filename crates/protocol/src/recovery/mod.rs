@@ -33,7 +33,7 @@ mod steps;
 pub(crate) use self::messages::overhead;
 pub use self::messages::{
     Adoption, Contents, Fence, Fenced, GroupRequest, Listing, NewNode, RecoveryReply, RecoveryRequest,
-    Remnant,
+    Remnant, Reversion,
 };
 pub use self::plan::{LostGroup, Plan};
 pub use self::procedure::{Action, Failure, Procedure, Progress, Waivers};

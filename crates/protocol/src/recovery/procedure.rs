@@ -99,17 +99,19 @@ impl Procedure {
         Procedure { link, steps: Box::pin(steps) }
     }
 
-    /// Prepares to give up the leaves of `group` within `keys` that it cannot read, and to keep what the `laggards` hold
-    /// of them. Those are replicas that have fallen behind, the newest first, and there must be one at least. A leaf
-    /// that they cannot read either is given up only if `may_give_up`.
+    /// Prepares to give up the damaged pages of the leaves of `group` within `keys`. It keeps what the `holders` can read
+    /// of those leaves, and the older copy of the `laggards`. The holders are the current replicas that answer, and there
+    /// must be one at least. The laggards have fallen behind, and the newest comes first. A leaf that they cannot read
+    /// either is reverted only if `may_give_up`.
     pub fn revert_leaves(
         group: GroupId,
         keys: Fences,
+        holders: Vec<Address>,
         laggards: Vec<Address>,
         may_give_up: bool,
     ) -> Procedure {
         let link = Link::default();
-        let steps = revert::run(link.clone(), group, keys, laggards, may_give_up);
+        let steps = revert::run(link.clone(), group, keys, holders, laggards, may_give_up);
         Procedure { link, steps: Box::pin(async { steps.await.map_err(Failure::Unfinished) }) }
     }
 

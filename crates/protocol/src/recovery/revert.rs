@@ -1,28 +1,37 @@
-//! Giving up leaves that no current replica can read, without giving up what an older replica still holds of them.
+//! Giving up pages that no current replica can read, without giving up anything that can be read.
 //!
-//! A replica that needs a snapshot cannot repair a leaf that has changed since it fell behind, because nobody can tell
-//! which of its records are still right. Yet it may have the last copy of many. If the leaf were simply emptied, the
-//! snapshot could be sent at last, and would erase that copy. So each leaf is *reverted*: one log entry replaces its
-//! records with the newest that can be read. A run may be interrupted, since no snapshot ends while a leaf is left.
+//! A leaf is a stack of pages, and each replica has stacked its own. So the writes in the pages beside a damaged one,
+//! and those that are in no page yet, are gathered from every replica. A replica that needs a snapshot cannot repair a
+//! leaf that has changed since it fell behind, because nobody can tell which of its records are still right. Yet it may
+//! have the last copy of many, and the snapshot would erase that copy. So it is read too.
+//!
+//! Each leaf is then *reverted*: one log entry replaces its records with the newest that can be read, unless it has been
+//! written to meanwhile. A run may be interrupted, since no snapshot ends while a leaf is left.
 
-use rightlink_tree::{Fences, GroupId, Records};
+use std::slice;
+
+use rightlink_tree::{Fences, GroupId, High, Records};
 use rightlink_wire::{Address, MAX_CLIENT_FRAME};
 
-use super::link::{Attempt, Call, Link, unexpected};
+use super::link::{Attempt, Call, Link, PATIENCE, unexpected};
 use super::salvage::{Salvage, SalvagedLeaf, Source};
-use super::{GroupRequest, Listing, Progress, RecoveryReply};
+use super::{GroupRequest, Listing, Progress, RecoveryReply, RecoveryRequest, Reversion};
+use crate::Index;
 use crate::admin::AdminReply;
+use crate::ops::recover::{SOUND_PART_BYTES, end_of_part};
+use crate::state::SoundPart;
 
-/// The records of one leaf go into the log in one command.
+/// Bounds the older copy of one leaf, which is held in memory.
 const MAX_LEAF_BYTES: usize = MAX_CLIENT_FRAME - (64 << 10);
 
-/// Reverts the unreadable leaves of `group` within `keys` to what the `laggards` hold. The newest of those comes first.
+/// Reverts the unreadable leaves of `group` within `keys` to what the `holders` and the `laggards` can read of them.
 ///
 /// A leaf whose older copy cannot be read either is left as it is, since that error may pass, unless `may_give_up`.
 pub async fn run(
     link: Link,
     group: GroupId,
     keys: Fences,
+    holders: Vec<Address>,
     laggards: Vec<Address>,
     may_give_up: bool,
 ) -> Attempt<()> {
@@ -31,7 +40,7 @@ pub async fn run(
     let (mut cursor, mut kept, mut has_left_some) = (Some(keys.low.clone()), 0, false);
     while let Some(low) = cursor {
         let list = GroupRequest::List(Listing::Leaves(Fences { low, high: keys.high.clone() }));
-        let reply = link.call(Call::to_group(&laggards, group, list)).await?;
+        let reply = link.call(Call::to_group(&holders, group, list)).await?;
         let AdminReply::Recovery(RecoveryReply::Remnants { unreadable, next, .. }) = reply else {
             return unexpected();
         };
@@ -44,8 +53,7 @@ pub async fn run(
                 has_left_some = true;
                 continue;
             }
-            kept += records.len() as u64;
-            link.call(Call::to_group(&laggards, group, GroupRequest::Revert(leaf, records.into()))).await?;
+            kept += revert_leaf(&link, group, leaf, &holders, &records).await?;
         }
         cursor = next;
     }
@@ -58,6 +66,61 @@ pub async fn run(
         ));
     }
     Ok(())
+}
+
+/// Reverts one leaf, in parts if it is too large for one entry, and returns how many records it keeps.
+async fn revert_leaf(
+    link: &Link,
+    group: GroupId,
+    leaf: Fences,
+    holders: &[Address],
+    older_copy: &Records,
+) -> Attempt<u64> {
+    let (mut rest, mut kept, mut deadline) = (Some(leaf), 0, link.now() + PATIENCE);
+    while let Some(keys) = rest.clone() {
+        let read =
+            |holder| Call::new(slice::from_ref(holder), RecoveryRequest::SoundPart(group, keys.clone()));
+        let (mut parts, mut read_keys) = (Vec::new(), keys.clone());
+        for reply in link.insist(&holders.iter().map(read).collect::<Vec<_>>()).await? {
+            match reply {
+                AdminReply::Recovery(RecoveryReply::SoundPart { keys, changed_at, part }) => {
+                    read_keys.high = High::min(read_keys.high, keys.high);
+                    parts.push((changed_at, part));
+                }
+                AdminReply::Recovery(RecoveryReply::Outdated) => {}
+                _ => return unexpected(),
+            }
+        }
+        // No replica has the leaf if its handoff has ended, or it has expired.
+        let Some(reversion) = combine(read_keys, parts, older_copy) else { break };
+        let (done, records) = (reversion.keys.clone(), reversion.records.len() as u64);
+        match link.call(Call::to_group(holders, group, GroupRequest::Revert(reversion))).await? {
+            AdminReply::Done => {
+                (rest, kept, deadline) = (keys.without(&done).next(), kept + records, link.now() + PATIENCE)
+            }
+            AdminReply::Recovery(RecoveryReply::Outdated) => {
+                link.pause(deadline, "a leaf was written to each time that it had been read".into()).await?
+            }
+            _ => return unexpected(),
+        }
+    }
+    Ok(kept)
+}
+
+/// Lays the writes that are known to be the latest over those that a damaged page may have replaced.
+fn combine(mut keys: Fences, mut parts: Vec<(Index, SoundPart)>, older_copy: &Records) -> Option<Reversion> {
+    parts.sort_by_key(|(changed_at, part)| (*changed_at, part.older.is_none()));
+    let (changed_at, latest) = parts.last()?;
+    let older = parts.iter().filter_map(|(_, part)| part.older.as_ref()).chain([older_copy]);
+    let stack: Vec<_> = match latest.older {
+        // That replica has read all of the leaf after all.
+        None => vec![&latest.newer],
+        Some(_) => older.chain(parts.iter().map(|(_, part)| &part.newer)).collect(),
+    };
+    let mut records = Records::default();
+    stack.iter().flat_map(|changes| changes.within(&keys)).for_each(|change| records.apply(change));
+    keys.high = end_of_part(&records, &keys, 2 * SOUND_PART_BYTES);
+    Some(Reversion { records: records.clip(&keys).into(), keys, changed_at: *changed_at })
 }
 
 /// The laggards' records, which are cut at other keys than the group's leaves are now.

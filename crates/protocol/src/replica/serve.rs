@@ -32,7 +32,7 @@ pub fn command(query: &Query) -> Command<'_> {
         Ask::Recover(_, request) => match &**request {
             GroupRequest::Fence(fence) => Command::Fence(fence.clone()),
             GroupRequest::Adopt(adoption) => Command::Adopt(adoption.clone()),
-            GroupRequest::Revert(leaf, records) => Command::Revert(leaf.clone(), records.clone()),
+            GroupRequest::Revert(reversion) => Command::Revert(reversion.clone()),
             GroupRequest::List(_) => unreachable!("it needs no log entry"),
         },
         Ask::Op(_) | Ask::Adopt(_) | Ask::Descend(..) | Ask::Move(_) | Ask::Scatter(_) => {

@@ -57,6 +57,15 @@ pub struct LeafRow {
     size: Size,
 }
 
+/// What one replica can still read of a leaf.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SoundPart {
+    /// The records beneath the last damaged page, which may have changed them. `None` if no page is damaged.
+    pub older: Option<Records>,
+    /// The puts and deletes above the last damaged page. Each is the latest write to its key.
+    pub newer: Records,
+}
+
 impl Size {
     fn of(records: &Records) -> Size {
         Size { records: records.len(), bytes: records.bytes() }
@@ -210,6 +219,26 @@ impl Leaf {
             changes.iter().for_each(|change| image.apply(change));
         }
         image
+    }
+
+    /// Reads the pages that are not damaged, and returns what they and the patch hold within `keys`.
+    pub fn sound_part(&self, keys: &Fences, pages: &mut Pages) -> Result<SoundPart, Unread> {
+        if let Some(image) = &self.image {
+            return Ok(SoundPart { older: None, newer: image.clip(keys) });
+        }
+        let sound: Vec<_> = self.pages().filter(|page| !pages.damaged().contains(page)).collect();
+        pages.request(sound.iter().copied())?;
+        let (mut older, mut newer) = (None::<Records>, Records::default());
+        for layer in &self.layers {
+            if !sound.contains(&layer.page.id()) {
+                let older = older.get_or_insert_default();
+                std::mem::take(&mut newer).iter().for_each(|change| older.apply(change));
+            } else if let Some(clip) = keys.intersect(layer.clip.as_deref().unwrap_or(keys)) {
+                pages.share(layer.page.id()).within(&clip).for_each(|change| _ = newer.insert(change));
+            }
+        }
+        self.patch.iter().flat_map(|patch| patch.within(keys)).for_each(|change| _ = newer.insert(change));
+        Ok(SoundPart { older, newer })
     }
 
     /// Whether reading the leaf and writing it again would save reads or free a shared page.

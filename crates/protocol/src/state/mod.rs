@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub use coverage::Coverage;
 pub use handoffs::{HandoffNumber, Handoffs, Outgoing, Tally};
 pub use incoming::Incoming;
-pub use leaf::{Leaf, LeafRow, Size};
+pub use leaf::{Leaf, LeafRow, Size, SoundPart};
 pub use node::{Body, Duties, Node, NodeImage, read_ahead};
 pub use nodes::{NodeKey, Nodes};
 pub use sessions::{Sessions, Verdict};

@@ -14,7 +14,7 @@ use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::Failure;
 use rightlink_tree::Fences;
-use rightlink_wire::{Op, Scan, Write};
+use rightlink_wire::{Op, Scan};
 
 use super::probe::leaves;
 use super::workload::sequel;
@@ -151,29 +151,12 @@ impl<'a> Operator<'a> {
     /// Gives up leaves as `rightlink delete --unreadable` does.
     fn give_up(&mut self, leaves: LostLeaves) -> Result<(), Violation> {
         let census = self.workload.status(self.world)?;
-        if !leaves.are_still_lost(&census) {
+        let Some(copies) = leaves.copies(&census).filter(|_| leaves.are_still_lost(&census)) else {
             return Ok(());
-        }
-        if let Some((group, laggards)) = leaves.older_copies(&census) {
-            let result = self.world.revert_leaves(group, leaves.keys.clone(), &laggards)?;
-            if matches!(result, Err(Failure::Unfinished(reason)) if reason.contains("--without")) {
-                return self.world.revert_leaves_with(group, leaves.keys, &laggards, true).map(drop);
-            }
-            return Ok(());
-        }
-        match leaves.in_handoff {
-            Some(group) => self.world.delete_in_handoff(group, leaves.keys).map(drop),
-            None => self.delete(&leaves.keys),
-        }
-    }
-
-    /// Deletes a range as the command does, step by step until one fails.
-    fn delete(&mut self, keys: &Fences) -> Result<(), Violation> {
-        let client = self.world.add_client(ClientKind::Smart(self.world.machines()));
-        let Scan { from, to, .. } = Scan::of(keys);
-        let mut next = Some(Op::Write { id: None, write: Write::Clear { from, to } });
-        while let Some(op) = next {
-            next = sequel(self.world.call(client, op, REQUEST_TIMEOUT)?);
+        };
+        let result = self.world.revert_to(copies.clone(), leaves.keys.clone(), false)?;
+        if matches!(result, Err(Failure::Unfinished(reason)) if reason.contains("--without")) {
+            return self.world.revert_to(copies, leaves.keys, true).map(drop);
         }
         Ok(())
     }

@@ -158,6 +158,10 @@ impl Image {
         self.pages.values_mut().filter(|_| rng.f64() < share).for_each(|page| *page = None);
     }
 
+    pub fn damage_newest_page(&mut self) {
+        self.pages.values_mut().next_back().into_iter().for_each(|page| *page = None);
+    }
+
     pub fn hang_pages(&mut self, share: f64, rng: &mut Rng) {
         self.hung.extend(self.pages.keys().filter(|_| rng.f64() < share));
     }

@@ -98,6 +98,8 @@ pub enum Injury {
     DamageLog,
     /// This share of them.
     DamagePages(f64),
+    /// The page that was written last.
+    DamageNewestPage,
     /// Reads of this share of them never finish.
     HangPages(f64),
     /// The store goes back by one checkpoint, and the log does not.
@@ -299,6 +301,7 @@ impl World {
         let image = &mut host.disk.image;
         match injury {
             Injury::DamagePages(share) => image.damage_pages(share, &mut self.rng),
+            Injury::DamageNewestPage => image.damage_newest_page(),
             Injury::HangPages(share) => image.hang_pages(share, &mut self.rng),
             _ if host.process.is_some() => {}
             Injury::Wipe => *image = Image::blank(roster),

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_census::diagnosis;
+use rightlink_census::diagnosis::Copies;
+use rightlink_protocol::Machine;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Position};
 use rightlink_protocol::recovery::{
     Action, Contents, Failure, GroupRequest, Procedure, Progress, RecoveryReply, RecoveryRequest, RunId,
@@ -79,14 +81,29 @@ impl World {
         laggards: &[MachineId],
         may_give_up: bool,
     ) -> Result<Result<(), Failure>, Violation> {
-        trace!(self, Story, "operator: revert {keys:?} to the copy on {laggards:?}");
+        let has_replica = |machine: &Machine| machine.status().replicas.iter().any(|one| one.group == group);
+        let holders = self.running().filter(|(id, machine)| !laggards.contains(id) && has_replica(machine));
+        let copies =
+            Copies { group, holders: holders.map(|(id, _)| id).collect(), laggards: laggards.to_vec() };
+        self.revert_to(copies, keys, may_give_up)
+    }
+
+    /// The same, with the replicas that `status` has found.
+    pub fn revert_to(
+        &mut self,
+        Copies { group, holders, laggards }: Copies,
+        keys: Fences,
+        may_give_up: bool,
+    ) -> Result<Result<(), Failure>, Violation> {
+        trace!(self, Story, "operator: revert {keys:?} to what {holders:?} and {laggards:?} can read");
         self.clients.history.allow_loss(
             &keys.low,
             keys.high.key().map(|high| &high[..]),
             self.now.as_micros(),
         );
-        let laggards = laggards.iter().map(|machine| self.hosts[machine].address.clone()).collect();
-        self.begin_run(Procedure::revert_leaves(group, keys, laggards, may_give_up));
+        let [holders, laggards] = [holders, laggards]
+            .map(|machines| machines.iter().map(|machine| self.hosts[machine].address.clone()).collect());
+        self.begin_run(Procedure::revert_leaves(group, keys, holders, laggards, may_give_up));
         self.finish_run()
     }
 
