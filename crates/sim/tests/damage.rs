@@ -501,3 +501,49 @@ fn a_revert_does_not_undo_a_write_that_came_after_the_leaf_was_read() -> Result 
     assert_eq!(stage.value_of(key("k", 1))?, None);
     Ok(())
 }
+
+/// The machines' other reads go on, so none of their disks stalls.
+#[test]
+fn pages_whose_reads_never_end_are_fetched_from_a_peer_and_their_disks_are_reported() -> Result {
+    let mut stage = Stage::new()?;
+    stage.fill("a", 4, 1)?;
+    let leader = stage.world.leader_of(FIRST_GROUP).expect("it has served");
+    stage.world.inject(Fault::Injure(leader, Injury::HangPages(1.0)))?;
+    stage.fill("b", 4, 1)?;
+    stage.world.submit(stage.client, Op::Get { key: key("a", 0) }, SECOND);
+    let mut last = None;
+    for round in 0..200 {
+        stage.world.submit(stage.client, Op::Get { key: key("b", 2) }, SECOND);
+        if round == 150 {
+            last = Some(stage.world.submit(stage.client, Op::Get { key: key("a", 0) }, SECOND));
+        }
+        stage.world.run_for(SECOND / 20)?;
+    }
+    assert!(stage.world.wait(last.expect("it was sent"))?.result.is_ok());
+    assert!(stage.world.machine(leader).expect("it is up").status().counters.pages_repaired > 0);
+    let problems = problems(&stage.world.status(World::run_for)?).join("\n");
+    assert!(problems.contains("its disk has hung"), "{problems}");
+    Ok(())
+}
+
+/// No other read shows that these are stuck, and there is no sound disk to hand over to.
+#[test]
+fn a_page_whose_read_hangs_on_every_replica_is_reported_and_can_be_given_up() -> Result {
+    let mut stage = Stage::new()?;
+    stage.fill("a", 1, 1)?;
+    for machine in stage.world.machines() {
+        stage.world.inject(Fault::Injure(machine, Injury::HangPages(1.0)))?;
+    }
+    stage.restart_all()?;
+    stage.world.run_for(5 * SECOND)?;
+    let census = stage.world.status(World::run_for)?;
+    let Some(Advice::Delete(leaves)) =
+        advice(&census).into_iter().find(|one| matches!(one, Advice::Delete(_)))
+    else {
+        panic!("{:?}", problems(&census))
+    };
+    stage.world.revert_leaves(FIRST_GROUP, leaves.keys, &[])?.expect("the leaves are reverted");
+    stage.fill("b", 2, 1)?;
+    assert!(stage.reads(key("b", 0))?);
+    Ok(())
+}

@@ -1,51 +1,62 @@
 //! Where each page is, held in memory so that a read is one system call.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 
 use rightlink_protocol::storage::PageId;
 
 use crate::space::{Extent, Place};
 
-/// While a read holds this, no page that was stored when the read was asked for is written over.
-#[derive(Clone, Default)]
-pub(super) struct Pin(Arc<()>);
+/// How many reads there are of the extent at each offset.
+type Reads = Arc<Mutex<BTreeMap<u64, usize>>>;
+
+/// While a read holds this, its page is not written over. It holds back no other page, since the read may never end.
+pub(super) struct Pin {
+    offset: u64,
+    reads: Reads,
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        let mut reads = self.reads.lock().unwrap();
+        let count = reads.get_mut(&self.offset).expect("this read was counted");
+        *count -= 1;
+        if *count == 0 {
+            reads.remove(&self.offset);
+        }
+    }
+}
 
 pub(super) struct Directory {
     places: BTreeMap<PageId, Place>,
-    pin: Pin,
-    /// The extents of freed pages, oldest first, each with the pin of the reads that came before.
-    freed: VecDeque<(Pin, Vec<Extent>)>,
+    reads: Reads,
+    /// The extents of freed pages that have not been given back yet.
+    freed: Vec<Extent>,
 }
 
 impl Directory {
     pub fn new(places: BTreeMap<PageId, Place>) -> Directory {
-        Directory { places, pin: Pin::default(), freed: VecDeque::new() }
+        Directory { places, reads: Reads::default(), freed: Vec::new() }
     }
 
     pub fn find(&self, id: PageId) -> Option<(Place, Pin)> {
-        Some((*self.places.get(&id)?, self.pin.clone()))
+        let place = *self.places.get(&id)?;
+        *self.reads.lock().unwrap().entry(place.extent.offset).or_default() += 1;
+        Some((place, Pin { offset: place.extent.offset, reads: self.reads.clone() }))
     }
 
     pub fn change(&mut self, added: &[(PageId, Place)], removed: &[PageId]) {
-        let mut freed: Vec<_> =
-            added.iter().filter_map(|&(id, place)| self.places.insert(id, place)).collect();
-        freed.extend(removed.iter().filter_map(|id| self.places.remove(id)));
-        self.freed
-            .push_back((std::mem::take(&mut self.pin), freed.iter().map(|place| place.extent).collect()));
+        let replaced = added.iter().filter_map(|&(id, place)| self.places.insert(id, place));
+        self.freed.extend(replaced.map(|place| place.extent));
+        self.freed.extend(removed.iter().filter_map(|id| self.places.remove(id)).map(|place| place.extent));
     }
 
     /// The freed extents that no read can still be about to use.
     pub fn take_unpinned(&mut self) -> Vec<Extent> {
-        let mut extents = Vec::new();
-        while let Some((Pin(pin), freed)) = self.freed.front_mut() {
-            if Arc::get_mut(pin).is_none() {
-                break;
-            }
-            extents.append(freed);
-            self.freed.pop_front();
-        }
-        extents
+        let reads = self.reads.lock().unwrap();
+        let (pinned, unpinned) = self.freed.iter().partition(|extent| reads.contains_key(&extent.offset));
+        self.freed = pinned;
+        unpinned
     }
 }
 
@@ -63,5 +74,14 @@ mod tests {
         assert_eq!(directory.take_unpinned(), []);
         drop(read);
         assert_eq!(directory.take_unpinned(), [place.extent]);
+    }
+
+    #[test]
+    fn a_read_that_never_ends_holds_back_no_other_page() {
+        let [stuck, other] = [100, 200].map(|offset| Place { extent: Extent { offset, len: 10 }, sum: 0 });
+        let mut directory = Directory::new([(PageId(1), stuck), (PageId(2), other)].into());
+        let _read = directory.find(PageId(1));
+        directory.change(&[], &[PageId(1), PageId(2)]);
+        assert_eq!(directory.take_unpinned(), [other.extent]);
     }
 }

@@ -11,7 +11,7 @@ use crate::persist::checkpoint::Checkpoints;
 const LASTING_BACKLOG: Duration = Duration::from_millis(200);
 /// A log that is this far behind has stalled, whatever the other disks do.
 const STALLED_LOG: Duration = Duration::from_millis(500);
-/// A disk has hung once it has finished no sync, or no read, for this long.
+/// A disk has hung once it has finished no sync, or no read, for this long, or one read has been stuck for as long.
 const HUNG: Duration = Duration::from_secs(5);
 /// The same for a write to the page store, which may hold a whole checkpoint.
 const HUNG_STORE: Duration = Duration::from_secs(30);
@@ -29,6 +29,8 @@ pub struct DiskProgress {
     read_stall: Duration,
     /// The same for writes to the page store.
     store_stall: Duration,
+    /// For how long one read has been outstanding although later ones have finished.
+    stuck_read: Duration,
     /// Checkpoints do not keep up with the log.
     is_behind: bool,
     /// Most of the latest reads have failed.
@@ -44,6 +46,7 @@ impl DiskProgress {
             sync_stall: env.log.lag(env.now),
             read_stall: env.pages.read_stall(env.now),
             store_stall: env.pages.store_stall(env.now),
+            stuck_read: env.pages.stuck_for(env.now),
             is_behind: Checkpoints::is_falling_behind(env),
             fails_reads: env.pages.fails_reads(),
         }
@@ -98,8 +101,8 @@ impl DiskMonitor {
 
     /// How the disk has failed, if it has.
     pub fn fault(&self) -> Option<Symptom> {
-        let DiskProgress { store_stall, fails_reads, .. } = self.progress;
-        if self.stall() >= HUNG || store_stall >= HUNG_STORE {
+        let DiskProgress { store_stall, stuck_read, fails_reads, .. } = self.progress;
+        if self.stall().max(stuck_read) >= HUNG || store_stall >= HUNG_STORE {
             Some(Symptom::HungDisk)
         } else {
             fails_reads.then_some(Symptom::FailingReads)

@@ -334,6 +334,7 @@ impl Machine {
         env.pulse_now = true;
         env.peers.lateness.tick();
         env.pages.tick(env.now);
+        env.counters.pages_damaged += env.pages.give_up_stuck_reads();
         env.pages.test_failing_disk(env.now);
         if env.health.tick(env.now, DiskProgress::measure(env)) {
             env.counters.probations += 1;

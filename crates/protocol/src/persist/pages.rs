@@ -1,6 +1,5 @@
 //! Pages on their way to and from the store.
 
-use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -66,6 +65,11 @@ pub struct Pages {
     submitted: VecDeque<(Vec<PageId>, bool)>,
     /// The reads that are outstanding, each with the last tick before it began.
     reading: BTreeMap<PageId, Time>,
+    /// When the latest of the reads that have finished began. The disk takes reads in turn, so one that is much older
+    /// than this is stuck, and not just waiting in a long queue.
+    served_up_to: Time,
+    /// The reads that are stuck, which are no longer in `reading`. Their pages count as damaged, and are not read again.
+    stuck: BTreeMap<PageId, Time>,
     /// When a read last finished, or none was outstanding.
     progress_at: Time,
     /// The last tick by which a write had finished, or none was outstanding.
@@ -73,7 +77,8 @@ pub struct Pages {
     /// Rises with each page that is found damaged and falls with each that is read, between zero and a small bound.
     failed_reads: u32,
     /// While the disk fails its reads, a page that is written only to be read back. It shows when the disk has
-    /// recovered, even if the machine has been replaced and holds no other page.
+    /// recovered, even if the machine has been replaced and holds no other page. While a read hangs, it shows whether
+    /// only that one does.
     canary: Option<Page>,
     next_canary_at: Time,
     ticked_at: Time,
@@ -104,13 +109,14 @@ impl Pages {
     /// Begins to read those of the pages that are not at hand, and says whether all are.
     pub fn request(&mut self, ids: impl Iterator<Item = PageId> + Clone) -> Result<(), Unread> {
         let mut result = Ok(());
-        for id in ids.clone().filter(|id| !self.unstored.contains_key(id) && !self.arrived.contains_key(id)) {
-            if self.damaged.contains(&id) {
+        for id in ids.clone() {
+            if self.unstored.contains_key(&id) || self.arrived.contains_key(&id) {
+                continue;
+            }
+            if self.is_damaged(id) {
                 return Err(Unread::Damaged(id));
             }
-            if begin_read(&mut self.reading, id, self.ticked_at) {
-                self.to_read.push(DiskRequest::Read(id));
-            }
+            self.begin_read(id, DiskRequest::Read);
             result = Err(Unread::Reading(id));
         }
         // Those at hand wait for the rest. If they lapsed in turn, there might never be all of them at once.
@@ -122,11 +128,24 @@ impl Pages {
 
     /// Has the page read from the device, only to see whether it is damaged. That it was sound a moment ago says nothing.
     pub fn verify(&mut self, id: PageId) {
-        if !self.unstored.contains_key(&id)
-            && !self.damaged.contains(&id)
-            && begin_read(&mut self.reading, id, self.ticked_at)
-        {
-            self.to_read.push(DiskRequest::Verify(id));
+        if !self.unstored.contains_key(&id) && !self.is_damaged(id) {
+            self.begin_read(id, DiskRequest::Verify);
+        }
+    }
+
+    /// A stuck page that was written off, and that some leaf turns out to need, becomes damaged again.
+    fn is_damaged(&mut self, id: PageId) -> bool {
+        if self.stuck.contains_key(&id) {
+            self.damaged.insert(id);
+        }
+        self.damaged.contains(&id)
+    }
+
+    /// Asks the disk for a page, unless it has been asked already.
+    fn begin_read(&mut self, id: PageId, request: fn(PageId) -> DiskRequest) {
+        if !self.reading.contains_key(&id) && !self.stuck.contains_key(&id) {
+            self.reading.insert(id, self.ticked_at);
+            self.to_read.push(request(id));
         }
     }
 
@@ -179,6 +198,26 @@ impl Pages {
         if self.reading.is_empty() { Duration::ZERO } else { now - self.progress_at }
     }
 
+    /// For how long the oldest of the stuck reads has been outstanding.
+    pub fn stuck_for(&self, now: Time) -> Duration {
+        self.stuck.values().min().map_or(Duration::ZERO, |&since| now - since)
+    }
+
+    /// Takes the pages whose reads are stuck for damaged, so that they are fetched from a peer. Returns how many are new.
+    pub fn give_up_stuck_reads(&mut self) -> u64 {
+        let mut news = 0;
+        let overtaken =
+            self.reading.iter().filter(|(_, since)| **since + READ_HANGS_AFTER <= self.served_up_to);
+        for (id, since) in overtaken.map(|(&id, &since)| (id, since)).collect::<Vec<_>>() {
+            self.reading.remove(&id);
+            self.stuck.insert(id, since);
+            if self.canary.take_if(|canary| canary.id() == id).is_none() {
+                news += u64::from(self.damaged.insert(id));
+            }
+        }
+        news
+    }
+
     /// For how long writes have been outstanding with none finished.
     pub fn store_stall(&self, now: Time) -> Duration {
         now - self.stored_at
@@ -190,12 +229,14 @@ impl Pages {
     }
 
     pub fn has_released(&self) -> bool {
-        self.released.lock().is_ok_and(|released| !released.is_empty())
+        let needs_checkpoint = |id: &PageId| !self.stuck.contains_key(id) || self.damaged.contains(id);
+        self.released.lock().is_ok_and(|released| released.iter().any(needs_checkpoint))
     }
 
     /// Takes in the outcome of a read. Returns whether it has found damage that was not yet known.
     pub fn handle_read(&mut self, now: Time, id: PageId, records: Option<Records>) -> bool {
-        self.reading.remove(&id);
+        let began = self.reading.remove(&id).or_else(|| self.stuck.remove(&id));
+        self.served_up_to = self.served_up_to.max(began.unwrap_or_default());
         self.progress_at = now;
         if self.canary.take_if(|canary| canary.id() == id).is_some() {
             self.failed_reads = if records.is_some() { 0 } else { self.failed_reads };
@@ -237,9 +278,10 @@ impl Pages {
         }
     }
 
-    /// While the disk fails its reads, writes a canary from time to time, and reads it back once it is stored.
+    /// While the disk fails its reads or one hangs, writes a canary from time to time, and reads it back once it is stored.
     pub fn test_failing_disk(&mut self, now: Time) {
-        if self.canary.is_none() && self.fails_reads() && now >= self.next_canary_at {
+        let has_hung_read = || self.reading.values().any(|&since| now - since >= READ_HANGS_AFTER);
+        if self.canary.is_none() && (self.fails_reads() || has_hung_read()) && now >= self.next_canary_at {
             self.canary = Some(self.save(Arc::default()));
             self.next_canary_at = now + RETRY_INTERVAL;
         }
@@ -251,11 +293,10 @@ impl Pages {
     /// Reads the next of the damaged pages again. A sound copy in the system's cache must not pass for a cure.
     fn retry_damaged(&mut self) {
         let from = PageId(self.retry_from);
-        for &id in self.damaged.range(from..).chain(self.damaged.range(..from)).take(RETRIES_PER_INTERVAL) {
+        let due = self.damaged.range(from..).chain(self.damaged.range(..from)).take(RETRIES_PER_INTERVAL);
+        for id in due.copied().collect::<Vec<_>>() {
             self.retry_from = id.0 + 1;
-            if begin_read(&mut self.reading, id, self.ticked_at) {
-                self.to_read.push(DiskRequest::Verify(id));
-            }
+            self.begin_read(id, DiskRequest::Verify);
         }
     }
 
@@ -269,10 +310,12 @@ impl Pages {
         if write.covers.is_some() || planted!(FreePageEarly) {
             // Only a checkpoint may free a page: until then, the rows on disk may still name it.
             let mut released = self.released.lock().expect("no holder panics");
-            write.free = released
-                .extract_if(.., |id| !self.reading.contains_key(id) && !self.unstored.contains_key(id))
-                .collect();
-            write.free.iter().for_each(|id| _ = self.damaged.remove(id));
+            let is_in_use = |id: &PageId| {
+                self.reading.contains_key(id) || self.stuck.contains_key(id) || self.unstored.contains_key(id)
+            };
+            write.free = released.extract_if(.., |id| !is_in_use(id)).collect();
+            let stuck = released.iter().filter(|id| self.stuck.contains_key(id));
+            write.free.iter().chain(stuck).for_each(|id| _ = self.damaged.remove(id));
         }
         self.submitted.push_back((ids, write.covers.is_some()));
         DiskRequest::Store(write)
@@ -286,13 +329,6 @@ impl Pages {
             request(self.submit(StoreWrite::default()));
         }
     }
-}
-
-/// Records that a page is being read, and returns whether it was not already.
-fn begin_read(reading: &mut BTreeMap<PageId, Time>, id: PageId, now: Time) -> bool {
-    let Entry::Vacant(entry) = reading.entry(id) else { return false };
-    entry.insert(now);
-    true
 }
 
 #[cfg(test)]
@@ -309,6 +345,25 @@ mod tests {
             pages.handle_read(Time::ZERO, page.id(), Some(Records::default()));
         }
         assert_eq!(reads, 2);
+    }
+
+    #[test]
+    fn a_read_is_stuck_once_a_much_later_one_has_finished_and_not_while_it_waits_its_turn() {
+        let (mut pages, late) = (Pages::default(), Time::ZERO + 10 * READ_HANGS_AFTER);
+        let [first, stuck, later] = [1, 2, 3].map(PageId);
+        [first, stuck].into_iter().for_each(|id| pages.verify(id));
+        pages.tick(late);
+        pages.verify(later);
+        pages.handle_read(late, first, Some(Records::default()));
+        assert_eq!(pages.give_up_stuck_reads(), 0);
+        pages.handle_read(late, later, Some(Records::default()));
+        assert_eq!(pages.give_up_stuck_reads(), 1);
+        pages.write_off(stuck);
+        assert_eq!(pages.request([stuck].into_iter()), Err(Unread::Damaged(stuck)));
+
+        pages.handle_read(late, stuck, Some(Records::default()));
+        assert_eq!(pages.request([stuck].into_iter()), Ok(()));
+        assert_eq!(pages.stuck_for(late), Duration::ZERO);
     }
 
     #[test]
