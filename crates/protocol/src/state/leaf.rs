@@ -32,8 +32,8 @@ pub struct Leaf {
     size: Size,
     /// Read since the cache last looked.
     used: bool,
-    /// The cache knows of the image.
-    cached: bool,
+    /// How many bytes of the image the cache has counted.
+    cached: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,7 +98,7 @@ impl Leaf {
     }
 
     fn stacked(layers: Vec<Layer<Page>>, size: Size) -> Leaf {
-        Leaf { layers, patch: None, image: None, upper: None, size, used: false, cached: false }
+        Leaf { layers, patch: None, image: None, upper: None, size, used: false, cached: 0 }
     }
 
     pub fn size(&self) -> Size {
@@ -302,19 +302,41 @@ impl Leaf {
         }
     }
 
-    /// The memory that the cache could win back from this leaf, the first time that there is any.
+    /// The memory that the cache could win back from this leaf, and has not counted yet. Growth is offered only once it
+    /// comes to an eighth, since each offer takes an entry in the cache's queue.
     pub fn offer_to_cache(&mut self) -> Option<usize> {
-        let image = self.image.as_ref().filter(|_| !self.cached && !self.layers.is_empty())?;
-        self.cached = true;
-        Some(image.memory())
+        let memory = self.image.as_ref().filter(|_| !self.layers.is_empty())?.memory();
+        let counted = self.cached as usize;
+        (memory > counted + counted / 8).then(|| {
+            self.cached = u32::try_from(memory).unwrap_or(u32::MAX);
+            memory - counted
+        })
     }
 
     /// Drops the image unless it was read lately or is the only copy. Returns its memory if it stays cached.
     pub fn evict(&mut self) -> Option<usize> {
-        self.cached = false;
+        self.cached = 0;
         if !std::mem::take(&mut self.used) && !self.layers.is_empty() {
             (self.image, self.upper) = (None, None);
         }
         self.offer_to_cache()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_cache_counts_what_a_leaf_has_grown_by_since_it_was_admitted() {
+        let (mut leaf, mut pages, mut counted) = (Leaf::empty(), Pages::default(), 0);
+        for value_bytes in [1, 100, 10_000, 30_000] {
+            leaf.write(Record { key: b"key", value: Some(&vec![0; value_bytes]) });
+            leaf.save(&mut pages);
+            counted += leaf.offer_to_cache().unwrap_or(0);
+            assert!(counted >= value_bytes, "{counted} bytes are counted of {value_bytes}");
+            assert_eq!(leaf.offer_to_cache(), None);
+        }
+        assert_eq!(Some(counted), leaf.image().map(|image| image.memory()));
     }
 }
