@@ -174,7 +174,7 @@ impl FollowerAdmission {
 }
 
 /// Whether the key's leaf may be beyond repair. A put needs no page, so the leaf would take it. But the record could
-/// not be read back, and an operator who gave up the leaf would destroy it too.
+/// not be read back until an operator had given up the damaged page.
 #[inline]
 fn may_be_lost_with_leaf(key: &[u8], core: &Core, env: &Env) -> bool {
     let leaf = || core.state.nodes.covering(Level::LEAF, Point::At(key));

@@ -1,0 +1,34 @@
+# Bug 25: giving up a damaged page destroyed the sound writes beside it
+
+Status: fixed
+
+## How it showed
+
+An outside review damaged one page on all three replicas, and then wrote a new key into its leaf. The put was acknowledged, since a write needs no page. The command that `status` gave removed it.
+
+## Cause
+
+`delete --unreadable` emptied whole leaves, or put a laggard's older copy in their place. It never read their other pages, or the writes that were in no page yet.
+
+## Fix
+
+The command now always goes through `recovery/revert.rs`. It asks each replica for the sound part of each leaf (`Leaf::sound_part`), and lays them over each other: first the records beneath a damaged
+page, then a laggard's copy, and last the puts and deletes above the damage, which are known to be the latest. The entry that replaces the leaf names the last change that was read, so it cannot undo a
+later write. A leaf that has outgrown one frame is split and reverted in parts.
+
+## Test
+
+In `sim/tests/damage.rs`: `writes_that_were_acknowledged_beside_a_damaged_page_are_not_given_up_with_it`, `sound_writes_that_fill_several_frames_are_all_kept` and
+`the_sound_pages_of_all_replicas_are_put_together` lost their records when the leaf was emptied, as before. `a_revert_does_not_undo_a_write_that_came_after_the_leaf_was_read` fails without the check of the last change.
+
+## Cost
+
+- Each leaf takes one read of every replica and one log entry, where a run of leaves used to be dropped unread. A plain `delete --from --to` still does that.
+- A key whose latest write was in the damaged page may now go back to an earlier value, where it used to lose its record. `restore --merge` does not overwrite it. The command says so.
+- If two replicas have different values for a key beneath their damaged pages, nothing says which is the later, and either may be kept.
+- `GroupRequest::Revert` and its log entry have changed, and `RecoveryRequest::SoundPart` is new.
+
+## Tests that changed
+
+The simulator's operator gives leaves up as the command now does, and no longer with a range delete. So the history allows those keys to go back, as it did for an older copy, where it used to expect them to be gone.
+`unreadable_leaves_in_a_handoff_can_be_emptied_whole` covers `--in-handoff` without `--unreadable`, which that operator no longer uses.
