@@ -10,7 +10,7 @@ use rightlink_census::Fleet;
 use rightlink_client::{Error, FailureKind, ScanKey};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Position};
 use rightlink_protocol::recovery::{RecoveryReply, RecoveryRequest, Remnant};
-use rightlink_tree::{Fences, GroupId, Key, RowsBuilder};
+use rightlink_tree::{Fences, GroupId, Key, RowsBuilder, Version};
 use rightlink_wire::Address;
 
 use crate::archive::{Archive, Entry, Manifest, Origin, PART_BYTES, Part};
@@ -110,7 +110,7 @@ impl Replica<'_> {
         let ranges: String =
             unreadable.iter().map(|keys| format!("\n  {}", ScanKey::show_range(keys))).collect();
         Err(Exit::Negative
-            .because(format!("these keys could not be read, and were left out:{ranges}"))
+            .because(format!("these keys have damaged pages, whose writes were left out:{ranges}"))
             .and("If the disk may recover, save again into another directory. Otherwise use --discard."))
     }
 
@@ -118,11 +118,18 @@ impl Replica<'_> {
     async fn copy(&self, archive: &Archive, origin: Origin) -> Result<(Vec<Entry>, Vec<Fences>)> {
         let (mut parts, mut unreadable, mut cursor) = (Vec::new(), Vec::new(), Some(Key::first()));
         let (mut open, mut bytes): (Option<Part>, _) = (None, 0);
+        let mut is_responsive = true;
         while let Some(from) = cursor {
-            let RecoveryReply::Remnants { remnants, unreadable: damaged, next } = self.read(&from).await?
+            let RecoveryReply::Remnants { mut remnants, unreadable: damaged, next } =
+                self.read(&from).await?
             else {
                 return Err(unexpected(self.machine));
             };
+            for leaf in &damaged {
+                // A disk that has hung would keep every leaf waiting.
+                is_responsive = is_responsive && self.read_sound_parts(leaf, &mut remnants).await.is_ok();
+            }
+            remnants.sort_by(|one, other| one.fences.low.cmp(&other.fences.low));
             for Remnant { fences, records, .. } in remnants {
                 let is_over =
                     |part: &mut Part| bytes >= PART_BYTES || part.fences.high.key() != Some(&fences.low);
@@ -147,6 +154,22 @@ impl Replica<'_> {
         Ok((parts, unreadable))
     }
 
+    /// Adds to `remnants` the writes that lie beside the damaged pages of a leaf.
+    async fn read_sound_parts(&self, leaf: &Fences, remnants: &mut Vec<Remnant>) -> Result {
+        let mut rest = Some(leaf.clone());
+        while let Some(wanted) = rest {
+            let request = AdminRequest::Recover(RecoveryRequest::SoundPart(self.group, wanted.clone()));
+            let RecoveryReply::SoundPart { keys, part, .. } = self.ask(request).await? else {
+                return Err(unexpected(self.machine));
+            };
+            let mut records = part.older.unwrap_or_default();
+            part.newer.iter().for_each(|change| records.apply(change));
+            rest = wanted.without(&keys).next();
+            remnants.push(Remnant { fences: keys, version: Version::default(), records: records.into() });
+        }
+        Ok(())
+    }
+
     /// Reads the page of leaves that begins at `from`.
     async fn read(&self, from: &Key) -> Result<RecoveryReply> {
         let request = AdminRequest::Recover(RecoveryRequest::Remains(
@@ -154,6 +177,11 @@ impl Replica<'_> {
             Fences::new(from, None),
             self.last_logged,
         ));
+        self.ask(request).await
+    }
+
+    /// Repeats a request while the machine is still reading its disk.
+    async fn ask(&self, request: AdminRequest) -> Result<RecoveryReply> {
         let deadline = Instant::now() + self.patience;
         loop {
             match self.fleet.ask(self.machine, request.clone()).await {

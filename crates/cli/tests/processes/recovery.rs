@@ -1,5 +1,7 @@
 //! Recovery from a lost majority, by the command that `status` gives.
 
+use std::fs;
+
 use crate::support::*;
 
 /// The words of the command for accepting a loss, if `status` gives one.
@@ -101,10 +103,68 @@ async fn writes_that_only_a_returning_member_has_are_saved_by_the_advised_comman
     cluster.run(&format!("remains {address} --groups 999 --discard")).fails(3, "no unsalvaged replica");
     cluster.run(&format!("remains {}", advice.replace("DIR", saved.to_str().unwrap()))).succeeds();
     assert_eq!(cluster.status()["unsalvaged"], serde_json::json!([]));
-    for backup in std::fs::read_dir(&saved).unwrap() {
+    for backup in fs::read_dir(&saved).unwrap() {
         cluster.run(&format!("restore {} --merge --partial", backup.unwrap().path().display())).succeeds();
     }
     for key in keys() {
         assert_eq!(cluster.run(&format!("get {key}")).succeeds().trim(), "scanned");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_sound_writes_beside_a_damaged_page_of_a_returning_member_are_saved() {
+    let cluster = Cluster::up(5, "");
+    cluster.run("hold balance 1h").succeeds();
+    let home = cluster.run("locate hello --json").json();
+    let members = home["replicas"].as_array().unwrap().iter();
+    let members: Vec<_> = members.map(|address| cluster.node_at(address.as_str().unwrap())).collect();
+    let folders = fs::read_dir(cluster.local.data_dir(members[0])).unwrap();
+    let pages =
+        folders.map(|folder| folder.unwrap().path().join("pages")).find(|path| path.exists()).unwrap();
+    let find = |file: &[u8], value: &str| {
+        let start = &value.as_bytes()[..value.len().min(15)];
+        file.windows(start.len()).position(|at| at == start)
+    };
+    let mut hours = 0;
+    let mut put_in_a_page = async |key: &str, value: &str| {
+        until("the put is acknowledged", || cluster.run(&format!("put {key} {value}")).code == Some(0)).await;
+        until("it is in a page", || {
+            // A change of the roster brings on a checkpoint.
+            hours += 1;
+            cluster.run(&format!("set repair-after {hours}h"));
+            find(&fs::read(&pages).unwrap(), value).is_some()
+        })
+        .await;
+    };
+    // The second value is so much shorter that it gets a page of its own. Compression leaves the start of this one as it is.
+    let doomed = "this-is-damaged".to_owned() + &"x".repeat(6000);
+    put_in_a_page("hello", &doomed).await;
+    cluster.at_rest(5).await;
+    cluster.local.kill(&members[2..]).unwrap();
+    put_in_a_page("parcel", "scanned").await;
+    cluster.local.kill(&members[..2]).unwrap();
+    let mut file = fs::read(&pages).unwrap();
+    while let Some(offset) = find(&file, &doomed) {
+        file[offset] = 0;
+    }
+    fs::write(&pages, file).unwrap();
+    let start = |node: usize| cluster.local_command(&format!("start --node {node}")).succeeds();
+    start(members[2]);
+    until("the loss is accepted", || {
+        advised_command(&cluster).is_some_and(|words| cluster.run(&words).code == Some(0))
+    })
+    .await;
+    assert_eq!(cluster.run("get parcel").code, Some(1));
+
+    start(members[0]);
+    let advice = eventually("status reports the replica", async || {
+        let status = cluster.run("status").stdout;
+        Some(status.split('`').find_map(|text| text.strip_prefix("rightlink remains "))?.to_owned())
+    });
+    let (advice, saved) = (advice.await, cluster.dir().join("saved"));
+    cluster.run(&format!("remains {}", advice.replace("DIR", saved.to_str().unwrap()))).fails(1, "left out");
+    for backup in fs::read_dir(&saved).unwrap() {
+        cluster.run(&format!("restore {} --merge --partial", backup.unwrap().path().display())).succeeds();
+    }
+    assert_eq!(cluster.run("get parcel").succeeds().trim(), "scanned");
 }

@@ -33,7 +33,7 @@ pub enum RecoveryRequest {
     Discard(GroupId),
     /// Asks the roster to remember what this run has found out.
     Note(RunId, Finding),
-    /// Reads what is sound of the leaf at the start of these keys, in this machine's own replica of a live group.
+    /// Reads what is sound of the leaf at the start of these keys, in this machine's own replica of a group.
     SoundPart(GroupId, Fences),
 }
 
