@@ -38,4 +38,5 @@ Responses have a new field, `commit_wait_us`, of up to five bytes and a tag. Whe
 ## Second reading
 
 An independent reader confirmed one of the cases that are left, against D27. A client's link became half a second slower, and 2,928 of its 15,000 inserts failed. `tests/known-issues/60-window-refuses-after-a-link-slows.py`
-shows it. Nothing was tried for it. The changed tests are as strict as before: one has its window back, and its twin hears no commit wait, as it did not before.
+shows it. Nothing was tried for it. The review's own case also failed once on a busy computer, with 4,096 of 40,000 inserts. That fits the case of slow disks on machines
+that are short of cores, but we did not confirm the cause. The changed tests are as strict as before: one has its window back, and its twin hears no commit wait, as it did not before.
