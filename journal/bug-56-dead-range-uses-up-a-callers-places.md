@@ -1,27 +1,39 @@
 # Bug 56: a dead range used up a caller's places, so its healthy ranges were refused
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
 An outside review showed it in gRPC, in proxies and in Python. In Python, a `put_many` that began with 500 keys of a dead range failed for all of its 500 healthy keys too.
+Through gRPC, three batches of puts that met the loss of a majority had the same caller's requests for healthy ranges refused for 26 s. So did 10,000 lookups a second of a dead range through a proxy.
 
 ## Cause
 
 The Python client fetched its stamp by way of each key in turn, and each refusal cost a token of the retry budget, until the batch's time was up.
 
+In the gRPC gateway and the Rust client, an operation held its place in the caller's limit and in the window until it ended. A write in doubt ends at its deadline, and a lookup through a proxy
+waits 300 ms for a second opinion. The writes in doubt also kept the one retry budget empty. A proxy's bounds were filled in the same way.
+
 ## Fix
 
 If the first key is refused, one batch of lookups finds the keys that are served, and the stamp is fetched by way of one of those (`_fetch_stamp` in `_client.py`).
-The places of a caller in the gRPC gateway and in a proxy are not fixed.
+
+The router now sets aside an operation whose range seems to be down (`client/stuck.rs`, and [protocol.md](../docs/protocol.md#when-a-range-is-down) for the rule). It gives up its place, and counts against a separate bound.
+Its retries are paid from a second budget.
 
 ## Test
 
 `test_a_dead_range_is_refused_while_the_others_serve` in `clients/python/tests/test_dead_range.py` now also puts 900 dead keys before the healthy ones. Without the fix the healthy keys fail.
 
+For the rest there are `client/tests/outage.rs` and `puts_for_a_range_that_is_down_leave_room_for_others` in the protocol crate, and `writes_in_doubt_keep_no_other_call_waiting` in the client crate.
+With nothing set aside and one budget, they fail, all but the one that holds an overload to its places.
+
 ## Cost
 
 A batch of writes that needs a stamp, and whose first key is refused, reads its other keys once.
+
+A client, gateway or proxy may hold 32,768 more operations, with 32 MiB of values. Beyond that, one machine's word ends an operation, so a write in doubt may end as unknown before its deadline. The callers of one gateway
+share that bound. While a range is down, retries can add a fifth to a client's requests, not a tenth. A caller whose limit is full when a group fails still waits a second or two, as in a failover, until its operations are found to be stuck.
 
 ## Second reading
 

@@ -25,6 +25,7 @@ pub struct Options {
     pub timeout: Duration,
     /// Calls beyond this many wait their turn, as do fewer while requests queue in the cluster. If calls keep coming
     /// faster than they are answered for half of `timeout`, the excess is from then on refused at once, unsent.
+    /// Calls for a range that is down do not count. They have a bound of their own: 32,768, with 32 MiB of values.
     pub max_in_flight: usize,
     /// For a cluster with TLS. Each new connection uses the files as they are by then.
     pub tls: Option<Credentials>,
@@ -237,7 +238,7 @@ impl Client {
         const STOPPED: &str = "the runtime on which this client was made has stopped";
         let (deadline, writes) = (Instant::now() + self.timeout, matches!(op, Op::Write { .. }));
         let (reply, answer) = oneshot::channel();
-        let permit = self.lane.enter(deadline).await?;
+        let permit = Some(self.lane.enter(deadline).await?);
         let caller = Caller { reply, permit, principal: self.principal.clone() };
         self.calls.send(Call { op, deadline, caller }).map_err(|_| Error::unanswered(STOPPED))?;
         answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)))

@@ -41,6 +41,8 @@ mod lane;
 mod principal;
 mod scan;
 mod scan_key;
+#[cfg(test)]
+mod tests;
 
 pub use admin::{AdminConnection, admin};
 pub use binding::Binding;

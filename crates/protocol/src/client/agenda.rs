@@ -17,9 +17,21 @@ pub enum Event {
     Dialed(Peer),
     /// Any machine becomes fit to ask.
     Reachable,
-    /// The retry budget has a token. Operations with fewer attempts go first, so that those which keep failing, as in a
-    /// range that is down, cannot starve the rest.
-    Budget { attempts: u32 },
+    /// This retry budget has a token. Operations with fewer attempts go first, so that those which keep failing cannot
+    /// starve the rest.
+    Budget { budget: Budget, attempts: u32 },
+}
+
+/// Which of a client's retry budgets pays for an attempt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Budget {
+    General,
+    /// This one is for ranges that are down, whose retries would otherwise keep the general one empty.
+    Outage,
+}
+
+impl Budget {
+    pub const ALL: [Budget; 2] = [Budget::General, Budget::Outage];
 }
 
 /// An operation is looked at again at this time, or at the event if that comes first.
@@ -52,9 +64,11 @@ impl Agenda {
         self.by_time.first().copied()
     }
 
-    /// Returns the operation that is next in line for the retry budget.
-    pub fn first_awaiting_budget(&self) -> Option<Slot> {
-        self.by_event.range((Event::Budget { attempts: 0 }, Slot(0))..).next().map(|&(_, slot)| slot)
+    /// Returns the operation that is next in line for this retry budget.
+    pub fn first_awaiting_budget(&self, budget: Budget) -> Option<Slot> {
+        let first = (Event::Budget { budget, attempts: 0 }, Slot(0));
+        let last = (Event::Budget { budget, attempts: u32::MAX }, Slot(usize::MAX));
+        self.by_event.range(first..=last).next().map(|&(_, slot)| slot)
     }
 
     pub fn awaiting(&self, event: Event) -> impl Iterator<Item = Slot> {

@@ -15,6 +15,7 @@
 //! | `window` | how many operations may be in flight without lengthening the machines' queues |
 //! | `backlog` | which of the others goes next, and which are refused unsent |
 //! | `trend` | whether the backlog is growing |
+//! | `stuck` | how many operations for a range that is down may wait outside the window |
 //! | `session` | the ids that make a retried write apply at most once |
 //! | `agenda` | which operation to look at next, so that nothing scans them all |
 
@@ -29,6 +30,7 @@ mod probing;
 mod router;
 mod routes;
 mod session;
+mod stuck;
 #[cfg(test)]
 mod tests;
 mod trend;
@@ -40,6 +42,7 @@ pub use backlog::{BACKLOG_REFUSAL, Backlog, Turn};
 pub use completion::{Cause, Completion, Error};
 pub use connections::ConnectionId;
 pub use router::Router;
+pub use stuck::{Stuck, value_bytes};
 pub use window::Limit;
 
 /// What the driver must do. `T` is the driver's own tag for an operation.

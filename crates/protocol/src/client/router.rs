@@ -10,7 +10,7 @@ use rightlink_wire::{
 };
 use slab::Slab;
 
-use super::agenda::{Agenda, Appointment, Event, Slot};
+use super::agenda::{Agenda, Appointment, Budget, Event, Slot};
 use super::backlog::{BACKLOG_REFUSAL, Backlog, Turn};
 use super::backoff::Overload;
 use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer};
@@ -18,6 +18,7 @@ use super::operation::{Attempt, Charge, Operation, Purpose, Step};
 use super::probing::Probe;
 use super::routes::{Members, Routes};
 use super::session::Session;
+use super::stuck::Stuck;
 use super::window::{Limit, Window};
 use super::{Cause, Completion, Effect, Error};
 use crate::Time;
@@ -43,7 +44,9 @@ pub struct Router<T> {
     /// The probes that are under way. Each is one of the operations.
     pub(super) probes: BTreeSet<Probe>,
     session: Session,
-    budget: RetryBudget,
+    /// One for each [`Budget`].
+    budgets: [RetryBudget; 2],
+    stuck: Stuck,
     overload: Overload,
     /// Until this time, some write is fetching a stamp for all.
     fetching_stamp_until: Time,
@@ -52,6 +55,8 @@ pub struct Router<T> {
     pub(super) effects: Vec<Effect<T>>,
     /// See [`Router::abandoning_if`].
     is_abandoned: fn(&T) -> bool,
+    /// See [`Router::on_setting_aside`].
+    give_up_place: fn(&mut T),
 }
 
 impl<T> Router<T> {
@@ -74,13 +79,15 @@ impl<T> Router<T> {
             routes: Routes::default(),
             session: Session::new(SessionId(rng.u64(..))),
             probes: BTreeSet::new(),
-            budget: RetryBudget::new(),
+            budgets: Budget::ALL.map(|_| RetryBudget::new()),
+            stuck: Stuck::default(),
             overload: Overload::default(),
             fetching_stamp_until: Time::ZERO,
             last_request: 0,
             rng,
             effects: Vec::new(),
             is_abandoned: |_| false,
+            give_up_place: |_| {},
         }
     }
 
@@ -90,6 +97,12 @@ impl<T> Router<T> {
         Router { is_abandoned, ..self }
     }
 
+    /// Calls this with an operation's tag when its range seems to be down, and it begins to count as [`Stuck`]. A driver
+    /// that limits the operations in flight should cease to count it then.
+    pub fn on_setting_aside(self, give_up_place: fn(&mut T)) -> Router<T> {
+        Router { give_up_place, ..self }
+    }
+
     /// Adds a machine that may be asked if those that the router knows fail it.
     pub fn introduce(&mut self, address: &Address) {
         self.connections.introduce(address);
@@ -97,7 +110,12 @@ impl<T> Router<T> {
 
     /// How many operations were submitted and are not done.
     pub fn in_flight(&self) -> usize {
-        self.begun() + self.backlog.len()
+        self.begun() + self.stuck.operations + self.backlog.len()
+    }
+
+    /// Returns the part of those that is set aside, which the router bounds itself.
+    pub fn stuck(&self) -> Stuck {
+        self.stuck
     }
 
     /// How many operations it sends at once. Further ones wait, and are refused if the excess lasts. A driver that
@@ -110,9 +128,9 @@ impl<T> Router<T> {
         self.window.limit()
     }
 
-    /// How many of the callers' operations have left the backlog and are not done.
+    /// How many of the callers' operations have left the backlog, and are neither done nor set aside.
     fn begun(&self) -> usize {
-        self.operations.len() - self.probes.len()
+        self.operations.len() - self.probes.len() - self.stuck.operations
     }
 
     /// The stamp for a new write, if any came in the last minute.
@@ -172,7 +190,7 @@ impl<T> Router<T> {
     }
 
     fn begin(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
-        self.budget.earn(self.operations.len());
+        self.budgets.iter_mut().for_each(|budget| budget.earn(self.operations.len()));
         self.connections.note_operation(now);
         let slot = Slot(self.operations.insert(Operation::new(now, op, deadline, Purpose::Caller(tag))));
         self.advance(now, slot);
@@ -243,8 +261,11 @@ impl<T> Router<T> {
                 self.backlog.handle_served(now, self.begun(), self.window());
             }
             let mut others = self.operations[slot.0].open.iter();
-            if served && attempt.is_charged && !others.any(|other| self.connections.is_open(other.peer)) {
-                self.budget.refund();
+            if let Some(budget) = attempt.paid_by
+                && served
+                && !others.any(|other| self.connections.is_open(other.peer))
+            {
+                self.budgets[budget as usize].refund();
             }
             // A new leader that is asked for the right group sees nothing to correct, and sends no route.
             if let Some(group) = attempt.detour.filter(|_| led) {
@@ -284,8 +305,7 @@ impl<T> Router<T> {
             self.advance(now, slot);
         }
         let widen_at = self.window.poll(now, self.begun());
-        let retry_at =
-            self.agenda.first_awaiting_budget().map_or(Time::NEVER, |_| self.budget.available_at());
+        let retry_at = self.next_retry().map_or(Time::NEVER, |(at, _)| at);
         let stranded = self.agenda.awaiting(Event::Reachable).next().is_some();
         let redial_at =
             if stranded { self.connections.dial_around(now, &mut self.effects) } else { Time::NEVER };
@@ -302,7 +322,16 @@ impl<T> Router<T> {
     /// Returns an operation whose appointment has come, or else one whose retry the budget can now pay for.
     fn next_due(&self, now: Time) -> Option<Slot> {
         let due = self.agenda.earliest().filter(|&(at, _)| at <= now).map(|(_, slot)| slot);
-        due.or_else(|| self.agenda.first_awaiting_budget().filter(|_| self.budget.available_at() <= now))
+        due.or_else(|| self.next_retry().filter(|&(at, _)| at <= now).map(|(_, slot)| slot))
+    }
+
+    /// Returns the waiting operation whose retry can be paid for first, and when.
+    fn next_retry(&self) -> Option<(Time, Slot)> {
+        let next_of = |budget| {
+            let slot = self.agenda.first_awaiting_budget(budget)?;
+            Some((self.budgets[budget as usize].available_at(), slot))
+        };
+        Budget::ALL.into_iter().filter_map(next_of).min()
     }
 
     fn check_connections(&mut self, now: Time) {
@@ -406,6 +435,7 @@ impl<T> Router<T> {
 
     /// Leaves the operation finished, or with an appointment that is later than `now`.
     pub(super) fn advance(&mut self, now: Time, slot: Slot) {
+        self.set_aside_if_stuck(now, slot);
         let operation = &self.operations[slot.0];
         let lacks_stamp = matches!(operation.op, Op::Write { id: None, .. }) && !self.session.has_stamp(now);
         let hold_until = self.fetching_stamp_until.min(operation.submitted + STAMP_WAIT);
@@ -428,15 +458,30 @@ impl<T> Router<T> {
         }
     }
 
+    /// Frees the place of an operation whose range seems to be down. If too many are stuck already, one machine's word
+    /// that it is down ends the operation.
+    fn set_aside_if_stuck(&mut self, now: Time, slot: Slot) {
+        let operation = &mut self.operations[slot.0];
+        if now < operation.stuck_at(&self.connections) {
+            return;
+        }
+        operation.is_set_aside = self.stuck.admit(&operation.op);
+        match &mut operation.purpose {
+            Purpose::Caller(tag) if operation.is_set_aside => (self.give_up_place)(tag),
+            _ => operation.accept_outage(),
+        }
+    }
+
     /// Pays for another attempt and makes it, or waits until the budget allows that.
     fn retry(&mut self, now: Time, slot: Slot) {
         let operation = &mut self.operations[slot.0];
-        if self.budget.spend(now) {
-            operation.charge = Charge::Paid;
+        let (budget, review_at) = operation.budget(now);
+        if self.budgets[budget as usize].spend(now) {
+            operation.charge = Charge::Paid(budget);
             self.try_somewhere(now, slot);
         } else {
-            let event = Event::Budget { attempts: operation.hops };
-            self.schedule(now, slot, Time::NEVER, Some(event));
+            let event = Event::Budget { budget, attempts: operation.hops };
+            self.schedule(now, slot, review_at, Some(event));
         }
     }
 
@@ -515,8 +560,9 @@ impl<T> Router<T> {
         let request = self.last_request;
         let detour = route.filter(|&(_, leader)| leader != peer && !any_replica).map(|(group, _)| group);
         let led = route.filter(|&(_, leader)| leader == peer).map(|(group, _)| group);
-        let (writes, is_charged) = (matches!(op, Op::Write { .. }), operation.charge == Charge::Paid);
-        let attempt = Attempt { request, peer, sent: now, writes, detour, led, is_charged };
+        let writes = matches!(op, Op::Write { .. });
+        let paid_by = if let Charge::Paid(budget) = operation.charge { Some(budget) } else { None };
+        let attempt = Attempt { request, peer, sent: now, writes, detour, led, paid_by };
         if let Some(dropped) = operation.begin(attempt) {
             self.connections.forget(dropped.peer, dropped.request);
         }
@@ -571,6 +617,9 @@ impl<T> Router<T> {
 
     fn finish(&mut self, now: Time, slot: Slot, result: Result<Outcome, Error>, route: Option<Box<Route>>) {
         let operation = self.operations.remove(slot.0);
+        if operation.is_set_aside {
+            self.stuck.release(&operation.op);
+        }
         if let Some(appointment) = operation.appointment {
             self.agenda.cancel(slot, appointment);
         }

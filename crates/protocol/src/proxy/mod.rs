@@ -114,8 +114,7 @@ impl Proxy {
     /// Takes a request that the client's role allows.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         let Request { id, op, time_left, .. } = request;
-        let bytes =
-            if let Op::Write { write, .. } = &op { write.value().map_or(0, |value| value.len()) } else { 0 };
+        let bytes = client::value_bytes(&op);
         if let Some(answer) = self.own_answer(now, client, &op, bytes) {
             return self.own_replies.push(Effect::Reply(client, Response::plain(id, answer)));
         }
@@ -221,9 +220,11 @@ impl Proxy {
 
     /// Whether another request of this client's, with a value of this size, stays within the bounds.
     fn has_room_for(&self, client: ClientId, bytes: usize) -> bool {
+        // The requests for a range that is down have a bound of their own, and leave this room to the others.
+        let stuck = self.router.stuck();
         let fits = |factor: usize| {
-            self.in_flight() < factor * MAX_IN_FLIGHT
-                && self.bytes_in_flight + bytes <= factor * MAX_BYTES_IN_FLIGHT
+            self.in_flight() - stuck.operations < factor * MAX_IN_FLIGHT
+                && self.bytes_in_flight - stuck.value_bytes + bytes <= factor * MAX_BYTES_IN_FLIGHT
         };
         let is_modest = || self.patrons.get(&client).is_none_or(|patron| patron.in_flight < MODEST_REQUESTS);
         fits(1) || (is_modest() && fits(MODEST_FACTOR))
@@ -399,6 +400,31 @@ mod tests {
             (0..room + 10).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
             assert_eq!(proxy.own_replies.len(), 10);
         }
+    }
+
+    #[test]
+    fn puts_for_a_range_that_is_down_leave_room_for_others() {
+        let (mut proxy, mut effects) = (stalled_proxy(), Vec::new());
+        let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
+        let op =
+            Op::Write { id, write: Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() } };
+        let request = Request { id: 1, group: None, any_replica: false, time_left: None, op };
+        for _ in 0..2 * MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES {
+            proxy.handle_request(Time::ZERO, ClientId(1), request.clone());
+            assert!(proxy.own_replies.is_empty(), "refused with {} in flight", proxy.in_flight());
+            proxy.poll(Time::ZERO, &mut effects);
+            for effect in effects.drain(..) {
+                match effect {
+                    Effect::Connect(connection, _) => proxy.handle_connected(Time::ZERO, connection),
+                    Effect::Send(connection, Request { id, .. }) => {
+                        let down = Response::plain(id, Outcome::failed(FailureKind::Unavailable, ""));
+                        proxy.handle_response(Time::ZERO, connection, down);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        assert!(proxy.bytes_in_flight <= MAX_BYTES_IN_FLIGHT);
     }
 
     #[test]

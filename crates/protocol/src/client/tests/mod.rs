@@ -1,6 +1,7 @@
 //! The router against scripted machines, on a virtual clock.
 
 mod chaos;
+mod outage;
 mod pressure;
 mod probing;
 mod retries;

@@ -49,6 +49,8 @@ pub struct World {
     pub group: GroupId,
     pub leader: usize,
     pub stamps: bool,
+    /// If set, every machine fails the requests for the key `dead` so, at once.
+    pub dead_key: Option<FailureKind>,
     pub tells_commit_wait: bool,
     /// What the cluster's clock showed at the beginning. A write whose stamp is a minute ahead of that clock is busy.
     pub epoch_ms: u64,
@@ -59,7 +61,7 @@ pub struct World {
     pub dials: usize,
     pub ended: BTreeMap<usize, Ended>,
     pub now: Time,
-    router: Router<(usize, Time)>,
+    pub router: Router<(usize, Time)>,
     submitted: usize,
     sockets: BTreeMap<ConnectionId, usize>,
     news: BTreeMap<(Time, usize), (ConnectionId, News)>,
@@ -101,6 +103,7 @@ impl World {
             group: GroupId(1),
             leader: 0,
             stamps: true,
+            dead_key: None,
             tells_commit_wait: true,
             epoch_ms: 0,
             sent: Vec::new(),
@@ -233,6 +236,7 @@ impl World {
                 let busy = Outcome::failed(FailureKind::Busy, "the stamp is ahead");
                 return Some((1, Response::plain(request.id, busy)));
             }
+            _ if is_dead_key && self.dead_key.is_some() => (1, self.dead_key),
             Mood::Searches if is_dead_key => (1200, Some(FailureKind::Unavailable)),
             Mood::Searches => (1, None),
             Mood::CutOff => (1, Some(FailureKind::Unavailable)),

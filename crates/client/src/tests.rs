@@ -1,0 +1,55 @@
+//! The client and its driver, against a machine that is played by the test.
+
+use std::time::Duration;
+
+use bytes::BytesMut;
+use rightlink_wire::{Hello, MAX_PEER_FRAME, Op, Outcome, Request, Response, Stamp, frame};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
+
+use crate::{Client, FailureKind, Options};
+
+/// Returns the client of a machine that takes one connection, and sends its answers at 10 KB a second.
+async fn client_of(answer: fn(&Op) -> Outcome) -> Client {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        let (mut socket, mut inbox, mut is_greeted) =
+            (listener.accept().await.unwrap().0, BytesMut::new(), false);
+        while socket.read_buf(&mut inbox).await.is_ok_and(|bytes| bytes > 0) {
+            let mut outbox = Vec::new();
+            while let Some(payload) = frame::split(&mut inbox, MAX_PEER_FRAME).unwrap() {
+                if std::mem::replace(&mut is_greeted, true) {
+                    let Request { id, op, .. } = Request::decode(payload).unwrap();
+                    Response { stamp: Some(Stamp(1)), ..Response::plain(id, answer(&op)) }
+                        .encode_frame(&mut outbox);
+                } else {
+                    Hello::of_machine(Some(1)).encode_frame(&mut outbox);
+                }
+            }
+            for piece in outbox.chunks(500) {
+                socket.write_all(piece).await.unwrap();
+                tokio::time::sleep(Duration::from_micros(100 * piece.len() as u64)).await;
+            }
+        }
+    });
+    let options = Options { timeout: Duration::from_secs(60), max_in_flight: 4, ..Options::default() };
+    Client::connect(&[address], options).await.unwrap()
+}
+
+#[tokio::test]
+async fn writes_in_doubt_keep_no_other_call_waiting() {
+    let client = client_of(|op| match op {
+        Op::Write { .. } => Outcome::failed(FailureKind::Unknown, ""),
+        Op::Locate { .. } => Outcome::Located { path: Vec::new() },
+        _ => Outcome::Value(None),
+    })
+    .await;
+    let puts = futures_util::future::join_all((0..8).map(|_| client.put("dead", "v")));
+    let impatient = client.with_timeout(Duration::from_secs(20));
+    tokio::select! {
+        biased;
+        ends = puts => panic!("the puts have time left: {ends:?}"),
+        found = impatient.get("healthy") => assert_eq!(found, Ok(None)),
+    }
+}

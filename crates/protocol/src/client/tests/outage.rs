@@ -1,0 +1,72 @@
+//! What the operations for a range that is down leave to the others.
+
+use rightlink_wire::FailureKind::{self, Busy, Overloaded, Unavailable, Unknown};
+
+use super::world::*;
+use crate::client::Stuck;
+use crate::client::stuck::MAX_OPERATIONS;
+
+/// Returns a client with so many puts under way, each of which has failed once in this way.
+fn after_failures(puts: usize, kind: FailureKind) -> World {
+    let mut world = World::warm(3).without_window();
+    world.dead_key = Some(kind);
+    (0..puts).for_each(|_| _ = world.submit(put("dead")));
+    world.pass(0);
+    world
+}
+
+#[test]
+fn puts_that_wait_for_a_dead_range_give_up_their_places_and_go_on() {
+    for first_answer in [Unknown, Busy] {
+        let mut world = after_failures(3000, first_answer);
+        world.pass(900);
+        assert_eq!(world.router.stuck().operations, 0, "it may be only an election");
+        world.pass(200);
+        assert_eq!((world.router.stuck().operations, world.router.in_flight()), (3000, 3000));
+        world.dead_key = None;
+        world.pass(500);
+        assert!(world.ended.len() == 3000 && world.ended.values().all(Ended::is_ok));
+        assert_eq!(world.router.stuck(), Stuck::default());
+    }
+}
+
+#[test]
+fn those_that_meet_an_overload_keep_them() {
+    let mut world = after_failures(3000, Overloaded);
+    world.pass(2000);
+    assert!(world.router.in_flight() > 0 && world.router.stuck().operations == 0);
+}
+
+#[test]
+fn too_many_end_early_and_those_in_doubt_are_not_called_refused() {
+    let mut world = after_failures(MAX_OPERATIONS + 100, Unavailable);
+    world.dead_key = Some(Unknown);
+    world.pass(10);
+    assert!(world.ended.len() == 100 && world.ended.values().all(Ended::is_refused));
+    world.ended.clear();
+
+    let tag = world.submit(put("dead"));
+    world.pass(0);
+    world.dead_key = Some(Unavailable);
+    let ended = world.finish(tag);
+    assert!(ended.is_unknown() && ended.took_ms < 1000, "{} ms", ended.took_ms);
+    assert_eq!(world.router.stuck().operations, MAX_OPERATIONS);
+}
+
+#[test]
+fn writes_in_doubt_leave_the_retry_budget_to_healthy_ranges() {
+    let mut world = after_failures(3000, Unknown);
+    world.dead_key = Some(Unavailable);
+    for _ in 0..2000 {
+        world.submit(get("a"));
+        world.pass(1);
+    }
+    world.moods[0] = Mood::Fails(Busy, 1);
+    let tags: Vec<_> = (0..10).map(|_| world.submit(get("a"))).collect();
+    world.pass(0);
+    world.moods[0] = Mood::Serves(1);
+    for tag in tags {
+        let ended = world.finish(tag);
+        assert!(ended.is_ok() && ended.took_ms <= 4, "{} ms", ended.took_ms);
+    }
+}
