@@ -21,6 +21,8 @@ pub struct Connection {
     /// With what has been read and is still encrypted.
     tls: Option<Box<(Session, BytesMut)>>,
     inbox: BytesMut,
+    /// How many bytes have been read from the socket since the last frame was taken.
+    read_since_frame: usize,
     outbox: Vec<u8>,
     /// How much of the outbox the socket has taken.
     flushed: usize,
@@ -51,8 +53,14 @@ impl Connection {
         stream.set_nodelay(true)?;
         let tls =
             tls.map(|tls| tls.dial(address)).transpose()?.map(|session| Box::new((session, BytesMut::new())));
-        let mut connection =
-            Connection { stream, tls, inbox: BytesMut::new(), outbox: Vec::new(), flushed: 0 };
+        let mut connection = Connection {
+            stream,
+            tls,
+            inbox: BytesMut::new(),
+            read_since_frame: 0,
+            outbox: Vec::new(),
+            flushed: 0,
+        };
         while connection.tls.as_ref().is_some_and(|tls| tls.0.is_handshaking()) {
             std::future::poll_fn(|cx| connection.poll_flush(cx)).await?;
             std::future::poll_fn(|cx| connection.poll_read(cx)).await?;
@@ -109,9 +117,15 @@ impl Connection {
         Poll::Ready(Response::decode(ready!(self.poll_frame(cx))?).map_err(io::Error::other))
     }
 
+    /// Returns how many bytes have been read since this was last called, or a response was last complete.
+    pub fn take_progress(&mut self) -> usize {
+        std::mem::take(&mut self.read_since_frame)
+    }
+
     fn poll_frame(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<Bytes>> {
         loop {
             if let Some(payload) = frame::split(&mut self.inbox, MAX_PEER_FRAME).map_err(io::Error::other)? {
+                self.read_since_frame = 0;
                 return Poll::Ready(Ok(payload));
             }
             ready!(self.poll_read(cx))?;
@@ -123,8 +137,9 @@ impl Connection {
         if buffer.capacity() - buffer.len() < MIN_READ_BYTES {
             buffer.reserve(READ_BYTES);
         }
-        if ready!(pin!(self.stream.read_buf(buffer)).poll(cx))? == 0 {
-            return Poll::Ready(Err(io::Error::other("it closed the connection")));
+        match ready!(pin!(self.stream.read_buf(buffer)).poll(cx))? {
+            0 => return Poll::Ready(Err(io::Error::other("it closed the connection"))),
+            bytes => self.read_since_frame += bytes,
         }
         if let Some((session, encrypted)) = self.tls.as_deref_mut() {
             session.open(encrypted, &mut self.inbox)?;

@@ -53,3 +53,14 @@ async fn writes_in_doubt_keep_no_other_call_waiting() {
         found = impatient.get("healthy") => assert_eq!(found, Ok(None)),
     }
 }
+
+/// The machine takes no second connection, so the value arrives only if the first is kept for its five seconds.
+#[tokio::test]
+async fn a_response_that_takes_seconds_to_arrive_is_waited_for() {
+    let client = client_of(|op| match op {
+        Op::Get { .. } => Outcome::Value(Some(vec![0; 50_000].into())),
+        _ => Outcome::Pong,
+    })
+    .await;
+    assert_eq!(client.get("large").await.unwrap().unwrap().len(), 50_000);
+}

@@ -25,6 +25,8 @@ pub struct Stream {
     /// Only a client has one.
     share: Option<Share>,
     input: BytesMut,
+    /// How many bytes have been read from the socket since the last frame was taken.
+    read_since_frame: usize,
     /// The most that `input` has held since it was allocated. Taking frames from it frees none of that.
     input_peak: usize,
     output: Vec<u8>,
@@ -82,6 +84,7 @@ impl Stream {
             transport,
             share: None,
             input: BytesMut::new(),
+            read_since_frame: 0,
             input_peak: 0,
             output: Vec::new(),
             sent: 0,
@@ -163,6 +166,7 @@ impl Stream {
         match self.socket().read(scratch) {
             Ok(0) => return Ok(Input::Ended),
             Ok(len) => {
+                self.read_since_frame += len;
                 match &mut self.transport {
                     Transport::Plain(_) => self.input.extend_from_slice(&scratch[..len]),
                     Transport::Secure(secure) => {
@@ -184,6 +188,9 @@ impl Stream {
     pub fn next_frame(&mut self, max_len: usize) -> Result<Option<Bytes>, WireError> {
         self.input_peak = self.input_peak.max(self.input.len());
         let frame = frame::split(&mut self.input, max_len)?;
+        if frame.is_some() {
+            self.read_since_frame = 0;
+        }
         // The beginning of the next frame moves out, or one byte would keep the whole buffer of the last.
         if self.input.len() < self.input_peak && (frame.is_none() || self.input.is_empty()) {
             (self.input, self.input_peak) = (BytesMut::from(&self.input[..]), self.input.len());
@@ -191,6 +198,11 @@ impl Stream {
             let _ = self.settle_share();
         }
         Ok(frame)
+    }
+
+    /// Returns how many bytes have been read since this was last called, or a frame was last taken.
+    pub fn take_progress(&mut self) -> usize {
+        std::mem::take(&mut self.read_since_frame)
     }
 
     /// Where to append frames.

@@ -218,11 +218,23 @@ impl<T> Router<T> {
         self.announce(now, Event::Dialed(connection.peer));
     }
 
+    /// So many bytes have been read from the connection, and they complete no response.
+    pub fn handle_part(&mut self, now: Time, connection: ConnectionId, bytes: usize) {
+        if self.connections.is_current(connection) {
+            let was_silent = !self.connections.is_open(connection.peer);
+            self.connections.handle_part(now, connection.peer, bytes);
+            if was_silent {
+                self.announce(now, Event::Reachable);
+            }
+        }
+    }
+
     pub fn handle_response(&mut self, now: Time, connection: ConnectionId, mut response: Response) {
         if !self.connections.is_current(connection) {
             return;
         }
         let peer = connection.peer;
+        self.connections.handle_whole(now, peer, &response.outcome);
         // An older machine, which does not know pings, calls them invalid. That answers them just as well.
         if matches!(response.outcome, Outcome::Pong) || self.connections.is_ping(peer, response.id) {
             if self.connections.handle_pong(now, peer) {
@@ -435,6 +447,7 @@ impl<T> Router<T> {
 
     /// Leaves the operation finished, or with an appointment that is later than `now`.
     pub(super) fn advance(&mut self, now: Time, slot: Slot) {
+        self.operations[slot.0].allow_for_transfers(&self.connections);
         self.set_aside_if_stuck(now, slot);
         let operation = &self.operations[slot.0];
         let lacks_stamp = matches!(operation.op, Op::Write { id: None, .. }) && !self.session.has_stamp(now);
@@ -554,6 +567,11 @@ impl<T> Router<T> {
             Op::Write { write, .. } if operation.must_locate_first(now) => {
                 Op::Locate { key: write.key().clone() }
             }
+            Op::Scan(scan) => {
+                let mut scan = scan.clone();
+                self.connections.transfer(peer).fit(&mut scan);
+                Op::Scan(scan)
+            }
             op => op.clone(),
         };
         self.last_request += 1;
@@ -562,7 +580,7 @@ impl<T> Router<T> {
         let led = route.filter(|&(_, leader)| leader == peer).map(|(group, _)| group);
         let writes = matches!(op, Op::Write { .. });
         let paid_by = if let Charge::Paid(budget) = operation.charge { Some(budget) } else { None };
-        let attempt = Attempt { request, peer, sent: now, writes, detour, led, paid_by };
+        let attempt = Attempt { request, peer, sent: now, awaited_since: now, writes, detour, led, paid_by };
         if let Some(dropped) = operation.begin(attempt) {
             self.connections.forget(dropped.peer, dropped.request);
         }

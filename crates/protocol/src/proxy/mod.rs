@@ -143,6 +143,11 @@ impl Proxy {
         self.router.handle_closed(now, connection);
     }
 
+    /// See [`Router::handle_part`].
+    pub fn handle_part(&mut self, now: Time, connection: ConnectionId, bytes: usize) {
+        self.router.handle_part(now, connection, bytes);
+    }
+
     /// See [`Router::handle_response`].
     pub fn handle_response(&mut self, now: Time, connection: ConnectionId, response: Response) {
         self.router.handle_response(now, connection, response);

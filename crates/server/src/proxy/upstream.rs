@@ -249,6 +249,9 @@ impl Link {
             self.unanswered = self.unanswered.saturating_sub(1);
             proxy.handle_response(now, self.id, Response::decode(frame).map_err(io::Error::other)?);
         }
+        if let bytes @ 1.. = stream.take_progress() {
+            proxy.handle_part(now, self.id, bytes);
+        }
         Ok(stream.is_readable())
     }
 }

@@ -7,25 +7,27 @@
 //! ```
 //!
 //! A *silent* machine owes answers and gives none. It still gets the requests of the groups that it leads, and no others.
-//! An *unreachable* one does not answer a ping either, and gets requests only if no other machine is left. Any answer
-//! makes either of them open again. [`probing`](super::probing) says what the client does meanwhile.
+//! An *unreachable* one does not answer a ping either, and gets requests only if no other machine is left. Any answer,
+//! or part of one, makes either of them open again. [`probing`](super::probing) says what the client does meanwhile.
 //!
 //! Requests are handed only to a connection whose Hello was answered. So a dial that is refused or hangs is
 //! known to have delivered nothing, and dialing again tests a doubtful machine at no risk to any write.
 
 mod choice;
 mod follower_reads;
+mod transfer;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_tree::GroupId;
-use rightlink_wire::Address;
+use rightlink_wire::{Address, Outcome};
 
 pub use self::choice::Choice;
 use self::choice::Rate;
 use self::follower_reads::OffloadRequest;
+use self::transfer::Transfer;
 use super::Effect;
 use super::agenda::Slot;
 use super::backoff::backoff;
@@ -112,6 +114,7 @@ struct Machine {
     patience: Duration,
     demand: Demand,
     offload: OffloadRequest,
+    transfer: Transfer,
     /// The groups that have been probed for since it was last found silent.
     probed: Vec<Option<GroupId>>,
     /// While it is silent, the time from which the requests that it does not lead may be retried elsewhere.
@@ -207,6 +210,7 @@ impl Connections {
                 patience: MIN_PATIENCE,
                 demand: Demand::default(),
                 offload: OffloadRequest::default(),
+                transfer: Transfer::default(),
                 probed: Vec::new(),
                 bypassed_from: Time::NEVER,
                 latest_ping: None,
@@ -359,6 +363,7 @@ impl Connections {
         let pause = backoff(MIN_REDIAL, MAX_REDIAL, self.machine(peer).failures, &mut self.rng);
         let machine = self.machine_mut(peer);
         machine.state = State::Closed { redial_at: now + pause };
+        machine.transfer.break_off();
         machine.failures = machine.failures.saturating_add(1);
         std::mem::take(&mut machine.awaited)
     }
@@ -369,6 +374,24 @@ impl Connections {
             self.set_state(peer, State::Open { quiet_since: Some(now) });
         }
         self.id(peer)
+    }
+
+    /// Notes bytes that complete no response. They show that the machine is not silent.
+    pub fn handle_part(&mut self, now: Time, peer: Peer, bytes: usize) {
+        let machine = self.machine_mut(peer);
+        machine.transfer.handle_part(now, bytes);
+        machine.heard_at = now;
+        let quiet_since = (!machine.awaited.is_empty()).then_some(now);
+        self.set_state(peer, State::Open { quiet_since });
+    }
+
+    /// Notes that a response of any kind is complete.
+    pub fn handle_whole(&mut self, now: Time, peer: Peer, outcome: &Outcome) {
+        self.machine_mut(peer).transfer.handle_whole(now, outcome);
+    }
+
+    pub fn transfer(&self, peer: Peer) -> &Transfer {
+        &self.machine(peer).transfer
     }
 
     /// Notes an answer, and returns the operation that was waiting for it, if one still is.

@@ -6,5 +6,6 @@ mod pressure;
 mod probing;
 mod retries;
 mod routing;
+mod slow_link;
 mod world;
 mod writes;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId};
+use rightlink_tree::{Fences, GroupId, RowsBuilder};
 use rightlink_wire::*;
 
 use crate::Time;
@@ -29,6 +29,8 @@ pub enum Mood {
 enum News {
     Connected,
     Closed,
+    /// So many bytes of a response.
+    Part(usize),
     Response(Box<Response>),
 }
 
@@ -51,6 +53,9 @@ pub struct World {
     pub stamps: bool,
     /// If set, every machine fails the requests for the key `dead` so, at once.
     pub dead_key: Option<FailureKind>,
+    /// If set, responses share a link that carries so many bytes in 10 ms, and a scan fills its page.
+    pub link_bytes: Option<usize>,
+    link_free_at: Time,
     pub tells_commit_wait: bool,
     /// What the cluster's clock showed at the beginning. A write whose stamp is a minute ahead of that clock is busy.
     pub epoch_ms: u64,
@@ -104,6 +109,8 @@ impl World {
             leader: 0,
             stamps: true,
             dead_key: None,
+            link_bytes: None,
+            link_free_at: Time::ZERO,
             tells_commit_wait: true,
             epoch_ms: 0,
             sent: Vec::new(),
@@ -179,6 +186,7 @@ impl World {
                 match entry.remove() {
                     (id, News::Connected) => self.router.handle_connected(self.now, id),
                     (id, News::Closed) => self.router.handle_closed(self.now, id),
+                    (id, News::Part(bytes)) => self.router.handle_part(self.now, id, bytes),
                     (id, News::Response(response)) => self.router.handle_response(self.now, id, *response),
                 }
             }
@@ -250,6 +258,12 @@ impl World {
             }
             (None, Op::Write { .. }) => Outcome::Written,
             (None, Op::Locate { .. }) => Outcome::Located { path: Vec::new() },
+            (None, Op::Scan(scan)) if self.link_bytes.is_some() => {
+                let bytes = if scan.max_bytes == 0 { Scan::MAX_BYTES } else { scan.max_bytes };
+                let mut rows = RowsBuilder::default();
+                (0..bytes / 1000).for_each(|n| rows.push(&n.to_be_bytes(), &[0; 1000]));
+                Outcome::Page(Page { rows: rows.finish(), cursor: None })
+            }
             (None, _) => Outcome::Value(None),
         };
         let mut response = Response::plain(request.id, outcome);
@@ -270,7 +284,20 @@ impl World {
     }
 
     fn post(&mut self, delay_ms: u64, connection: ConnectionId, news: News) {
+        let mut at = self.now + Duration::from_millis(delay_ms);
+        if let (Some(bytes), News::Response(response)) = (self.link_bytes, &news) {
+            at = at.max(self.link_free_at);
+            for _ in 0..response.outcome.payload_bytes() / bytes {
+                self.post_at(at, connection, News::Part(bytes));
+                at = at + Duration::from_millis(10);
+            }
+            self.link_free_at = at;
+        }
+        self.post_at(at, connection, news);
+    }
+
+    fn post_at(&mut self, at: Time, connection: ConnectionId, news: News) {
         self.posted += 1;
-        self.news.insert((self.now + Duration::from_millis(delay_ms), self.posted), (connection, news));
+        self.news.insert((at, self.posted), (connection, news));
     }
 }

@@ -1,0 +1,34 @@
+//! Responses that take seconds to arrive.
+
+use rightlink_tree::Fences;
+use rightlink_wire::{Op, Scan};
+
+use super::world::*;
+
+fn scan() -> Op {
+    Op::Scan(Scan::of(&Fences::all()))
+}
+
+#[test]
+fn a_page_that_takes_seconds_is_asked_for_once_and_so_is_what_waits_behind_it() {
+    let mut world = World::warm(3);
+    world.link_bytes = Some(600);
+    let (page, write, dials) = (world.submit(scan()), world.submit(put("a")), world.dials);
+    let ended = world.finish(page);
+    assert!(ended.is_ok() && ended.took_ms > 4000, "{} ms", ended.took_ms);
+    assert!(world.finish(write).is_ok());
+    assert_eq!((world.sent.len(), world.dials), (2, dials));
+}
+
+#[test]
+fn pages_shrink_to_fit_the_link_and_grow_again() {
+    let mut world = World::warm(3);
+    world.link_bytes = Some(400);
+    assert!(world.run(scan()).is_refused(), "a full page outlasts the timeout");
+    assert!(world.run(scan()).is_ok());
+    assert!((0..20).map(|_| world.run(scan())).all(|ended| ended.is_ok() && ended.took_ms < 600));
+
+    world.link_bytes = Some(1 << 20);
+    assert!((0..10).all(|_| world.run(scan()).is_ok()));
+    assert_eq!(world.sent.last().unwrap().request.op, scan());
+}
