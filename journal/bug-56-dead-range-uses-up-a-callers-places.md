@@ -12,28 +12,32 @@ Through gRPC, three batches of puts that met the loss of a majority had the same
 The Python client fetched its stamp by way of each key in turn, and each refusal cost a token of the retry budget, until the batch's time was up.
 
 In the gRPC gateway and the Rust client, an operation held its place in the caller's limit and in the window until it ended. A write in doubt ends at its deadline, and a lookup through a proxy
-waits 300 ms for a second opinion. The writes in doubt also kept the one retry budget empty. A proxy's bounds were filled in the same way.
+waits 300 ms for a second opinion. The writes in doubt also kept the retry budget empty. A proxy's bounds were filled in the same way.
 
 ## Fix
 
 If the first key is refused, one batch of lookups finds the keys that are served, and the stamp is fetched by way of one of those (`_fetch_stamp` in `_client.py`).
 
 The router now sets aside an operation whose range seems to be down (`client/stuck.rs`, and [protocol.md](../docs/protocol.md#when-a-range-is-down) for the rule). It gives up its place, and counts against a separate bound.
-Its retries are paid from a second budget.
+Its retries come last, and leave the reserve of the budget to the others. We first gave them a second budget, but retries then added a fifth to the load, where a tenth is allowed.
 
 ## Test
 
 `test_a_dead_range_is_refused_while_the_others_serve` in `clients/python/tests/test_dead_range.py` now also puts 900 dead keys before the healthy ones. Without the fix the healthy keys fail.
 
 For the rest there are `client/tests/outage.rs` and `puts_for_a_range_that_is_down_leave_room_for_others` in the protocol crate, and `writes_in_doubt_keep_no_other_call_waiting` in the client crate.
-With nothing set aside and one budget, they fail, all but the one that holds an overload to its places.
+With nothing set aside and one priority, they fail, all but the one that holds an overload to its places.
+
+## Tests that changed
+
+`operations_that_keep_failing_do_not_starve_a_first_retry` demanded that a new operation be retried exactly once in 60 ms, while thirty old ones wait. It now demands exactly twice, since the old ones come last.
 
 ## Cost
 
 A batch of writes that needs a stamp, and whose first key is refused, reads its other keys once.
 
 A client, gateway or proxy may hold 32,768 more operations, with 32 MiB of values. Beyond that, one machine's word ends an operation, so a write in doubt may end as unknown before its deadline. The callers of one gateway
-share that bound. While a range is down, retries can add a fifth to a client's requests, not a tenth. A caller whose limit is full when a group fails still waits a second or two, as in a failover, until its operations are found to be stuck.
+share that bound. A caller whose limit is full when a group fails still waits a second or two, as in a failover, until its operations are found to be stuck.
 
 ## Second reading
 

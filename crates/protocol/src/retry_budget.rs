@@ -49,6 +49,24 @@ impl RetryBudget {
         true
     }
 
+    /// Like [`RetryBudget::available_at`], for a retry that must leave the reserve to others.
+    pub fn surplus_at(&self) -> Time {
+        if self.credit >= RESERVE + PRICE { Time::ZERO } else { self.next_trickle }
+    }
+
+    /// Pays for such a retry, if it can.
+    pub fn spend_surplus(&mut self, now: Time) -> bool {
+        if now < self.surplus_at() {
+            return false;
+        }
+        if self.credit >= RESERVE + PRICE {
+            self.credit -= PRICE;
+        } else {
+            self.next_trickle = now + TRICKLE;
+        }
+        true
+    }
+
     /// Returns twice the price of a retry that succeeded and duplicated no work.
     pub fn refund(&mut self) {
         self.credit += 2 * PRICE;

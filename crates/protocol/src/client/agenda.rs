@@ -17,21 +17,17 @@ pub enum Event {
     Dialed(Peer),
     /// Any machine becomes fit to ask.
     Reachable,
-    /// This retry budget has a token. Operations with fewer attempts go first, so that those which keep failing cannot
+    /// The retry budget has a token. Operations with fewer attempts go first, so that those which keep failing cannot
     /// starve the rest.
-    Budget { budget: Budget, attempts: u32 },
+    Budget { priority: Priority, attempts: u32 },
 }
 
-/// Which of a client's retry budgets pays for an attempt.
+/// A retry's claim on the budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Budget {
-    General,
-    /// This one is for ranges that are down, whose retries would otherwise keep the general one empty.
-    Outage,
-}
-
-impl Budget {
-    pub const ALL: [Budget; 2] = [Budget::General, Budget::Outage];
+pub enum Priority {
+    Normal,
+    /// Its range seems to be down. Such retries come last and leave the reserve alone, or they would keep the budget empty.
+    Low,
 }
 
 /// An operation is looked at again at this time, or at the event if that comes first.
@@ -64,10 +60,10 @@ impl Agenda {
         self.by_time.first().copied()
     }
 
-    /// Returns the operation that is next in line for this retry budget.
-    pub fn first_awaiting_budget(&self, budget: Budget) -> Option<Slot> {
-        let first = (Event::Budget { budget, attempts: 0 }, Slot(0));
-        let last = (Event::Budget { budget, attempts: u32::MAX }, Slot(usize::MAX));
+    /// Returns the operation that is next in line for the retry budget, among those of this priority.
+    pub fn first_awaiting_budget(&self, priority: Priority) -> Option<Slot> {
+        let first = (Event::Budget { priority, attempts: 0 }, Slot(0));
+        let last = (Event::Budget { priority, attempts: u32::MAX }, Slot(usize::MAX));
         self.by_event.range(first..=last).next().map(|&(_, slot)| slot)
     }
 

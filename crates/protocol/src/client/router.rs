@@ -10,7 +10,7 @@ use rightlink_wire::{
 };
 use slab::Slab;
 
-use super::agenda::{Agenda, Appointment, Budget, Event, Slot};
+use super::agenda::{Agenda, Appointment, Event, Priority, Slot};
 use super::backlog::{BACKLOG_REFUSAL, Backlog, Turn};
 use super::backoff::Overload;
 use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer};
@@ -44,8 +44,7 @@ pub struct Router<T> {
     /// The probes that are under way. Each is one of the operations.
     pub(super) probes: BTreeSet<Probe>,
     session: Session,
-    /// One for each [`Budget`].
-    budgets: [RetryBudget; 2],
+    budget: RetryBudget,
     stuck: Stuck,
     overload: Overload,
     /// Until this time, some write is fetching a stamp for all.
@@ -79,7 +78,7 @@ impl<T> Router<T> {
             routes: Routes::default(),
             session: Session::new(SessionId(rng.u64(..))),
             probes: BTreeSet::new(),
-            budgets: Budget::ALL.map(|_| RetryBudget::new()),
+            budget: RetryBudget::new(),
             stuck: Stuck::default(),
             overload: Overload::default(),
             fetching_stamp_until: Time::ZERO,
@@ -190,7 +189,7 @@ impl<T> Router<T> {
     }
 
     fn begin(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
-        self.budgets.iter_mut().for_each(|budget| budget.earn(self.operations.len()));
+        self.budget.earn(self.operations.len());
         self.connections.note_operation(now);
         let slot = Slot(self.operations.insert(Operation::new(now, op, deadline, Purpose::Caller(tag))));
         self.advance(now, slot);
@@ -273,11 +272,8 @@ impl<T> Router<T> {
                 self.backlog.handle_served(now, self.begun(), self.window());
             }
             let mut others = self.operations[slot.0].open.iter();
-            if let Some(budget) = attempt.paid_by
-                && served
-                && !others.any(|other| self.connections.is_open(other.peer))
-            {
-                self.budgets[budget as usize].refund();
+            if served && attempt.is_charged && !others.any(|other| self.connections.is_open(other.peer)) {
+                self.budget.refund();
             }
             // A new leader that is asked for the right group sees nothing to correct, and sends no route.
             if let Some(group) = attempt.detour.filter(|_| led) {
@@ -339,11 +335,9 @@ impl<T> Router<T> {
 
     /// Returns the waiting operation whose retry can be paid for first, and when.
     fn next_retry(&self) -> Option<(Time, Slot)> {
-        let next_of = |budget| {
-            let slot = self.agenda.first_awaiting_budget(budget)?;
-            Some((self.budgets[budget as usize].available_at(), slot))
-        };
-        Budget::ALL.into_iter().filter_map(next_of).min()
+        let next_of = |priority| self.agenda.first_awaiting_budget(priority);
+        let normal = next_of(Priority::Normal).map(|slot| (self.budget.available_at(), slot));
+        normal.or_else(|| next_of(Priority::Low).map(|slot| (self.budget.surplus_at(), slot)))
     }
 
     fn check_connections(&mut self, now: Time) {
@@ -488,12 +482,16 @@ impl<T> Router<T> {
     /// Pays for another attempt and makes it, or waits until the budget allows that.
     fn retry(&mut self, now: Time, slot: Slot) {
         let operation = &mut self.operations[slot.0];
-        let (budget, review_at) = operation.budget(now);
-        if self.budgets[budget as usize].spend(now) {
-            operation.charge = Charge::Paid(budget);
+        let (priority, review_at) = operation.priority(now);
+        let is_paid = match priority {
+            Priority::Normal => self.budget.spend(now),
+            Priority::Low => self.budget.spend_surplus(now),
+        };
+        if is_paid {
+            operation.charge = Charge::Paid;
             self.try_somewhere(now, slot);
         } else {
-            let event = Event::Budget { budget, attempts: operation.hops };
+            let event = Event::Budget { priority, attempts: operation.hops };
             self.schedule(now, slot, review_at, Some(event));
         }
     }
@@ -578,9 +576,9 @@ impl<T> Router<T> {
         let request = self.last_request;
         let detour = route.filter(|&(_, leader)| leader != peer && !any_replica).map(|(group, _)| group);
         let led = route.filter(|&(_, leader)| leader == peer).map(|(group, _)| group);
-        let writes = matches!(op, Op::Write { .. });
-        let paid_by = if let Charge::Paid(budget) = operation.charge { Some(budget) } else { None };
-        let attempt = Attempt { request, peer, sent: now, awaited_since: now, writes, detour, led, paid_by };
+        let (writes, is_charged) = (matches!(op, Op::Write { .. }), operation.charge == Charge::Paid);
+        let attempt =
+            Attempt { request, peer, sent: now, awaited_since: now, writes, detour, led, is_charged };
         if let Some(dropped) = operation.begin(attempt) {
             self.connections.forget(dropped.peer, dropped.request);
         }

@@ -90,7 +90,8 @@ fn operations_that_keep_failing_do_not_starve_a_first_retry() {
     world.pass(2000);
     world.submit(get("b"));
     world.pass(60);
-    assert_eq!(world.sent.iter().filter(|sent| sent.request.op == get("b")).count(), 2);
+    // Its second retry goes ahead of theirs too, since they have been set aside.
+    assert_eq!(world.sent.iter().filter(|sent| sent.request.op == get("b")).count(), 3);
 }
 
 #[test]
