@@ -26,3 +26,6 @@ The roster changed its format. After recoveries, each amendment of it is larger 
 ## Second reading
 
 An independent reader found no way round it by reading, and saw the note on real processes, after one run and after two. The outside review's script passes.
+
+The independent check of the promises then broke it on five machines with twelve depots: the note named the first eight ranges and "N more", and the rest could be had nowhere. The note now names them all.
+`every_range_at_risk_is_named`, in `census/src/diagnosis/notes.rs`, fails without that.

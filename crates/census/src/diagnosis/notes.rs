@@ -51,7 +51,8 @@ pub fn past_losses(recoveries: &[Ranges]) -> impl Iterator<Item = String> {
         } else {
             ""
         };
-        let named = list(ranges.list.iter().map(ScanKey::show_range));
+        // The list is not abridged, since the operator has to restore each range and can find them nowhere else.
+        let named = ranges.list.iter().map(ScanKey::show_range).collect::<Vec<_>>().join(", ");
         format!("When {recovery} was accepted, writes may have been lost in {named}.{caveat}")
     })
 }
@@ -98,4 +99,19 @@ fn twins(census: &Census) -> Option<String> {
             addresses(census, seen)
         )
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_tree::Fences;
+
+    use super::*;
+
+    #[test]
+    fn every_range_at_risk_is_named() {
+        let depots = (1..=40).map(|depot| [depot, depot + 1].map(|depot| ScanKey::bound(2 * depot, None)));
+        let ranges = Ranges::covering(depots.map(|[low, high]| Fences::new(&low, Some(&high))).collect());
+        let said: String = past_losses(std::slice::from_ref(&ranges)).collect();
+        assert!(ranges.list.iter().all(|range| said.contains(&ScanKey::show_range(range))), "{said}");
+    }
 }
