@@ -28,4 +28,4 @@ A scan whose last page has a cursor, with no rows beyond it, makes one more call
 ## Second reading
 
 An independent reader raised exceptions from a timer's signal during 40 scans of a real cluster, forwards and backwards, with and without a limit. None skipped or repeated a row.
-In two other runs, in which the exception could also strike while a lock was being taken or released, the scans stopped making progress. A dump of one showed gRPC's own thread waiting for a lock. That was not pursued. Make a new client if it happens.
+In two other runs, in which the exception could also strike while a lock was being taken or released, the scans stopped making progress. A dump of one showed gRPC's own thread waiting for a lock. That was [bug 78](bug-78-python-hangs-after-an-interruption.md).
