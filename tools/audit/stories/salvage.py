@@ -59,10 +59,12 @@ def remains(r, moving):
         sleep(7)
         command = loss_command(r)
         _, named = accept_loss(r)
-        again, status = r.run(*command), r.run("status", "--json").stdout
-        told = r.ranges(again.stdout + again.stderr)
-        r.expect("D54", not named or "may have been lost" in status, "`status` goes on saying that writes may have been lost")
-        r.expect("D54", all(any(a <= low and high <= b for a, b in told) for low, high in named), "a second run names the same ranges", again.stdout + again.stderr)
+        again, status = r.run(*command), r.status()
+        r.say("`status` has the notes", status["notes"], "and the fields", list(status))
+        said = re.findall(r"last loss was accepted, writes may have been lost in (.*)\.$", "\n".join([again.stdout, again.stderr, *status["notes"]]), re.M)
+        told = r.ranges("".join(f"\n  {one}\n" for text in said for one in re.split(r"(?:,| and) (?=\d+[/.])", re.sub(r" and \d+ more$", "", text))))
+        untold = [(low, high) for low, high in named if not any(a <= low and high <= b for a, b in told)]
+        r.expect("D54", not untold, "`status` or a second run names all the ranges again", f"{len(untold)} of {len(named)} are left out")
         r.fault("the old members restart together, and reach only each other and the clients", lost)
         r.reboot(*lost[:turn])
         r.divide(lost, r.members - set(lost))
