@@ -14,7 +14,8 @@ An outside review damaged one page on all three replicas, and then wrote a new k
 
 The command now always goes through `recovery/revert.rs`. It asks each replica for the sound part of each leaf (`Leaf::sound_part`), and lays them over each other: first the records beneath a damaged
 page, then a laggard's copy, and last the puts and deletes above the damage, which are known to be the latest. The entry that replaces the leaf names the last change that was read, so it cannot undo a
-later write. A leaf that has outgrown one frame is split and reverted in parts.
+later write. A leaf that has outgrown one frame is split and reverted in parts. If a laggard's copy is damaged too, `--without` still keeps its sound pages, but not the
+entries that it has logged and not applied.
 
 `remains --save` left out whole leaves in the same way, and then offered `--discard`. It now saves their sound parts. `vouch --accept-loss --unreadable` still passes over whole leaves, but it keeps
 those replicas, so `remains` can save what is sound of them.
@@ -24,6 +25,7 @@ those replicas, so `remains` can save what is sound of them.
 In `sim/tests/damage.rs`: `writes_that_were_acknowledged_beside_a_damaged_page_are_not_given_up_with_it`, `sound_writes_that_fill_several_frames_are_all_kept` and
 `the_sound_pages_of_all_replicas_are_put_together` lost their records when the leaf was emptied, as before. `a_revert_does_not_undo_a_write_that_came_after_the_leaf_was_read` fails without the check of the last change.
 `the_sound_writes_beside_a_damaged_page_of_a_returning_member_are_saved`, on real processes, did not get its record back from the backup.
+`the_sound_pages_of_a_damaged_older_copy_are_kept` lost its record until the laggard was asked for its sound parts too.
 
 ## Cost
 

@@ -547,3 +547,18 @@ fn a_page_whose_read_hangs_on_every_replica_is_reported_and_can_be_given_up() ->
     assert!(stage.reads(key("b", 0))?);
     Ok(())
 }
+
+#[test]
+fn the_sound_pages_of_a_damaged_older_copy_are_kept() -> Result {
+    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    stage.fill("a", 3, 100)?;
+    let behind = stage.follower_of(FIRST_GROUP);
+    stage.fill("b", 1, 1)?;
+    stage.world.inject(Fault::Injure(behind, Injury::DamageNewestPage))?;
+    stage.lose_all_but_older_copy(behind, "n")?;
+    let keys = stage.keys_to_give_up()?;
+    stage.world.revert_leaves_with(FIRST_GROUP, keys, &[behind], true)?.expect("the leaves are reverted");
+    assert_eq!(stage.value_of(key("b", 0))?, None);
+    assert!(stage.value_of(key("a", 0))?.is_some());
+    Ok(())
+}

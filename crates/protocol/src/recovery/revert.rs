@@ -38,6 +38,7 @@ pub async fn run(
     let sources: Vec<_> = laggards.iter().map(|machine| Source::Laggard(machine.clone(), group)).collect();
     let mut copy = OlderCopy { salvage: Salvage::new(&link, &laggards, &sources, &keys), piece: None };
     let (mut cursor, mut kept, mut has_left_some) = (Some(keys.low.clone()), 0, false);
+    let mut responsive: Vec<_> = laggards.iter().collect();
     while let Some(low) = cursor {
         let list = GroupRequest::List(Listing::Leaves(Fences { low, high: keys.high.clone() }));
         let reply = link.call(Call::to_group(&holders, group, list)).await?;
@@ -45,9 +46,14 @@ pub async fn run(
             return unexpected();
         };
         for leaf in unreadable {
-            let (records, is_whole) = copy.records_within(&leaf).await?;
+            let (mut records, is_whole) = copy.records_within(&leaf).await?;
             if !is_whole && may_give_up {
                 link.tell(Progress::GivenUp(leaf.clone())).await;
+                for laggard in std::mem::take(&mut responsive) {
+                    // The operator has given these disks up, so one that has hung must not keep every leaf waiting.
+                    let read = add_sound_parts(&link, laggard, group, &leaf, &mut records).await;
+                    responsive.extend(read.is_ok().then_some(laggard));
+                }
             } else if !is_whole {
                 link.tell(Progress::Unreadable(leaf)).await;
                 has_left_some = true;
@@ -64,6 +70,29 @@ pub async fn run(
             "the older copy of some leaves cannot be read either, so they were left as they are. Only if that disk will \
              never read them again, add{flags} to the command"
         ));
+    }
+    Ok(())
+}
+
+/// Adds what a laggard can read of its damaged leaves within `keys`, for the keys that `records` lack.
+async fn add_sound_parts(
+    link: &Link,
+    laggard: &Address,
+    group: GroupId,
+    keys: &Fences,
+    records: &mut Records,
+) -> Attempt<()> {
+    let mut rest = Some(keys.clone());
+    while let Some(wanted) = rest {
+        let read = Call::new(slice::from_ref(laggard), RecoveryRequest::SoundPart(group, wanted.clone()));
+        let AdminReply::Recovery(RecoveryReply::SoundPart { keys, part, .. }) = link.call(read).await? else {
+            break;
+        };
+        if let Some(mut sound) = part.older {
+            part.newer.iter().chain(records.iter()).for_each(|change| sound.apply(change));
+            *records = sound;
+        }
+        rest = wanted.without(&keys).next();
     }
     Ok(())
 }
