@@ -35,3 +35,15 @@ missed the record without this. Each stretch costs another round trip and a mill
 The stamp now has 36 bits of a number, so the session changes once in two years, and a repeat across that moment shuts nothing out.
 
 The relay of the older test in that file became a function that both use. Its assertions are the same.
+
+## Third reading
+
+Ten random bits only made the loss rare. With the draw forced to repeat, an import that met an earlier one's stamp exited with 0 and stored nothing.
+
+The draw is gone, and an import now reserves its numbers. It spends the first two on deletes of an unused key beside its first record, and the second declares the first settled. Any later import with the same stamp
+has its first delete refused, and says so before it sends a put. Two that both get through began before either sent a put, and have the same records, so nothing is lost if one put stands for both.
+`late_writes::an_import_that_meets_an_earlier_imports_stamp_stores_its_record_or_says_that_it_did_not` failed as described without this.
+
+Each stretch costs two more commits. The stamp has 46 bits of a number again, so the session changes only at every 64th recovery. With 36 it changed at each one, and a repeat after a recovery used another session than the run that had failed.
+
+`the_puts_of_a_failed_import_do_not_undo_its_repeat` delayed every write, and now delays only puts. Otherwise the late write would be one of the deletes, and the test would show nothing. Its assertions are the same.

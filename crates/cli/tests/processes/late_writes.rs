@@ -7,7 +7,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use bytes::Bytes;
-use rightlink_wire::{Op, Outcome, Request, Response};
+use rightlink_wire::{Op, Outcome, Request, Response, Stamp, Write};
 
 use crate::support::*;
 
@@ -65,14 +65,14 @@ fn relay(
 async fn the_puts_of_a_failed_import_do_not_undo_its_repeat() {
     const INPUT: &str = "17,1,P,first\n17,1,P,corrected\n";
     let (cluster, (sender, delayed)) = (Cluster::up(1, ""), mpsc::channel());
-    let delay_writes = move |op: &Op| {
-        let is_write = matches!(op, Op::Write { .. });
-        if is_write {
+    let delay_puts = move |op: &Op| {
+        let is_put = matches!(op, Op::Write { write: Write::Put { .. }, .. });
+        if is_put {
             _ = sender.send(op.clone());
         }
-        !is_write
+        !is_put
     };
-    let relay = start_relay(cluster.local.address(0), delay_writes, |_| {});
+    let relay = start_relay(cluster.local.address(0), delay_puts, |_| {});
     let through_relay = format!("import --timeout 1s --cluster {relay}");
     let late = eventually("an import sent a put", async || {
         assert_ne!(run(&mut cluster.command(&through_relay), INPUT).code, Some(0));
@@ -103,6 +103,29 @@ async fn an_import_that_is_given_an_earlier_imports_stamp_is_not_taken_for_its_r
         stale_answers.store(3, SeqCst);
         run(&mut cluster.command(&format!("import --cluster {relay}")), "17,1,P,scanned\n").succeeds();
         assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "scanned");
+        cluster.run("delete 17/1/P").succeeds();
+    }
+}
+
+/// Here the cluster's clock goes back before each import, and every one of them sees it tick to the same stamp.
+#[tokio::test]
+async fn an_import_that_meets_an_earlier_imports_stamp_stores_its_record_or_says_that_it_did_not() {
+    let cluster = Cluster::up(1, "");
+    let stamp = cluster.client().await.stamp("key").await.unwrap();
+    let ticks = Arc::new(AtomicU32::new(0));
+    let clock = ticks.clone();
+    let set_back = move |response: &mut Response| {
+        let has_ticked =
+            clock.fetch_add(matches!(response.outcome, Outcome::Located { .. }).into(), SeqCst) > 0;
+        response.stamp = Some(Stamp(stamp.0 + u64::from(has_ticked)));
+    };
+    let import = format!("import --cluster {}", start_relay(cluster.local.address(0), |_| true, set_back));
+    for round in 0..4 {
+        ticks.store(0, SeqCst);
+        let code = run(&mut cluster.command(&import), "17,1,P,scanned\n").code;
+        let is_stored = cluster.run("get 17/1/P").code == Some(0);
+        assert_eq!(code, Some(if is_stored { 0 } else { 3 }), "in round {round}, stored: {is_stored}");
+        assert!(is_stored || round > 0);
         cluster.run("delete 17/1/P").succeeds();
     }
 }

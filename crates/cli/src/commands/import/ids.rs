@@ -6,29 +6,30 @@
 //! applied the new put of a key therefore refuses the old one, wherever the key has moved (Rule 8).
 //!
 //! Two imports must never use the same numbers, or the later one's puts would be acknowledged as retries and not stored.
+//! The clock alone does not see to that, since it can go back. So an import [reserves](WriteIds::reserve) its numbers first.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use rightlink_client::Client;
-use rightlink_wire::{SessionId, Stamp, WriteId};
+use rightlink_client::{Client, Error};
+use rightlink_tree::MAX_KEY_BYTES;
+use rightlink_wire::{SessionId, Stamp, Write, WriteId};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::stretch::MOST_LINES;
 use crate::bulk::{Record, WINDOW};
 use crate::failure::{Exit, Result};
 
-/// From its high bits to its low ones, a number is a stamp, a random draw and a count of lines. The draw is for two imports
-/// that meet the same stamp by chance.
-const STAMP_BITS: u32 = u64::BITS - DRAW_BITS - LINE_BITS;
-const DRAW_BITS: u32 = 10;
-const LINE_BITS: u32 = MOST_LINES.ilog2() + 1;
+/// The low bits of a number count the writes, and the others are a stamp.
+const COUNT_BITS: u32 = (RESERVING_WRITES + MOST_LINES).ilog2() + 1;
+const RESERVING_WRITES: usize = 2;
 /// A stamp that is further ahead of the cluster's clock is refused, so to wait longer for the clock would not help.
 const LONGEST_STANDSTILL: Duration = Duration::from_secs(70);
 
 /// Returns a stamp that was issued during this call. The first that arrives need not be: when the cluster's clock has been set
 /// back, a proxy gives everyone the highest that it has heard, until the clock has caught up.
-pub async fn fresh_stamp(client: &Client, key: &Bytes) -> Result<Stamp> {
+async fn fresh_stamp(client: &Client, key: &[u8]) -> Result<Stamp> {
+    let key = Bytes::copy_from_slice(key);
     let (began, first) = (Instant::now(), client.stamp(key.clone()).await?);
     while began.elapsed() < LONGEST_STANDSTILL {
         tokio::time::sleep(began.elapsed().clamp(Duration::from_millis(1), Duration::from_millis(250))).await;
@@ -43,33 +44,59 @@ pub async fn fresh_stamp(client: &Client, key: &Bytes) -> Result<Stamp> {
 
 pub struct WriteIds {
     session: SessionId,
-    first_number: u64,
     stamp: Stamp,
     stamped_at: Instant,
 }
 
 impl WriteIds {
-    /// Takes a [`fresh_stamp`].
-    pub fn new(records: &[Record<'_>], stamp: Stamp) -> WriteIds {
-        // Numbers begin again every two years, and after a recovery, which sets the clock ahead. So does the session.
-        let mut digest = Xxh3::with_seed(stamp.0 >> STAMP_BITS);
+    /// Returns ids for these records, of which there must be one at least. No put has been applied under them before this call.
+    ///
+    /// It spends the first two numbers on deletes of a key that has no record, and the second declares the first settled. Every
+    /// import does so before it sends a put. So if an earlier one has sent any under these numbers, our first delete is refused.
+    /// Two that both get through began before either sent a put. They have the same records, so one put may stand for both.
+    pub async fn reserve(client: &Client, records: &[Record<'_>]) -> Result<WriteIds> {
+        let (first_key, _) = records[0];
+        let stamp = fresh_stamp(client, first_key).await?;
+        let stamped_at = Instant::now();
+        // Numbers begin again after some dozens of recoveries, each of which sets the clock ahead. So does the session.
+        let mut digest = Xxh3::with_seed(stamp.0 >> (u64::BITS - COUNT_BITS));
         for bytes in records.iter().flat_map(|&(key, value)| [key, value]) {
             digest.update(&(bytes.len() as u64).to_be_bytes());
             digest.update(bytes);
         }
-        let first_number = (stamp.0 << DRAW_BITS | rand::random_range(0..1 << DRAW_BITS)) << LINE_BITS;
-        WriteIds { session: SessionId(digest.digest()), first_number, stamp, stamped_at: Instant::now() }
+        let ids = WriteIds { session: SessionId(digest.digest()), stamp, stamped_at };
+        // It lies beside the first key, so the same certificate may write it and the same group nearly always has it.
+        let suffix = digest.digest128().to_be_bytes();
+        let unused_key =
+            Bytes::from([&first_key[..first_key.len().min(MAX_KEY_BYTES - suffix.len())], &suffix].concat());
+        for count in 0..RESERVING_WRITES {
+            // With the stamp as it was issued, a group that has forgotten the earlier import refuses the delete too.
+            let id = WriteId { stamp, ..ids.id(count, count) };
+            match client.write(Some(id), Write::Delete { key: unused_key.clone() }).await {
+                Err(Error::Unknown { reason }) => {
+                    return Err(Exit::Refused.because(format!(
+                        "ids for the writes could not be reserved ({reason}). Run the import again."
+                    )));
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok(ids)
     }
 
     /// The id for the record at `index`, when [`put_all`](crate::bulk::put_all) comes to it.
     pub fn of(&self, index: usize) -> WriteId {
-        let number = |index: usize| self.first_number | index as u64;
+        self.id(RESERVING_WRITES + index, RESERVING_WRITES + index.saturating_sub(WINDOW))
+    }
+
+    fn id(&self, count: usize, settled_count: usize) -> WriteId {
+        let number = |count: usize| self.stamp.0 << COUNT_BITS | count as u64;
         WriteId {
             session: self.session,
-            number: number(index),
+            number: number(count),
             // A slow stretch may last longer than groups remember ids.
             stamp: Stamp(self.stamp.0 + self.stamped_at.elapsed().as_millis() as u64),
-            settled_below: number(index.saturating_sub(WINDOW)),
+            settled_below: number(settled_count),
         }
     }
 }

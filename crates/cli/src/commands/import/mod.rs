@@ -19,7 +19,7 @@ use rightlink_client::Client;
 use rightlink_wire::Write;
 use tokio::sync::mpsc;
 
-use self::ids::{WriteIds, fresh_stamp};
+use self::ids::WriteIds;
 pub use self::parse::FORMATS;
 use self::parse::{BadLine, Line, Parsed};
 use self::source::Source;
@@ -110,8 +110,8 @@ async fn store(
     }
     let mut tally = Tally { bad_line, ..Tally::default() };
     let Some(first) = lines.first() else { return tally };
-    let ids = match fresh_stamp(&client, &first.key).await {
-        Ok(stamp) => WriteIds::new(&records, stamp),
+    let ids = match WriteIds::reserve(&client, &records).await {
+        Ok(ids) => ids,
         Err(failure) => return Tally { failure: Some((first.number, failure)), ..tally },
     };
     let put = |index: usize| {
