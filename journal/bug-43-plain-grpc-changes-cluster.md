@@ -32,3 +32,7 @@ when the callers send the header. A configuration that was copied from an earlie
 ## Cost
 
 One more setting. Where it is set, tools such as `grpcurl` need the header too.
+
+## Second reading
+
+An independent reader agrees that no machine can both serve a caller that names no cluster and keep it from straying. But that is not "no fix is possible": to refuse all such callers is a fix, at the price of D50. The status stays as it is.

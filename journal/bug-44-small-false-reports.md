@@ -46,3 +46,8 @@ An independent reader found that `T06+06:00`, an hour with an offset, was refuse
 Of 150 random keys that Python printed, `rightlink get` found all but those of exactly 4 or 12 bytes, which printed as bounds. `str` now prints those as plain text with escapes, which the program reads
 as the same bytes both as a key and as a bound, and `repr` keeps the readable form. The test of awkward keys has such keys now, and failed on them before.
 The change to `test_any_key_can_be_shown` is as strict as before.
+
+A further reader found the fault of `vouch` in `remains`, where it destroyed data. It opened a connection for each request, so a name that changed machines had one replica saved and another dropped. `remains` now checks who answers as `vouch` does, and
+does everything over that connection. `remains_drops_no_replica_of_a_machine_that_was_not_meant` in `cli/tests/processes/recovery.rs` failed without this. It shares its setting, and the forwarder of `vouch`'s test, with the tests that had them, whose assertions are the same.
+
+The scripts and tools that now take `bench`'s exit code 4 accept the same runs as before.

@@ -6,13 +6,14 @@
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, SystemTime};
 
-use rightlink_census::Fleet;
-use rightlink_client::{Error, FailureKind, ScanKey};
+use rightlink_census::Census;
+use rightlink_client::{AdminConnection, Error, FailureKind, ScanKey};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Position};
 use rightlink_protocol::recovery::{RecoveryReply, RecoveryRequest, Remnant};
 use rightlink_tree::{Fences, GroupId, Key, RowsBuilder, Version};
 use rightlink_wire::Address;
 
+use super::vouch::identify;
 use crate::archive::{Archive, Entry, Manifest, Origin, PART_BYTES, Part};
 use crate::failure::{Exit, Failure, Result, partway, unexpected};
 use crate::output::{self, count, list, note};
@@ -44,32 +45,35 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
     groups.dedup();
     let groups: Vec<_> = groups.into_iter().map(GroupId).collect();
     let fleet = target.fleet_of(vec![machine.clone()])?;
-    let AdminReply::Status(status) = fleet.ask(&machine, AdminRequest::Status).await? else {
+    let census = Census::take(&fleet).await?;
+    // A name may lead to another machine the next time, which would then drop a replica that was not saved. So everything
+    // goes over one connection, and the command ends if that is lost.
+    let mut connection = fleet.connect(&machine);
+    let AdminReply::Status(status) = connection.call(AdminRequest::Status).await? else {
         return Err(unexpected(&machine));
     };
+    let name = identify(&machine, status.machine, &census)?;
     let others: Vec<_> = groups.iter().filter(|group| !status.unsalvaged.contains(group)).collect();
     if !others.is_empty() {
         return Err(Exit::Refused
-            .because(format!("{machine} keeps no unsalvaged replica of group {}.", list(others)))
+            .because(format!("{name} keeps no unsalvaged replica of group {}.", list(others)))
             .and("Nothing was changed. See `rightlink status`."));
     }
-    let cluster = fleet.any_roster().await?.cluster;
-    let origin = Origin { cluster, began: SystemTime::now(), retention: None };
+    let origin = Origin { cluster: census.roster.cluster, began: SystemTime::now(), retention: None };
     for (done, &group) in groups.iter().enumerate() {
         if let Some(dir) = &save {
             let listed = status.replicas.iter().find(|replica| replica.group == group);
             let last_logged = listed.ok_or_else(|| unexpected(&machine))?.last_logged;
-            let replica =
-                Replica { fleet: &fleet, machine: &machine, group, last_logged, patience: target.timeout };
+            let mut replica =
+                Replica { connection: &mut connection, group, last_logged, patience: target.timeout };
             let dir = dir.join(format!("group-{group}-of-{}", status.machine));
-            let kept = |failure: Failure| {
-                failure.and(&format!("{machine} still keeps its replica of group {group}."))
-            };
+            let kept =
+                |failure: Failure| failure.and(&format!("{name} still keeps its replica of group {group}."));
             replica.save(&dir, origin).await.map_err(kept)?;
         }
         let discard = AdminRequest::Recover(RecoveryRequest::Discard(group));
-        fleet.ask(&machine, discard).await.map_err(|error| partway(done, error))?;
-        note(format!("{machine} has dropped its replica of group {group}."));
+        connection.call(discard).await.map_err(|error| partway(done, error))?;
+        note(format!("{name} has dropped its replica of group {group}."));
     }
     if save.is_some() {
         note(
@@ -82,8 +86,7 @@ pub async fn run(target: &Target, Args { machine, mut groups, save, .. }: Args) 
 
 /// One machine's unsalvaged replica of one group.
 struct Replica<'a> {
-    fleet: &'a Fleet,
-    machine: &'a Address,
+    connection: &'a mut AdminConnection,
     group: GroupId,
     /// Every read names it, so that no page comes from an older disk on which the machine has restarted meanwhile.
     last_logged: Position,
@@ -92,7 +95,7 @@ struct Replica<'a> {
 
 impl Replica<'_> {
     /// Succeeds only if every leaf is in a finished backup in `dir`, which has been read back.
-    async fn save(&self, dir: &Path, origin: Origin) -> Result {
+    async fn save(&mut self, dir: &Path, origin: Origin) -> Result {
         let archive = Archive::open_to_write(dir)?;
         if let Some(name) = archive.occupant()? {
             return Err(Exit::BadInput
@@ -115,7 +118,7 @@ impl Replica<'_> {
     }
 
     /// Writes a part for each run of neighbouring leaves. Returns the parts, and the leaves that could not be read.
-    async fn copy(&self, archive: &Archive, origin: Origin) -> Result<(Vec<Entry>, Vec<Fences>)> {
+    async fn copy(&mut self, archive: &Archive, origin: Origin) -> Result<(Vec<Entry>, Vec<Fences>)> {
         let (mut parts, mut unreadable, mut cursor) = (Vec::new(), Vec::new(), Some(Key::first()));
         let (mut open, mut bytes): (Option<Part>, _) = (None, 0);
         let mut is_responsive = true;
@@ -123,7 +126,7 @@ impl Replica<'_> {
             let RecoveryReply::Remnants { mut remnants, unreadable: damaged, next } =
                 self.read(&from).await?
             else {
-                return Err(unexpected(self.machine));
+                return Err(unexpected(self.connection.address()));
             };
             for leaf in &damaged {
                 // A disk that has hung would keep every leaf waiting.
@@ -155,12 +158,12 @@ impl Replica<'_> {
     }
 
     /// Adds to `remnants` the writes that lie beside the damaged pages of a leaf.
-    async fn read_sound_parts(&self, leaf: &Fences, remnants: &mut Vec<Remnant>) -> Result {
+    async fn read_sound_parts(&mut self, leaf: &Fences, remnants: &mut Vec<Remnant>) -> Result {
         let mut rest = Some(leaf.clone());
         while let Some(wanted) = rest {
             let request = AdminRequest::Recover(RecoveryRequest::SoundPart(self.group, wanted.clone()));
             let RecoveryReply::SoundPart { keys, part, .. } = self.ask(request).await? else {
-                return Err(unexpected(self.machine));
+                return Err(unexpected(self.connection.address()));
             };
             let mut records = part.older.unwrap_or_default();
             part.newer.iter().for_each(|change| records.apply(change));
@@ -171,7 +174,7 @@ impl Replica<'_> {
     }
 
     /// Reads the page of leaves that begins at `from`.
-    async fn read(&self, from: &Key) -> Result<RecoveryReply> {
+    async fn read(&mut self, from: &Key) -> Result<RecoveryReply> {
         let request = AdminRequest::Recover(RecoveryRequest::Remains(
             self.group,
             Fences::new(from, None),
@@ -181,12 +184,12 @@ impl Replica<'_> {
     }
 
     /// Repeats a request while the machine is still reading its disk.
-    async fn ask(&self, request: AdminRequest) -> Result<RecoveryReply> {
+    async fn ask(&mut self, request: AdminRequest) -> Result<RecoveryReply> {
         let deadline = Instant::now() + self.patience;
         loop {
-            match self.fleet.ask(self.machine, request.clone()).await {
+            match self.connection.call(request.clone()).await {
                 Ok(AdminReply::Recovery(page)) => return Ok(page),
-                Ok(_) => return Err(unexpected(self.machine)),
+                Ok(_) => return Err(unexpected(self.connection.address())),
                 Err(Error::Refused { kind: Some(FailureKind::Busy), .. }) if Instant::now() < deadline => {
                     tokio::time::sleep(PAUSE).await
                 }

@@ -88,11 +88,12 @@ async fn unproven_machines(fleet: &Fleet) -> Result<(Census, Vec<(String, AdminC
 
 /// Returns the name by which to speak of the machine that answered at `address`. It fails if that is the address of
 /// another. An address that the roster does not list is taken, or a machine that has moved could never be vouched for.
-fn identify(address: &str, machine: MachineId, census: &Census) -> Result<String> {
-    let listed = census.address(machine);
+pub(super) fn identify(address: &str, machine: MachineId, census: &Census) -> Result<String> {
+    let (listed, roster) = (census.address(machine), &census.roster);
+    let mut known = roster.machines.values().map(|entry| &entry.address).chain(roster.keepers().values());
     if *listed == *address {
         Ok(address.into())
-    } else if census.roster.machines.values().any(|entry| *entry.address == *address) {
+    } else if known.any(|known| **known == *address) {
         Err(Exit::Refused
             .because(format!("{address} leads to another machine, which the cluster knows as {listed}."))
             .and("Nothing was changed. Check the name, and which directory the node there runs on."))

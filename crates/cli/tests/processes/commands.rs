@@ -228,20 +228,8 @@ fn vouch_and_hold_do_not_take_one_machine_for_another() {
     cluster.local.kill(&[2]).unwrap();
     let (living, dead) = (cluster.local.address(0), cluster.local.address(2));
     // The dead machine's address now leads to a mate of its.
-    let listener = std::net::TcpListener::bind(&dead).unwrap();
     let target = living.clone();
-    std::thread::spawn(move || {
-        for caller in listener.incoming().flatten() {
-            let Ok(machine) = std::net::TcpStream::connect(&target) else { return };
-            let ends = [(caller.try_clone().unwrap(), machine.try_clone().unwrap()), (machine, caller)];
-            for (mut from, mut to) in ends {
-                std::thread::spawn(move || {
-                    _ = std::io::copy(&mut from, &mut to);
-                    _ = to.shutdown(std::net::Shutdown::Both);
-                });
-            }
-        }
-    });
+    forward(std::net::TcpListener::bind(&dead).unwrap(), move || target.clone());
     cluster.run(&format!("vouch {dead}")).fails(3, &format!("which the cluster knows as {living}"));
     cluster.run("hold moves 1m").fails(4, &format!("not confirmed by {dead}"));
 }

@@ -1,6 +1,7 @@
 //! Recovery from a lost majority, by the command that `status` gives.
 
 use std::fs;
+use std::net::TcpListener;
 
 use crate::support::*;
 
@@ -69,8 +70,12 @@ async fn two_disks_of_three_are_lost_with_the_roster_and_the_advised_command_bri
     assert_eq!(advised_command(&cluster), None);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn writes_that_only_a_returning_member_has_are_saved_by_the_advised_command_and_restored() {
+fn keys() -> impl Iterator<Item = String> {
+    (0..40).map(|n| format!("parcel-{n}"))
+}
+
+/// Returns a cluster that has given up the [`keys`], and the two stopped machines that have them.
+async fn after_a_loss() -> (Cluster, [usize; 2]) {
     let cluster = Cluster::up(5, "--leaf-records 8 --fanout 16 --cache-mb 8");
     cluster.run("hold balance 1h").succeeds();
     let home = cluster.run("locate hello --json").json();
@@ -79,20 +84,23 @@ async fn writes_that_only_a_returning_member_has_are_saved_by_the_advised_comman
     cluster.run("put hello world").succeeds();
     cluster.at_rest(5).await;
     cluster.local.kill(&members[2..]).unwrap();
-    let keys = || (0..40).map(|n| format!("parcel-{n}"));
     for key in keys() {
         until("the put is acknowledged", || cluster.run(&format!("put {key} scanned")).code == Some(0)).await;
     }
     cluster.local.kill(&members[..2]).unwrap();
-    let start = |node: usize| cluster.local_command(&format!("start --node {node}")).succeeds();
-    start(members[2]);
+    cluster.local_command(&format!("start --node {}", members[2])).succeeds();
     until("the loss is accepted", || {
         advised_command(&cluster).is_some_and(|words| cluster.run(&words).code == Some(0))
     })
     .await;
     assert_eq!(cluster.run("get parcel-0").code, Some(1));
+    (cluster, [members[0], members[1]])
+}
 
-    start(members[0]);
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_that_only_a_returning_member_has_are_saved_by_the_advised_command_and_restored() {
+    let (cluster, members) = after_a_loss().await;
+    cluster.local_command(&format!("start --node {}", members[0])).succeeds();
     let advice = eventually("status reports the replica", async || {
         let status = cluster.run("status").stdout;
         Some(status.split('`').find_map(|text| text.strip_prefix("rightlink remains "))?.to_owned())
@@ -167,4 +175,43 @@ async fn the_sound_writes_beside_a_damaged_page_of_a_returning_member_are_saved(
         cluster.run(&format!("restore {} --merge --partial", backup.unwrap().path().display())).succeeds();
     }
     assert_eq!(cluster.run("get parcel").succeeds().trim(), "scanned");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn remains_drops_no_replica_of_a_machine_that_was_not_meant() {
+    let (cluster, nodes) = after_a_loss().await;
+    let [first, second] = nodes.map(|node| cluster.local.address(node));
+    let advised_groups = |address: &str| {
+        let status = cluster.run("status").stdout;
+        let (_, rest) = status.split_once(&format!("`rightlink remains {address} --groups "))?;
+        Some(rest.split(' ').next()?.split(',').map(String::from).collect::<Vec<_>>())
+    };
+    let start = async |node: usize| {
+        cluster.local_command(&format!("start --node {node}")).succeeds();
+        eventually("status reports the replica", async || advised_groups(&cluster.local.address(node))).await
+    };
+    let (of_first, of_second) = (start(nodes[0]).await, start(nodes[1]).await);
+    let group = of_first.iter().find(|group| of_second.contains(group)).unwrap();
+    let keeps = |address| advised_groups(address).is_some_and(|groups| groups.contains(group));
+
+    // A name leads to the first machine until its replica has been saved, and then to the second.
+    let (saved, listener) = (cluster.dir().join("saved"), TcpListener::bind("127.0.0.1:0").unwrap());
+    let name = listener.local_addr().unwrap();
+    let (dir, ends) = (saved.clone(), [first.clone(), second.clone()]);
+    forward(listener, move || {
+        let mut backups = fs::read_dir(&dir).into_iter().flatten().flatten();
+        ends[usize::from(backups.any(|backup| backup.path().join("manifest").exists()))].clone()
+    });
+    cluster.run(&format!("remains {name} --groups {group} --save {}", saved.display())).succeeds();
+    until("one of them has dropped it", || !keeps(&first) || !keeps(&second)).await;
+    assert!(!keeps(&first), "a replica was dropped that had not been saved");
+
+    // The first machine's own address leads to the second.
+    cluster.local.kill(&nodes[..1]).unwrap();
+    let target = second.clone();
+    forward(TcpListener::bind(&first).unwrap(), move || target.clone());
+    cluster
+        .run(&format!("remains {first} --groups {group} --discard"))
+        .fails(3, &format!("which the cluster knows as {second}"));
+    until("the second still has its replica", || keeps(&second)).await;
 }

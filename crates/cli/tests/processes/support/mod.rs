@@ -12,7 +12,7 @@ pub use cluster::Cluster;
 pub use http::{fetch, fetch_with};
 pub use load::{Load, Records, all_records, assert_holds_exactly, key, put_all, value_of};
 pub use program::{BINARY, Ran, rightlink, run};
-pub use raw::RawConnection;
+pub use raw::{RawConnection, forward};
 
 /// Long enough for a busy machine with two cores.
 pub const PATIENCE: Duration = Duration::from_secs(120);

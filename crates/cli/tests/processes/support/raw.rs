@@ -1,7 +1,7 @@
 //! The simplest client: it knows no routes, and sends every request to the one machine that it knows.
 
 use std::io::{Read, Write as _};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -52,4 +52,20 @@ impl RawConnection {
         self.stream.read_exact(&mut payload).unwrap();
         payload.into()
     }
+}
+
+/// Passes each connection that `listener` takes on to the address that `target` gives at that moment.
+pub fn forward(listener: TcpListener, target: impl Fn() -> String + Send + 'static) {
+    std::thread::spawn(move || {
+        for caller in listener.incoming().flatten() {
+            let Ok(machine) = TcpStream::connect(target()) else { return };
+            let ends = [(caller.try_clone().unwrap(), machine.try_clone().unwrap()), (machine, caller)];
+            for (mut from, mut to) in ends {
+                std::thread::spawn(move || {
+                    _ = std::io::copy(&mut from, &mut to);
+                    _ = to.shutdown(Shutdown::Both);
+                });
+            }
+        }
+    });
 }
