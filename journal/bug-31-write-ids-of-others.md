@@ -37,3 +37,5 @@ can use up a group's room for sessions, and new sessions of the high depots are 
 The first fix left all depots from 65,536 on in one scope, where a proxy still lost another depot's puts. An independent reader closed that as described above.
 `the_ids_of_a_high_depots_scans_and_range_deletes_cannot_be_used_up_from_another` missed an acknowledged put before that change, and
 `a_depots_proxy_may_write_only_where_the_write_ids_are_its_depots_own` failed too. The expected-to-fail case on real processes then found the put stored, and was removed.
+
+A further reader read that change, and found no way to use up another depot's ids. Trying it with real certificates showed [bug 80](bug-80-short-cursor-is-denied.md).

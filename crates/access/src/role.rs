@@ -66,10 +66,12 @@ impl Role {
             }
 
             (Role::Scanner(_), Op::Admin(_)) => Err("may not inspect or operate the cluster"),
+            (Role::Scanner(depots) | Role::Proxy(Some(depots)), Op::Locate { key }) => {
+                require(depots.run_around_bound(key).is_some(), "may not use a key outside its depots")
+            }
             (
                 Role::Scanner(depots) | Role::Proxy(Some(depots)),
                 Op::Get { key }
-                | Op::Locate { key }
                 | Op::Write {
                     write: Write::Put { key, .. } | Write::PutIfAbsent { key, .. } | Write::Delete { key },
                     ..
@@ -145,6 +147,23 @@ mod tests {
             assert!(!may("proxy:17,70000", write.clone()));
             assert!(may("proxy", write.clone()) && may("scanner:70000", write));
         }
+    }
+
+    #[test]
+    fn a_range_may_go_on_from_a_cursor_that_is_shorter_than_a_depot() {
+        let may = |role: &str, cursor: &'static [u8], end: u32| {
+            let (from, to) = (cursor.into(), Some(key(end, b"").into()));
+            let scan = Scan { from, to, reverse: false, max_rows: 0, max_bytes: 0 };
+            let clear = Write::Clear { from: scan.from.clone(), to: scan.to.clone() };
+            let ops =
+                [Op::Scan(scan), Op::Write { id: None, write: clear }, Op::Locate { key: cursor.into() }];
+            ops.map(|op| role.parse::<Role>().unwrap().permits(&op).is_ok())
+        };
+        assert_eq!(may("scanner:250-260", &[0, 0, 1], 261), [true; 3]);
+        assert_eq!(may("proxy:255", &[0, 0, 1], 256), [true; 3]);
+        assert_eq!(may("proxy:70000-140000", &[0, 2], 140_001), [true; 3]);
+        assert_eq!(may("scanner:256", &[0, 0, 1], 257), [false; 3]);
+        assert_eq!(may("proxy:0", &[0, 0], 1), [false; 3]);
     }
 
     #[test]

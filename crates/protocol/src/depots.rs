@@ -5,6 +5,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
+use rightlink_tree::first_bytes;
 use rightlink_wire::Write;
 use serde::{Deserialize, Serialize};
 
@@ -31,13 +32,19 @@ pub(crate) fn id_depot_of_key(key: &[u8]) -> Option<u32> {
     Some(u32::from_be_bytes(*depot)).filter(|&depot| depot <= u16::MAX.into() || is_scan)
 }
 
-/// Returns the key by which a range delete's id is kept. Its bound may name a depot and no time, or only part of one.
+/// Returns the key by which a range delete's id is kept. Its bound may have only part of a time, or only part of a depot.
 pub(crate) fn bound_as_key(from: &[u8]) -> Cow<'_, [u8]> {
-    let mut key = Cow::Borrowed(from);
-    if (DEPOT_BYTES..SCAN_BYTES).contains(&from.len()) {
-        key.to_mut().resize(SCAN_BYTES, 0);
-    }
-    key
+    let Some(depot) = depot_of_bound(from).filter(|_| from.len() < SCAN_BYTES) else { return from.into() };
+    let mut key = [&depot.to_be_bytes(), from.get(DEPOT_BYTES..).unwrap_or_default()].concat();
+    key.resize(SCAN_BYTES, 0);
+    key.into()
+}
+
+/// Returns the last depot that begins at or before this bound.
+///
+/// Fences are as short as they can be, and cursors are fences. The one between depots 255 and 256 has three bytes.
+fn depot_of_bound(bound: &[u8]) -> Option<u32> {
+    u32::from_be_bytes(first_bytes(bound)).checked_sub((bound.len() < DEPOT_BYTES).into())
 }
 
 /// Written as `3,17,40-49`. A key is in the depot that its first four bytes name.
@@ -49,7 +56,12 @@ pub struct Depots(Vec<RangeInclusive<u32>>);
 impl Depots {
     /// The run of depots that holds this key, if any does.
     pub fn run_around(&self, key: &[u8]) -> Option<&RangeInclusive<u32>> {
-        let depot = u32::from_be_bytes(*key.first_chunk()?);
+        self.run_around_bound(key).filter(|_| key.len() >= DEPOT_BYTES)
+    }
+
+    /// Likewise for the low bound of a range, which may be too short to name a depot.
+    pub fn run_around_bound(&self, bound: &[u8]) -> Option<&RangeInclusive<u32>> {
+        let depot = depot_of_bound(bound)?;
         self.0.iter().find(|run| run.contains(&depot))
     }
 
@@ -65,7 +77,7 @@ impl Depots {
 
     /// Whether every key in `[from, to)` is in one of these depots.
     pub fn cover(&self, from: &[u8], to: Option<&[u8]>) -> bool {
-        self.run_around(from).is_some_and(|run| match run.end().checked_add(1) {
+        self.run_around_bound(from).is_some_and(|run| match run.end().checked_add(1) {
             Some(next) => to.is_some_and(|to| to <= &next.to_be_bytes()[..]),
             None => true,
         })

@@ -33,13 +33,14 @@ pub fn step(
 ) -> Applied {
     let cleared =
         |upto: Option<&Key>| Outcome::Cleared { cursor: upto.map(|key| Bytes::copy_from_slice(key)) };
-    // Every attempt finds its leaf by the low key, so that is the key with which the id must travel.
-    let low = &*bound_as_key(low);
+    let (bound, low) = (low, &*bound_as_key(low));
     Applied::Done(match state.ledger.sessions.admit(id, low) {
         Verdict::New => {
             remove(&mut state.nodes);
             let outcome = cleared(cursor.as_ref());
             state.ledger.sessions.note_cursor(id, low, cursor);
+            // Every attempt finds its leaf by the bound, so that is the key with which the id must travel.
+            state.ledger.sessions.note_reach(id, low, bound);
             outcome
         }
         // The client goes on from the cursor under a new id, so any but the first attempt's would have it remove

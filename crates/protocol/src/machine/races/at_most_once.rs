@@ -150,6 +150,21 @@ fn the_ids_of_a_high_depots_scans_and_range_deletes_cannot_be_used_up_from_anoth
 }
 
 #[test]
+fn a_range_delete_from_a_bound_that_is_shorter_than_a_depot_uses_up_no_id_of_other_keys() {
+    let mut trio = Trio::new();
+    let [leader, ..] = trio.roles();
+    let next_depot = Bytes::from_static(&[0, 0, 1, 0]);
+    trio.call(
+        leader,
+        with_id(id(1), Write::Clear { from: next_depot.slice(..3), to: Some(next_depot.clone()) }),
+    );
+    for key in [next_depot, "some text as a key".into()] {
+        trio.call(leader, with_id(id(1), Write::Put { key: key.clone(), value: "scanned".into() }));
+        assert_eq!(trio.call(leader, Op::Get { key }), found("scanned"));
+    }
+}
+
+#[test]
 fn the_ids_of_one_depots_writes_cannot_be_used_up_from_another() {
     let mut trio = Trio::new();
     let [leader, ..] = trio.roles();

@@ -1,0 +1,25 @@
+# Bug 80: a scanner was denied the cursor of its own scan
+
+Status: fixed
+
+## How it showed
+
+With the role `scanner:250-70005`, a scan of those depots stopped with "may not use a range that leaves its depots" after 1,212 of 6,064 records. A range delete stopped at the same place.
+
+## Cause
+
+Cursors are fences, and a fence is as short as it can be. Before a depot whose number is a multiple of 256 it has fewer than four bytes. The role took such a bound to be in no depot.
+
+## Fix
+
+A short bound belongs to the last depot that begins before it (`depot_of_bound` in `depots.rs`). A range delete from there uses that depot's write ids, so that a proxy cannot reach those of other keys ([bug 31](bug-31-write-ids-of-others.md)).
+A lookup or a put of so short a key is still denied.
+
+## Test
+
+`a_range_may_go_on_from_a_cursor_that_is_shorter_than_a_depot` in `access/src/role.rs`, and `a_range_delete_from_a_bound_that_is_shorter_than_a_depot_uses_up_no_id_of_other_keys` in `races/at_most_once.rs`.
+Without the fix the first is denied, and the second misses an acknowledged put.
+
+## Cost
+
+None that we know of.
