@@ -23,3 +23,17 @@ Without the fix that thread hangs. The check's loop of 400 real signals hung wit
 ## Cost
 
 Each call passes to another thread and back, and the process keeps one idle thread for each call that it has had in flight at once. On a crowded computer, the median of a lookup was 0.5, 1.0 and 1.2 ms before, and 0.5, 0.6 and 1.0 ms after, so the cost was lost in the noise.
+
+## Second reading
+
+An independent reader found three faults that were older than the fix. Each has a test in `test_interruptions.py`, which failed before.
+
+| How it showed | Cause | Fix | Test |
+|---|---|---|---|
+| Of 1,500 puts that real signals interrupted, 14 to 36 landed after the same thread's next put of the key. Afterwards none did | An interruption could leave a write's number unsettled for ever, so that no later write shut out an earlier one | One function gives out the numbers and settles them in its `finally` | `test_the_next_write_shuts_out_one_that_was_interrupted_anywhere` |
+| A thread hung in the garbage collector | A failed stream's status was still read on the caller's thread, which could leave its lock held | That, and the probe's metadata, are read on the client's threads | `test_any_thread_can_collect_what_an_interrupted_failure_leaves` |
+| The interpreter never exited if a finalizer closed a client after a scan | Closing a channel waited for threads that no longer ran | Channels are left to the end of the process then | `test_a_program_ends_although_a_finalizer_closes_a_client_with_a_scan_open` |
+
+An interrupted write can still land late while another thread has an older write in flight. Its outcome is unknown, as the guide says. The number of threads stayed at about 21 through those interruptions and 200 abandoned scans.
+
+Two tests of forks in `test_client.py` call `Session.identify` in its new form. Their assertions are the same.

@@ -94,10 +94,9 @@ def test_threads_share_a_client(client: Client) -> None:
 
 def test_a_forked_child_does_not_repeat_its_parents_ids(monkeypatch: pytest.MonkeyPatch) -> None:
     session, parents, childs = Session(), WriteId(), WriteId()
-    with session.identify([parents], stamp=1):
-        monkeypatch.setattr(os, "getpid", lambda: 0)
-    with session.identify([childs], stamp=1):
-        assert childs.session != parents.session
+    session.identify([parents], 1, lambda: monkeypatch.setattr(os, "getpid", lambda: 0))
+    session.identify([childs], 1, lambda: None)
+    assert childs.session != parents.session
 
 
 def test_no_thread_of_a_forked_child_repeats_its_parents_ids(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -106,8 +105,7 @@ def test_no_thread_of_a_forked_child_repeats_its_parents_ids(monkeypatch: pytest
     draw = secrets.randbelow
 
     def write(id: WriteId) -> None:
-        with session.identify([id], stamp=1):
-            pass
+        session.identify([id], 1, lambda: None)
 
     def draw_after_a_second_write(bound: int) -> int:
         monkeypatch.setattr(secrets, "randbelow", draw)

@@ -1,9 +1,11 @@
 """A call is interrupted by a signal's handler, or by another thread that closes the client."""
 
+import gc
 import itertools
+import subprocess
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from types import FrameType
@@ -13,7 +15,7 @@ import pytest
 from cluster import PATIENCE_S, Cluster, until
 from taps import Taps
 
-from rightlink import Client, Key, OutcomeUnknown, Refused, _scan
+from rightlink import Client, Invalid, Key, OutcomeUnknown, Refused, _scan
 from rightlink import store_pb2 as pb
 
 
@@ -116,3 +118,78 @@ def test_closing_a_client_leaves_a_write_in_flight_unknown_and_refuses_later_cal
             put.result()
     with pytest.raises(Refused, match="the client is closed"):
         client.put(key, b"too late")
+
+
+def interruptions_of(work: Callable[[], object]) -> Iterator[Interruption]:
+    """Does `work` again and again, and interrupts it where each function begins and each built-in one returns."""
+    moments_left = 0
+
+    def interrupt(frame: FrameType, event: str, _: Any) -> None:
+        nonlocal moments_left
+        if event in ("call", "c_return"):
+            moments_left -= 1
+            if moments_left == 0:
+                raise Interruption
+
+    for moment in itertools.count(1):
+        moments_left = moment
+        try:
+            sys.setprofile(interrupt)
+            work()
+            sys.setprofile(None)
+        except Interruption as interruption:
+            yield interruption
+        if moments_left > 0:
+            assert moment > 20
+            return
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_the_next_write_shuts_out_one_that_was_interrupted_anywhere(client: Client) -> None:
+    key = Key(5, 1, "P")
+    ids: list[pb.WriteId] = []
+
+    def note(request: pb.BatchRequest) -> pb.BatchRequest:
+        ids.extend(operation.put.id for operation in request.operations if operation.put.value == b"next")
+        return request
+
+    for machine in client._machines._all:
+        machine.batch = lambda request, patience, batch=machine.batch: batch(note(request), patience)  # type: ignore[misc]
+    client.put(key, b"first")
+    for _ in interruptions_of(lambda: client.put(key, b"interrupted")):
+        client.put(key, b"next")
+        assert ids[-1].settled_below == ids[-1].number
+        assert client.get(key) == b"next"
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+def test_any_thread_can_collect_what_an_interrupted_failure_leaves(client: Client) -> None:
+    """A stream's error has a lock, which its finalizer takes on whichever thread the garbage collector runs."""
+
+    def fail() -> None:
+        with pytest.raises(Invalid):
+            next(client.scan(bytes(5000)))
+
+    fail()
+    gc.disable()
+    try:
+        assert sum(1 for _ in interruptions_of(fail))
+        collector = threading.Thread(target=gc.collect, daemon=True)
+        collector.start()
+        collector.join(PATIENCE_S)
+    finally:
+        gc.enable()
+    assert not collector.is_alive()
+
+
+def test_a_program_ends_although_a_finalizer_closes_a_client_with_a_scan_open(shared: Cluster, client: Client) -> None:
+    client.put_many(records_of(6))
+    program = f"""
+from rightlink import Client, Key
+def rows():
+    with Client({shared.addresses!r}) as client:
+        yield from client.scan(Key(6), Key(7))
+half_read = rows()
+next(half_read)
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=PATIENCE_S)

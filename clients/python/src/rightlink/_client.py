@@ -124,8 +124,8 @@ class Client:
             stamp = self._session.stamp(lambda: self._fetch_stamp([write.key for write in writes], deadline))
         except NoStamp as failure:
             return list(failure.refusals)
-        with self._session.identify([write.id for write in writes], stamp):
-            outcomes = _batch.perform(self._machines, batch, deadline)
+        ids = [write.id for write in writes]
+        outcomes = self._session.identify(ids, stamp, lambda: _batch.perform(self._machines, batch, deadline))
         if any(outcomes):
             self._session.doubt_stamp()
         return outcomes

@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import random
+import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
@@ -133,7 +134,8 @@ class Machines:
             try:
                 answer = shielded(partial(call, machine, patience))
             except CALL_ERRORS as error:
-                setbacks.note(failure_of(error, machine.address))
+                # The error of a stream is the stream itself, so to read it is to call gRPC.
+                setbacks.note(shielded(partial(failure_of, error, machine.address)))
                 if setbacks.is_hopeless:
                     break
             else:
@@ -163,9 +165,13 @@ class Machines:
 
     def _probe(self, machine: Machine, patience: float, trouble: Trouble) -> bool:
         """gRPC does not say whether a failed call was ever sent, so a write to a dead machine would be left in doubt."""
+
+        def ask() -> str | None:
+            health, call = machine.health.with_call(HealthCheckRequest(), patience)
+            return cluster_of(call) if health.status == HealthCheckResponse.SERVING else None
+
         try:
-            health, call = shielded(lambda: machine.health.with_call(HealthCheckRequest(), patience))
-            if health.status != HealthCheckResponse.SERVING or (theirs := cluster_of(call)) is None:
+            if (theirs := shielded(ask)) is None:
                 trouble.note(f"{machine.address} is not serving.", was_said=True)
             # So the client is bound before its first real call, and every one of those names the cluster.
             elif self.binding.accepts(theirs):
@@ -180,5 +186,8 @@ class Machines:
 
     def close(self) -> None:
         self._is_closed = True
+        # A channel would wait for its other threads, which will not run again. The process's end closes the sockets.
+        if sys.is_finalizing():
+            return
         for machine in self._all:
             shielded(machine.channel.close)

@@ -3,11 +3,13 @@
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Sequence
+from typing import TypeVar
 
 from ._process import this_process
 from .store_pb2 import WriteId
+
+T = TypeVar("T")
 
 STAMP_LIFE_S = 60.0
 
@@ -40,23 +42,27 @@ class Session:
         """A power cut can set the cluster's clock back, and a recovery sets it ahead. Either makes the stamp useless."""
         self._stamp = (0, float("-inf"))
 
-    @contextmanager
-    def identify(self, ids: Sequence[WriteId], stamp: int) -> Iterator[None]:
-        """Fills in the ids of some writes, which may be sent any number of times until the block ends."""
+    def identify(self, ids: Sequence[WriteId], stamp: int, send: Callable[[], T]) -> T:
+        """Fills in the ids of some writes and calls `send`, which may send them any number of times.
+
+        They are then settled, wherever a signal's handler raises. A number that stayed unsettled would keep every later
+        write from shutting out the earlier ones. A context manager would not do: it can be interrupted as it exits.
+        """
         # A child that used its parent's ids would have its writes acknowledged as repeats, and not made. Two of its
         # threads may both get here and begin a session each, which is harmless, since neither is half made.
         numbers = self._numbers
         if numbers.process != this_process():
             numbers = self._numbers = Numbers()
-        with numbers.lock:
-            first = numbers.next
-            numbers.next += len(ids)
-            numbers.unsettled.add(first)
-            settled_below = min(numbers.unsettled)
+        first = 0
         try:
+            with numbers.lock:
+                first = numbers.next
+                numbers.next += len(ids)
+                numbers.unsettled.add(first)
+                settled_below = min(numbers.unsettled.copy())
             for number, id in enumerate(ids, first):
                 id.session, id.number, id.stamp, id.settled_below = numbers.id, number, stamp, settled_below
-            yield
+            return send()
         finally:
-            with numbers.lock:
-                numbers.unsettled.remove(first)
+            # Without the lock, since a wait for it could be interrupted too.
+            numbers.unsettled.discard(first)
