@@ -20,6 +20,13 @@ The longest delay that a seed draws is 2.5 s.
 same 30 s. Reading a machine's *copies* had the opposite fault: a failed read gave no copies, and none of those is stale. That now
 counts as unsettled too.
 
+**The audit's excuse for an outdated stamp.** The judge that replaced the older one in `tools/audit` excused any write that was refused for its stamp within 62 s of a recovery.
+The older one also demanded that the stamp was fetched before the recovery's end, and before the range had to serve. Now both hold, and `TestOutdatedWrites` has the older test's cases again. The stories
+`recovery`, `sound-survivor` and `retention-after-recovery` pass under the stricter judge.
+
+Three demands of the older audit had no story in the new one: `status` under a partition that divides no group, old members that return while the rest cannot reach them, and the room that is left in a log when deletes are first refused.
+Simulator tests cover the first two (`a_partition_that_divides_no_group_is_reported_once_it_has_cost_a_request` and `an_old_member_is_not_up_until_it_has_heard_of_the_recovery`). The third is back, with the same limit, as the story `last-megabyte`.
+
 ## Wrong, and replaced by one as strict
 
 | Test | Why it was wrong | Why nothing is lost |

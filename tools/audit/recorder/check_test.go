@@ -77,16 +77,20 @@ func TestVerdicts(t *testing.T) {
 	}
 }
 
-// While every range must serve, only a recent recovery excuses a write that is refused for an outdated stamp.
+// While every range must serve, only a recent recovery excuses a write that is refused for an outdated stamp, and only if
+// the stamp is from before its end. The write's last word is the time at which its stamp was fetched.
 func TestOutdatedWrites(t *testing.T) {
-	const refusal = "serve 1 99000000 ok 0 B7 well;put/grpc 70000000 70000001 refused 1 a x"
-	const blamed = "not served: well"
+	const refusal = "serve 65000000 99000000 ok 0 B7 well;put/grpc 70000000 70000001 refused 1 a x"
+	const recovery, blamed = ";recovery 60000000 61000000 ok 0", "not served: well"
 	for record, want := range map[string]string{
-		refusal + " outdated;recovery 60000000 61000000 ok 0": "",
-		refusal + " outdated;recovery 3 6 ok 0":               blamed,
-		refusal + " outdated;recovery 80000000 81000000 ok 0": blamed,
-		refusal + " outdated":                                 blamed,
-		refusal + ";recovery 60000000 61000000 ok 0":          blamed,
+		refusal + " outdated 59000000" + recovery:                      "",
+		refusal + " outdated 60500000" + recovery:                      "",
+		refusal + " outdated 62000000" + recovery:                      blamed,
+		refusal + " outdated 66000000;recovery 60000000 67000000 ok 0": blamed,
+		refusal + " outdated 2;recovery 3 6 ok 0":                      blamed,
+		refusal + " outdated 59000000;recovery 80000000 81000000 ok 0": blamed,
+		refusal + " outdated 59000000":                                 blamed,
+		refusal + recovery:                                             blamed,
 	} {
 		expectVerdict(t, record, want, "none")
 	}
