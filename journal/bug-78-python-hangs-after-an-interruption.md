@@ -37,3 +37,11 @@ An independent reader found three faults that were older than the fix. Each has 
 An interrupted write can still land late while another thread has an older write in flight. Its outcome is unknown, as the guide says. The number of threads stayed at about 21 through those interruptions and 200 abandoned scans.
 
 Two tests of forks in `test_client.py` call `Session.identify` in its new form. Their assertions are the same.
+
+## Third reading
+
+The new `identify` had a fault of its own. Interrupted before it had taken its number, it still settled that number, which another thread could have taken meanwhile. That thread's write could then be shut out while it was in flight.
+It now takes the number first. `test_an_interrupted_write_does_not_settle_that_of_another_thread` failed without this.
+
+The write that lands late beside another thread's older one is no open part of this bug. Its outcome is unknown, and [such a write may yet be made](../docs/grpc.md#python).
+The two tests of forks are as strict as before: the process id changes at the same moment, and the same ids are compared.

@@ -17,6 +17,7 @@ from taps import Taps
 
 from rightlink import Client, Invalid, Key, OutcomeUnknown, Refused, _scan
 from rightlink import store_pb2 as pb
+from rightlink._session import Session
 
 
 class Interruption(BaseException):
@@ -120,7 +121,7 @@ def test_closing_a_client_leaves_a_write_in_flight_unknown_and_refuses_later_cal
         client.put(key, b"too late")
 
 
-def interruptions_of(work: Callable[[], object]) -> Iterator[Interruption]:
+def interruptions_of(work: Callable[[], object], fewest_moments: int = 20) -> Iterator[Interruption]:
     """Does `work` again and again, and interrupts it where each function begins and each built-in one returns."""
     moments_left = 0
 
@@ -140,7 +141,7 @@ def interruptions_of(work: Callable[[], object]) -> Iterator[Interruption]:
         except Interruption as interruption:
             yield interruption
         if moments_left > 0:
-            assert moment > 20
+            assert moment > fewest_moments
             return
 
 
@@ -193,3 +194,25 @@ half_read = rows()
 next(half_read)
 """
     subprocess.run([sys.executable, "-c", program], check=True, timeout=PATIENCE_S)
+
+
+def test_an_interrupted_write_does_not_settle_that_of_another_thread() -> None:
+    session = Session()
+    numbers = session._numbers
+    others: dict[int, bool] = {}
+
+    class ContendedLock:
+        """As soon as it is released, another thread takes the next number, for a write that stays in flight."""
+
+        def __enter__(self) -> None:
+            pass
+
+        def __exit__(self, *_: object) -> None:
+            # Operators call nothing, so they are not interrupted.
+            numbers.unsettled |= {numbers.next}
+            others[numbers.next] = True
+            numbers.next += 1
+
+    numbers.lock = ContendedLock()  # type: ignore[assignment]
+    assert sum(1 for _ in interruptions_of(lambda: session.identify([pb.WriteId()], 1, list), fewest_moments=5))
+    assert others and numbers.unsettled == set(others)

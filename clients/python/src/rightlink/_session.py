@@ -56,8 +56,9 @@ class Session:
         first = 0
         try:
             with numbers.lock:
-                first = numbers.next
+                # The numbers are taken before `first` names them, or an interruption could settle another thread's.
                 numbers.next += len(ids)
+                first = numbers.next - len(ids)
                 numbers.unsettled.add(first)
                 settled_below = min(numbers.unsettled.copy())
             for number, id in enumerate(ids, first):
