@@ -1,6 +1,6 @@
 # A failed `import` landed its puts after the repeat that it advised
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -47,3 +47,16 @@ has its first delete refused, and says so before it sends a put. Two that both g
 Each stretch costs two more commits. The stamp has 46 bits of a number again, so the session changes only at every 64th recovery. With 36 it changed at each one, and a repeat after a recovery used another session than the run that had failed.
 
 `the_puts_of_a_failed_import_do_not_undo_its_repeat` delayed every write, and now delays only puts. Otherwise the late write would be one of the deletes, and the test would show nothing. Its assertions are the same.
+
+## Fourth reading
+
+An independent reader found no way for the reserving deletes to lose an acknowledged put. They remove a record only if its key ends in the 128-bit digest of the stretch, which takes intent.
+Imports succeeded as `scanner:17`, `scanner:4294967295` and `proxy:70000`, also with a first key of 1,024 bytes. The change to the relay loosens nothing: the late write must be a put, and the value that is demanded is the same.
+
+One cost was found by reading, and not run. The unused key sorts just after the first one, so it can lie in the next range. If that range is dead, the import is refused although its own keys could be written.
+
+## What is still open
+
+The session changes at every 64th run of a recovery, and a group that the recovery spared still takes the stamps from before it. So across that one run, a repeat does not shut out the failed import's puts.
+`tests/known-issues/32-import-again-across-a-64th-recovery.py` shows a key going back to its first line. It makes the clock's leap in a relay, and runs no real recovery.
+A number has no room for the count of recoveries, the clock and the line together. We have not tried a fix, which would have to settle the earlier session too.
