@@ -51,3 +51,6 @@ A further reader found the fault of `vouch` in `remains`, where it destroyed dat
 does everything over that connection. `remains_drops_no_replica_of_a_machine_that_was_not_meant` in `cli/tests/processes/recovery.rs` failed without this. It shares its setting, and the forwarder of `vouch`'s test, with the tests that had them, whose assertions are the same.
 
 The scripts and tools that now take `bench`'s exit code 4 accept the same runs as before.
+
+Another reader read the change to `remains`, and found no way to drop a replica over a second connection. A connection that is lost while the sound pages of a damaged leaf are read is opened again, but that save always fails, so nothing is dropped.
+The shared setting and forwarder make the same steps as the code that they replace, and both older tests keep every assertion.

@@ -23,3 +23,10 @@ Without the fix the first is denied, and the second misses an acknowledged put.
 ## Cost
 
 None that we know of.
+
+## Second reading
+
+An independent reader sent 45,408 scans and range deletes to a real node, as eight scanners and proxies, between all pairs of bounds around depots 0, 256, 512, 65,536, 2^24 and the last.
+None of the 2,106 that were allowed read or removed a key outside the caller's run of depots.
+
+A key of fewer than four bytes that sorts within that run can be read or removed by a range, though not singly. That is not new: every range that is allowed now lies within one that was allowed before.

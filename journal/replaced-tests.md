@@ -373,3 +373,15 @@ This reader wrote none of these changes.
 This reader changed two tests, which are still to be checked by another: the test of a slow leader above, and [the test of a resumed scan](bugs.md#a-test-moved-a-leaf-that-had-not-split-yet), which now waits for a split.
 
 Another reader then checked two of those repairs. `a83c69af` only waits for the split that the test of a resumed scan had assumed, and keeps every assertion. `b9643dab` keeps the old case as it was, and adds one. Both are as strict.
+
+## The audit's changes since `0bd5777`
+
+This reader wrote none of them.
+
+| Change | Verdict |
+|---|---|
+| Power cuts also reach the default watermark (`rig.py`) | It is stricter. That file's unsynced writes used to survive every cut, and no other file is treated differently |
+| `split-storm` accepts exit code 4 from `bench` | It is as strict. Those runs exited with 0 before. A failed preload also exits with 4, but prints no report, and the story now demands "0 wrong answers" in one |
+| An outdated stamp is excused only if it was fetched before the recovery ended (`6499074`) | It is stricter: one condition is added, and none is removed |
+| `rivals` runs the plain `vouch` that `status` gives | It is as strict about data, and fails if `status` advises a loss. It is **weaker** about service, and the old story was not wrong: it had found bug 79. That demand now lives in the bug's expected-to-fail test. Remove the `vouch` when the bug is fixed |
+| Five stories run with `--trust-watermark` (`122818b`) | They are as strict about the mode that `--watermark-dir` used to select, with the same faults and limits. They are **weaker** about D22, which promises service with that flag alone. Four had failed by bug 64, and `cold-outage` had not. The old `relay-watermark` is back as `relay-watermark-alone`, so that the audit does not report D22 as held |
