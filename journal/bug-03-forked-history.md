@@ -46,3 +46,6 @@ While a kept replica runs, a newcomer cannot prove its disk either, so that repl
 **Still open:** rosters are compared by edition alone. On real processes, a disk of another history gave the cluster its own `repair-after` (`tests/known-issues/03-*`).
 It takes a majority that went back together with its watermarks, which is bug 5. No fix was tried: it needs a hash of history in the roster, and a rule for which history wins.
 By reading, such a roster could also retire groups, and a kept replica is still dropped if its group is retired, or overwritten if it has missed more than 512 terms.
+
+A kept replica also holds up a mate that reboots, and so stops a group that was serving (`tests/known-issues/03-other-history-holds-up-a-reboot.py`). Starting the kept machine on an empty directory ended that.
+Stopping it and vouching for the mate, as `status` then advised, had not ended it after ten seconds. We did not look for the cause of that.

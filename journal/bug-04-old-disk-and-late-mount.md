@@ -44,7 +44,7 @@ The script `rule9-old-disk-and-late-mount`. With the planted bug `UnmarkedDiskIs
 An independent reader tested the promise that no operator is needed. The simulator played 400 seeds of each of three kinds, with default settings and no `vouch`: process crashes and clean stops in any order; the same with power cuts,
 of one machine and of all; and repeated clean reboots while a member was down, paused or cut off. The first two had one to eight machines, with joins and drains. Every cluster settled with a correct history.
 
-A fourth kind crashed all the founders in the first 300 ms. Of 400 seeds, 127 needed an operator, because founders had not synced their first batch. Such a cluster has acknowledged no write. We left that as it is.
+A fourth kind crashed all the founders in the first 300 ms. Of 400 seeds, 127 needed an operator, because founders had not synced their first batch. Such a cluster has acknowledged no write. That is [bug 82](bug-82-founders-lose-power.md).
 
 The fix held for a copy of the data directory. With an image in its place, [it did not](bug-05-restored-image.md#second-reading).
 

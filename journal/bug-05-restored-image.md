@@ -44,3 +44,4 @@ What is left of that case is a true conflict between B17 and B7 (two sound disks
 lost disk's last sync. Those look like the uncommitted end of a log.
 
 The reader also saw in the simulator that an image is believed beside a replaced process that wakes with the image's token in its memory. To those two it is a clean reboot while a member is down, so the conflict is the same.
+The script `known-05-image-beside-a-process-that-wakes` shows it: a lookup gives the old value, or a term gets two leaders.

@@ -1,6 +1,6 @@
 # A lost stamp discarded a sound store
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -42,3 +42,8 @@ And a stamp that could not be read failed the start although its mirror was soun
 `a_power_cut_during_a_repair_does_not_hide_the_damage`). Four tests of a note's two copies now remove the mirror, which would hide a failure (`either_copy_of_a_note_is_enough`,
 `the_scrub_repairs_one_copy_before_the_other_is_damaged`, `a_torn_copy_of_a_note_is_repaired_before_the_other_is_written_over`, `a_lost_write_of_one_copy_of_a_note_costs_nothing`).
 The disk's seeds let the log wait for a stalled repair of the head's mirror, as they did for the head.
+
+## What is left
+
+The review also found that `status` does not mention the files in `damaged/`, and that no command reads them. That is still so, and no fix was tried. It now takes the loss of both files of the stamp, or of the same block in both
+copies of the index, on two machines. `tests/known-issues/24-status-is-silent-about-damaged-files.py` shows it.

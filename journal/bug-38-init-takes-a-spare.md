@@ -1,6 +1,6 @@
 # `init` founded a second cluster on a spare of a live one
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -14,6 +14,7 @@ The thread that applies to the seeds had learnt their cluster, but the code that
 
 Both share one cell, which is set once: by a seed's answer, by an application, or by a founding. A machine that has chosen a cluster refuses `init` for any other, already at its first question.
 A spare that has reached none of its seeds cannot tell them from founders that have yet to start, and still accepts `init`. `--cluster-id` covers that case.
+`tests/known-issues/38-init-takes-a-spare-that-hears-nobody.py` shows it. No fix was tried for it.
 
 ## Test
 

@@ -16,13 +16,13 @@ A replica that is stopping waits for a fresh pulse from every voter, for half a 
 
 A start before the volume was mounted also spent the token. It no longer does if the machine keeps a watermark, since that records whatever the stand-in promises. Without one it must (`rule9-stand-in-spends-the-token`).
 
-Two cases remain, and each ends with the third member's return or with `vouch`:
+Two cases remain. Both end with the third member's return, and the first also with `vouch`:
 
 - The holder goes down before the owner returns. If the owner could return without it, the unspent token would later prove a copy ([the argument](two-of-three.md#a-token-for-a-clean-stop)).
   `tests/known-issues/63-holder-of-the-token-goes-down.py` shows it.
-- An abandoned claim fences a sound process. We did not try to change that.
+- An abandoned claim fences a sound process. We did not try to change that. The script `known-63-abandoned-claim` shows it.
 
-A disk that has hung with nothing to write is not known to be slow, and so still causes no token.
+A disk that has hung with nothing to write is not known to be slow, and so still causes no token (`known-63-idle-disk-hangs`).
 
 ## Test
 
@@ -41,4 +41,4 @@ The argument about the holder holds, though with a watermark it is an image, and
 of the stop returns with the holder, which was only cut off. So B7 conflicts with B17, as long as a clean reboot may go on with one member. The abandoned claim has no such argument, and is simply open.
 
 One more case is open. If two members start on bare mount points at once, and both report to a third that has just claimed its incarnation after a reboot, both real disks lose their proofs, and the group needs `vouch`. Nothing is lost.
-The simulator met it once in 700 seeds. It takes a race, since a machine that has heard both claims nothing.
+The simulator met it once in 700 seeds. It takes a race, since a machine that has heard both claims nothing. The script `known-63-two-late-mounts` forces that race.

@@ -38,6 +38,7 @@ class RunnerTest(unittest.TestCase):
         readme = self.directory / "README.md"
         readme.write_text(f"# Title\n\n## Known issues\n\n{entries}## Next\n\n- **Bug 99.** is in another section\n")
         places = ["--cases", self.directory, "--readme", readme, "--program", "/bin/true", "--python", sys.executable]
+        places += ["--scenarios", self.directory / "scenarios"]
         done = subprocess.run([RUN, *places, *arguments], stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         self.assertEqual(done.returncode, code, done.stdout)
         self.assertIn(says, done.stdout)
@@ -54,6 +55,17 @@ class Listing(RunnerTest):
         self.assert_exit(1, "--list", says="Bug 5 is among")
         (self.directory / "05-example.txt").write_text("No run can show it.\n")
         self.assert_exit(0, "--list")
+
+    def test_a_script_of_the_simulator_counts_if_it_is_named_and_declared(self):
+        (self.directory / "scenarios").mkdir()
+        script = self.directory / "scenarios/known-05-example.txt"
+        script.write_text("cluster\n# fails always\ncheck\n")
+        self.assert_exit(0, "--list")
+        self.assert_exit(1, "--list", listed=(), says="Bug 5 has a test")
+        script.rename(script.with_name("example.txt"))
+        self.assert_exit(1, "--list", listed=(), says="example.txt must have both")
+        script.write_text("cluster\ncheck\n")
+        self.assert_exit(1, "--list", says="known-05-example.txt must have both")
 
     def test_a_script_must_declare_a_failure(self):
         self.write_case("fails alway\n# passes: control", SHOWS)

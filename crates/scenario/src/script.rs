@@ -12,6 +12,7 @@ use crate::stage::{self, Stage};
 use crate::{Flop, Result, malformed};
 
 const DIVIDER: &str = "----\n";
+const FAILURE_DECLARATION: &str = "# fails always";
 
 #[derive(Clone)]
 pub struct Script {
@@ -48,6 +49,17 @@ impl Script {
         fs::write(&self.path, format!("{}{DIVIDER}{record}", self.story))
     }
 
+    /// The place of the command that an open bug makes fail, which is the one after a line `# fails always`.
+    pub fn expected_failure(&self) -> Option<String> {
+        let mut lines = (1..).zip(self.story.lines().map(str::trim));
+        lines.find(|(_, text)| *text == FAILURE_DECLARATION)?;
+        lines.next().map(|(number, text)| self.place(number, text))
+    }
+
+    fn place(&self, line_number: u32, text: &str) -> String {
+        format!("{}.txt:{line_number}: {text}", self.name)
+    }
+
     /// The same story, with one more command after the line that sets up its cluster.
     pub fn beginning_with(mut self, command: &str) -> Script {
         let is_setup = |line: &str| line.starts_with("cluster");
@@ -68,7 +80,7 @@ impl Script {
         };
         let played = catch_panic(|| {
             stage.world.await_groups()?;
-            Ok(act(&mut stage, lines, |number, text| place = format!("{}.txt:{number}: {text}", self.name)))
+            Ok(act(&mut stage, lines, |number, text| place = self.place(number, text)))
         });
         let result = played.unwrap_or_else(|violation| Err(violation.into())).map_err(|flop| (place, flop));
         Performance { result, trace: stage.world.trace.take() }

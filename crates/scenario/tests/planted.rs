@@ -102,6 +102,7 @@ mod hunt {
 
     pub fn survey(bug: Bug) -> Result<(), Failed> {
         let mut scripts = Script::all()?;
+        scripts.retain(|script| script.expected_failure().is_none());
         scripts.retain(|script| bug.plant_during(|| script.play(0, Detail::Nothing)).result.is_err());
         let names: Vec<&str> = scripts.iter().map(|script| &script.name[..]).collect();
         let fails = |seed| seed::run(seed, Detail::Nothing).verdict.is_err();
