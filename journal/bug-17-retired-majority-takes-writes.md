@@ -24,9 +24,20 @@ Two cases still give old values. Neither destroys a write.
 
 - **A majority that runs on behind a partition.** It cannot tell a dead third member from one that has accepted the loss. "A range with a majority keeps serving" (B7) has it serve in the first case, and
   "each key is linearizable" (B3) has it refuse in the second. Only a lease could fence it, and that would make answers depend on clocks, and every range on the lease's giver.
-- **A recovery on fewer than half of the machines, after which more than half restart out of reach of those.** A and B of three start, and C is silent. Their disks and all that they hear are the same whether C is dead, or
-  has accepted the loss and been stopped. So the same two promises conflict. Refusing would mean that no cluster comes back from a restart without an operator while any one machine is dead, since a recovery can be made on a single survivor.
-  The restart is far the commoner case, and serving destroys nothing, so they serve.
+- **More than half of the machines in an old roster restart, out of reach of all that know of the recovery.** What counts is the roster that they have, so a recovery on most of a cluster that has since grown is no protection.
+  A and B of three start, and C is silent. Their disks and all that they hear are the same whether C is dead, or has accepted the loss and been stopped. So B7 and B3 conflict here too, and today they serve.
+
+## A fix is left to try
+
+The second case is not settled. That no rule can keep both promises does not say which to keep, and the project chooses right answers over availability. The operator's word was true here, and restarted members are meant to need
+proof. The rosters of more than half are no proof, since a recovery can be made on one survivor. We first argued that a restart with a dead machine is far commoner, and that serving destroys nothing. That is a choice of availability.
+
+**The fix is to take the rosters of more than half out of the proofs** in `roster_check.rs`. That leaves the word of a machine that has passed, the rosters of all, and `vouch`. It widens bug 79: after a restart of the whole
+cluster, nothing would be served until every machine is back or an operator vouches. That keeps D24, but one dead machine of 300 would then need an operator after every power cut. The advice of `status`, and the tests and seeds that
+restart a cluster with a machine down, would have to follow.
+
+A cheaper rule is to ask for more than half, and also for every voter of the replica's own group. Only the groups of a dead machine would then wait. It closes `together`, where a survivor was a voter, but not a recovery that found no survivor.
+Neither rule helps if every machine that knew of the recovery has lost its disk, or if one that ran on unaware gives its word.
 
 ## Test
 
@@ -73,3 +84,16 @@ that is by reading, and has no test. The changed scripts and tests end with the 
 
 In seed 3330 the simulator took every member, because it counted a drained machine that was still running as one. It now spares the last member, as it was meant to. With no member left, there is no way to save what such a machine keeps.
 `status` then gave a command with no address in it. It now gives none (`no_command_is_given_when_no_member_is_up_to_run_it`, in the census's tests, found the command without that).
+
+## Third reading
+
+Another reader tried to break those fixes, and **found one limit**. The roster notes only the keys for which a run found *no* leaf. If it found an older one, on a survivor that had been away while the leaf left and came back, then a member of
+another lost group drops its later copy as it returns (`rule11-older-leaf-is-found`). A member of a live group likewise drops what its group has given away (`rule11-laggard-of-a-live-group`).
+
+Neither breaks a promise. A giver lets go only once the receiver has the records on two disks, so what is dropped is a spare copy. The records are gone only if those two disks are, which is
+[not promised](../docs/guide.md#a-failure-takes-time-and-two-can-lose-data), and only in ranges that the recovery prints. Both scripts end by starting the owner's machines, whose records are kept and saved.
+The same goes for a drained machine when no member is left: every disk of every group is then gone. Its copy stays on its disk, and it still counts as the replica of a live group, which `remains` does not save.
+
+By reading, the notes of two runs cannot replace each other, since each run has its own version, and a roll call with an old roster only waits.
+
+The change to `seed/loss.rs` is sound. It spares a victim in one new case only, where every other living machine has been drained, and no cluster would be left to recover. It changes no judge and no limit.

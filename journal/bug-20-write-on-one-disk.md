@@ -27,3 +27,10 @@ that pause, add the third machine only when `status` shows that the second has c
 
 An independent reader saw its test fail with a sole voter let write. The outside review's script passes. The rule goes by the leader's copy of the roster and applies as a write is admitted. So, by reading, a write that was
 admitted before the leader heard of the third machine is still acknowledged as in a cluster of two.
+
+Another reader **broke the fix** that way. The second machine led the roster while the first was still the tree's only voter. The first logged the third machine's admission, was cut off before it heard that this was committed, and went on
+acknowledging new writes on one disk. Now, in a cluster of two, a sole voter also refuses unless its machine is a voter of the roster and has applied all of that log. With two voters, nothing is committed that is not there.
+`a_sole_voter_that_may_have_missed_the_third_machine_acknowledges_no_write` had its put acknowledged without this.
+
+In a cluster of two, a group that the second machine has yet to copy now refuses writes while a change of the roster is undecided: for a moment, or until the other machine is back.
+A write that was taken before the third machine was admitted is a write to a cluster of two, for which two disks are not promised.

@@ -30,3 +30,6 @@ An independent reader made one mebibyte of the survivor's pages hang, on real pr
 
 A thread whose read has taken half a second no longer counts against the sixteen (`disk/src/store/readers.rs`). `reads_that_hang_hold_up_no_others_although_they_outnumber_the_threads`, in the
 disk's tests, got no read at all without that. It costs one reading of the clock for each read of the device, and more threads on a disk that is that slow.
+
+Another reader found no fault in that by reading, but for one more cost: the added threads stay until the process ends. `status` also told the operator to stop a machine with a slow disk even if it had the only copy of a lost group.
+It now says to leave that one running until its records are salvaged or saved. `a_slow_machine_is_not_to_be_stopped_while_it_keeps_what_is_left_of_a_lost_group`, in the census's tests, found the old advice without that.

@@ -42,6 +42,8 @@ pub struct Env {
     pub roster: Arc<Roster>,
     /// The edition that the roster's own leader has named since this start.
     pub confirmed_edition: Option<u64>,
+    /// The roster's group may have committed a change that this machine has not applied. Kept only in a cluster of two.
+    pub may_lack_edition: bool,
     pub roster_check: RosterCheck,
     pub limits: Limits,
     pub clock: Clock,

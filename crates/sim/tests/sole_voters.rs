@@ -6,7 +6,8 @@ use std::time::Duration;
 use rightlink_protocol::roster::Settings;
 use rightlink_protocol::{Machine, MachineId};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Injury, Setup, World};
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Injury, Setup, World};
+use rightlink_tree::GroupId;
 use rightlink_wire::{Op, Outcome, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -160,4 +161,61 @@ fn a_cluster_that_has_grown_to_three_machines_acknowledges_no_write_on_one_disk(
     put(&mut world, client, "new")?;
     world.inject(Fault::Resume(newcomers[1]))?;
     demand_no_harm(world)
+}
+
+/// Waits for a moment at which the second machine leads the roster, while the first is still the tree's only voter.
+fn hand_over_the_roster_alone(world: &mut World) -> Result<bool, Violation> {
+    let replica = |world: &World, machine, group| {
+        world.machine(machine)?.status().replicas.into_iter().find(|replica| replica.group == group)
+    };
+    let voters = |world: &World, group| replica(world, FIRST, group).map_or(0, |own| own.voters.len());
+    let (home, second) = (world.roster().home(), MachineId(2));
+    world.run_for(60 * SECOND)?;
+    world.inject(Fault::Join)?;
+    assert!(world.run_until(10 * SECOND, |world| voters(world, home) == 2)?);
+    world.inject(Fault::Disk(second, DiskHealth::StoreHung))?;
+    for _ in 0..8 {
+        world.run_for(SECOND / 10)?;
+        world.inject(Fault::Crash(FIRST, Crash::Kill))?;
+        world.inject(Fault::Restart(FIRST))?;
+        world.run_for(2 * SECOND)?;
+        if replica(world, second, home).is_some_and(|theirs| theirs.serving) {
+            return Ok(voters(world, GroupId(1)) == 1);
+        }
+    }
+    Ok(false)
+}
+
+/// The sole voter has logged the third machine's admission, and is cut off before it hears that this is committed.
+#[test]
+fn a_sole_voter_that_may_have_missed_the_third_machine_acknowledges_no_write() -> Result<(), Violation> {
+    let mut traps = 0;
+    for seed in 0..12 {
+        let mut world = World::new(Setup { seed, machines: 1, ..Setup::default() });
+        world.await_groups()?;
+        let client = world.add_client(ClientKind::Simple(FIRST));
+        for number in 0..300 {
+            let write = Write::Put { key: format!("{number}").into(), value: vec![0; 60_000].into() };
+            world.call(client, Op::Write { id: None, write }, 5 * SECOND)?.result.expect("the put is served");
+        }
+        if !hand_over_the_roster_alone(&mut world)? {
+            continue;
+        }
+        let knows_three =
+            |world: &World, machine| world.machine(machine).is_some_and(|up| up.roster().machines.len() == 3);
+        world.inject(Fault::Join)?;
+        assert!(world.run_until(10 * SECOND, |world| knows_three(world, MachineId(2)))?);
+        world.inject(Fault::Isolate(FIRST))?;
+        world.run_for(SECOND)?;
+        if knows_three(&world, FIRST) {
+            // The cut does not include a machine that is still joining, which may have told it and become a voter.
+            continue;
+        }
+        traps += 1;
+        let write = Write::Put { key: "parcel".into(), value: "lone".into() };
+        let result = world.call(client, Op::Write { id: None, write }, 3 * SECOND)?.result;
+        assert!(result.is_err(), "seed {seed}: {result:?}");
+    }
+    assert!(traps > 0, "the first machine always heard of the third");
+    Ok(())
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rightlink_client::ScanKey;
 use rightlink_tree::Level;
 
-use super::addresses;
+use super::{addresses, remains};
 use crate::words::list;
 use crate::{Anomaly, Census};
 
@@ -77,6 +77,11 @@ fn line(anomaly: &Anomaly, is_coverage_explained: bool, census: &Census) -> Opti
         Anomaly::Unreachable { .. } => return None,
         // A disk that has hung for certain has a line of its own.
         Anomaly::SlowDisk { machine } if census.has_hung_disk(*machine) => return None,
+        Anomaly::SlowDisk { machine } if remains::are_on(*machine, census) => format!(
+            "The disk of {} is not keeping up, or has hung. Leave it running until what it keeps of lost groups has been \
+             salvaged or saved, since that may be the last copy.",
+            census.address(*machine)
+        ),
         Anomaly::SlowDisk { machine } => format!(
             "The disk of {} is not keeping up, or has hung. If the load is not unusual, stop that machine.",
             census.address(*machine)

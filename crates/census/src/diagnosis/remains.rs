@@ -13,6 +13,15 @@ pub fn unsalvaged(census: &Census) -> impl Iterator<Item = (MachineId, &[GroupId
     holders(census).map(|status| (status.machine, &status.unsalvaged[..]))
 }
 
+/// Whether the machine has a replica that an open recovery has yet to read, or that an operator has yet to save.
+pub(super) fn are_on(machine: MachineId, census: &Census) -> bool {
+    let is_lost = |group| census.roster.recovery().is_some_and(|recovery| recovery.lost.contains(&group));
+    census.status(machine).is_some_and(|status| {
+        !status.unsalvaged.is_empty()
+            || status.replicas.iter().any(|replica| is_lost(replica.group) && replica.may_hold_nodes())
+    })
+}
+
 fn holders(census: &Census) -> impl Iterator<Item = &MachineStatus> {
     let keepers = census.keepers.values().filter_map(Presence::status);
     census.up().chain(keepers).filter(|status| !status.unsalvaged.is_empty())

@@ -316,3 +316,20 @@ fn no_command_is_given_when_no_member_is_up_to_run_it() {
     let text = diagnose([None, None, None], false);
     assert!(text.contains("No answer from") && !text.contains("--accept-loss"), "{text}");
 }
+
+#[test]
+fn a_slow_machine_is_not_to_be_stopped_while_it_keeps_what_is_left_of_a_lost_group() {
+    let said = |keeps_remains: bool| {
+        let look = || {
+            let mut census = census([PROVEN, PROVEN, PROVEN], true);
+            let Some(Presence::Up(status)) = census.machines.get_mut(&MEMBERS[2]) else { unreachable!() };
+            status.disk_slow = true;
+            status.unsalvaged.extend(keeps_remains.then_some(GroupId(2)));
+            Census::new(census.roster, census.machines)
+        };
+        problems(&(0..30).fold(look(), |earlier, _| look().after(&earlier))).join("\n")
+    };
+    let (usual, keeping) = (said(false), said(true));
+    assert!(usual.contains("stop that machine"), "{usual}");
+    assert!(keeping.contains("Leave it running") && !keeping.contains("stop that machine"), "{keeping}");
+}

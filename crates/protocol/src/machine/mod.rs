@@ -151,6 +151,7 @@ impl Machine {
             replies: Vec::new(),
             errands: Vec::new(),
             petitions: Petitions::default(),
+            may_lack_edition: false,
             pulse_now: true,
             wake: now,
         };
@@ -361,6 +362,8 @@ impl Machine {
         if let Some(roster) = self.replicas.newer_roster(&self.env) {
             self.adopt_roster(roster);
         }
+        self.env.may_lack_edition =
+            self.env.roster.machines.len() == 2 && !self.replicas.has_applied_every_edition(&self.env);
         for errand in std::mem::take(&mut self.env.errands) {
             self.search(Owner::Errand(errand.group, errand.id), errand.ask, Time::NEVER);
         }

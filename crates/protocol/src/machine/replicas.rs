@@ -158,6 +158,15 @@ impl Replicas {
         roster.filter(|roster| roster.edition > env.roster.edition).cloned()
     }
 
+    /// Whether the roster's group can have committed nothing that is not applied here. That holds only while the group
+    /// has at most two voters, so that it commits nothing without this machine's log.
+    pub fn has_applied_every_edition(&self, env: &Env) -> bool {
+        self.get(env.roster.home()).map(|replica| &replica.core().consensus).is_some_and(|consensus| {
+            consensus.membership().voters.contains(&env.me)
+                && consensus.applied().index >= consensus.last().index
+        })
+    }
+
     /// Makes sure that there is a replica of each group in which the roster lists this machine, and halts
     /// those of groups that it has removed.
     pub fn follow_roster(&mut self, env: &mut Env) {

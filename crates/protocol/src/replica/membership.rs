@@ -21,9 +21,11 @@ pub fn is_whole(core: &Core, env: &Env) -> bool {
 }
 
 /// Whether a write would be acknowledged on one disk, although the cluster is large enough to promise two (Rule 6).
-/// That is so while a cluster grows from one machine, and after a recovery that found only one.
+/// That is so while a cluster grows from one machine, and after a recovery that found only one. A machine that may
+/// have missed the admission of the third takes it to have happened.
 pub fn has_too_few_voters_to_write(core: &Core, env: &Env) -> bool {
-    core.consensus.membership().voters.len() < 2 && env.roster.copies_due() == REPLICAS
+    core.consensus.membership().voters.len() < 2
+        && (env.roster.copies_due() == REPLICAS || env.may_lack_edition)
 }
 
 /// The edition that the group has caught up with, if the roster is waiting to hear that.
