@@ -1,6 +1,6 @@
 # Bug 56: a dead range used up a caller's places, so its healthy ranges were refused
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -42,3 +42,9 @@ share that bound. A caller whose limit is full when a group fails still waits a 
 ## Second reading
 
 An independent reader repeated the Python case with the default timeout, and with values of 64 KiB already under the healthy keys, which the lookups then read. No healthy key failed.
+
+Another reader attacked the router. With room for only three operations to be set aside, and with scans over slow links, 6,000 random histories of `client/tests/chaos.rs` had no write refused that may have applied,
+none sent below a `settled_below` that had gone out, and no place left taken. The changed test is as strict: it still demands an exact count, and now more of the budget for the new operation.
+
+**Still open:** a range that stays `BUSY` uses up the budget, since each new operation for it has a normal claim for a second. Of 26 healthy puts that needed one retry, 22 never got it
+(`tests/known-issues/56-busy-range-uses-up-the-retries.py`). The budget would have to be shared out by range. We have not tried that.

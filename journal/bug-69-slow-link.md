@@ -1,6 +1,6 @@
 # Bug 69: over a slow link a page never arrived
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -24,3 +24,10 @@ no request on that connection is overdue, and later scans ask for pages that the
 
 A machine that sends slowly but steadily keeps its requests until their deadlines, where the client used to turn to another. A client's first page is still of full size, so it can outlast a short timeout once.
 The client cannot see how a *request* is getting on, so a single put must still cross the link in about two seconds. For the largest value that takes some 250 kbit/s.
+
+## Second reading
+
+An independent reader found no way for a smaller page to skip or repeat a row, or to make no progress: the machine sets the cursor, and takes a row before it looks at the size. That was by reading.
+
+**Still open:** the slow upload. A put of 60 KB never succeeded over 100 kbit/s in 15 s, while ten puts of 6 KB took 5 s (`tests/known-issues/69-slow-link-never-takes-a-large-put.py`).
+The machine would have to report that part of a request has arrived. We have not tried that.

@@ -1,6 +1,6 @@
 # Bug 70: a repair left a majority in one zone, although three zones were up
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -27,3 +27,14 @@ Without the fix both end with groups whose majority is in one zone.
 ## Cost
 
 If a zone is lost and the third that is left is small, its machines are given a copy of everything, as far as they have room. That includes one machine whose zone is misspelt.
+
+## Second reading
+
+An independent reader killed a zone beside a lone machine whose disk was too small for all the data. **A group then stayed at two copies** for the minute that was watched, where `61b4a9f` repaired it. The copy filled the disk,
+was dropped, and began again, so the disk was never faulty for long enough to be reported. A leader now reports a new member as soon as its disk is faulty (`replica/watch.rs`), and the planner picks another.
+The same run then repaired every group. `a_successor_is_given_up_although_its_disk_is_full_only_briefly` fails without that. The cost is that a brief fault of a new member's disk makes its copy start again elsewhere.
+
+**Still open:** once the room is free again, the planner tries again to spread the group, and fills the disk again (`tests/known-issues/70-small-zone-fills-again-and-again.py`). The old member stays meanwhile.
+The roster would have to know the sizes of groups.
+
+The replaced test demanded the opposite of the promise, so it could not be kept. Its successor is as exact about the lone machine's seats, but only for a machine that says that it has no room.
