@@ -49,3 +49,5 @@ By reading, such a roster could also retire groups, and a kept replica is still 
 
 A kept replica also holds up a mate that reboots, and so stops a group that was serving (`tests/known-issues/03-other-history-holds-up-a-reboot.py`). Starting the kept machine on an empty directory ended that.
 Stopping it and vouching for the mate, as `status` then advised, had not ended it after ten seconds. We did not look for the cause of that.
+
+A further reader found no hole in these three fixes by reading. The test rig now drops packets to machines that it does not have, where it used to panic. The tests still demand what they did.

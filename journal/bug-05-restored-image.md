@@ -45,3 +45,7 @@ lost disk's last sync. Those look like the uncommitted end of a log.
 
 The reader also saw in the simulator that an image is believed beside a replaced process that wakes with the image's token in its memory. To those two it is a clean reboot while a member is down, so the conflict is the same.
 The script `known-05-image-beside-a-process-that-wakes` shows it: a lookup gives the old value, or a term gets two leaders.
+
+A further reader broke the rule about the committed entry. Only proven replicas wrote their committed entry, so a clean stop with a token, or a start that waited in vain for the others, took it out of the watermark, and the image was believed again.
+Every replica now writes it, and one that is not proven repeats the entry of the mark that it found, if that is later. `rule9-image-and-late-mount-after-a-stop` and `rule9-image-and-late-mount-after-a-wait` failed without that,
+with two leaders in one term. By reading only: a machine that has no replica of the group at all reports no such entry.

@@ -35,3 +35,5 @@ A machine that takes itself for the whole cluster now asks its seeds every secon
 The test is `a_machine_that_is_alone_goes_on_asking_its_seeds_and_stands_aside_if_they_know_better`, which timed out while the seeds were asked once. It costs a cluster of one a connection each second to each seed.
 
 The argument for the rest holds: while it hears nobody, the image cannot be told from a cluster of one, so B17 conflicts with D24. An image of a drained machine that is started without `--join` hears nobody for good.
+
+A further reader found no hole in this by reading, and found that splitting the test helper for it changed no test.

@@ -32,3 +32,5 @@ The case that was left, on a machine without a watermark, could be fixed. An ind
 
 A disk with such a token now counts as one that may have forgotten, until a holder that has forgotten nothing reports, or the membership changes (`Token::may_have_been_used`). The test is `rule12-holder-of-a-used-token-forgets`,
 which fails with the planted bug `ForgetfulHolderFreesToken`. It costs nothing with default settings. Without watermarks, `vouch` is needed if the holder reboots or loses its disk before the owner returns. The models do not have this rule.
+
+A further reader found no hole in this rule by reading.

@@ -34,3 +34,6 @@ A node now also writes back its directory and its identity, and looks again afte
 `names::all_that_a_restart_needs_is_written_back_whatever_was_removed` failed without that, and `opened::tests` covers the full disk. The cost is that a directory which is wiped under a running node comes back.
 
 A node that is killed or loses power before it has noticed, which takes an idle one up to 20 seconds, has a wiped disk. Reading found no way for the check to stop a healthy node.
+
+A further reader removed the directories of three running nodes and put another cluster's volumes in their place. Each node wrote its folder onto that volume, beside the real one, and a start could then no longer use `identity.mirror`.
+Nothing is now written back where the folder is gone and another identity is found. `names::removed_files_are_not_written_back_onto_the_disk_of_another_machine` failed without that. The removed files are then lost, as under any other mount.

@@ -30,3 +30,5 @@ An independent reader removed `identity` from three stopped nodes, and the clust
 from which a start restores the first. `startup::a_lost_identity_is_restored_from_its_mirror` failed without it. Only a node that has lost both must ask the cluster.
 
 `a_lost_identity_is_asked_for_again` and `data_without_its_identity_goes_to_no_other_cluster_or_machine` now remove the mirror too, and demand what they did before.
+
+A further reader found those two tests as strict as before, and by reading found no way for the mirror to undo an erasure. The mirror stands in for an `identity` that is missing or damaged, but not for one whose read fails.

@@ -43,6 +43,12 @@ And a stamp that could not be read failed the start although its mirror was soun
 `the_scrub_repairs_one_copy_before_the_other_is_damaged`, `a_torn_copy_of_a_note_is_repaired_before_the_other_is_written_over`, `a_lost_write_of_one_copy_of_a_note_costs_nothing`).
 The disk's seeds let the log wait for a stalled repair of the head's mirror, as they did for the head.
 
+A further reader found that a start which set a store aside still deleted the one before it, released or not. So a fault that struck twice put an empty store in the place of the last copy. The earlier files now stay, with a number
+after their names, and take room until the disk is full and they are released. `recovery::what_was_set_aside_is_kept_when_the_next_store_is_set_aside_too` failed without that.
+
+The mirrors held. That reader removed each file of the stamp and of the head after each power cut of `crashes::a_power_cut_at_any_moment_loses_nothing_that_was_confirmed`, and nothing was lost. The test now does so after every fifth cut.
+The tests that changed for the mirrors are as strict as before.
+
 ## What is left
 
 The review also found that `status` does not mention the files in `damaged/`, and that no command reads them. That is still so, and no fix was tried. It now takes the loss of both files of the stamp, or of the same block in both

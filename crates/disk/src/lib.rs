@@ -12,7 +12,7 @@
 //! | `stamp.mirror` | The same, for when that is lost |
 //! | `watermark.link` | Which watermark belongs to this disk, if it has ever had one |
 //! | `ballast` | Nothing. It is given up when the disk is full |
-//! | `damaged/` | The files that were last found to be unusable. They are given up when the disk is full, once the machine has released them |
+//! | `damaged/` | The files that were found to be unusable. They are given up when the disk is full, once the machine has released them |
 //!
 //! One thread writes the log, one writes the store, one the watermark if there is one, and a few read pages.
 //! None wakes without work to do. There is no clean shutdown: every start recovers as if from a crash.

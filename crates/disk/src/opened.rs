@@ -15,7 +15,8 @@ use std::time::Duration;
 
 use crate::error::{DiskError, Doing, Result, is_out_of_room};
 use crate::fs::{
-    File, FileId, FileSystem, create_dir_durably, replace_durably, replace_durably_with, retry_read,
+    File, FileId, FileSystem, create_dir_durably, read_whole, replace_durably, replace_durably_with,
+    retry_read,
 };
 
 const COPY_BYTES: u64 = 1 << 20;
@@ -139,6 +140,12 @@ impl Opened {
             }
         }
         if dir.is_none() {
+            for (path, contents) in &self.constant_files {
+                // Another machine's volume has been put where the directory was.
+                if read_whole(fs, path)?.is_some_and(|found| found != *contents) {
+                    return Ok(false);
+                }
+            }
             create_dir_durably(fs, &self.dir)?;
             *dir_id = id_of(&self.dir)?.ok_or(io::ErrorKind::NotFound)?;
         }
@@ -181,7 +188,7 @@ fn copy(from: &dyn File, to: &dyn File, may_consume: bool) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fs::{MemoryFs, read_whole};
+    use crate::fs::MemoryFs;
 
     #[test]
     fn a_file_that_fills_most_of_the_disk_can_be_written_back() {

@@ -117,9 +117,7 @@ fn start_empty(context: &Arc<Context>, stamp_files: &StampFiles, found: Option<S
     let has_data = !data_files(context)?.is_empty();
     let had_store = found.map_or(has_data, |stamp| stamp.disk.is_some());
     if had_store {
-        let aside = context.dir.join(SET_ASIDE);
-        context.fs.remove(&aside).doing("remove", &aside)?;
-        context.sync_dir()?;
+        number_files_set_aside(context)?;
     }
     let damaged = had_store || found.is_some_and(|stamp| stamp.damaged);
     let stamp = Stamp { disk: None, manifest: None, damaged };
@@ -130,6 +128,26 @@ fn start_empty(context: &Arc<Context>, stamp_files: &StampFiles, found: Option<S
     let found = (FoundStore::create(context, disk)?, FoundLog::create(context, disk)?);
     context.sync_dir()?;
     Ok((Stamp { disk: Some(disk), ..stamp }, found))
+}
+
+/// Frees the names of the files that were set aside earlier, by adding a number. They may still be the last copy.
+fn number_files_set_aside(context: &Context) -> Result<()> {
+    let (fs, aside) = (&*context.fs, context.dir.join(SET_ASIDE));
+    if !context.exists(SET_ASIDE)? {
+        return Ok(());
+    }
+    let exists = |path: &Path| fs.exists(path).doing("look for", path);
+    for name in DATA_FILES {
+        let (path, numbered) = (aside.join(name), |number: u32| aside.join(format!("{name}.{number}")));
+        let mut number = 1;
+        while exists(&numbered(number))? {
+            number += 1;
+        }
+        if exists(&path)? {
+            context.with_room(|| fs.rename(&path, &numbered(number))).doing("set aside", &path)?;
+        }
+    }
+    fs.sync_dir(&aside).doing("sync", &aside)
 }
 
 /// Removes the data files. With `keep` it sets them aside, since nobody knows yet whether there is another copy.

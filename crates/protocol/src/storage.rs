@@ -49,7 +49,7 @@ pub struct Mark {
     /// The groups for which only a watermark says so. That may have been restored together with the disk, so their
     /// replicas must hear every voter.
     pub watermarked: Vec<GroupId>,
-    /// The last entry that each proven replica knew to be committed. It outlives the loss of the disk, and shows when
+    /// The last entry that each replica knew to be committed. It outlives the loss of the disk, and shows when
     /// the other voters have gone back too.
     pub committed: Vec<(GroupId, Position)>,
     /// The groups in which this disk may have lost data and has promised nothing since, each with what the mark

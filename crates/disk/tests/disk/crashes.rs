@@ -98,6 +98,12 @@ fn a_power_cut_at_any_moment_loses_nothing_that_was_confirmed() {
     assert!(cuts.len() > 200);
     for (i, Cut { files, logged, stored }) in cuts.iter().enumerate() {
         assert_keeps_its_word(files, *logged, *stored);
+        // The cut may have come between the writes of a note and its mirror, and either may be lost next.
+        for name in STAMP.iter().chain(&HEAD).filter(|_| *logged > 0 && i % 5 == 0) {
+            let mut rest = files.clone();
+            rest.0.remove(*name).unwrap();
+            assert_keeps_its_word(&rest, *logged, *stored);
+        }
         if i % 13 == 0 {
             let again = cuts_during(files, |rig, _| drop(rig.open()));
             again.iter().for_each(|cut| assert_keeps_its_word(&cut.files, *logged, *stored));

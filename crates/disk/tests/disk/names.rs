@@ -94,6 +94,24 @@ fn all_that_a_restart_needs_is_written_back_whatever_was_removed() {
     }
 }
 
+#[test]
+fn removed_files_are_not_written_back_onto_the_disk_of_another_machine() {
+    let root = Rig::in_memory();
+    let (rig, identity) = (Rig::borrowed(root.path("node/data")), root.path("node/identity"));
+    drop(filled(&rig));
+    fs::write(&identity, "mine").unwrap();
+    fs::create_dir(root.path("volume")).unwrap();
+    fs::write(root.path("volume/identity"), "theirs").unwrap();
+    let options = Options { constant_files: vec![(identity.clone(), b"mine".into())], ..Options::default() };
+    let (disk, _) = Disk::open(&rig.dir, options, drop).unwrap();
+    fs::remove_dir_all(root.path("node")).unwrap();
+    fs::rename(root.path("volume"), root.path("node")).unwrap();
+    disk.submit(DiskRequest::Store(covering(2, StoreWrite::default())));
+    drop(disk);
+    assert_eq!(fs::read_to_string(&identity).unwrap(), "theirs");
+    assert!(!rig.dir.exists());
+}
+
 /// Putting another directory in the place of the node's does to the names what a mount does.
 #[test]
 fn the_scrub_leaves_the_identity_of_another_disk_alone() {

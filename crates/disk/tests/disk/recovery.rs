@@ -341,6 +341,23 @@ fn starts_that_fail_keep_what_is_being_set_aside() {
     }
 }
 
+/// Whatever ruined one store may ruin the next, before any other machine has answered.
+#[test]
+fn what_was_set_aside_is_kept_when_the_next_store_is_set_aside_too() {
+    for seed in 0..10 {
+        let (rig, fs) = filled(seed);
+        let read = |name| read_whole(&fs, &rig.path(name)).unwrap();
+        let stores = [1, 2, 3].map(|id| {
+            let pages = read("pages");
+            ruin_index(&rig, &fs);
+            fail_at_each_call(&fs, || rig.try_open().is_ok(), || _ = fs.power_cut());
+            rig.open().0.store(adding(id..=id));
+            pages
+        });
+        assert!(["damaged/pages.1", "damaged/pages.2", "damaged/pages"].map(read) == stores);
+    }
+}
+
 #[test]
 fn what_was_set_aside_is_kept_on_a_full_disk_until_it_is_released() {
     let fs = MemoryFs::new(16 * MIB, 0);

@@ -322,9 +322,12 @@ impl Replicas {
         if let Some(mut batch) = env.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
             batch.mark.provisional = groups(|replica| replica.evidence() == Evidence::Mark);
             batch.mark.watermarked = groups(|replica| replica.evidence() == Evidence::Watermark);
-            let proven = self.by_group.iter().filter(|(_, replica)| replica.is_proven());
-            batch.mark.committed =
-                proven.map(|(&group, replica)| (group, replica.core().consensus.applied())).collect();
+            let committed = self.by_group.iter().map(|(&group, replica)| {
+                // Until it is proven, a replica may not have applied again all that its last start had.
+                let earlier = env.log.found_mark(group).filter(|_| !replica.is_proven());
+                (group, replica.core().consensus.applied().max(earlier.unwrap_or_default().committed))
+            });
+            batch.mark.committed = committed.collect();
             if env.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would
                 // be fenced and exit again, whereas one that asks first catches up.
