@@ -1,6 +1,6 @@
 # Bug 25: giving up a damaged page destroyed the sound writes beside it
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -36,5 +36,21 @@ In `sim/tests/damage.rs`: `writes_that_were_acknowledged_beside_a_damaged_page_a
 
 ## Tests that changed
 
-The simulator's operator gives leaves up as the command now does, and no longer with a range delete. So the history allows those keys to go back, as it did for an older copy, where it used to expect them to be gone.
+The simulator's operator gives leaves up as the command now does, and no longer with a range delete. So the history cannot expect those keys to be gone, as it used to. The second reading says what it expects instead.
 `unreadable_leaves_in_a_handoff_can_be_emptied_whole` covers `--in-handoff` without `--unreadable`, which that operator no longer uses.
+
+## Second reading
+
+An independent reader found no way to undo a write that came after the damaged pages, and showed four cases in which a sound write is still given up. Each has a simulator test
+that is expected to fail (`known_issue` in `damage.rs` and `status.rs`):
+
+- A laggard's older value replaces a later one that lies in a sound page beneath the damaged one.
+- A delete that one replica can read beneath its damaged page is undone by the older record of another. That key used to stay deleted, since the leaf was emptied.
+- A damaged laggard's logged entries are dropped.
+- A leaf of over 256 KiB in a handoff is refused. Leaves split at 32 KiB, so this is rare.
+
+The first two need each page to carry the log index that it was written at, which changes the format. No fix was tried for any of the four. The command said only after its consent, and too mildly, that keys can go back.
+It now says so first, and names deleted keys. That `vouch --accept-loss --unreadable` keeps the replica whose leaves it passed over is now asserted in `sim/tests/salvage.rs`.
+
+The changed history was too loose: it excused every key in the range, even if the command changed nothing. It now excuses only the keys of a reversion that was sent, and none whose latest write
+a replica has reported as readable (`concede_reversion`). With those writes left out on purpose, the history alone caught it.

@@ -23,3 +23,12 @@ first had no page repaired, and the second was given no command. `a_read_that_ne
 ## Cost
 
 One read that never ends is enough for a machine to give up its leads, and to be replaced after `repair-after`. Each read of a page takes one more lock twice. No format has changed.
+
+## Second reading
+
+An independent reader broke the fix. A read from the system's cache overtakes one that waits for the device. So when all reads from the devices of three real processes stalled, `status` advised giving up sound
+records after 11 s, in both of two runs. A replica now reports no unreadable leaves, and gives out no sound parts, while it has a stuck read that no canary has overtaken (`Pages::may_have_stalled`).
+Two runs of 40 s then gave no such advice. The price is that a machine which cannot store a canary withholds that advice for as long as one of its reads is stuck.
+
+The tests are `pages_are_not_offered_to_be_given_up_while_their_devices_may_have_stalled` in `sim/tests/damage.rs`, which was given the advice without the check, and a unit test in `pages.rs`.
+By reading, a late read cannot be of a reused extent: it pins its own until it ends, and the checksum covers the page's id.

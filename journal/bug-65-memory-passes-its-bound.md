@@ -23,3 +23,7 @@ Page repair on a slow disk, a swamped disk and a start on a long log can still p
 ## Cost
 
 A leaf that has grown has several entries in the cache's queue, and so may be evicted early.
+
+## Second reading
+
+An independent reader read the change to the cache, and ran nothing against it. Where a leaf has several entries, the count can be too high but not too low.

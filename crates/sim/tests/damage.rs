@@ -548,6 +548,32 @@ fn a_page_whose_read_hangs_on_every_replica_is_reported_and_can_be_given_up() ->
     Ok(())
 }
 
+/// These devices finish no write to the store either, so the reads that do finish might all come from the system's cache.
+#[test]
+fn pages_are_not_offered_to_be_given_up_while_their_devices_may_have_stalled() -> Result {
+    let mut stage = Stage::new()?;
+    let machines = stage.world.machines();
+    stage.fill("a", 2, 1)?;
+    machines.iter().try_for_each(|&id| stage.world.inject(Fault::Injure(id, Injury::HangPages(1.0))))?;
+    stage.fill("b", 3, 1)?;
+    machines.iter().try_for_each(|&id| stage.world.inject(Fault::Disk(id, DiskHealth::StoreHung)))?;
+    for keys in [Fences::new(b"", Some(&key("a", 1))), Fences::new(&key("b", 2), None)] {
+        let request = AdminRequest::Nodes { group: FIRST_GROUP, level: Level::LEAF, keys };
+        machines.iter().for_each(|&id| stage.world.tell(id, &request));
+        stage.world.run_for(3 * SECOND)?;
+    }
+    assert!(machines.iter().all(|&id| stage.world.machine(id).expect("it is up").status().damaged_pages > 0));
+    let is_offered = |world: &mut World| -> Result<bool> {
+        Ok(advice(&world.status(World::run_for)?).iter().any(|one| matches!(one, Advice::Delete(_))))
+    };
+    assert!(!is_offered(&mut stage.world)?);
+
+    machines.iter().try_for_each(|&id| stage.world.inject(Fault::Disk(id, DiskHealth::Sound)))?;
+    stage.world.run_for(10 * SECOND)?;
+    assert!(is_offered(&mut stage.world)?);
+    Ok(())
+}
+
 #[test]
 fn the_sound_pages_of_a_damaged_older_copy_are_kept() -> Result {
     let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
@@ -561,4 +587,82 @@ fn the_sound_pages_of_a_damaged_older_copy_are_kept() -> Result {
     assert_eq!(stage.value_of(key("b", 0))?, None);
     assert!(stage.value_of(key("a", 0))?.is_some());
     Ok(())
+}
+
+/// What is left of bug 25. Each test is expected to fail, at its last line.
+mod known_issues {
+    use super::*;
+
+    /// Leaves a large page with three records, and a small one above it with `write`, which the machine `behind` misses.
+    fn stacked(write: Write, behind: Option<usize>) -> Result<Stage> {
+        let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+        stage.fill("a", 3, 1000)?;
+        if let Some(behind) = behind {
+            stage.world.inject(Fault::Crash(stage.world.machines()[behind], Crash::Kill))?;
+            stage.world.run_for(3 * SECOND)?;
+        }
+        stage.write(write)?;
+        stage.world.run_for(3 * SECOND)?;
+        Ok(stage)
+    }
+
+    /// Adds a page to the leaf, and damages it on these machines.
+    fn damage_a_later_page(stage: &mut Stage, machines: &[MachineId]) -> Result {
+        stage.fill("b", 1, 1)?;
+        machines.iter().try_for_each(|&id| stage.world.inject(Fault::Injure(id, Injury::DamageNewestPage)))
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound write was undone")]
+    fn an_older_copy_does_not_undo_a_sound_write_beneath_a_damaged_page() {
+        let run = || {
+            let mut stage = stacked(Write::Put { key: key("a", 1), value: "new".into() }, Some(2))?;
+            let machines = stage.world.machines();
+            damage_a_later_page(&mut stage, &machines[..2])?;
+            stage.restart_all()?;
+            let keys = stage.keys_to_give_up()?;
+            stage.world.revert_leaves(FIRST_GROUP, keys, &machines[2..])?.expect("the leaves are reverted");
+            stage.value_of(key("a", 1))
+        };
+        assert!(run().unwrap() == Some("new".into()), "a sound write was undone");
+    }
+
+    #[test]
+    #[should_panic(expected = "a sound write was undone")]
+    fn a_delete_that_one_replica_can_read_beneath_a_damaged_page_is_kept() {
+        let run = || {
+            let mut stage = stacked(Write::Delete { key: key("a", 1) }, None)?;
+            let machines = stage.world.machines();
+            stage.world.inject(Fault::Injure(machines[0], Injury::DamageNewestPage))?;
+            damage_a_later_page(&mut stage, &machines[1..])?;
+            stage.follow_advice()?;
+            stage.value_of(key("a", 1))
+        };
+        assert!(run().unwrap().is_none(), "a sound write was undone");
+    }
+
+    /// The follower stops before it hears that the put is committed.
+    #[test]
+    #[should_panic(expected = "a sound write was undone")]
+    fn the_log_of_a_damaged_older_copy_is_kept() {
+        let run = || {
+            let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+            stage.fill("a", 3, 100)?;
+            let (leader, behind) = (stage.world.leader_of(FIRST_GROUP), stage.follower_of(FIRST_GROUP));
+            let third = stage.world.machines().into_iter().find(|&id| id != behind && Some(id) != leader);
+            let third = third.expect("there are three");
+            stage.damage(&[behind], 1.0)?;
+            stage.world.inject(Fault::Pause(third))?;
+            stage.write(Write::Put { key: key("b", 0), value: "new".into() })?;
+            stage.world.inject(Fault::Resume(third))?;
+            stage.lose_all_but_older_copy(behind, "n")?;
+            let keys = stage.keys_to_give_up()?;
+            stage
+                .world
+                .revert_leaves_with(FIRST_GROUP, keys, &[behind], true)?
+                .expect("the leaves are reverted");
+            stage.value_of(key("b", 0))
+        };
+        assert!(run().unwrap().is_some(), "a sound write was undone");
+    }
 }

@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use rightlink_census::diagnosis::{Advice, advice, notes, problems};
+use rightlink_census::diagnosis::{Advice, advice, notes, problems, unsalvaged};
 use rightlink_census::{Census, Presence};
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::recovery::{Action, Failure, Procedure, Progress, RunId, Waivers};
@@ -315,6 +315,10 @@ fn give_up_only_by_the_flag(injury: Injury) -> Result {
 
     assert_eq!(Command::advised(&mut world)?.finish(&mut world)?, Ok(()));
     assert_eq!(found_and_absent(RECORDS, &mut world)?, (readable, RECORDS - readable));
+    // Those leaves may hold sound writes beside their damaged pages, so the replica is kept for `remains`.
+    world.run_for(10 * SECOND)?;
+    let census = world.status(World::run_for)?;
+    assert!(unsalvaged(&census).into_iter().any(|(machine, _)| machine == SURVIVOR));
     world.check_tree()
 }
 

@@ -242,3 +242,35 @@ fn machines_that_keep_no_watermark_are_noted() -> Result {
     }
     Ok(())
 }
+
+/// What is left of bug 25, and so expected to fail. A leaf in a handoff cannot be split, and one answer does not hold this one.
+#[test]
+#[should_panic(expected = "only whole leaves can be reverted")]
+fn known_issue_a_large_leaf_in_a_handoff_can_be_reverted() {
+    let run = || {
+        let settings = Settings { leaf_bytes: 1 << 20, ..Settings::default() };
+        let mut world = World::new(Setup { machines: 6, settings, ..Setup::default() });
+        world.await_groups()?;
+        world.hold(Chore::Balance, 3600 * SECOND);
+        let client = world.add_client(ClientKind::Simple(NEAR[0]));
+        for number in 0..6 {
+            let write = Write::Put { key: format!("key {number}").into(), value: vec![7; 60_000].into() };
+            assert!(world.call(client, Op::Write { id: None, write }, 2 * SECOND)?.result.is_ok());
+        }
+        world.run_for(10 * SECOND)?;
+        assert!(is_written(&mut world, NEAR[0], "later")?);
+        world.run_for(10 * SECOND)?;
+        strand_first_leaves(&mut world, 0)?;
+        world.run_for(10 * SECOND)?;
+        for machine in NEAR {
+            world.inject(Fault::Crash(machine, Crash::Kill))?;
+            world.inject(Fault::Injure(machine, Injury::DamageNewestPage))?;
+        }
+        world.heal();
+        world.run_for(3 * SECOND)?;
+        let advice = assert_reported(&mut world, "--in-handoff 1 --yes")?;
+        let [Advice::Delete(leaves)] = &advice[..] else { panic!("{advice:?}") };
+        world.revert_leaves(FIRST_GROUP, leaves.keys.clone(), &[])
+    };
+    run().unwrap().unwrap();
+}

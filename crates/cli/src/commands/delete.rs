@@ -66,15 +66,17 @@ pub async fn run(target: &Target, args: Args) -> Result {
         note(format!("Every record in {shown} is to be deleted."));
         confirm::show(&client, &range).await;
     }
+    if unreadable {
+        note(
+            "The writes that came after the damaged pages are kept. Any other key may lose its record or go back to an \
+             earlier one, even if it was deleted, and `restore --merge` does not overwrite that.",
+        );
+    }
     consent.require()?;
     if unreadable {
         let (census, copies) = require_lost(target, &range, in_handoff, &without).await?;
         let [holders, laggards]: [Vec<_>; 2] = [copies.holders, copies.laggards]
             .map(|machines| machines.into_iter().map(|machine| census.address(machine)).collect());
-        note(
-            "Whatever can still be read of them is kept. A key whose latest write was in a damaged page loses its \
-             record, or goes back to an earlier one.",
-        );
         if !laggards.is_empty() {
             note(format!(
                 "They go back to the older copy on {}, which lacks the latest writes.",

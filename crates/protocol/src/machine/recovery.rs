@@ -92,6 +92,9 @@ impl Machine {
         let replica = self.replicas.get(group);
         let replica =
             replica.ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
+        if self.env.pages.may_have_stalled() {
+            return Err(Outcome::failed(FailureKind::Busy, "the machine's disk may have stalled"));
+        }
         let part = recover::read_sound_part(keys, &replica.core().state.nodes, &mut self.env.pages);
         part.map(|part| Sequel::Reply(AdminReply::Recovery(part)))
             .map_err(|_| Outcome::failed(FailureKind::Busy, "the machine is still reading its copy"))

@@ -81,6 +81,8 @@ pub struct Pages {
     /// only that one does.
     canary: Option<Page>,
     next_canary_at: Time,
+    /// When the latest read of a canary that has finished began.
+    canary_read_at: Time,
     ticked_at: Time,
     to_read: Vec<DiskRequest>,
     arrived: BTreeMap<PageId, (Arc<Records>, Time)>,
@@ -203,6 +205,12 @@ impl Pages {
         self.stuck.values().min().map_or(Duration::ZERO, |&since| now - since)
     }
 
+    /// Whether a stuck read may only be waiting for a device that serves none. The read that overtook it may have come
+    /// from the system's cache, and a canary's does not. Until one has finished, no page may be given up.
+    pub fn may_have_stalled(&self) -> bool {
+        self.stuck.values().any(|&since| since + READ_HANGS_AFTER > self.canary_read_at)
+    }
+
     /// Takes the pages whose reads are stuck for damaged, so that they are fetched from a peer. Returns how many are new.
     pub fn give_up_stuck_reads(&mut self) -> u64 {
         let mut news = 0;
@@ -239,6 +247,7 @@ impl Pages {
         self.served_up_to = self.served_up_to.max(began.unwrap_or_default());
         self.progress_at = now;
         if self.canary.take_if(|canary| canary.id() == id).is_some() {
+            self.canary_read_at = began.unwrap_or_default();
             self.failed_reads = if records.is_some() { 0 } else { self.failed_reads };
             return false;
         }
@@ -280,7 +289,8 @@ impl Pages {
 
     /// While the disk fails its reads or one hangs, writes a canary from time to time, and reads it back once it is stored.
     pub fn test_failing_disk(&mut self, now: Time) {
-        let has_hung_read = || self.reading.values().any(|&since| now - since >= READ_HANGS_AFTER);
+        let has_hung_read =
+            || self.may_have_stalled() || self.reading.values().any(|&since| now - since >= READ_HANGS_AFTER);
         if self.canary.is_none() && (self.fails_reads() || has_hung_read()) && now >= self.next_canary_at {
             self.canary = Some(self.save(Arc::default()));
             self.next_canary_at = now + RETRY_INTERVAL;
@@ -364,6 +374,27 @@ mod tests {
         pages.handle_read(late, stuck, Some(Records::default()));
         assert_eq!(pages.request([stuck].into_iter()), Ok(()));
         assert_eq!(pages.stuck_for(late), Duration::ZERO);
+    }
+
+    #[test]
+    fn only_a_canary_shows_that_a_read_is_stuck_on_a_device_that_works() {
+        let (mut pages, late) = (Pages::default(), Time::ZERO + 10 * READ_HANGS_AFTER);
+        let [cold, cached] = [1, 2].map(|id| pages.adopt(PageId(id)));
+        pages.verify(cold.id());
+        pages.tick(late);
+        assert!(pages.request([cached.id()].into_iter()).is_err());
+        pages.handle_read(late, cached.id(), Some(Records::default()));
+        assert_eq!(pages.give_up_stuck_reads(), 1);
+        assert!(pages.may_have_stalled());
+
+        pages.test_failing_disk(late);
+        let canary = pages.canary.as_ref().expect("the device is put to the test").id();
+        pages.poll(usize::MAX, drop);
+        pages.handle_stored();
+        pages.test_failing_disk(late);
+        assert!(pages.may_have_stalled());
+        pages.handle_read(late, canary, Some(Records::default()));
+        assert!(!pages.may_have_stalled());
     }
 
     #[test]

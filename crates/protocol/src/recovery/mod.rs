@@ -38,3 +38,4 @@ pub use self::messages::{
 pub use self::plan::{LostGroup, Plan};
 pub use self::procedure::{Action, Failure, Procedure, Progress, Waivers};
 pub use crate::roster::{RecoveryNumber, RunId};
+pub use crate::state::SoundPart;

@@ -70,6 +70,9 @@ impl Mender {
 
     /// The first run of neighbouring leaves that this replica is known to be unable to read.
     pub fn first_unreadable_run(&self, core: &Core, env: &Env) -> Option<UnreadableRun> {
+        if env.pages.may_have_stalled() {
+            return None;
+        }
         // A wound only says where to look, since its leaf may have been split or cleared after it was found.
         let from = self.wounds.keys().map(|(_, low)| low).min()?;
         let leaves = core.state.nodes.overlapping(Level::LEAF, &Fences::new(from, None)).take(LOOKS_A_TICK);

@@ -12,11 +12,11 @@ use rightlink_census::diagnosis::Copies;
 use rightlink_protocol::Machine;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Position};
 use rightlink_protocol::recovery::{
-    Action, Contents, Failure, GroupRequest, Procedure, Progress, RecoveryReply, RecoveryRequest, RunId,
-    Waivers,
+    Action, Contents, Failure, GroupRequest, Procedure, Progress, RecoveryReply, RecoveryRequest, Reversion,
+    RunId, SoundPart, Waivers,
 };
 use rightlink_protocol::roster::Roster;
-use rightlink_protocol::{MachineId, Time};
+use rightlink_protocol::{Index, MachineId, Time};
 use rightlink_tree::{Fences, GroupId, Key, Level, RangeSet, Records};
 use rightlink_wire::Outcome;
 
@@ -49,6 +49,8 @@ struct Run {
     procedure: Procedure,
     /// The requests that are out, with `None` for a machine that is down, and until when their answers are awaited.
     asked: Option<(Vec<Option<u64>>, Time)>,
+    /// What replicas have said is sound of their leaves since the last reversion: the keys, the last change, the writes.
+    sound_parts: Vec<(Fences, Index, SoundPart)>,
 }
 
 impl World {
@@ -63,7 +65,7 @@ impl World {
     }
 
     /// Reverts unreadable leaves to the laggards' older copy, as `rightlink delete --unreadable` does, and runs until
-    /// that has ended. The history then allows exactly these keys to go back.
+    /// that has ended. The history allows only for what [`World::concede_reversion`] does.
     pub fn revert_leaves(
         &mut self,
         group: GroupId,
@@ -96,11 +98,6 @@ impl World {
         may_give_up: bool,
     ) -> Result<Result<(), Failure>, Violation> {
         trace!(self, Story, "operator: revert {keys:?} to what {holders:?} and {laggards:?} can read");
-        self.clients.history.allow_loss(
-            &keys.low,
-            keys.high.key().map(|high| &high[..]),
-            self.now.as_micros(),
-        );
         let [holders, laggards] = [holders, laggards]
             .map(|machines| machines.iter().map(|machine| self.hosts[machine].address.clone()).collect());
         self.begin_run(Procedure::revert_leaves(group, keys, holders, laggards, may_give_up));
@@ -142,7 +139,7 @@ impl World {
 
     fn begin_run(&mut self, procedure: Procedure) {
         let number = self.recovery.latest + 1;
-        self.recovery.under_way.insert(number, Run { procedure, asked: None });
+        self.recovery.under_way.insert(number, Run { procedure, asked: None, sound_parts: Vec::new() });
         (self.recovery.latest, self.recovery.result) = (number, None);
         self.agenda.add(self.now, Event::Recover(number));
     }
@@ -239,11 +236,25 @@ impl World {
             self.agenda.add(self.now + LOOK_EVERY, Event::Recover(number));
             return Ok(());
         }
-        self.take_replies(&mut run).into_iter().for_each(|replies| run.procedure.handle_replies(replies));
+        if let Some(replies) = self.take_replies(&mut run) {
+            for reply in replies.iter().flatten() {
+                if let AdminReply::Recovery(RecoveryReply::SoundPart { keys, changed_at, part }) = reply {
+                    run.sound_parts.push((keys.clone(), *changed_at, part.clone()));
+                }
+            }
+            run.procedure.handle_replies(replies);
+        }
         let mut pause = LOOK_EVERY;
         match run.procedure.poll(self.now) {
             Action::Ask(requests) => {
                 self.recovery.read.extend(requests.iter().flat_map(|(_, request)| adopted_by(request)));
+                for (_, request) in &requests {
+                    if let AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::Revert(reversion))) =
+                        request
+                    {
+                        self.concede_reversion(reversion, std::mem::take(&mut run.sound_parts));
+                    }
+                }
                 let ids = requests.into_iter().map(|(address, request)| {
                     let machine =
                         self.host_at(&address).filter(|&machine| self.machine(machine).is_some())?;
@@ -281,6 +292,26 @@ impl World {
             outcome => outcome.and_then(decode).ok_or_else(|| "no answer".to_owned()),
         };
         Some(ids.into_iter().map(reply).collect())
+    }
+
+    /// Lets the keys of one reversion go back, but for those whose latest write some replica has said that it can read.
+    /// A reversion that is only sent again has no `parts`, and excuses nothing more.
+    fn concede_reversion(&mut self, reversion: &Reversion, mut parts: Vec<(Fences, Index, SoundPart)>) {
+        parts.retain(|(keys, changed_at, _)| {
+            *changed_at == reversion.changed_at && keys.encloses(&reversion.keys)
+        });
+        if parts.is_empty() || parts.iter().any(|(.., part)| part.older.is_none()) {
+            return;
+        }
+        let mut doubtful = RangeSet::default();
+        doubtful.insert(&reversion.keys);
+        for change in parts.iter().flat_map(|(.., part)| part.newer.iter()) {
+            doubtful.remove(&Fences::new(change.key, Some(&[change.key, &[0]].concat())));
+        }
+        for keys in doubtful.iter() {
+            let to = keys.high.key().map(|high| &high[..]);
+            self.clients.history.allow_loss(&keys.low, to, self.now.as_micros());
+        }
     }
 
     /// Lets the keys that no group serves go back, and fails unless the operator was told of all of them.
