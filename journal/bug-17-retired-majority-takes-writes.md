@@ -35,6 +35,7 @@ proof. The rosters of more than half are no proof, since a recovery can be made 
 **The fix is to take the rosters of more than half out of the proofs** in `roster_check.rs`. That leaves the word of a machine that has passed, the rosters of all, and `vouch`. It widens bug 79: after a restart of the whole
 cluster, nothing would be served until every machine is back or an operator vouches. That keeps D24, but one dead machine of 300 would then need an operator after every power cut. The advice of `status`, and the tests and seeds that
 restart a cluster with a machine down, would have to follow.
+In a trial with only that line changed, the outside review's three cases and their control all passed, while `together` gave the old value without it. No other test was run on the trial, and it is not in the code.
 
 A cheaper rule is to ask for more than half, and also for every voter of the replica's own group. Only the groups of a dead machine would then wait. It closes `together`, where a survivor was a voter, but not a recovery that found no survivor.
 Neither rule helps if every machine that knew of the recovery has lost its disk, or if one that ran on unaware gives its word.
