@@ -385,3 +385,11 @@ This reader wrote none of them.
 | An outdated stamp is excused only if it was fetched before the recovery ended (`6499074`) | It is stricter: one condition is added, and none is removed |
 | `rivals` runs the plain `vouch` that `status` gives | It is as strict about data, and fails if `status` advises a loss. It is **weaker** about service, and the old story was not wrong: it had found bug 79. That demand now lives in the bug's expected-to-fail test. Remove the `vouch` when the bug is fixed |
 | Five stories run with `--trust-watermark` (`122818b`) | They are as strict about the mode that `--watermark-dir` used to select, with the same faults and limits. They are **weaker** about D22, which promises service with that flag alone. Four had failed by bug 64, and `cold-outage` had not. The old `relay-watermark` is back as `relay-watermark-alone`, so that the audit does not report D22 as held |
+
+## Two tests waited for edges that need not move for five minutes
+
+`a_range_delete_spares_its_neighbours_and_an_emptied_tree_shrinks_to_one_node_a_level`, and the test of a backup under load, began by waiting two minutes for eight handoffs. The first ran out of time on a crowded computer.
+A young tree is dealt out at once only under 16,000 requests a second. Below that, its edges stay by design for ten seconds or more, and for five minutes if the leaders are congested. So the tests demanded a speed, and the default watermark's
+second sync probably makes them miss it more often. Of six clusters that shared a disk, none had moved anything after 10 s. Six in memory had each made 18 handoffs or more after 5 s.
+
+Both tests now ask for each depot's edge to be moved to another group, under the same load and with balancing still on. They then wait for the same eight handoffs, and go on as before.

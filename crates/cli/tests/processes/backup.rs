@@ -103,6 +103,8 @@ async fn a_backup_under_load_outlasts_failures_and_its_own_death_and_fills_a_sma
     let mut promised = odd_records();
     put_all(&source.client().await, &promised).await;
     let load = Load::start(&source, 32, 8).await;
+    load.advance(1_000).await;
+    source.move_every_edge(8).await;
     until("edges have moved", || source.counter("handoffs") >= 8).await;
     load.advance(8_000).await;
     promised.extend(load.finish().await);

@@ -33,6 +33,8 @@ async fn until_it_holds(cluster: &Cluster, expected: &Records) {
 async fn a_range_delete_spares_its_neighbours_and_an_emptied_tree_shrinks_to_one_node_a_level() {
     let cluster = Cluster::up(5, "--leaf-records 8 --fanout 8");
     let load = Load::start(&cluster, 32, 8).await;
+    load.advance(1_000).await;
+    cluster.move_every_edge(8).await;
     until("edges have moved", || cluster.counter("handoffs") >= 8).await;
     load.advance(5_000).await;
     let mut expected = load.finish().await;

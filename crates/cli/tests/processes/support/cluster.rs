@@ -122,20 +122,29 @@ impl Cluster {
     /// Gives each group the right edge of at least one of the depots, which must be under load, and holds balancing.
     pub async fn deal_edges(&self, depots: u32) {
         self.run("hold balance 1h").succeeds();
-        let (client, status) = (self.client().await, self.status());
-        let groups = status["group_details"].as_array().unwrap().iter();
-        let groups: Vec<_> = groups.map(|group| GroupId(group["group"].as_u64().unwrap() as u32)).collect();
+        let (client, groups) = (self.client().await, self.groups());
         // The depots are far apart, so that they soon have leaves of their own.
         for (depot, &to) in (1..=depots).step_by(depots as usize / groups.len()).zip(&groups) {
-            eventually("the edge moved", async || {
-                let key = super::key(depot);
-                let route = client.locate(key.clone()).await.unwrap().route;
-                let wish = Move { level: Level::LEAF, key: key[..].into(), neighbours: 0, to };
-                _ = client.admin(&route.leader, AdminRequest::Move(wish)).await;
-                (route.group == to).then_some(())
-            })
-            .await;
+            move_edge(&client, depot, to).await;
         }
+    }
+
+    /// Moves the right edge of each of the depots, which must be under load, to another group. Balancing goes on.
+    ///
+    /// Left to itself, a light load's edges may stay where they are for five minutes.
+    pub async fn move_every_edge(&self, depots: u32) {
+        let (client, groups) = (self.client().await, self.groups());
+        for depot in 1..=depots {
+            let home = client.locate(super::key(depot)).await.unwrap().route.group;
+            let others = groups.iter().cycle().skip(depot as usize);
+            move_edge(&client, depot, others.copied().find(|&group| group != home).unwrap()).await;
+        }
+    }
+
+    fn groups(&self) -> Vec<GroupId> {
+        let status = self.status();
+        let groups = status["group_details"].as_array().unwrap().iter();
+        groups.map(|group| GroupId(group["group"].as_u64().unwrap() as u32)).collect()
     }
 
     /// Moves the leaf that covers `key` to a group on other machines, and returns two of those. Killing them
@@ -187,6 +196,17 @@ impl Cluster {
         };
         eventually("the tree converged", async || Some(self.check()).filter(is_converged)).await
     }
+}
+
+async fn move_edge(client: &Client, depot: u32, to: GroupId) {
+    eventually("the edge moved", async || {
+        let key = super::key(depot);
+        let route = client.locate(key.clone()).await.unwrap().route;
+        let wish = Move { level: Level::LEAF, key: key[..].into(), neighbours: 0, to };
+        _ = client.admin(&route.leader, AdminRequest::Move(wish)).await;
+        (route.group == to).then_some(())
+    })
+    .await;
 }
 
 impl Drop for Cluster {
