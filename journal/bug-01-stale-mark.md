@@ -1,4 +1,4 @@
-# A stale mark or watermark vouched for an old disk
+# Bug 1: a stale mark or watermark vouched for an old disk
 
 Status: fixed
 

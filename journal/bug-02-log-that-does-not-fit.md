@@ -1,4 +1,4 @@
-# A store that went back applied entries that were never committed
+# Bug 2: a store that went back applied entries that were never committed
 
 Status: fixed
 

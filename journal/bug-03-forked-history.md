@@ -1,4 +1,4 @@
-# A replica with another history kept its wrong leaves, and led
+# Bug 3: a replica with another history kept its wrong leaves, and led
 
 Status: partly fixed
 

@@ -1,4 +1,4 @@
-# An old disk and a late mount outvoted the intact disk
+# Bug 4: an old disk and a late mount outvoted the intact disk
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# A machine that was restored with its watermark was believed
+# Bug 5: a machine that was restored with its watermark was believed
 
 Status: partly fixed
 

@@ -1,4 +1,4 @@
-# Two members ran on other disks, and the originals returned
+# Bug 6: two members ran on other disks, and the originals returned
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# A copy from a cluster of one served and took writes
+# Bug 7: a copy from a cluster of one served and took writes
 
 Status: partly fixed
 

@@ -1,4 +1,4 @@
-# A watermark that missed one start vouched for an old disk
+# Bug 8: a watermark that missed one start vouched for an old disk
 
 Status: fixed
 

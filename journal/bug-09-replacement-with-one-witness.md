@@ -1,4 +1,4 @@
-# A replacement that was made on a relayed report had one witness
+# Bug 9: a replacement that was made on a relayed report had one witness
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# After `vouch` for a copy, the original's mark still counted
+# Bug 10: after `vouch` for a copy, the original's mark still counted
 
 Status: partly fixed
 

@@ -1,4 +1,4 @@
-# An interrupted erasure revived a drained founder as a cluster of one
+# Bug 11: an interrupted erasure revived a drained founder as a cluster of one
 
 Status: fixed
 

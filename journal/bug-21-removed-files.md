@@ -1,4 +1,4 @@
-# A node whose files were removed went on acknowledging
+# Bug 21: a node whose files were removed went on acknowledging
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# The scrub overwrote another disk's identity
+# Bug 22: the scrub overwrote another disk's identity
 
 Status: fixed
 

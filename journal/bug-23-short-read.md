@@ -1,4 +1,4 @@
-# One short read at a start cut the log for good
+# Bug 23: one short read at a start cut the log for good
 
 Status: fixed
 

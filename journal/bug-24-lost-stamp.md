@@ -1,4 +1,4 @@
-# A lost stamp discarded a sound store
+# Bug 24: a lost stamp discarded a sound store
 
 Status: partly fixed
 

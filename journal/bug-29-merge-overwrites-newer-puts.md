@@ -1,4 +1,4 @@
-# `restore --merge` overwrote puts that were acknowledged while it ran
+# Bug 29: `restore --merge` overwrote puts that were acknowledged while it ran
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# A range delete whose answer was lost ran twice
+# Bug 30: a range delete whose answer was lost ran twice
 
 Status: fixed
 

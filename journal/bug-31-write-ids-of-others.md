@@ -1,4 +1,4 @@
-# A depot's proxy could use up the write ids of machines and of other depots
+# Bug 31: a depot's proxy could use up the write ids of machines and of other depots
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# A failed `import` landed its puts after the repeat that it advised
+# Bug 32: a failed `import` landed its puts after the repeat that it advised
 
 Status: partly fixed
 

@@ -1,4 +1,4 @@
-# `init` founded a second cluster on a spare of a live one
+# Bug 38: `init` founded a second cluster on a spare of a live one
 
 Status: partly fixed
 

@@ -1,4 +1,4 @@
-# A resumed backup deleted sound parts on a passing read error
+# Bug 39: a resumed backup deleted sound parts on a passing read error
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# A failed `local up` deleted directories that it never made
+# Bug 40: a failed `local up` deleted directories that it never made
 
 Status: fixed
 

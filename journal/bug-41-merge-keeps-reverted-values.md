@@ -1,4 +1,4 @@
-# `restore --merge` kept values older than the backup's, in silence
+# Bug 41: `restore --merge` kept values older than the backup's, in silence
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# A revoked certificate wrote whenever a node started
+# Bug 45: a revoked certificate wrote whenever a node started
 
 Status: partly fixed
 

@@ -1,4 +1,4 @@
-# A burst of scans took gigabytes, and deposed the leader
+# Bug 46: a burst of scans took gigabytes, and deposed the leader
 
 Status: fixed
 

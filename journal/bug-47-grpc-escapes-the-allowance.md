@@ -1,4 +1,4 @@
-# gRPC and HTTP/2 escaped a party's 256 MiB
+# Bug 47: gRPC and HTTP/2 escaped a party's 256 MiB
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# Invented sessions filled all three replicas, or collided in their hash table
+# Bug 48: invented sessions filled all three replicas, or collided in their hash table
 
 Status: fixed
 

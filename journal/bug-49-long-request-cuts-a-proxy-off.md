@@ -1,4 +1,4 @@
-# A reader cut a proxy off from the machines
+# Bug 49: a reader cut a proxy off from the machines
 
 Status: fixed
 

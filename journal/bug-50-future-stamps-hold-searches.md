@@ -1,4 +1,4 @@
-# Stamps from the future got another depot's puts refused
+# Bug 50: stamps from the future got another depot's puts refused
 
 Status: fixed
 

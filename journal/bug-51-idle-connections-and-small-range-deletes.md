@@ -1,4 +1,4 @@
-# Idle connections and small range deletes held memory without a bound
+# Bug 51: idle connections and small range deletes held memory without a bound
 
 Status: fixed
 

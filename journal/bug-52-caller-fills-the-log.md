@@ -1,4 +1,4 @@
-# Any certificate could fill the log, and a crafted manifest panicked `backup --verify`
+# Bug 52: any certificate could fill the log, and a crafted manifest panicked `backup --verify`
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# Lookups of a dead range hung and then crashed healthy machines
+# Bug 53: lookups of a dead range hung and then crashed healthy machines
 
 Status: fixed
 

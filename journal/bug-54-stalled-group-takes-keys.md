@@ -1,4 +1,4 @@
-# A group that could commit nothing went on taking healthy groups' records
+# Bug 54: a group that could commit nothing went on taking healthy groups' records
 
 Status: fixed
 

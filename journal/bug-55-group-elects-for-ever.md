@@ -1,4 +1,4 @@
-# A group that elected for ever was never taken for down, and filled every machine's searches
+# Bug 55: a group that elected for ever was never taken for down, and filled every machine's searches
 
 Status: partly fixed
 

@@ -1,4 +1,4 @@
-# One torn sector of the log stopped every start
+# Bug 58: one torn sector of the log stopped every start
 
 Status: fixed
 

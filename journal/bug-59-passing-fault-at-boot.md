@@ -1,4 +1,4 @@
-# A passing fault at boot kept a node down for good
+# Bug 59: a passing fault at boot kept a node down for good
 
 Status: fixed
 

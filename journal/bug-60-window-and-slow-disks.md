@@ -1,4 +1,4 @@
-# The Rust client refused writes that slow disks could take
+# Bug 60: the Rust client refused writes that slow disks could take
 
 Status: partly fixed
 

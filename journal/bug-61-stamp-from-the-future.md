@@ -1,4 +1,4 @@
-# A proxy or client kept a stamp from the future, and passed no write
+# Bug 61: a proxy or client kept a stamp from the future, and passed no write
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# Two sound disks refused after a clean stop
+# Bug 63: two sound disks refused after a clean stop
 
 Status: partly fixed
 

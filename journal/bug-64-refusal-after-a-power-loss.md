@@ -1,4 +1,4 @@
-# Two sound disks refuse after one loses power while the third is down
+# Bug 64: two sound disks refuse after one loses power while the third is down
 
 Status: no fix is possible
 

@@ -1,4 +1,4 @@
-# A directory of an earlier build was called damaged
+# Bug 67: a directory of an earlier build was called damaged
 
 Status: fixed
 

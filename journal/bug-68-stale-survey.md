@@ -1,4 +1,4 @@
-# A stale survey refused healthy keys for up to a minute
+# Bug 68: a stale survey refused healthy keys for up to a minute
 
 Status: fixed
 

@@ -1,4 +1,4 @@
-# The client refused a healthy range on the word of a machine that was cut off
+# Bug 74: the client refused a healthy range on the word of a machine that was cut off
 
 Status: fixed
 

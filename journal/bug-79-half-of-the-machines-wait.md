@@ -1,4 +1,4 @@
-# After a restart of the whole cluster, a group that is whole waits for other machines
+# Bug 79: after a restart of the whole cluster, a group that is whole waits for other machines
 
 Status: not tried
 

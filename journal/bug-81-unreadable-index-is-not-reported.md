@@ -1,4 +1,4 @@
-# `status` says that all is well of a node whose index is unreadable
+# Bug 81: `status` says that all is well of a node whose index is unreadable
 
 Status: not tried
 

@@ -1,4 +1,4 @@
-# Founders that lose power before their first sync need an operator
+# Bug 82: founders that lose power before their first sync need an operator
 
 Status: not tried
 

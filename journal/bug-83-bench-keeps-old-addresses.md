@@ -1,4 +1,4 @@
-# `bench` never looks up a name again
+# Bug 83: `bench` never looks up a name again
 
 Status: not tried
 

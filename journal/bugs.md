@@ -1,6 +1,6 @@
 # Bugs
 
-Each bug that testing found in the store, oldest first.
+Each bug that testing found in the store up to `61b4a9f`, oldest first. [The numbered bugs](README.md#the-numbered-bugs) came after, and some of them mend what this page calls not fixed.
 
 ## A search followed a right link and waited for ever
 
