@@ -49,3 +49,5 @@ The script `known-05-image-beside-a-process-that-wakes` shows it: a lookup gives
 A further reader broke the rule about the committed entry. Only proven replicas wrote their committed entry, so a clean stop with a token, or a start that waited in vain for the others, took it out of the watermark, and the image was believed again.
 Every replica now writes it, and one that is not proven repeats the entry of the mark that it found, if that is later. `rule9-image-and-late-mount-after-a-stop` and `rule9-image-and-late-mount-after-a-wait` failed without that,
 with two leaders in one term. By reading only: a machine that has no replica of the group at all reports no such entry.
+
+The last reader read that change and ran nothing against it. A replica that is not proven never writes an earlier entry than the mark that it found. The remainder is real by reading: `Report::blank` does not look at the watermark. The README now lists it.

@@ -98,3 +98,5 @@ The same goes for a drained machine when no member is left: every disk of every 
 By reading, the notes of two runs cannot replace each other, since each run has its own version, and a roll call with an old roster only waits.
 
 The change to `seed/loss.rs` is sound. It spares a victim in one new case only, where every other living machine has been drained, and no cluster would be left to recover. It changes no judge and no limit.
+
+The last reader read the trial's record and the README's entry against each other, and did not repeat the trial. Those commits change no rule for this bug.

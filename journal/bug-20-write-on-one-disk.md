@@ -34,3 +34,5 @@ acknowledging new writes on one disk. Now, in a cluster of two, a sole voter als
 
 In a cluster of two, a group that the second machine has yet to copy now refuses writes while a change of the roster is undecided: for a moment, or until the other machine is back.
 A write that was taken before the third machine was admitted is a write to a cluster of two, for which two disks are not promised.
+
+The last reader read that change, ran nothing against it, and found no hole. A roster with two voters cannot admit a third machine without this machine's log, and the refusal does not apply to a cluster of one.

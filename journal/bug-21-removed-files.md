@@ -37,3 +37,5 @@ A node that is killed or loses power before it has noticed, which takes an idle 
 
 A further reader removed the directories of three running nodes and put another cluster's volumes in their place. Each node wrote its folder onto that volume, beside the real one, and a start could then no longer use `identity.mirror`.
 Nothing is now written back where the folder is gone and another identity is found. `names::removed_files_are_not_written_back_onto_the_disk_of_another_machine` failed without that. The removed files are then lost, as under any other mount.
+
+The last reader read that change and ran nothing against it. It has one more cost: if the folder is removed while the node's own `identity` is damaged or cannot be read, that too keeps the files from being written back.

@@ -32,3 +32,6 @@ from which a start restores the first. `startup::a_lost_identity_is_restored_fro
 `a_lost_identity_is_asked_for_again` and `data_without_its_identity_goes_to_no_other_cluster_or_machine` now remove the mirror too, and demand what they did before.
 
 A further reader found those two tests as strict as before, and by reading found no way for the mirror to undo an erasure. The mirror stands in for an `identity` that is missing or damaged, but not for one whose read fails.
+
+The last reader confirmed that on a real process, with a directory in the place of `identity`. The start failed although the mirror was sound. Once that name was removed, the node started and served its record.
+A start uses the other copy of every other mirrored file, so the README lists this, under bug 81. It has no test yet.

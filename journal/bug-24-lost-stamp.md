@@ -49,6 +49,8 @@ after their names, and take room until the disk is full and they are released. `
 The mirrors held. That reader removed each file of the stamp and of the head after each power cut of `crashes::a_power_cut_at_any_moment_loses_nothing_that_was_confirmed`, and nothing was lost. The test now does so after every fifth cut.
 The tests that changed for the mirrors are as strict as before.
 
+The last reader read the numbering for a crash between any two steps, ran nothing, and found no way to overwrite a file. Each name takes its own next free number, so the files of one store can end in different numbers if an earlier store lacked one.
+
 ## What is left
 
 The review also found that `status` does not mention the files in `damaged/`, and that no command reads them. That is still so, and no fix was tried. It now takes the loss of both files of the stamp, or of the same block in both

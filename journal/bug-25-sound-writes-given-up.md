@@ -54,3 +54,6 @@ It now says so first, and names deleted keys. That `vouch --accept-loss --unread
 
 The changed history was too loose: it excused every key in the range, even if the command changed nothing. It now excuses only the keys of a reversion that was sent, and none whose latest write
 a replica has reported as readable (`concede_reversion`). With those writes left out on purpose, the history alone caught it.
+
+Another reader read `concede_reversion` and ran nothing against it. It excuses fewer keys than the history did before it. But it takes the replicas' word for what they can read, and dates the loss at the reversion and not at the command's start.
+So the history alone would not notice a write that every replica left out of its sound part.

@@ -33,3 +33,5 @@ disk's tests, got no read at all without that. It costs one reading of the clock
 
 Another reader found no fault in that by reading, but for one more cost: the added threads stay until the process ends. `status` also told the operator to stop a machine with a slow disk even if it had the only copy of a lost group.
 It now says to leave that one running until its records are salvaged or saved. `a_slow_machine_is_not_to_be_stopped_while_it_keeps_what_is_left_of_a_lost_group`, in the census's tests, found the old advice without that.
+
+The last reader read the change to that advice, ran nothing against it, and found no fault.

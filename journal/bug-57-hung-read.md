@@ -32,3 +32,5 @@ Two runs of 40 s then gave no such advice. The price is that a machine which can
 
 The tests are `pages_are_not_offered_to_be_given_up_while_their_devices_may_have_stalled` in `sim/tests/damage.rs`, which was given the advice without the check, and a unit test in `pages.rs`.
 By reading, a late read cannot be of a reused extent: it pins its own until it ends, and the checksum covers the page's id.
+
+Another reader read that change, ran nothing against it, and found no hole. A holder that answers `Busy` keeps its leaf from being reverted, and a page whose read ends is no longer counted as damaged.

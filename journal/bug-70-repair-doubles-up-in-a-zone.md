@@ -38,3 +38,5 @@ The same run then repaired every group. `a_successor_is_given_up_although_its_di
 The roster would have to know the sizes of groups.
 
 The replaced test demanded the opposite of the promise, so it could not be kept. Its successor is as exact about the lone machine's seats, but only for a machine that says that it has no room.
+
+Another reader read the change to `watch.rs` and the planner's answer to it, ran nothing, and found no hole. The report marks the whole machine as missing until its disk is sound again, so every copy that is on its way there may start again elsewhere.

@@ -45,3 +45,5 @@ It now takes the number first. `test_an_interrupted_write_does_not_settle_that_o
 
 The write that lands late beside another thread's older one is no open part of this bug. Its outcome is unknown, and [such a write may yet be made](../docs/grpc.md#python).
 The two tests of forks are as strict as before: the process id changes at the same moment, and the same ids are compared.
+
+The last reader read the new order in `identify`, ran nothing against it, and found no hole. An interruption between its two lines only skips numbers, no write has the number 0, and no batch is empty.

@@ -393,3 +393,18 @@ A young tree is dealt out at once only under 16,000 requests a second. Below tha
 second sync probably makes them miss it more often. Of six clusters that shared a disk, none had moved anything after 10 s. Six in memory had each made 18 handoffs or more after 5 s.
 
 Both tests now ask for each depot's edge to be moved to another group, under the same load and with balancing still on. They then wait for the same eight handoffs, and go on as before.
+
+**An independent reader found the old set-up wrong, and no regression of the balancer.** Nothing in `load/` or `replica/balance/` has changed since `61b4a9f`. The reader ran that build beside one from a few commits before this change,
+with `bench` on eight depots and leaves of eight records, once for each row:
+
+| Machines | Operations a second | Handoffs of `61b4a9f` | Handoffs of the later build |
+|---|---|---|---|
+| 5 | 300 and 1,500 in memory, 3,000 on a disk | None in 126 s, and some once the load had ended | The same |
+| 5 | 20,000 offered, of which about 12,000 were served | 103 after 21 s | 434 after 19 s |
+| 9 | 1,500 | 120 after 20 s | 131 after 20 s |
+
+So `61b4a9f` also misses the old wait under a light load. The fixes' cost in speed may make the tests' load light more often. Congestion is not needed for it: the median was under 1 ms for the first 40 s of the runs in memory.
+By reading, the cause is the size of the cluster. Edges move on only to a group with no filled machine, and among five machines every group shares one with the first. A light load sitting in one group is bug 66.
+
+The replacement is as strict about what the two tests are for. Every later assertion and limit is the same, and each of the eight edges must now be seen in another group, where any eight handoffs used to do.
+It no longer shows that the balancer moves edges unasked. `balance::a_single_edge_goes_round_the_machines` still demands that. The reader read the changed tests, and did not run them.
