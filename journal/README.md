@@ -144,7 +144,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [67](bug-67-format-number.md) | A directory of an earlier build was called damaged | fixed |
 | [68](bug-68-stale-survey.md) | A stale survey refused healthy keys for up to a minute | fixed |
 | [69](bug-69-slow-link.md) | Over a slow link a page never arrived | partly fixed |
-| [70](bug-70-repair-doubles-up-in-a-zone.md) | A repair left a majority in one zone, although three zones were up | partly fixed |
+| [70](bug-70-repair-doubles-up-in-a-zone.md) | A repair left a majority in one zone, although three zones were up | tried and not fixed |
 | 71 | Memory grows with the number of leaves | not reached |
 | 72 | Scattered inserts leave a leaf in more pages than its bound | not reached |
 | 73 | Large clusters refuse some requests | not reached |

@@ -45,25 +45,3 @@ fn a_repair_ends_whatever_becomes_of_a_full_successor() -> Result<(), Violation>
     }
     Ok(())
 }
-
-/// A copy that fills a disk is dropped within a second or two, which frees the room for the next attempt.
-#[test]
-fn a_successor_is_given_up_although_its_disk_is_full_only_briefly() -> Result<(), Violation> {
-    let settings = Settings { repair_after: Duration::from_secs(8), ..Settings::default() };
-    let mut world = World::new(Setup { machines: 12, settings, ..Setup::default() });
-    world.await_groups()?;
-    let dead = world.roster().members_of(FIRST_GROUP)[0];
-    world.inject(Fault::Crash(dead, Crash::Kill))?;
-    assert!(world.run_until(2 * PATIENCE, |world| !world.roster().members_of(FIRST_GROUP).contains(&dead))?);
-
-    let successor = world.roster().groups[&FIRST_GROUP].arriving()[0];
-    world.inject(Fault::Disk(successor, DiskHealth::NearlyFull))?;
-    let is_given_up = |world: &World| !world.roster().members_of(FIRST_GROUP).contains(&successor);
-    assert!(world.run_until(Duration::from_secs(1), is_given_up)?);
-    world.inject(Fault::Disk(successor, DiskHealth::Sound))?;
-    let is_well = |world: &World| {
-        world.roster().groups[&FIRST_GROUP].reseating.is_none() && !world.roster().is_missing(successor)
-    };
-    assert!(world.run_until(PATIENCE, is_well)?);
-    Ok(())
-}

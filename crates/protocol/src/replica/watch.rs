@@ -59,12 +59,9 @@ impl Watch {
         let mut news = Vec::new();
         for (&member, &silent_for) in &self.silences {
             if !roster.is_missing(member) {
-                // A copy that fills a disk is dropped, and then begun again, so that fault comes back but never lasts.
-                let is_new =
-                    roster.groups.get(&group).is_some_and(|entry| entry.arriving().contains(&member));
-                let is_due = silent_for >= roster.settings.report_after()
-                    || (is_new && core.condition_of(member, env) == Some(Condition::Faulty));
-                news.extend(is_due.then_some(Change::Missing(member)));
+                news.extend(
+                    (silent_for >= roster.settings.report_after()).then_some(Change::Missing(member)),
+                );
                 continue;
             }
             let delay = roster.repair_delay();

@@ -22,8 +22,6 @@ pub struct Layout<'a> {
     machines: BTreeMap<MachineId, Machine>,
     /// The most seats that one machine of each zone should have.
     limits: Vec<usize>,
-    /// Enough zones are up that none need hold a majority of a group. That then counts for more than the limits.
-    can_spread: bool,
     /// The members of each group that a planned move changes.
     changed: BTreeMap<GroupId, Vec<MachineId>>,
     moving: BTreeSet<GroupId>,
@@ -63,10 +61,9 @@ impl<'a> Layout<'a> {
             }
         }
         let limits = shares::seat_limits(&zones, roster.tree_groups().count());
-        let can_spread = zones.iter().filter(|zone| zone.usable > 0).count() >= REPLICAS;
         let moving = roster.groups.iter().filter(|(_, entry)| entry.reseating.is_some());
         let moving = moving.map(|(&group, _)| group).collect();
-        Layout { roster, machines, limits, can_spread, changed: BTreeMap::new(), moving, moves: Vec::new() }
+        Layout { roster, machines, limits, changed: BTreeMap::new(), moving, moves: Vec::new() }
     }
 
     pub fn into_moves(self) -> Vec<Move> {
@@ -90,14 +87,9 @@ impl<'a> Layout<'a> {
     }
 
     /// How far over its limit `machine` would be with a seat in `group`.
-    fn excess_with(&self, machine: MachineId, group: GroupId) -> usize {
+    pub fn excess_with(&self, machine: MachineId, group: GroupId) -> usize {
         let Machine { zone, groups, .. } = &self.machines[&machine];
         if is_roster_group(group) { 0 } else { (groups.len() + 1).saturating_sub(self.limits[*zone]) }
-    }
-
-    /// Whether `machine` may take a seat in `group` in order to spread that over more zones.
-    pub fn may_spread_to(&self, machine: MachineId, group: GroupId) -> bool {
-        self.can_spread || self.excess_with(machine, group) == 0
     }
 
     pub fn share_a_zone(&self, one: MachineId, other: MachineId) -> bool {
@@ -140,10 +132,9 @@ impl<'a> Layout<'a> {
     /// The machine to take the seat of `old`, or a new seat.
     ///
     /// It must have room, unless the group is empty, or is short of members and no machine has room. Room is judged by
-    /// a machine's largest replica, and a short group may be far smaller. Beyond that, these are wanted in this order: a
-    /// zone that the other members are not in; that it stays within its limit; a copy that it has already; the fewest seats;
-    /// and the fewest new pairs of machines that share a group, since two failures stop a range only in such a pair. With
-    /// fewer than three zones up the limit comes first, since some zone holds a majority in any case.
+    /// a machine's largest replica, and a short group may be far smaller. Beyond that, these are wanted in this order: that
+    /// it stays within its limit; a zone that the other members are not in; a copy that it has already; the fewest seats;
+    /// and the fewest new pairs of machines that share a group, since two failures stop a range only in such a pair.
     pub fn successor(&self, group: GroupId, old: Option<MachineId>) -> Option<MachineId> {
         let (entry, members) = (&self.roster.groups[&group], self.members(group));
         let mates: Vec<_> = members.iter().copied().filter(|&member| Some(member) != old).collect();
@@ -152,9 +143,7 @@ impl<'a> Layout<'a> {
             || self.machines.iter().filter(|(id, machine)| machine.is_usable && !members.contains(id));
         let candidates = usable().filter(|(_, machine)| machine.has_room || !needs_room);
         let rank = |&(&id, machine): &(&MachineId, &Machine)| {
-            let (crowding, excess) = (self.zone_mates(id, &mates), self.excess_with(id, group));
-            let fit =
-                (if self.can_spread { (crowding, excess) } else { (excess, crowding) }, !machine.has_room);
+            let fit = (self.excess_with(id, group), self.zone_mates(id, &mates), !machine.has_room);
             let has_copy = entry.leaving().contains(&id);
             (fit, !has_copy, machine.groups.len(), self.strangers(id, mates.iter().copied(), group))
         };

@@ -149,7 +149,7 @@ fn best_improvement(layout: &Layout<'_>, roster: &Roster) -> Option<Move> {
             let zone_mates_then = mates().filter(|&mate| layout.share_a_zone(new, mate)).count();
             let zones_gained = layout.zone_mates(old, members).checked_sub(zone_mates_then)?;
             let narrows_a_gap = !is_roster_group(group) && layout.seats(old) > layout.seats(new) + 1;
-            let is_gain = narrows_a_gap || (zones_gained > 0 && layout.may_spread_to(new, group));
+            let is_gain = narrows_a_gap || (zones_gained > 0 && layout.excess_with(new, group) == 0);
             (is_gain && !members.contains(&new)).then(|| {
                 let strangers = |machine| layout.strangers(machine, mates(), group) as isize;
                 (

@@ -3,8 +3,8 @@
 //! Zones hold seats in proportion to their machines, except that with three zones or more, none holds more than one seat
 //! of each group. So the machines of a small zone may have to hold more than others.
 //!
-//! A zone's missing machines count toward its part until they are drained. These limits give way where keeping to them
-//! would leave a majority of a group in one zone, although three zones are up.
+//! A zone's missing machines count toward its part until they are drained. Were that not so, the loss of one of three
+//! large zones would hand all of its seats to any lone machine in a fourth, such as one whose zone is misspelt.
 
 use std::cmp::Reverse;
 
