@@ -3,6 +3,7 @@
 //! Tests on a file system in memory prove that the right syncs are requested in the right order. Only this shows
 //! that each request becomes a system call.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
@@ -11,11 +12,10 @@ use std::process::{Child, Command, Stdio};
 
 use rightlink_local::lease_ports;
 
-use crate::support::{BINARY, eventually, rightlink};
+use crate::support::{BINARY, Cluster, eventually, rightlink};
 
 const PUTS: usize = 20;
-const TRACED: &str =
-    "trace=/^(mkdir|mkdirat|openat|rename|renameat|renameat2|pwrite64|write|fsync|fdatasync)$";
+const TRACED: &str = "trace=/^(mkdir|mkdirat|openat|rename|renameat|renameat2|unlink|unlinkat|rmdir|pwrite64|write|fsync|fdatasync)$";
 
 struct KilledOnDrop(Child);
 
@@ -31,6 +31,16 @@ struct Trace(Vec<String>);
 impl Trace {
     fn read(path: &Path) -> Trace {
         Trace(fs::read_to_string(path).unwrap().lines().map(str::to_owned).collect())
+    }
+
+    /// Runs a command to its end, and returns what its main thread did, or with `-f` among the options all its threads.
+    fn of(options: &[&str], words: &str) -> Trace {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let mut strace = Command::new("strace");
+        strace.args(options).args(["-y", "-s", "0", "-e", TRACED, "-o"]).arg(file.path());
+        let output = strace.arg(BINARY).args(words.split(' ')).output().unwrap();
+        assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+        Trace::read(file.path())
     }
 
     /// Returns the positions of the calls whose name contains `call` and that mention `path`.
@@ -133,4 +143,62 @@ fn a_call_on_the_directory_that_fails_once_is_not_taken_for_bad_input() {
         let output = strace.output().unwrap();
         assert_eq!(output.status.code(), Some(1), "{fault}: {}", String::from_utf8_lossy(&output.stderr));
     }
+}
+
+#[test]
+fn each_key_and_certificate_is_synced_before_it_replaces_the_old_one() {
+    let root = tempfile::tempdir().unwrap();
+    let dir = root.path().canonicalize().unwrap().join("authority");
+    for words in ["init", "issue gate --role reader", "rotate"] {
+        let trace = Trace::of(&["-f"], &format!("cert {words} --dir {}", dir.display()));
+        let mut replaced = 0;
+        for draft in tree(&dir).iter().map(|path| path.with_extension("new")).collect::<BTreeSet<_>>() {
+            for renamed in trace.find("rename", &draft) {
+                let written = trace.find("write", &draft).into_iter().rfind(|&at| at < renamed).unwrap();
+                assert!(trace.syncs_between(&draft, written, renamed), "{words}: {}", draft.display());
+                assert!(
+                    trace.syncs_between(draft.parent().unwrap(), renamed, usize::MAX),
+                    "{words}: its name"
+                );
+                replaced += 1;
+            }
+        }
+        assert!(replaced >= 2, "{words} replaced {replaced} files");
+    }
+}
+
+/// After a power cut, the note must be there for as long as anything else of the machine is.
+#[test]
+fn a_removed_machine_syncs_its_directory_between_the_steps_of_erasing_it() {
+    let cluster = Cluster::up(1, "");
+    cluster.local_command("down").succeeds();
+    let dir = cluster.local.data_dir(0).canonicalize().unwrap();
+    let data =
+        tree(&dir).into_iter().find(|path| path.ends_with("log")).unwrap().parent().unwrap().to_owned();
+    let note = PathBuf::from(format!("{}.drained", data.display()));
+    fs::write(&note, "").unwrap();
+
+    let trace =
+        Trace::of(&["-f"], &format!("node --listen {} --dir {}", cluster.local.address(0), dir.display()));
+    let noted = trace.find("open", &note)[0];
+    let begun = trace.find("unlink", &data)[0];
+    let [erased, ended] =
+        [&dir.join("identity"), &note].map(|path| *trace.find("unlink", path).last().unwrap());
+    for (after, before) in [(noted, begun), (erased, ended), (ended, usize::MAX)] {
+        assert!(trace.syncs_between(&dir, after, before), "no sync follows {}", trace.0[after]);
+    }
+    assert_eq!(tree(&dir), [dir]);
+}
+
+#[test]
+fn the_settings_of_a_local_cluster_are_synced() {
+    let cluster = Cluster::up(1, "");
+    cluster.local_command("down").succeeds();
+    let dir = cluster.dir().canonicalize().unwrap();
+    fs::remove_dir_all(&dir).unwrap();
+
+    let port = cluster.local.address(0).rsplit_once(':').unwrap().1.to_owned();
+    let trace = Trace::of(&[], &format!("local up --nodes 1 --base-port {port} --dir {}", dir.display()));
+    let settings = dir.join("local.json");
+    assert!(trace.syncs_between(&settings, *trace.find("write", &settings).last().unwrap(), usize::MAX));
 }

@@ -311,6 +311,24 @@ mod tests {
         assert!(state.ledger.handoffs.take(LIVE, first));
     }
 
+    /// Only an edition that was lost with the roster listed that group, so the recovery rebuilds its keys too.
+    #[test]
+    fn a_fence_also_bars_a_partner_that_the_surviving_roster_does_not_list() {
+        let (unlisted, later_successor) = (GroupId(1), GroupId(OWN.0 + 1));
+        let (mut state, first) =
+            (GroupState::empty(OWN, &Settings::default()), HandoffNumber::default().next());
+        let partners = [unlisted, LIVE, later_successor];
+        assert_eq!(partners.map(|partner| state.ledger.handoffs.take(partner, first)), [true; 3]);
+        let recovery = RecoveryNumber::default().next();
+        fence_for(recovery, &mut state);
+        resume(recovery, &mut state);
+        assert_eq!(
+            partners.map(|partner| state.ledger.handoffs.take(partner, first.next())),
+            [false, true, true]
+        );
+        assert!(!state.ledger.handoffs.take(unlisted, first));
+    }
+
     #[test]
     fn a_fenced_group_gives_nothing_away_until_the_recovery_is_over() {
         let (mut state, recovery) = fenced_group();

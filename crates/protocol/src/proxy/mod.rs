@@ -284,9 +284,9 @@ mod tests {
     /// So far beyond the write's stamp that a client would send the write again under a new id.
     const STAMP_AFTER_RECOVERY: Stamp = Stamp(1 << 40);
 
-    /// Passes one write through a proxy. Its first `lost` attempts lose their connections, and the next one is
-    /// answered with "forgotten". Returns the proxy's response.
-    fn forget_write_after(mut lost: u32) -> Response {
+    /// Passes one write through a proxy. Its first `lost` attempts lose their connections, and all later ones
+    /// fail in this way. Returns the proxy's response.
+    fn fail_write_after(mut lost: u32, kind: FailureKind) -> Response {
         let mut proxy = Proxy::new(1, &["a".into(), "b".into()]);
         let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
         let write = Op::Write { id, write: Write::Delete { key: "k".into() } };
@@ -319,12 +319,11 @@ mod tests {
                     }
                     Effect::Send(connection, request) => {
                         assert_eq!(request.op, write, "the id is the client's");
-                        let forgotten =
-                            Response::plain(request.id, Outcome::failed(FailureKind::Forgotten, ""));
+                        let failed = Response::plain(request.id, Outcome::failed(kind, ""));
                         proxy.handle_response(
                             now,
                             connection,
-                            Response { stamp: Some(STAMP_AFTER_RECOVERY), ..forgotten },
+                            Response { stamp: Some(STAMP_AFTER_RECOVERY), ..failed },
                         );
                     }
                     Effect::Close(_) => {}
@@ -340,8 +339,51 @@ mod tests {
             Outcome::Failed(failure) => (failure.kind, response.stamp),
             outcome => panic!("{outcome:?}"),
         };
-        assert_eq!(told(forget_write_after(0)), (FailureKind::Forgotten, Some(STAMP_AFTER_RECOVERY)));
-        assert_eq!(told(forget_write_after(1)), (FailureKind::Unknown, None));
+        assert_eq!(
+            told(fail_write_after(0, FailureKind::Forgotten)),
+            (FailureKind::Forgotten, Some(STAMP_AFTER_RECOVERY))
+        );
+        assert_eq!(told(fail_write_after(1, FailureKind::Forgotten)), (FailureKind::Unknown, None));
+    }
+
+    #[test]
+    fn a_refusal_is_passed_on_only_if_no_other_attempt_can_have_applied() {
+        use FailureKind::*;
+        let told = |lost, kind| match fail_write_after(lost, kind).outcome {
+            Outcome::Failed(failure) => failure.kind,
+            outcome => panic!("{outcome:?}"),
+        };
+        for kind in [Busy, Overloaded, Unavailable, DiskFull, Denied, Invalid] {
+            assert_eq!([told(0, kind), told(1, kind)], [kind, Unknown]);
+        }
+    }
+
+    /// The machine answers the first request for the revoked names, and no later one.
+    #[test]
+    fn nothing_is_passed_on_once_the_list_of_revoked_names_is_five_seconds_old() {
+        let (mut proxy, mut effects, mut has_answered) = (Proxy::new(1, &["a".into()]), Vec::new(), false);
+        let op = Op::Get { key: "k".into() };
+        let request = Request { id: 1, group: None, any_replica: false, time_left: None, op };
+        for ms in 0..20_000 {
+            let now = Time::ZERO + Duration::from_millis(ms);
+            proxy.poll(now, &mut effects);
+            for effect in effects.drain(..) {
+                match effect {
+                    Effect::Connect(connection, _) => proxy.handle_connected(now, connection),
+                    Effect::Send(connection, Request { id, op: Op::Admin(_), .. }) if !has_answered => {
+                        has_answered = true;
+                        let version = RevocationsVersion { recoveries: Default::default(), edition: 1 };
+                        let reply = AdminReply::Revocations { version, names: Some(BTreeSet::new()) };
+                        proxy.handle_response(now, connection, Response::plain(id, reply.into()));
+                    }
+                    _ => {}
+                }
+            }
+            if ms % 1000 == 999 || ms == 5000 {
+                proxy.handle_request(now, ClientId(1), request.clone());
+                assert_eq!(proxy.own_replies.is_empty(), ms < 5000, "after {ms} ms");
+            }
+        }
     }
 
     #[test]

@@ -1,11 +1,14 @@
 //! A machine enters only the cluster that it is meant for, whoever else calls it or answers it.
 
 use std::net::TcpListener;
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::Roster;
-use rightlink_server::{Options, Server, ServerError};
+use rightlink_server::{Options, ProxyOptions, ProxyServer, Server, ServerError};
 use rightlink_wire::{FailureKind, Hello, Op, Outcome, PeerHello, Request};
 use tempfile::tempdir;
 
@@ -36,6 +39,40 @@ fn requests_that_were_sent_behind_a_founding_are_not_served() {
         assert_eq!(wire.failure().kind, FailureKind::Busy);
         assert_eq!(wire.frame(), None);
     }
+}
+
+/// The greeting named no cluster, so the client could not tell whether this is the one that it has been using.
+#[test]
+fn a_proxy_does_not_serve_a_client_that_it_greeted_before_it_knew_its_cluster() {
+    let dir = tempdir().unwrap();
+    let (node, listen) = (Node::start(options(dir.path())), free_address());
+    let options = ProxyOptions {
+        listen: listen.clone(),
+        advertise: None,
+        machines: vec![node.address().into()],
+        cluster: None,
+        gather: Duration::ZERO,
+        tls: None,
+        insecure: false,
+        web: None,
+        monitor: Default::default(),
+    };
+    let (opened, stopper) = mpsc::channel();
+    let serving = thread::spawn(move || {
+        let proxy = ProxyServer::open(options, 0.into()).unwrap();
+        opened.send(proxy.stopper()).unwrap();
+        proxy.serve();
+    });
+    let stopper = stopper.recv().unwrap();
+    let mut early = Wire::greeted(&listen);
+
+    node.found_alone();
+    let is_served = |outcome| matches!(outcome, Outcome::Value(_)).then_some(());
+    eventually("the proxy serves", || is_served(Wire::greeted(&listen).ask(get(1).op)));
+    early.send(|out| get(1).encode_frame(out));
+    assert!(early.failure().message.contains("since the connection was made"));
+    stopper.stop();
+    serving.join().unwrap();
 }
 
 #[test]

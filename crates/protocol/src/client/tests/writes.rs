@@ -1,8 +1,15 @@
 //! Ids and stamps, and the line between refused and unknown.
 
-use rightlink_wire::{FailureKind, Op, SessionId, Stamp, Write, WriteId};
+use std::time::Duration;
+
+use fastrand::Rng;
+use rightlink_wire::{Failure, FailureKind, Op, SessionId, Stamp, Write, WriteId};
 
 use super::world::*;
+use crate::Time;
+use crate::client::Error;
+use crate::client::connections::Peer;
+use crate::client::operation::{Attempt, Operation, Purpose};
 
 fn locates(world: &World) -> usize {
     world.sent.iter().filter(|sent| matches!(sent.request.op, Op::Locate { .. })).count()
@@ -133,4 +140,39 @@ fn an_id_that_came_with_a_write_is_sent_untouched_and_settles_none_of_ours() {
     world.finish(slow);
     let ids: Vec<_> = world.sent.iter().filter_map(write_id).collect();
     assert_eq!((ids[0].number, ids[1], ids[2].settled_below), (2, theirs, 2));
+}
+
+/// Attempts go unanswered until the first has to be forgotten. Then all that are still remembered are refused.
+#[test]
+fn an_unanswered_attempt_that_is_forgotten_to_make_room_leaves_the_write_in_doubt() {
+    let (now, peer) = (Time::ZERO, Peer(0));
+    let mut operation = Operation::new(now, put("a"), Time::NEVER, Purpose::Caller(()));
+    let attempt = |request| Attempt {
+        request,
+        peer,
+        sent: now,
+        awaited_since: now,
+        writes: true,
+        detour: None,
+        led: None,
+        is_charged: false,
+    };
+    assert!((0..100).any(|request| operation.begin(attempt(request)).is_some()));
+    while let Some(request) = operation.open.first().map(|attempt| attempt.request) {
+        let attempt = operation.take_attempt(request);
+        operation.fail(now, &attempt, Failure::new(FailureKind::Overloaded, ""), &mut Rng::with_seed(0));
+    }
+    assert!(matches!(operation.verdict(), Error::Unknown(_)));
+}
+
+#[test]
+fn a_write_whose_time_runs_out_in_the_backlog_is_refused_unsent() {
+    let mut world = World::warm(3);
+    world.moods.fill(Mood::Serves(100));
+    (0..world.router.window().operations).for_each(|_| _ = world.submit(get("a")));
+    let tag = usize::MAX;
+    world.router.submit(world.now, put("a"), world.now + Duration::from_millis(1), (tag, world.now));
+    assert!(world.finish(tag).is_refused());
+    world.pass(1000);
+    assert_eq!(world.sent.iter().filter_map(write_id).count(), 0);
 }

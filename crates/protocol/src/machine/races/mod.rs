@@ -13,6 +13,7 @@ mod reads;
 mod recovery;
 mod set_aside;
 mod thrifty;
+mod tokens;
 mod trio;
 mod votes;
 mod writes;

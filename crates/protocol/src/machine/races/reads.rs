@@ -2,6 +2,7 @@
 
 use super::trio::{Packet, Trio, found, get};
 use crate::MachineId;
+use crate::admin::{AdminRequest, ProofStatus};
 use crate::consensus::{Kind, RaftMessage};
 use crate::replica::ReplicaMessage::{AskCommitted, Committed, Confirm, Confirmed, Rejoin};
 
@@ -31,6 +32,10 @@ fn is_confirmed(packet: &Packet) -> bool {
     matches!(packet.replica(), Some(Confirmed(..)))
 }
 
+fn is_question(packet: &Packet) -> bool {
+    matches!(packet.replica(), Some(AskCommitted(..)))
+}
+
 #[test]
 fn a_read_does_not_share_a_round_that_began_before_it_arrived() {
     let (mut trio, [leader, ..]) = with_old_value();
@@ -44,6 +49,53 @@ fn a_read_does_not_share_a_round_that_began_before_it_arrived() {
     trio.release(is_confirmed);
     assert_eq!(trio.wait(early), found("old"));
     assert_ne!(trio.wait(late), found("old"));
+}
+
+#[test]
+fn the_confirmation_of_one_round_does_not_settle_a_later_one_that_is_in_flight() {
+    let (mut trio, [leader, ..]) = with_old_value();
+    trio.hold(is_confirmed);
+    let early = trio.submit(leader, get());
+    trio.run_until_sent(is_confirmed);
+
+    trio.hold(move |packet| packet.involves(leader));
+    replace_unawares(&mut trio, leader);
+    trio.hold(move |packet| packet.involves(leader));
+    let late = trio.submit(leader, get());
+    trio.run_ms(1);
+    assert!(trio.sent(is_confirm).is_some(), "the second round has not begun");
+    trio.release(is_confirmed);
+    assert_eq!(trio.wait(early), found("old"));
+    assert_ne!(trio.wait(late), found("old"));
+}
+
+/// Each term numbers its rounds from one.
+#[test]
+fn a_leader_does_not_count_a_confirmation_that_was_meant_for_its_earlier_term() {
+    let (mut trio, [leader, ..]) = with_old_value();
+    (0..10).for_each(|_| assert_eq!(trio.call(leader, get()), found("old")));
+    let first_term = trio.led_term(leader);
+    trio.hold(is_confirmed);
+    trio.submit(leader, get());
+    trio.run_until_sent(is_confirmed);
+
+    // It loses the lead, and wins it back.
+    trio.hold(move |packet| packet.involves(leader));
+    trio.run_until(|trio| trio.led_term(leader).is_none());
+    trio.run_ms(1000);
+    trio.hold(|_| false);
+    trio.run_ms(1000);
+    let [interim, ..] = trio.roles();
+    trio.hold(move |packet| packet.involves(interim) || (packet.from != leader && packet.is(Kind::PreVote)));
+    trio.run_until(|trio| trio.led_term(leader).is_some());
+    trio.run_ms(10);
+    assert!(trio.led_term(leader) > first_term, "the race was not reached");
+
+    trio.hold(move |packet| packet.involves(leader));
+    replace_unawares(&mut trio, leader);
+    let read = trio.submit(leader, get());
+    trio.release(is_confirmed);
+    assert_ne!(trio.wait(read), found("old"));
 }
 
 #[test]
@@ -127,4 +179,41 @@ fn a_message_for_an_earlier_incarnation_is_not_answered() {
     // The new process does answer a question that is meant for it.
     trio.call(leader, get());
     trio.run_until_sent(|packet| packet.from == follower && is_confirmed(packet));
+}
+
+/// Rule 9. A follower's question counts as its confirmation of the leader's term.
+#[test]
+fn a_follower_that_is_not_proven_yet_serves_no_read() {
+    let (mut trio, [leader, restored, _]) = with_old_value();
+    let backup = trio.disk(restored).clone();
+    trio.write(leader, "new");
+    trio.run_ms(100);
+    trio.disk(restored).restore(backup);
+    trio.restart(restored);
+    trio.hold(move |packet| packet.to == restored && packet.is(Kind::Append));
+    trio.run_ms(1000);
+    assert_eq!(trio.proof(restored), ProofStatus::CatchingUp);
+    assert_eq!(trio.call(restored, get()), found("new"));
+    assert!(trio.sent(is_question).is_none());
+
+    trio.hold(|_| false);
+    trio.run_until(|trio| trio.proof(restored) == ProofStatus::Proven);
+    trio.run_ms(500);
+    assert_eq!(trio.call(restored, get()), found("new"));
+    assert!(trio.sent(is_question).is_some());
+}
+
+/// A group has four voters in the middle of every move.
+#[test]
+fn a_follower_serves_no_read_while_it_and_the_leader_are_no_majority() {
+    let (mut trio, [leader, follower, leaver]) = with_old_value();
+    trio.add_spare(leader);
+    let is_removal = move |packet: &Packet| packet.membership().is_some_and(|next| !next.includes(leaver));
+    trio.hold(is_removal);
+    trio.ask(leader, &AdminRequest::Drain(leaver)).unwrap();
+    trio.run_until_sent(is_removal);
+    trio.run_ms(20);
+    assert_eq!(trio.call(follower, get()), found("old"));
+    assert!(trio.sent(is_question).is_some(), "the follower did not try to serve the read");
+    assert!(trio.sent(|packet| matches!(packet.replica(), Some(Committed(..)))).is_none());
 }

@@ -8,8 +8,8 @@ use rightlink_tree::{Fact, GroupId};
 use rightlink_wire::{Op, Outcome, Request, Write};
 
 use super::disk::Disk;
-use crate::admin::{AdminReply, AdminRequest, Chore, ProofStatus};
-use crate::consensus::{Kind, RaftMessage};
+use crate::admin::{AdminReply, AdminRequest, Chore, Position, ProofStatus, ReplicaStatus};
+use crate::consensus::{Kind, Membership, Payload, RaftMessage};
 use crate::message::Message;
 use crate::replica::ReplicaMessage;
 use crate::roster::{Applicant, FIRST_GROUP, Roster, Settings};
@@ -50,6 +50,14 @@ impl Packet {
 
     pub fn is(&self, kind: Kind) -> bool {
         self.raft().is_some_and(|message| message.kind == kind)
+    }
+
+    /// The change of membership that the message carries, if it is an append with one.
+    pub fn membership(&self) -> Option<&Membership> {
+        self.raft()?.entries.iter().find_map(|entry| match &entry.payload {
+            Payload::Membership(membership) => Some(&**membership),
+            Payload::Commands(_) => None,
+        })
     }
 
     pub fn involves(&self, machine: MachineId) -> bool {
@@ -132,6 +140,12 @@ impl Trio {
         self.boot(id, disk);
     }
 
+    /// Takes the last step of a clean stop, and leaves the process running.
+    pub fn leave_tokens(&mut self, id: MachineId) {
+        let host = self.host(id);
+        host.machine.leave_tokens(host.now);
+    }
+
     /// Stops a machine and its clock, so that it will not know that time has passed. Its messages are lost.
     pub fn suspend(&mut self, id: MachineId) {
         self.host(id).is_suspended = true;
@@ -179,8 +193,17 @@ impl Trio {
 
     /// How far the machine's replica is from having proved its disk.
     pub fn proof(&self, id: MachineId) -> ProofStatus {
+        self.replica(id).proof
+    }
+
+    /// The end of the replica's log.
+    pub fn last_logged(&self, id: MachineId) -> Position {
+        self.replica(id).last_logged
+    }
+
+    fn replica(&self, id: MachineId) -> ReplicaStatus {
         let mut replicas = self.hosts[&id].machine.status().replicas.into_iter();
-        replicas.find(|replica| replica.group == GROUP).expect("every machine has a replica").proof
+        replicas.find(|replica| replica.group == GROUP).expect("every machine has a replica")
     }
 
     /// The machine's replica, as the header of each node and the entry that last changed it.
@@ -207,6 +230,13 @@ impl Trio {
     /// Delivers the oldest of the held messages that match.
     pub fn release(&mut self, matches: impl Fn(&Packet) -> bool) {
         let packet = self.held.remove(self.held.iter().position(matches).expect("such a message is held"));
+        self.deliver(packet);
+    }
+
+    /// Delivers another message in the place of the newest one that is held.
+    pub fn release_instead(&mut self, rewrite: impl FnOnce(&mut Message)) {
+        let mut packet = self.held.pop().expect("a message is held");
+        rewrite(&mut packet.envelope.messages[0]);
         self.deliver(packet);
     }
 
@@ -278,8 +308,23 @@ impl Trio {
     }
 
     pub fn submit_as(&mut self, client: ClientId, to: MachineId, op: Op) -> RequestId {
+        self.send_request(client, to, op, None)
+    }
+
+    /// Sends a request whose client waits for only so long.
+    pub fn submit_within(&mut self, time_left: Duration, to: MachineId, op: Op) -> RequestId {
+        self.send_request(ClientId(1), to, op, Some(time_left))
+    }
+
+    fn send_request(
+        &mut self,
+        client: ClientId,
+        to: MachineId,
+        op: Op,
+        time_left: Option<Duration>,
+    ) -> RequestId {
         self.serial += 1;
-        let request = Request { id: self.serial, group: Some(GROUP), any_replica: true, time_left: None, op };
+        let request = Request { id: self.serial, group: Some(GROUP), any_replica: true, time_left, op };
         let host = self.host(to);
         host.machine.handle_request(host.now, client, request);
         RequestId(self.serial)

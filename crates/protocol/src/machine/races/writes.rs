@@ -9,6 +9,7 @@ use super::trio::{FIRST_TIME_OF_DAY, Packet, Trio, found, get, put};
 use crate::admin::{AdminRequest, Setting};
 use crate::consensus::Kind;
 use crate::message::Message;
+use crate::query::Answer;
 use crate::{ClockReading, Retention};
 
 #[track_caller]
@@ -83,6 +84,42 @@ fn a_machine_does_not_refuse_a_write_that_it_forwarded_and_heard_no_more_of() {
     trio.hold(move |packet| packet.involves(forwarder));
     assert_unknown(trio.wait(write));
     assert_eq!(trio.call(leader, get()), found("new"));
+}
+
+fn is_answer(packet: &Packet) -> bool {
+    matches!(packet.message(), Message::Answer { answer: Answer::Done { outcome: Outcome::Written, .. }, .. })
+}
+
+#[test]
+fn a_forwarded_write_whose_time_runs_out_is_not_refused() {
+    let mut trio = Trio::new();
+    let [leader, forwarder, _] = trio.roles();
+    trio.hold(is_answer);
+    let write = trio.submit_within(Duration::from_millis(200), forwarder, put("new"));
+    assert_unknown(trio.wait(write));
+    assert_eq!(trio.call(leader, get()), found("new"));
+}
+
+#[test]
+fn a_forwarder_does_not_pass_on_a_refusal_while_its_earlier_attempt_is_in_doubt() {
+    for kind in [FailureKind::Overloaded, FailureKind::DiskFull, FailureKind::Unavailable] {
+        let mut trio = Trio::new();
+        let [leader, forwarder, _] = trio.roles();
+        let write = trio.submit(forwarder, put("new"));
+        for _attempt in 1..=2 {
+            trio.hold(is_answer);
+            trio.run_until_sent(is_answer);
+        }
+        trio.release_instead(|message| {
+            if let Message::Answer { answer, .. } = message {
+                *answer = Answer::failed(kind, "the second attempt changed nothing");
+            }
+        });
+        trio.run_ms(1);
+        assert!(trio.is_answered(write), "the refusal did not end the search");
+        assert_unknown(trio.wait(write));
+        assert_eq!(trio.call(leader, get()), found("new"));
+    }
 }
 
 /// Expiry drops whole leaves unread, so each part of a split must remember the keys in it that have no date.

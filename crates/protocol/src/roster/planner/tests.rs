@@ -1,6 +1,6 @@
 //! The planner's promises, on random clusters that go through random histories.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -192,4 +192,46 @@ fn an_outage_is_repaired_beginning_with_the_groups_that_can_bear_the_least() {
     let moving = roster.groups.values().filter(|entry| entry.reseating.is_some()).count();
     assert_eq!(moving, roster.outage().unwrap().groups_at_once);
     assert!(roster.groups[&home].reseating.is_none());
+}
+
+/// An improvement would mend it later, but until then the loss of one zone would stop the range.
+#[test]
+fn a_repair_does_not_put_two_replicas_in_one_zone() {
+    for dead in (1..=12).map(MachineId) {
+        let mut history = history_of(cluster(&[("a", 4), ("b", 4), ("c", 4)]));
+        history.lose(&[dead]);
+        let roster = &history.roster;
+        for (group, entry) in roster.tree_groups() {
+            let zones: BTreeSet<_> = entry.members.iter().map(|id| &roster.machines[id].zone).collect();
+            assert!(!entry.members.contains(&dead) && zones.len() == 3, "{group} has {:?}", entry.members);
+        }
+    }
+}
+
+/// With one of five machines being drained, the roster's group goes back to three members.
+#[test]
+fn a_group_that_shrinks_drops_a_missing_member_before_a_live_one() {
+    for missing in (1..=4).map(MachineId) {
+        let mut roster = cluster(&[("", 5)]);
+        assert_eq!(roster.members_of(roster.home()).len(), 5);
+        roster.apply(Change::Missing(missing));
+        roster.apply(Change::Drain(MachineId(5)));
+        let members = roster.members_of(roster.home());
+        assert!(members.len() == 3 && !members.contains(&missing), "{members:?}");
+    }
+}
+
+#[test]
+fn no_improvement_moves_a_member_of_a_group_that_has_one_missing() {
+    for missing in (1..=12).map(MachineId) {
+        let mut roster = cluster(&[("", 12)]);
+        roster.apply(Change::Missing(missing));
+        let before = roster.clone();
+        roster.apply(Change::Join(applicant(&[String::new()], &mut Rng::with_seed(1))));
+        roster.finish_moves();
+        assert!(seats_by_machine(&roster)[&MachineId(13)] > 0, "no improvement was made");
+        for (&group, entry) in before.groups.iter().filter(|(_, entry)| entry.members.contains(&missing)) {
+            assert_eq!(roster.members_of(group), entry.members);
+        }
+    }
 }
