@@ -1,6 +1,6 @@
 # Bug 32: a failed `import` landed its puts after the repeat that it advised
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -55,8 +55,12 @@ Imports succeeded as `scanner:17`, `scanner:4294967295` and `proxy:70000`, also 
 
 One cost was found by reading, and not run. The unused key sorts just after the first one, so it can lie in the next range. If that range is dead, the import is refused although its own keys could be written.
 
-## What is still open
+## Across a recovery
 
-The session changes at every 64th run of a recovery, and a group that the recovery spared still takes the stamps from before it. So across that one run, a repeat does not shut out the failed import's puts.
-`tests/known-issues/32-import-again-across-a-64th-recovery.py` shows a key going back to its first line. It makes the clock's leap in a relay, and runs no real recovery.
-A number has no room for the count of recoveries, the clock and the line together. We have not tried a fix, which would have to settle the earlier session too.
+A number has no room for the count of recoveries, the clock and the line together, so the session changes at every 64th run of a recovery. A group that the recovery had spared still took the stamps from before it, and
+across that one run a repeat shut nothing out.
+
+Now a group that applies a write from after a recovery refuses every write from before it (`Sessions::admit`), and that floor moves with the keys. `late_writes::the_puts_of_a_failed_import_do_not_undo_its_repeat_after_the_64th_recovery`
+runs a real recovery. Without the rule the key went back to its first line, and `a_write_from_after_a_recovery_shuts_out_every_write_from_before_it_even_after_a_move` failed too.
+
+The cost is that a write whose answer is lost just as a recovery ends may be reported as unknown, even in a spared group, and that an import which runs across a recovery must be repeated.

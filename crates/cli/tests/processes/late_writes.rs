@@ -9,6 +9,7 @@ use std::thread;
 use bytes::Bytes;
 use rightlink_wire::{Op, Outcome, Request, Response, Stamp, Write};
 
+use crate::recovery::advised_command;
 use crate::support::*;
 
 /// Returns a frame with its length.
@@ -20,11 +21,12 @@ fn read_frame(socket: &mut TcpStream) -> io::Result<Bytes> {
     Ok([&length[..], &payload].concat().into())
 }
 
-/// Listens for clients, passes their requests to `machine` unless `passes` says no, and teaches no way round itself.
+/// Listens for clients, passes their requests to `machine` unless `passes`, which may edit them, says no, and
+/// teaches no way round itself.
 /// Returns its address.
 fn start_relay(
     machine: String,
-    passes: impl Fn(&Op) -> bool + Send + Sync + 'static,
+    passes: impl Fn(&mut Op) -> bool + Send + Sync + 'static,
     edit: impl Fn(&mut Response) + Send + Sync + 'static,
 ) -> SocketAddr {
     let (listener, shared) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new((machine, passes, edit)));
@@ -41,17 +43,19 @@ fn start_relay(
 fn relay(
     mut client: TcpStream,
     machine: &str,
-    passes: impl Fn(&Op) -> bool,
+    passes: impl Fn(&mut Op) -> bool,
     edit: impl Fn(&mut Response),
 ) -> io::Result<()> {
     let mut machine = TcpStream::connect(machine)?;
     machine.write_all(&read_frame(&mut client)?)?;
     client.write_all(&read_frame(&mut machine)?)?;
     loop {
-        let frame = read_frame(&mut client)?;
-        if !passes(&Request::decode(frame.slice(4..)).unwrap().op) {
+        let (mut request, mut frame) =
+            (Request::decode(read_frame(&mut client)?.slice(4..)).unwrap(), Vec::new());
+        if !passes(&mut request.op) {
             continue;
         }
+        request.encode_frame(&mut frame);
         machine.write_all(&frame)?;
         let (mut response, mut out) =
             (Response::decode(read_frame(&mut machine)?.slice(4..)).unwrap(), Vec::new());
@@ -65,7 +69,7 @@ fn relay(
 async fn the_puts_of_a_failed_import_do_not_undo_its_repeat() {
     const INPUT: &str = "17,1,P,first\n17,1,P,corrected\n";
     let (cluster, (sender, delayed)) = (Cluster::up(1, ""), mpsc::channel());
-    let delay_puts = move |op: &Op| {
+    let delay_puts = move |op: &mut Op| {
         let is_put = matches!(op, Op::Write { write: Write::Put { .. }, .. });
         if is_put {
             _ = sender.send(op.clone());
@@ -82,6 +86,53 @@ async fn the_puts_of_a_failed_import_do_not_undo_its_repeat() {
 
     run(&mut cluster.command("import"), INPUT).succeeds();
     RawConnection::open(&cluster.local.address(0)).insist(&late);
+    assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "corrected");
+}
+
+/// An import's session changes at every 64th recovery. The relays make the cluster seem to have had 63 already.
+#[tokio::test]
+async fn the_puts_of_a_failed_import_do_not_undo_its_repeat_after_the_64th_recovery() {
+    const INPUT: &str = "17,1,P,first\n17,1,P,corrected\n";
+    const EARLIER_RECOVERIES: u64 = 63 << 40;
+    let cluster = Cluster::up(6, "--leaf-records 8");
+    cluster.run("hold balance 1h").succeeds();
+    let others: String = (0..40).map(|n| format!("99,{n},P,scanned\n")).collect();
+    run(&mut cluster.command("import"), &others).succeeds();
+    let victims = cluster.move_leaf_apart(&key(99)).await;
+    let spared = cluster.run("locate 17/1/P --json").json()["leader"].as_str().unwrap().to_owned();
+    let (sender, delayed) = mpsc::channel();
+    let relay = |delay_puts: Option<mpsc::Sender<Op>>| {
+        let passes = move |op: &mut Op| {
+            let Op::Write { id: Some(id), write } = op else { return true };
+            id.stamp.0 -= EARLIER_RECOVERIES;
+            let delayer = delay_puts.as_ref().filter(|_| matches!(write, Write::Put { .. }));
+            delayer.map(|sender| sender.send(op.clone())).is_none()
+        };
+        let add =
+            |response: &mut Response| response.stamp.iter_mut().for_each(|it| it.0 += EARLIER_RECOVERIES);
+        start_relay(spared.clone(), passes, add)
+    };
+    let failing = format!("import --timeout 1s --cluster {}", relay(Some(sender)));
+    let late = eventually("an import sent a put", async || {
+        assert_ne!(run(&mut cluster.command(&failing), INPUT).code, Some(0));
+        delayed.try_recv().ok()
+    })
+    .await;
+
+    cluster.local.kill(&victims).unwrap();
+    until("the loss is accepted", || {
+        advised_command(&cluster).is_some_and(|words| cluster.run(&words).code == Some(0))
+    })
+    .await;
+
+    let has_leapt = |stamp: Stamp| stamp.0 >= 1 << 40;
+    until("the clock has leapt", || {
+        RawConnection::open(&spared).call(Op::Locate { key: key(17) }).stamp.is_some_and(has_leapt)
+    })
+    .await;
+
+    run(&mut cluster.command(&format!("import --cluster {}", relay(None))), INPUT).succeeds();
+    RawConnection::open(&spared).insist(&late);
     assert_eq!(cluster.run("get 17/1/P").succeeds().trim(), "corrected");
 }
 

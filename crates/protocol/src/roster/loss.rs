@@ -38,6 +38,11 @@ impl RecoveryNumber {
     pub fn first_stamp(self) -> Stamp {
         Stamp(u64::from(self.0) * STAMPS_PER_RECOVERY)
     }
+
+    /// The [first stamp](RecoveryNumber::first_stamp) of the last run before `stamp` was issued.
+    pub fn first_stamp_before(stamp: Stamp) -> Stamp {
+        Stamp(stamp.0 - stamp.0 % STAMPS_PER_RECOVERY)
+    }
 }
 
 /// A number that a run draws at random. Two runs that begin together want the same [`RecoveryNumber`] and the same
