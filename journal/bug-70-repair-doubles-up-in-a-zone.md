@@ -1,6 +1,6 @@
 # Bug 70: a repair left a majority in one zone, although three zones were up
 
-Status: tried and not fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -11,15 +11,23 @@ An outside review put six machines in zones of 2, 2, 1 and 1, and killed a lone 
 The planner ranked a machine's limit on seats above its zone, and a dead zone kept its share of the seats until it was drained. That was meant to keep a stray machine from being given everything
 ([planner](planner.md#two-promises-that-conflict)), but it broke the documented promise.
 
-## What was tried
+## Fix
 
-In `65ddd6c` the zone came first while three zones had a usable machine. That closed this bug, and caused two worse ones:
+Zones that are down give up their part at once if they have, together, no more machines than the smallest zone that is up (`planner/shares.rs`). No zone's part can then more than double.
 
-- One machine whose zone was misspelt was given every group once a real zone was lost: 26 seats, where the others had 6 or 7. That fault had been fixed before, and the outside review's script for it failed again.
-- If that machine's disk was too small, an independent reader saw a group stay at two copies, since the copy filled the disk, was dropped and began again. With the further change of `9080e2f` the groups were repaired, but the disk still filled ten times in 30 s.
+## What is left
 
-Both changes were undone, with their tests, and `a_lone_machine_does_not_inherit_a_lost_zone` is back. A fix that keeps both sides would have to tell a small zone from a stray machine, or know the sizes of groups.
+After the loss of a larger zone, the smallest one still takes only one and a half times the mean, and the other groups have two members in one zone until the lost machines return or are drained.
+
+We tried to put the zone first in every case (`65ddd6c`), and undid it. One machine whose zone was misspelt was given every group once a real zone was lost: 26 seats, where the others had 6 or 7. If its disk was too small,
+a group stayed at two copies, since the copy filled the disk, was dropped and began again. The planner cannot tell that machine from a small zone with a large disk, because the roster does not have the sizes of groups.
+So D43 (no zone holds a majority, whatever the sizes) conflicts here with D40 (a machine that stays down is replaced), and we prefer three copies in two zones to two copies. A planner that knew the sizes could keep both wherever there is room.
 
 ## Test
 
-`tests/known-issues/70-repair-doubles-up-in-a-zone.py` is expected to fail.
+`no_zone_holds_a_majority_after_the_repair_of_the_smallest_zone_of_four`, among the planner's tests. Without the fix a group had two members in one zone. `a_lone_machine_does_not_inherit_a_lost_zone` guards the other side.
+`tests/known-issues/70-repair-doubles-up-in-a-zone.py` now loses the larger zone, and is expected to fail.
+
+## Cost
+
+The machines of a small zone may get twice the seats that they had.

@@ -1,8 +1,8 @@
-"""Six machines are in four zones, of 2, 2, 1 and 1. One of the lone machines dies and is repaired. Three zones are
+"""Seven machines are in four zones, of 2, 2, 2 and 1. A zone of two dies and is repaired. Three zones are
 left, all with room, but the planner puts two members of some groups into one zone, and leaves them there. The loss
 of that zone then stops those groups.
 
-In the control, a machine of a zone of two dies instead.
+In the control, the lone machine dies instead.
 """
 
 # fails always
@@ -19,8 +19,8 @@ import time
 
 from verdict import give_up, judge
 
-BIN, BASE, ZONES = os.environ["RIGHTLINK"], 17780, "abcabd"
-VICTIM = 4 if sys.argv[1:] == ["control"] else 5
+BIN, BASE, ZONES = os.environ["RIGHTLINK"], 17780, "abcabdd"
+VICTIMS = [2] if sys.argv[1:] == ["control"] else [5, 6]
 folder, nodes = tempfile.mkdtemp(), {}
 at = lambda i: f"127.0.0.1:{BASE + i}"
 zone = {at(i): name for i, name in enumerate(ZONES)}
@@ -50,11 +50,12 @@ try:
         give_up("the cluster was not founded")
     if doubled(status()):
         give_up("a zone held a majority from the start")
-    nodes[VICTIM].kill()
-    nodes.pop(VICTIM).wait()
+    for victim in VICTIMS:
+        nodes[victim].kill()
+        nodes.pop(victim).wait()
     time.sleep(30)
     now = status()
-    if any(at(VICTIM) in group["replicas"] for group in now["group_details"]):
+    if any(at(victim) in group["replicas"] for group in now["group_details"] for victim in VICTIMS):
         give_up("the machine was not replaced")
     judge(
         doubled(now),

@@ -5,6 +5,7 @@
 //!
 //! A zone's missing machines count toward its part until they are drained. Were that not so, the loss of one of three
 //! large zones would hand all of its seats to any lone machine in a fourth, such as one whose zone is misspelt.
+//! The exception is a loss that any other zone can make up for by at most doubling its part.
 
 use std::cmp::Reverse;
 
@@ -30,13 +31,22 @@ pub fn seat_limits(zones: &[Zone], groups: usize) -> Vec<usize> {
     let mut limits = vec![limit(seats_left, zones.iter().map(|zone| zone.usable).sum()); zones.len()];
 
     let mut largest_first: Vec<_> = zones.iter().enumerate().filter(|(_, zone)| zone.staying > 0).collect();
+    if is_loss_small(zones) {
+        largest_first.retain(|(_, zone)| zone.usable > 0);
+    }
     largest_first.sort_by_key(|(_, zone)| Reverse(zone.staying));
     let most_in_a_zone = if largest_first.len() < REPLICAS { usize::MAX } else { groups };
-    let mut machines_left: usize = zones.iter().map(|zone| zone.staying).sum();
+    let mut machines_left: usize = largest_first.iter().map(|(_, zone)| zone.staying).sum();
     for (index, zone) in largest_first {
         let seats = (seats_left * zone.staying).div_ceil(machines_left).min(most_in_a_zone);
         (seats_left, machines_left) = (seats_left - seats, machines_left - zone.staying);
         limits[index] = limits[index].max(limit(seats, zone.usable));
     }
     limits
+}
+
+/// Whether the zones that are down have, together, no more machines than the smallest of those that are up.
+fn is_loss_small(zones: &[Zone]) -> bool {
+    let lost: usize = zones.iter().filter(|zone| zone.usable == 0).map(|zone| zone.staying).sum();
+    zones.iter().all(|zone| zone.usable == 0 || zone.staying >= lost)
 }

@@ -159,6 +159,24 @@ fn a_lone_machine_does_not_inherit_a_lost_zone() {
 }
 
 #[test]
+fn no_zone_holds_a_majority_after_the_repair_of_the_smallest_zone_of_four() {
+    for sizes in [[2, 2, 1, 1], [10, 10, 1, 1], [10, 10, 3, 2], [100, 100, 5, 5], [7, 1, 1, 1]] {
+        let mut history =
+            history_of(cluster(&["a", "b", "c", "d"].into_iter().zip(sizes).collect::<Vec<_>>()));
+        let in_zone = history.roster.machines.iter().filter(|(_, entry)| entry.zone == "d");
+        history.lose(&in_zone.map(|(&id, _)| id).collect::<Vec<_>>());
+        history.roster.finish_moves();
+        let roster = &history.roster;
+        for (group, entry) in &roster.groups {
+            let zones: Vec<_> = entry.members.iter().map(|id| roster.machines[id].zone.as_str()).collect();
+            let inside = |zone| zones.iter().filter(|&&other| other == zone).count();
+            let is_spread = inside("d") == 0 && zones.iter().all(|zone| 2 * inside(zone) < zones.len());
+            assert!(is_spread, "of zones {sizes:?}, group {group} is in {zones:?}");
+        }
+    }
+}
+
+#[test]
 fn a_machine_without_room_is_given_no_replica() {
     let mut history = history_of(cluster(&[("a", 2), ("b", 2), ("c", 2)]));
     history.roster.apply(Change::Describe(MachineId(6), Description { zone: "c".into(), has_room: false }));
