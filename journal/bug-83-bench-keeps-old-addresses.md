@@ -1,6 +1,6 @@
-# Bug 83: `bench` never looks up a name again
+# Bug 83: `bench` never looked up a name again
 
-Status: not tried
+Status: fixed
 
 ## How it showed
 
@@ -8,16 +8,16 @@ An outside review changed the addresses behind the machines' names during a run,
 
 ## Cause
 
-A lookup blocks the generator's thread, so `bench/src/cluster/links.rs` keeps the first answer for the whole run.
+A lookup blocks the generator's thread, so `bench/src/cluster/links.rs` kept the first answer for the whole run.
 
 ## Fix
 
-None was tried. It should forget an address that it could not reach. The store is not affected, and `bench` counts the failures and exits with 4.
+When a connection ends before a machine of the cluster has greeted it, the name's address is forgotten, and the next dial looks it up again.
 
 ## Test
 
-`tests/known-issues/83-bench-keeps-old-addresses.py` is expected to fail. In its control the machine restarts at the same address.
+`tests/known-issues/fixed/83-bench-keeps-old-addresses.py` restarts a machine at another address. Without the fix, 494 of 500 requests failed.
 
 ## Cost
 
-None, since nothing was changed.
+While a machine that is known by name is down, each thread of the generator blocks for one lookup a second.

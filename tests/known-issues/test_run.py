@@ -112,6 +112,15 @@ class Running(RunnerTest):
         self.write_case("fails always\n# passes: a control", SHOWS)
         self.assert_exit(1, "--controls")
 
+    def test_the_case_of_a_fixed_bug_needs_no_entry_and_must_pass(self):
+        (self.directory / "fixed").mkdir()
+        self.write_case("passes", HOLDS, name="fixed/05-example.py")
+        self.assert_exit(0, listed=(), says="1 passed")
+        self.write_case("passes", SHOWS, name="fixed/05-example.py")
+        self.assert_exit(1, listed=(), says="FAILED: 05-example.py")
+        self.write_case("fails sometimes", SHOWS, name="fixed/05-example.py")
+        self.assert_exit(1, listed=(), says="no line `# fails`")
+
     def test_one_bug_can_be_chosen(self):
         self.write_case("fails always", SHOWS)
         self.write_case("fails always", HOLDS, name="50-fixed.py")

@@ -22,6 +22,8 @@ use crate::run::Share;
 const PARK_ONE_IN: usize = 32;
 /// If too few were idle, how long not to look again. Looking at every dial would take all of the thread's time.
 const PARK_PAUSE: Duration = Duration::from_millis(20);
+/// A lookup blocks the thread, so a name is not looked up more often than this.
+const LOOKUP_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Links {
     /// By client, and then by [`ConnectionId::index`].
@@ -30,7 +32,8 @@ pub struct Links {
     tls: Option<Credentials>,
     max_sockets: usize,
     no_parking_until: Time,
-    resolved: HashMap<Address, SocketAddr>,
+    /// Where each name led, and when.
+    resolved: HashMap<Address, (SocketAddr, Time)>,
     /// The cluster that every link must lead to.
     pub binding: Binding,
 }
@@ -107,11 +110,12 @@ impl Links {
 
     pub fn receive(&mut self, owner: Owner, frame: Bytes) -> io::Result<Option<News>> {
         let Some(link) = find(&mut self.table, owner) else { return Ok(None) };
-        if !std::mem::take(&mut link.awaits_hello) {
+        if !link.awaits_hello {
             link.unanswered = link.unanswered.saturating_sub(1);
             return Ok(Some(News::Response(Response::decode(frame).map_err(io::Error::other)?)));
         }
         self.binding.accept(&Hello::decode(frame).map_err(io::Error::other)?)?;
+        link.awaits_hello = false;
         Ok((!std::mem::replace(&mut link.announced, true)).then_some(News::Connected))
     }
 
@@ -120,11 +124,17 @@ impl Links {
         find(&mut self.table, owner).is_some()
     }
 
-    pub fn close(&mut self, Owner { client, connection }: Owner) {
+    pub fn close(&mut self, now: Time, Owner { client, connection }: Owner) {
         let place = self.table[client].get_mut(connection.index());
-        let link = place.and_then(|place| place.take_if(|link| link.id == connection));
-        if let Some(socket) = link.and_then(|link| link.socket) {
+        let Some(link) = place.and_then(|place| place.take_if(|link| link.id == connection)) else { return };
+        if let Some(socket) = link.socket {
             self.sockets.close(socket);
+        }
+        // No machine of the cluster greeted us there, so the name may lead elsewhere by now.
+        if link.awaits_hello
+            && self.resolved.get(&link.address).is_some_and(|&(_, at)| at + LOOKUP_PAUSE <= now)
+        {
+            self.resolved.remove(&link.address);
         }
     }
 
@@ -144,7 +154,7 @@ impl Links {
         self.park_beyond(self.max_sockets.saturating_sub(1), now);
         let Some(link) = find(&mut self.table, owner) else { return Ok(()) };
         let session = self.tls.as_ref().map(|tls| tls.dial(&link.address)).transpose()?;
-        let socket = self.sockets.connect(resolve(&link.address, &mut self.resolved)?, owner)?;
+        let socket = self.sockets.connect(resolve(now, &link.address, &mut self.resolved)?, owner)?;
         session.into_iter().for_each(|session| self.sockets.secure(socket, session));
         (link.socket, link.awaits_hello) = (Some(socket), true);
         self.binding.greeting().encode_frame(self.sockets.outbox(socket));
@@ -174,13 +184,17 @@ fn find(table: &mut [Vec<Option<Link>>], Owner { client, connection }: Owner) ->
     table[client].get_mut(connection.index())?.as_mut().filter(|link| link.id == connection)
 }
 
-/// Blocks, but only once for each name that resolves.
-fn resolve(address: &Address, known: &mut HashMap<Address, SocketAddr>) -> io::Result<SocketAddr> {
-    if let Some(&resolved) = known.get(address) {
+/// Blocks, unless the name is known.
+fn resolve(
+    now: Time,
+    address: &Address,
+    known: &mut HashMap<Address, (SocketAddr, Time)>,
+) -> io::Result<SocketAddr> {
+    if let Some(&(resolved, _)) = known.get(address) {
         return Ok(resolved);
     }
     let resolved = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
     let resolved = resolved.ok_or_else(|| io::Error::other(format!("{address} has no address")))?;
-    known.insert(address.clone(), resolved);
+    known.insert(address.clone(), (resolved, now));
     Ok(resolved)
 }

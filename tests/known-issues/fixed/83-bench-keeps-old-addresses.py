@@ -1,14 +1,9 @@
-"""A machine that is known by name restarts at another IP address while `bench` runs. Other commands follow the name,
-but `bench` dials the old address until its end.
-
-In the control, the machine restarts at the same address.
+"""A machine that is known by name restarts at another IP address while `bench` runs. `bench` must follow the name.
 """
 
-# fails always
-# passes: control
+# passes
 
 import subprocess
-import sys
 from pathlib import Path
 
 from computers import Site
@@ -34,7 +29,7 @@ with Site("a", watermarks=True) as site:
     bench = subprocess.Popen([BIN, "bench", "--cluster", site.all, *load])
     site.until(lambda: site.cli("scan", "--to", "201", "--limit", "1").stdout.strip(), "bench wrote nothing")
     site.kill("a")
-    start_at("127.0.0.2" if "control" in sys.argv else "127.0.0.3")
+    start_at("127.0.0.3")
     if site.get(KEY, seconds=5) != "saved":
         give_up("the machine did not serve again")
     if bench.wait() not in (0, 4):
