@@ -22,8 +22,10 @@ Without the flag, such a call is still served. A stray caller's call is the same
 refuse the other. Remembering callers does not help: the machine that must refuse is the one that has never met them. For callers without the header, then, D48 (every client keeps to one cluster)
 conflicts with D50 (neighbouring releases work together), since the last release told them that they need none.
 
-Refusing by default would close the bug. It would also stop every such caller on the day of an upgrade, although it is in the right cluster. We left that step to the operator, who knows
-when the callers send the header. A configuration that was copied from an earlier `deploy/` does not have the flag.
+So for those callers no rule keeps both promises, and what is left is to choose a default. Refusing would close the bug. It would also refuse every call of every such caller in its own cluster, which breaks D78 (the promises hold
+over gRPC) for all of them, to protect the few whose address passes to another cluster. We chose differently for the two kinds of installation. The files of `deploy/`, from which real ones are made, refuse. The bare command serves, so that callers
+which were written for the last release, among them the recorder of the saved check of the promises, still work. A configuration that was copied from an earlier `deploy/` does not have the flag.
+With TLS a caller cannot stray unless both clusters trust one authority.
 
 ## Test
 
