@@ -7,7 +7,9 @@ use bytes::Bytes;
 use fastrand::Rng;
 use rightlink_census::diagnosis::{Advice, LostLeaves, advice, problems};
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ContentsReport, Move};
-use rightlink_protocol::recovery::{GroupRequest, RecoveryReply, RecoveryRequest, Reversion};
+use rightlink_protocol::recovery::{
+    Consent, Doubtful, Failure, GroupRequest, RecoveryReply, RecoveryRequest, Reversion,
+};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_protocol::{Limits, MachineId};
 use rightlink_sim::Violation;
@@ -19,6 +21,8 @@ use rightlink_wire::{Op, Outcome, Scan, SessionId, Stamp, Write, WriteId};
 type Result<T = ()> = std::result::Result<T, Violation>;
 
 const SECOND: Duration = Duration::from_secs(1);
+const KEEP: Consent = Consent { doubtful: Some(Doubtful::Keep), without_laggards: false };
+const KEEP_WITHOUT_LAGGARDS: Consent = Consent { without_laggards: true, ..KEEP };
 
 /// Three machines with no cache and a leaf for each record, so that every read needs one page of its own.
 struct Stage {
@@ -375,7 +379,12 @@ fn a_leaf_is_not_emptied_because_its_older_copy_fails_to_read_for_a_while() -> R
         }
         stage
             .world
-            .revert_leaves_with(FIRST_GROUP, keys, &[behind], is_waived)?
+            .revert_leaves_with(
+                FIRST_GROUP,
+                keys,
+                &[behind],
+                Consent { without_laggards: is_waived, ..KEEP },
+            )?
             .expect("the leaves are reverted");
         assert_eq!(stage.value_of(key("m", 0))?.is_none(), is_waived);
     }
@@ -421,11 +430,13 @@ impl Stage {
         Ok(())
     }
 
-    /// Makes the machines find their damage, and does what `status` says.
+    /// Makes the machines find their damage, and does what `status` says, which allows no key to go back.
     fn follow_advice(&mut self) -> Result {
         self.restart_all()?;
         let keys = self.keys_to_give_up()?;
-        self.world.revert_leaves(FIRST_GROUP, keys, &[])?.expect("the leaves are reverted");
+        self.world
+            .revert_leaves_with(FIRST_GROUP, keys, &[], Consent::default())?
+            .expect("the leaves are reverted");
         self.world.settle()?;
         self.world.demand_all_is_well()
     }
@@ -493,7 +504,7 @@ fn a_revert_does_not_undo_a_write_that_came_after_the_leaf_was_read() -> Result 
         panic!("the leaf is there")
     };
     stage.write(Write::Delete { key: key("k", 1) })?;
-    let revert = GroupRequest::Revert(Reversion { keys, changed_at, records: part.newer.into() });
+    let revert = GroupRequest::Revert(Reversion { keys, changed_at, records: part.changes().into() });
     let reply =
         stage.world.ask(leader, &AdminRequest::Recover(RecoveryRequest::Live(FIRST_GROUP, revert)))?;
     assert_eq!(reply, Some(AdminReply::Recovery(RecoveryReply::Outdated)));
@@ -583,86 +594,113 @@ fn the_sound_pages_of_a_damaged_older_copy_are_kept() -> Result {
     stage.world.inject(Fault::Injure(behind, Injury::DamageNewestPage))?;
     stage.lose_all_but_older_copy(behind, "n")?;
     let keys = stage.keys_to_give_up()?;
-    stage.world.revert_leaves_with(FIRST_GROUP, keys, &[behind], true)?.expect("the leaves are reverted");
+    stage
+        .world
+        .revert_leaves_with(FIRST_GROUP, keys, &[behind], KEEP_WITHOUT_LAGGARDS)?
+        .expect("the leaves are reverted");
     assert_eq!(stage.value_of(key("b", 0))?, None);
     assert!(stage.value_of(key("a", 0))?.is_some());
     Ok(())
 }
 
-/// What is left of bug 25. Each test is expected to fail, at its last line.
-mod known_issues {
-    use super::*;
+/// Leaves a large page with three records, and a small one above it with `write`, which the machine `behind` misses.
+fn stacked(write: Write, behind: Option<usize>) -> Result<Stage> {
+    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    stage.fill("a", 3, 1000)?;
+    if let Some(behind) = behind {
+        stage.world.inject(Fault::Crash(stage.world.machines()[behind], Crash::Kill))?;
+        stage.world.run_for(3 * SECOND)?;
+    }
+    stage.write(write)?;
+    stage.world.run_for(3 * SECOND)?;
+    Ok(stage)
+}
 
-    /// Leaves a large page with three records, and a small one above it with `write`, which the machine `behind` misses.
-    fn stacked(write: Write, behind: Option<usize>) -> Result<Stage> {
+/// Adds a page to the leaf, and damages it on these machines.
+fn damage_a_later_page(stage: &mut Stage, machines: &[MachineId]) -> Result {
+    stage.fill("b", 1, 1)?;
+    machines.iter().try_for_each(|&id| stage.world.inject(Fault::Injure(id, Injury::DamageNewestPage)))
+}
+
+/// Checks that the command which `status` gives leaves the leaf as it is, and asks the operator to choose.
+fn assert_asks_about_doubtful_records(stage: &mut Stage, laggards: &[MachineId]) -> Result<Fences> {
+    let keys = stage.keys_to_give_up()?;
+    let result = stage.world.revert_leaves_with(FIRST_GROUP, keys.clone(), laggards, Consent::default())?;
+    assert!(matches!(&result, Err(Failure::Unfinished(why)) if why.contains("--doubtful")), "{result:?}");
+    assert_eq!(stage.keys_to_give_up()?, keys);
+    Ok(keys)
+}
+
+/// The damaged page has replaced one record and deleted another. Nothing tells them from the third.
+#[test]
+fn no_key_goes_back_and_no_sound_record_is_given_up_unless_the_operator_says_so() -> Result {
+    for choice in [Doubtful::Keep, Doubtful::Drop] {
         let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
         stage.fill("a", 3, 1000)?;
-        if let Some(behind) = behind {
-            stage.world.inject(Fault::Crash(stage.world.machines()[behind], Crash::Kill))?;
-            stage.world.run_for(3 * SECOND)?;
+        stage.write(Write::Put { key: key("a", 0), value: "new".into() })?;
+        stage.write(Write::Delete { key: key("a", 1) })?;
+        let machines = stage.world.machines();
+        damage_a_later_page(&mut stage, &machines)?;
+        stage.write(Write::Put { key: key("c", 0), value: "later".into() })?;
+        stage.restart_all()?;
+        let keys = assert_asks_about_doubtful_records(&mut stage, &[])?;
+
+        let consent = Consent { doubtful: Some(choice), ..Consent::default() };
+        stage.world.revert_leaves_with(FIRST_GROUP, keys, &[], consent)?.expect("the leaves are reverted");
+        assert_eq!(stage.value_of(key("a", 2))?.is_some(), choice == Doubtful::Keep);
+        assert_eq!(stage.value_of(key("c", 0))?, Some("later".into()));
+        if choice == Doubtful::Drop {
+            assert_eq!((stage.value_of(key("a", 0))?, stage.value_of(key("a", 1))?), (None, None));
         }
-        stage.write(write)?;
-        stage.world.run_for(3 * SECOND)?;
-        Ok(stage)
     }
+    Ok(())
+}
 
-    /// Adds a page to the leaf, and damages it on these machines.
-    fn damage_a_later_page(stage: &mut Stage, machines: &[MachineId]) -> Result {
-        stage.fill("b", 1, 1)?;
-        machines.iter().try_for_each(|&id| stage.world.inject(Fault::Injure(id, Injury::DamageNewestPage)))
+#[test]
+fn an_older_copy_does_not_undo_a_sound_write_beneath_a_damaged_page() -> Result {
+    let writes = [Write::Put { key: key("a", 1), value: "new".into() }, Write::Delete { key: key("a", 1) }];
+    for write in writes {
+        let mut stage = stacked(write.clone(), Some(2))?;
+        let machines = stage.world.machines();
+        damage_a_later_page(&mut stage, &machines[..2])?;
+        stage.restart_all()?;
+        let keys = assert_asks_about_doubtful_records(&mut stage, &machines[2..])?;
+        stage.world.revert_leaves(FIRST_GROUP, keys, &machines[2..])?.expect("the leaves are reverted");
+        assert_eq!(stage.value_of(key("a", 1))?.as_ref(), write.value());
     }
+    Ok(())
+}
 
-    #[test]
-    #[should_panic(expected = "a sound write was undone")]
-    fn an_older_copy_does_not_undo_a_sound_write_beneath_a_damaged_page() {
-        let run = || {
-            let mut stage = stacked(Write::Put { key: key("a", 1), value: "new".into() }, Some(2))?;
-            let machines = stage.world.machines();
-            damage_a_later_page(&mut stage, &machines[..2])?;
-            stage.restart_all()?;
-            let keys = stage.keys_to_give_up()?;
-            stage.world.revert_leaves(FIRST_GROUP, keys, &machines[2..])?.expect("the leaves are reverted");
-            stage.value_of(key("a", 1))
-        };
-        assert!(run().unwrap() == Some("new".into()), "a sound write was undone");
-    }
+#[test]
+fn a_delete_that_one_replica_can_read_beneath_a_damaged_page_is_kept() -> Result {
+    let mut stage = stacked(Write::Delete { key: key("a", 1) }, None)?;
+    let machines = stage.world.machines();
+    stage.world.inject(Fault::Injure(machines[0], Injury::DamageNewestPage))?;
+    damage_a_later_page(&mut stage, &machines[1..])?;
+    stage.follow_advice()?;
+    assert_eq!(stage.value_of(key("a", 1))?, None);
+    assert!(stage.value_of(key("a", 0))?.is_some() && stage.value_of(key("b", 0))?.is_some());
+    Ok(())
+}
 
-    #[test]
-    #[should_panic(expected = "a sound write was undone")]
-    fn a_delete_that_one_replica_can_read_beneath_a_damaged_page_is_kept() {
-        let run = || {
-            let mut stage = stacked(Write::Delete { key: key("a", 1) }, None)?;
-            let machines = stage.world.machines();
-            stage.world.inject(Fault::Injure(machines[0], Injury::DamageNewestPage))?;
-            damage_a_later_page(&mut stage, &machines[1..])?;
-            stage.follow_advice()?;
-            stage.value_of(key("a", 1))
-        };
-        assert!(run().unwrap().is_none(), "a sound write was undone");
-    }
-
-    /// The follower stops before it hears that the put is committed.
-    #[test]
-    #[should_panic(expected = "a sound write was undone")]
-    fn the_log_of_a_damaged_older_copy_is_kept() {
-        let run = || {
-            let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
-            stage.fill("a", 3, 100)?;
-            let (leader, behind) = (stage.world.leader_of(FIRST_GROUP), stage.follower_of(FIRST_GROUP));
-            let third = stage.world.machines().into_iter().find(|&id| id != behind && Some(id) != leader);
-            let third = third.expect("there are three");
-            stage.damage(&[behind], 1.0)?;
-            stage.world.inject(Fault::Pause(third))?;
-            stage.write(Write::Put { key: key("b", 0), value: "new".into() })?;
-            stage.world.inject(Fault::Resume(third))?;
-            stage.lose_all_but_older_copy(behind, "n")?;
-            let keys = stage.keys_to_give_up()?;
-            stage
-                .world
-                .revert_leaves_with(FIRST_GROUP, keys, &[behind], true)?
-                .expect("the leaves are reverted");
-            stage.value_of(key("b", 0))
-        };
-        assert!(run().unwrap().is_some(), "a sound write was undone");
-    }
+/// The follower stops before it hears that the put is committed.
+#[test]
+fn the_log_of_a_damaged_older_copy_is_kept() -> Result {
+    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    stage.fill("a", 3, 100)?;
+    let (leader, behind) = (stage.world.leader_of(FIRST_GROUP), stage.follower_of(FIRST_GROUP));
+    let third = stage.world.machines().into_iter().find(|&id| id != behind && Some(id) != leader);
+    let third = third.expect("there are three");
+    stage.damage(&[behind], 1.0)?;
+    stage.world.inject(Fault::Pause(third))?;
+    stage.write(Write::Put { key: key("b", 0), value: "new".into() })?;
+    stage.world.inject(Fault::Resume(third))?;
+    stage.lose_all_but_older_copy(behind, "n")?;
+    let keys = stage.keys_to_give_up()?;
+    stage
+        .world
+        .revert_leaves_with(FIRST_GROUP, keys, &[behind], KEEP_WITHOUT_LAGGARDS)?
+        .expect("the leaves are reverted");
+    assert_eq!(stage.value_of(key("b", 0))?, Some("new".into()));
+    Ok(())
 }

@@ -11,8 +11,8 @@ use rightlink_protocol::{MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::seed::{Mix, Operator, Workload};
 use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Fault, Injury, Party, Setup, World};
-use rightlink_tree::{GroupId, Key, Level};
-use rightlink_wire::{Op, Write};
+use rightlink_tree::{Fences, GroupId, Key, Level};
+use rightlink_wire::{Op, Outcome, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
 
@@ -243,34 +243,39 @@ fn machines_that_keep_no_watermark_are_noted() -> Result {
     Ok(())
 }
 
-/// What is left of bug 25, and so expected to fail. A leaf in a handoff cannot be split, and one answer does not hold this one.
+/// A leaf in a handoff cannot be split, and one answer does not hold this one.
 #[test]
-#[should_panic(expected = "only whole leaves can be reverted")]
-fn known_issue_a_large_leaf_in_a_handoff_can_be_reverted() {
-    let run = || {
-        let settings = Settings { leaf_bytes: 1 << 20, ..Settings::default() };
-        let mut world = World::new(Setup { machines: 6, settings, ..Setup::default() });
-        world.await_groups()?;
-        world.hold(Chore::Balance, 3600 * SECOND);
-        let client = world.add_client(ClientKind::Simple(NEAR[0]));
-        for number in 0..6 {
-            let write = Write::Put { key: format!("key {number}").into(), value: vec![7; 60_000].into() };
-            assert!(world.call(client, Op::Write { id: None, write }, 2 * SECOND)?.result.is_ok());
-        }
-        world.run_for(10 * SECOND)?;
-        assert!(is_written(&mut world, NEAR[0], "later")?);
-        world.run_for(10 * SECOND)?;
-        strand_first_leaves(&mut world, 0)?;
-        world.run_for(10 * SECOND)?;
-        for machine in NEAR {
-            world.inject(Fault::Crash(machine, Crash::Kill))?;
-            world.inject(Fault::Injure(machine, Injury::DamageNewestPage))?;
-        }
-        world.heal();
-        world.run_for(3 * SECOND)?;
-        let advice = assert_reported(&mut world, "--in-handoff 1 --yes")?;
-        let [Advice::Delete(leaves)] = &advice[..] else { panic!("{advice:?}") };
-        world.revert_leaves(FIRST_GROUP, leaves.keys.clone(), &[])
-    };
-    run().unwrap().unwrap();
+fn a_large_leaf_in_a_handoff_can_be_reverted() -> Result {
+    let settings = Settings { leaf_bytes: 1 << 20, ..Settings::default() };
+    let mut world = World::new(Setup { machines: 6, settings, ..Setup::default() });
+    world.await_groups()?;
+    world.hold(Chore::Balance, 3600 * SECOND);
+    let client = world.add_client(ClientKind::Simple(NEAR[0]));
+    let keys = || (0..12).map(|number| Bytes::from(format!("key {number:02}")));
+    for key in keys() {
+        let write = Write::Put { key, value: vec![7; 60_000].into() };
+        assert!(world.call(client, Op::Write { id: None, write }, 2 * SECOND)?.result.is_ok());
+    }
+    world.run_for(10 * SECOND)?;
+    assert!(is_written(&mut world, NEAR[0], "later")?);
+    world.run_for(10 * SECOND)?;
+    strand_first_leaves(&mut world, 0)?;
+    world.run_for(10 * SECOND)?;
+    for machine in NEAR {
+        world.inject(Fault::Crash(machine, Crash::Kill))?;
+        world.inject(Fault::Injure(machine, Injury::DamageNewestPage))?;
+    }
+    world.heal();
+    world.run_for(3 * SECOND)?;
+    let advice = assert_reported(&mut world, "--in-handoff 1 --yes")?;
+    let [Advice::Delete(leaves)] = &advice[..] else { panic!("{advice:?}") };
+    let narrowed = Fences::new(b"", Some(b"key 07"));
+    assert!(world.revert_leaves(FIRST_GROUP, narrowed, &[])?.is_err());
+    world.revert_leaves(FIRST_GROUP, leaves.keys.clone(), &[])?.expect("the leaf is reverted");
+    assert_well_once_healed(&mut world)?;
+    for key in keys() {
+        let read = world.call(client, Op::Get { key }, 2 * SECOND)?.result;
+        assert!(matches!(read, Ok(Outcome::Value(Some(value))) if value.len() == 60_000));
+    }
+    Ok(())
 }

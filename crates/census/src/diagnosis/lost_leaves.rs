@@ -98,7 +98,7 @@ impl LostLeaves {
         let laggards =
             self.copies(census).map(|copies| copies.laggards).filter(|laggards| !laggards.is_empty());
         let kept = laggards.map_or(String::new(), |laggards| {
-            format!(" (they go back to the older copy on {}, where it has them)", addresses(census, laggards))
+            format!(" (the command asks what to do with the older copy on {})", addresses(census, laggards))
         });
         format!(
             "{condition}, give up these records{kept}, and then bring back what a backup has of them with restore --merge: \

@@ -8,7 +8,9 @@ use rightlink_census::Fleet;
 use rightlink_census::diagnosis::past_losses;
 use rightlink_census::fleet::for_each;
 use rightlink_client::ScanKey;
-use rightlink_protocol::recovery::{Action, Failure, LostGroup, Plan, Procedure, Progress, RunId, Waivers};
+use rightlink_protocol::recovery::{
+    Action, Doubtful, Failure, LostGroup, Plan, Procedure, Progress, RunId, Waivers,
+};
 use rightlink_protocol::roster::is_roster_group;
 use rightlink_protocol::{Limits, Time};
 use rightlink_tree::GroupId;
@@ -109,6 +111,19 @@ fn tell(progress: &Progress) {
         }
         Progress::GivenUp(keys) => {
             note(format!("A leaf cannot be read, and is given up: {}", ScanKey::show_range(keys)))
+        }
+        Progress::Doubtful { keys, records, choice } => note(format!(
+            "{} {} that a damaged page may have replaced or deleted: {}",
+            match choice {
+                None => "Left a leaf as it is, for",
+                Some(Doubtful::Keep) => "Keeping",
+                Some(Doubtful::Drop) => "Giving up",
+            },
+            count(*records, "record"),
+            ScanKey::show_range(keys)
+        )),
+        Progress::OlderCopyGivenUp(machine) => {
+            note(format!("{machine} does not answer, so the rest of its older copy is given up."))
         }
         Progress::Salvaged { records } => note(format!("Salvaged {}.", count(*records, "record"))),
     }

@@ -6,7 +6,7 @@ use rightlink_census::Census;
 use rightlink_census::diagnosis::{Copies, LostLeaves};
 use rightlink_client::{Client, ScanKey};
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::recovery::Procedure;
+use rightlink_protocol::recovery::{self, Doubtful, Procedure};
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::Address;
 
@@ -14,7 +14,7 @@ use super::accept_loss;
 use crate::confirm::{self, Consent};
 use crate::failure::{Exit, Result};
 use crate::notation::Notation;
-use crate::output::{list, note};
+use crate::output::note;
 use crate::target::{self, Target};
 
 #[derive(clap::Args)]
@@ -30,12 +30,16 @@ pub struct Args {
     /// The first key to keep, written likewise [default: the end]
     #[arg(long, value_name = "K")]
     to: Option<String>,
-    /// Go ahead only if no replica can read the range, and keep its sound pages and any older copy. Use it as `rightlink status` gives it
+    /// Go ahead only if no replica can read the range, and keep the writes that are known to be the latest. Use it as `rightlink status` gives it
     #[arg(long, conflicts_with = "key")]
     unreadable: bool,
     /// Go ahead although the disk of this machine is away and may hold a sound copy, or cannot read its older one
     #[arg(long, value_name = "ADDR", requires = "unreadable", value_parser = target::address)]
     without: Vec<Address>,
+    /// What to do with records that can be read, but that a damaged page may have replaced or deleted [default: leave
+    /// their leaves as they are, and name them]
+    #[arg(long, value_name = "WHAT", requires = "unreadable")]
+    doubtful: Option<Choice>,
     /// Give up only leaves that this group was handing to another when they became unreadable. Use it as `rightlink
     /// status` gives it
     #[arg(long, value_name = "GROUP", conflicts_with = "key")]
@@ -46,8 +50,16 @@ pub struct Args {
     notation: Notation,
 }
 
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Choice {
+    /// Serve the newest that can be read, although it may be out of date or deleted
+    Keep,
+    /// Give them up, so that `restore --merge` can fill their keys
+    Drop,
+}
+
 pub async fn run(target: &Target, args: Args) -> Result {
-    let Args { key, from, to, unreadable, without, in_handoff, consent, notation } = args;
+    let Args { key, from, to, unreadable, without, doubtful, in_handoff, consent, notation } = args;
     if let Some(key) = key {
         let key = notation.key(&key)?;
         return Ok(target.client().await?.delete(key).await?);
@@ -66,25 +78,28 @@ pub async fn run(target: &Target, args: Args) -> Result {
         note(format!("Every record in {shown} is to be deleted."));
         confirm::show(&client, &range).await;
     }
-    if unreadable {
+    let doubtful = doubtful.map(|choice| match choice {
+        Choice::Keep => Doubtful::Keep,
+        Choice::Drop => Doubtful::Drop,
+    });
+    if doubtful == Some(Doubtful::Keep) {
         note(
-            "The writes that came after the damaged pages are kept. Any other key may lose its record or go back to an \
-             earlier one, even if it was deleted, and `restore --merge` does not overwrite that.",
+            "A key whose latest write cannot be read may go back to an earlier record, even if it was deleted, and \
+             `restore --merge` does not overwrite that.",
         );
+    } else if unreadable {
+        note("The writes that are known to be the latest are kept. No key goes back to an earlier record.");
+    } else if in_handoff.is_some() {
+        note("Without --unreadable, the sound pages of these leaves are given up too.");
     }
     consent.require()?;
     if unreadable {
         let (census, copies) = require_lost(target, &range, in_handoff, &without).await?;
         let [holders, laggards]: [Vec<_>; 2] = [copies.holders, copies.laggards]
             .map(|machines| machines.into_iter().map(|machine| census.address(machine)).collect());
-        if !laggards.is_empty() {
-            note(format!(
-                "They go back to the older copy on {}, which lacks the latest writes.",
-                list(&laggards)
-            ));
-        }
-        let may_give_up = laggards.iter().all(|laggard| without.contains(laggard));
-        let procedure = Procedure::revert_leaves(copies.group, range, holders, laggards, may_give_up);
+        let without_laggards = laggards.iter().all(|laggard| without.contains(laggard));
+        let allowed = recovery::Consent { without_laggards, doubtful };
+        let procedure = Procedure::revert_leaves(copies.group, range, holders, laggards, allowed);
         return accept_loss::drive(&target.fleet()?, procedure, true).await.map(drop);
     }
     if let Some(group) = in_handoff {

@@ -165,8 +165,7 @@ impl Replica<'_> {
             let RecoveryReply::SoundPart { keys, part, .. } = self.ask(request).await? else {
                 return Err(unexpected(self.connection.address()));
             };
-            let mut records = part.older.unwrap_or_default();
-            part.newer.iter().for_each(|change| records.apply(change));
+            let records = part.changes();
             rest = wanted.without(&keys).next();
             remnants.push(Remnant { fences: keys, version: Version::default(), records: records.into() });
         }

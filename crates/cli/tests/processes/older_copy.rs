@@ -18,7 +18,7 @@ fn find_marker(cluster: &Cluster, machine: usize) -> Option<(PathBuf, u64)> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_command_that_status_gives_keeps_the_records_of_the_older_copy() {
+async fn the_command_that_status_gives_asks_before_it_goes_back_to_the_older_copy() {
     let cluster = Cluster::up(3, "");
     cluster.run("put older kept").succeeds();
     // The third machine then has the put, but only in its log, and will not know after a restart that it was committed.
@@ -42,15 +42,19 @@ async fn the_command_that_status_gives_keeps_the_records_of_the_older_copy() {
     }
     cluster.local_command("up").succeeds();
 
-    let mut was_advised = false;
+    let (mut was_advised, mut was_asked) = (false, false);
     until("status has no more commands to give", || {
         let status = cluster.run("status").stdout;
-        was_advised |= status.contains("they go back to the older copy");
-        let command = status.split('`').find_map(|words| words.strip_prefix("rightlink delete"));
-        command.inspect(|flags| _ = rightlink(&format!("delete {flags}")));
+        was_advised |= status.contains("what to do with the older copy");
+        if let Some(flags) = status.split('`').find_map(|words| words.strip_prefix("rightlink delete")) {
+            let choice = if was_asked { " --doubtful keep" } else { "" };
+            let ran = rightlink(&format!("delete {flags}{choice}"));
+            was_asked |= ran.code == Some(4) && ran.stderr.contains("Add `--doubtful keep`");
+        }
         was_advised && status.contains("All is well.")
     })
     .await;
+    assert!(was_asked, "the leaf went back without the operator's word");
     assert_eq!(cluster.run("get older").stdout.trim(), "kept");
     assert_eq!(cluster.run("get newer").code, Some(1));
 }

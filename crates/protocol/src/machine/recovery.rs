@@ -7,9 +7,9 @@ use super::Machine;
 use super::operator::{Sequel, invalid};
 use crate::admin::{AdminReply, Position};
 use crate::ops::recover;
-use crate::persist::LogRecord;
+use crate::persist::{LogRecord, Unread};
 use crate::query::Ask;
-use crate::recovery::RecoveryRequest;
+use crate::recovery::{RecoveryReply, RecoveryRequest};
 use crate::roster::{Change, Roster};
 
 impl Machine {
@@ -83,19 +83,22 @@ impl Machine {
                  ask `rightlink status` again"
             )));
         }
-        let page = replica.read_older_copy(&keys, &mut self.env);
-        page.map(Sequel::Answer)
-            .map_err(|_| Outcome::failed(FailureKind::Busy, "the machine is still reading its copy"))
+        let part = replica.read_older_copy(&keys, &mut self.env);
+        self.reply_with_sound_part(part)
     }
 
     fn read_sound_part(&mut self, group: GroupId, keys: &Fences) -> Result<Sequel, Outcome> {
         let replica = self.replicas.get(group);
         let replica =
             replica.ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
+        let part = recover::read_sound_part(keys, &replica.core().state.nodes, &mut self.env.pages);
+        self.reply_with_sound_part(part)
+    }
+
+    fn reply_with_sound_part(&self, part: Result<RecoveryReply, Unread>) -> Result<Sequel, Outcome> {
         if self.env.pages.may_have_stalled() {
             return Err(Outcome::failed(FailureKind::Busy, "the machine's disk may have stalled"));
         }
-        let part = recover::read_sound_part(keys, &replica.core().state.nodes, &mut self.env.pages);
         part.map(|part| Sequel::Reply(AdminReply::Recovery(part)))
             .map_err(|_| Outcome::failed(FailureKind::Busy, "the machine is still reading its copy"))
     }

@@ -142,7 +142,7 @@ pub fn apply(command: Command<'_>, at: Index, state: &mut GroupState, limits: &L
         Command::ForgetGroup { gone, edition } => retire::forget(gone, edition, at, state),
         Command::Fence(fence) => recover::fence(&fence, state),
         Command::Adopt(adoption) => recover::adopt(adoption, at, state),
-        Command::Revert(reversion) => recover::revert(reversion, at, &mut state.nodes),
+        Command::Revert(reversion) => recover::revert(reversion, at, state),
         Command::Resume(recovery) => recover::resume(recovery, state),
         Command::Probe => Applied::Nothing,
         Command::Roster(change) => match &mut state.ledger.roster {

@@ -113,22 +113,34 @@ pub fn is_needless_revert(request: &GroupRequest, nodes: &Nodes, pages: &Pages) 
 }
 
 /// Gives a leaf other records, unless that would undo a write. It stays in its handoff if it is in one.
-pub fn revert(Reversion { keys, changed_at, records }: Reversion, at: Index, nodes: &mut Nodes) -> Applied {
-    let leaf = nodes.covering(Level::LEAF, Point::At(&keys.low));
-    let Some(leaf) = leaf.filter(|leaf| leaf.changed_at == changed_at && leaf.fences().encloses(&keys))
+///
+/// A leaf that is too large for one entry is split. One in a handoff cannot be, so its parts are gathered until the last.
+pub fn revert(mut reversion: Reversion, at: Index, state: &mut GroupState) -> Applied {
+    let GroupState { nodes, ledger, .. } = state;
+    let leaf = nodes.covering(Level::LEAF, Point::At(&reversion.keys.low));
+    let Some(leaf) = leaf
+        .filter(|leaf| leaf.changed_at == reversion.changed_at && leaf.fences().encloses(&reversion.keys))
     else {
         return reply(RecoveryReply::Outdated);
     };
-    let (key, cut) = (leaf.key(), keys.high.key().filter(|_| keys.high < leaf.fences().high));
-    if leaf.fences().low != keys.low || (leaf.leaving && cut.is_some()) {
-        let reason = "only whole leaves can be reverted, so use the range that `rightlink status` gives now";
-        return Applied::Done(Outcome::failed(FailureKind::Invalid, reason));
+    let is_of_leaf =
+        |begun: &mut Reversion| begun.changed_at == leaf.changed_at && begun.keys.low == leaf.fences().low;
+    if let Some(begun) = ledger.partial_reversion.take_if(is_of_leaf) {
+        reversion = reversion.joined_to(&begun);
     }
-    if let Some(cut) = cut {
+    if leaf.fences().low != reversion.keys.low {
+        return Applied::Done(Outcome::failed(FailureKind::Invalid, Reversion::NOT_WHOLE));
+    }
+    let (key, is_partial) = (leaf.key(), reversion.keys.high < leaf.fences().high);
+    if is_partial && leaf.leaving {
+        ledger.partial_reversion = Some(reversion);
+        return reply(RecoveryReply::Incomplete);
+    }
+    if let Some(cut) = reversion.keys.high.key().filter(|_| is_partial) {
         split::half_split(&key, std::slice::from_ref(cut), at, nodes);
     }
     let Node { header, duties, leaving, .. } = nodes.remove(&key);
-    nodes.insert(Node { duties, leaving, ..build(header, Contents::Records(records), at) });
+    nodes.insert(Node { duties, leaving, ..build(header, Contents::Records(reversion.records), at) });
     Applied::Done(AdminReply::Done.into())
 }
 
@@ -138,11 +150,9 @@ pub fn read_sound_part(keys: &Fences, nodes: &Nodes, pages: &mut Pages) -> Resul
     let Some((node, mut keys)) = node.and_then(|node| Some((node, node.fences().intersect(keys)?))) else {
         return Ok(RecoveryReply::Outdated);
     };
-    let SoundPart { older, newer } = node.leaf().expect("the lowest level").sound_part(&keys, pages)?;
-    for records in older.iter().chain([&newer]) {
-        keys.high = end_of_part(records, &keys, SOUND_PART_BYTES);
-    }
-    let part = SoundPart { older: older.map(|older| older.clip(&keys)), newer: newer.clip(&keys) };
+    let mut part = node.leaf().expect("the lowest level").sound_part(&keys, node.changed_at, pages)?;
+    keys.high = end_of_part(&part.changes(), &keys, SOUND_PART_BYTES);
+    part.deltas.iter_mut().for_each(|delta| delta.changes = delta.changes.clip(&keys));
     Ok(RecoveryReply::SoundPart { keys, changed_at: node.changed_at, part })
 }
 
@@ -184,25 +194,27 @@ pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outco
     Ok(AdminReply::Recovery(reply).into())
 }
 
-/// Reads a page of the leaves of a replica that is behind, as they would be after the [rest of its log](preview).
-pub fn list_older_copy(
+/// Does as [`read_sound_part`] for a replica that is behind, with the leaf as it would be after the
+/// [rest of its log](preview). For keys of which it has no leaf, the part has no delta.
+pub fn read_older_copy(
     keys: &Fences,
     consensus: &Consensus,
     state: &GroupState,
     env: &mut Env,
-) -> Result<Outcome, Unread> {
-    let beyond = state.nodes.overlapping(Level::LEAF, keys).nth(LEAVES_PER_PAGE);
-    let rest = beyond.map(|leaf| leaf.fences().low.clone());
-    let keys = Fences { low: keys.low.clone(), high: rest.clone().map_or(keys.high.clone(), High::Key) };
+) -> Result<RecoveryReply, Unread> {
+    let mut keys = keys.clone();
+    if let Some(first) = state.nodes.overlapping(Level::LEAF, &keys).next() {
+        keys.high = keys.high.min(first.fences().high.clone());
+    }
     let applied = consensus.applied().index;
     let unapplied: Vec<_> = consensus.entries_after(applied).collect();
-    let mut nodes =
-        preview::leaves_after(&keys, applied, &unapplied, state, &env.roster.settings, &env.limits);
-    let mut page = page_of_leaves(&keys, &mut nodes, env)?;
-    if let RecoveryReply::Remnants { next: next @ None, .. } = &mut page {
-        *next = rest;
+    let nodes = preview::leaves_after(&keys, applied, &unapplied, state, &env.roster.settings, &env.limits);
+    match nodes.overlapping(Level::LEAF, &keys).next().map(|first| &first.fences().low) {
+        Some(low) if *low <= keys.low => return read_sound_part(&keys, &nodes, &mut env.pages),
+        Some(low) => keys.high = High::Key(low.clone()),
+        None => {}
     }
-    Ok(AdminReply::Recovery(page).into())
+    Ok(RecoveryReply::SoundPart { keys, changed_at: Index::default(), part: SoundPart::default() })
 }
 
 fn page_of_facts(mut all: impl Iterator<Item = Fact>) -> RecoveryReply {

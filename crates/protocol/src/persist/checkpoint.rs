@@ -101,7 +101,7 @@ impl Checkpoint {
         let body = match &mut node.body {
             Body::Interior(children) => Body::Interior(children.clone()),
             Body::Leaf(leaf) => {
-                let row = leaf.save(&mut env.pages);
+                let row = leaf.save(node.changed_at, &mut env.pages);
                 if let Some(memory) = leaf.offer_to_cache() {
                     env.cache.admit(group, key.1.clone(), memory);
                 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rightlink_tree::{Fact, Fences, GroupId, Header, Key, Level, Records, Version};
+use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, Records, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
@@ -25,7 +25,7 @@ pub enum RecoveryRequest {
     /// Reads a page of the leaves in this machine's own replica of a lost group. It fails unless the replica's log
     /// reaches this position, since the machine may have restarted on another disk.
     Remains(GroupId, Fences, Position),
-    /// Reads a page of the leaves in this machine's own replica of a live group, however far behind it is.
+    /// The same as `SoundPart`, for a replica that is behind. It includes what that has logged and not applied.
     OlderCopy(GroupId, Fences),
     /// Tells the roster that the salvage reads no more of these lost groups' logs than this.
     NoteSalvage(BTreeMap<GroupId, Position>),
@@ -51,11 +51,28 @@ pub enum GroupRequest {
 /// A log entry that replaces the records of a damaged leaf with those that could be read.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reversion {
-    /// They begin where the leaf does. If they end sooner, the rest is split off and stays as it is.
+    /// They begin where the leaf does. If they end sooner, the rest is split off and stays as it is. A leaf in a handoff
+    /// instead waits for further entries, each of which begins where the last ended.
     pub keys: Fences,
     /// The entry that had last changed the leaf when it was read. If there is a later one, nothing is replaced.
     pub changed_at: Index,
     pub records: Arc<Records>,
+}
+
+impl Reversion {
+    pub(crate) const NOT_WHOLE: &str =
+        "only whole leaves can be reverted, so use the range that `rightlink status` gives now";
+
+    /// Puts the earlier parts of the same leaf in front, unless that would leave a gap. A part may come twice.
+    pub(crate) fn joined_to(self, begun: &Reversion) -> Reversion {
+        if begun.keys.high < High::Key(self.keys.low.clone()) {
+            return self;
+        }
+        let mut records = begun.records.clip(&Fences::new(&begun.keys.low, Some(&self.keys.low)));
+        self.records.iter().for_each(|record| _ = records.insert(record));
+        let keys = Fences { low: begun.keys.low.clone(), high: self.keys.high };
+        Reversion { keys, records: records.into(), ..self }
+    }
 }
 
 /// A log entry after which a group takes nothing from a lost group, and gives nothing to any group.
@@ -148,6 +165,8 @@ pub enum RecoveryReply {
     },
     /// The replica has no leaf for the key, or the leaf has changed since it was read.
     Outdated,
+    /// The leaf is in a handoff, and is not reverted until the rest of its records have come.
+    Incomplete,
 }
 
 /// Roughly how many bytes it takes to encode something that has these fences, apart from its records.

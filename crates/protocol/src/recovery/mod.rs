@@ -28,6 +28,7 @@ mod procedure;
 mod rebuild;
 mod revert;
 mod salvage;
+mod sound_parts;
 mod steps;
 
 pub(crate) use self::messages::overhead;
@@ -37,5 +38,6 @@ pub use self::messages::{
 };
 pub use self::plan::{LostGroup, Plan};
 pub use self::procedure::{Action, Failure, Procedure, Progress, Waivers};
+pub use self::revert::{Consent, Doubtful};
 pub use crate::roster::{RecoveryNumber, RunId};
-pub use crate::state::SoundPart;
+pub use crate::state::{Delta, SoundPart};

@@ -11,7 +11,7 @@ use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::Address;
 
 use super::link::Link;
-use super::{Plan, RunId, revert, steps};
+use super::{Consent, Doubtful, Plan, RunId, revert, steps};
 use crate::admin::{AdminReply, AdminRequest};
 use crate::roster::Ranges;
 use crate::{Limits, Time};
@@ -64,6 +64,11 @@ pub enum Progress {
     GivenUp(Fences),
     /// This run has taken so many records from the survivors.
     Salvaged { records: u64 },
+    /// So many records within these keys can be read, but a damaged page may have replaced or deleted them. Without a
+    /// `choice` of the operator's, their leaf stays as it is.
+    Doubtful { keys: Fences, records: u64, choice: Option<Doubtful> },
+    /// This laggard does not answer, and the run goes on without its older copy, as the operator has allowed.
+    OlderCopyGivenUp(Address),
 }
 
 /// Why a run ended early.
@@ -99,19 +104,18 @@ impl Procedure {
         Procedure { link, steps: Box::pin(steps) }
     }
 
-    /// Prepares to give up the damaged pages of the leaves of `group` within `keys`. It keeps what the `holders` can read
-    /// of those leaves, and the older copy of the `laggards`. The holders are the current replicas that answer, and there
-    /// must be one at least. The laggards have fallen behind, and the newest comes first. A leaf that they cannot read
-    /// either is reverted only if `may_give_up`.
+    /// Prepares to give up the damaged pages of the leaves of `group` within `keys`. It keeps the writes that the `holders`
+    /// can read and that are known to be the latest. The holders are the current replicas that answer, and there must be one
+    /// at least. The `laggards` have fallen behind, and may have an older copy.
     pub fn revert_leaves(
         group: GroupId,
         keys: Fences,
         holders: Vec<Address>,
         laggards: Vec<Address>,
-        may_give_up: bool,
+        consent: Consent,
     ) -> Procedure {
         let link = Link::default();
-        let steps = revert::run(link.clone(), group, keys, holders, laggards, may_give_up);
+        let steps = revert::run(link.clone(), group, keys, holders, laggards, consent);
         Procedure { link, steps: Box::pin(async { steps.await.map_err(Failure::Unfinished) }) }
     }
 

@@ -24,7 +24,7 @@ use super::{GroupRequest, Listing, RecoveryReply, RecoveryRequest, Remnant};
 use crate::admin::{AdminReply, Position};
 
 /// A read error may pass, and machines read a damaged page again every second. Only after this is a leaf unreadable.
-const TIME_TO_REREAD: Duration = Duration::from_secs(3);
+pub const TIME_TO_REREAD: Duration = Duration::from_secs(3);
 
 /// A place where leaves without an owner may be found.
 pub enum Source {
@@ -32,8 +32,6 @@ pub enum Source {
     Survivor(Address, GroupId, Position),
     /// A live group that let go of leaves, and never heard that the lost group had taken them.
     Giver(GroupId),
-    /// This machine's replica of a live group, which has fallen behind.
-    Laggard(Address, GroupId),
 }
 
 /// Reads one range from left to right.
@@ -165,7 +163,7 @@ impl<'a> Salvage<'a> {
 impl Source {
     /// The group whose leaves it holds.
     fn group(&self) -> GroupId {
-        let (Source::Survivor(_, group, _) | Source::Giver(group) | Source::Laggard(_, group)) = self;
+        let (Source::Survivor(_, group, _) | Source::Giver(group)) = self;
         *group
     }
 
@@ -179,9 +177,6 @@ impl Source {
         match *self {
             Source::Survivor(ref machine, group, last_logged) => {
                 Call::new(slice::from_ref(machine), RecoveryRequest::Remains(group, keys, last_logged))
-            }
-            Source::Laggard(ref machine, group) => {
-                Call::new(slice::from_ref(machine), RecoveryRequest::OlderCopy(group, keys))
             }
             Source::Giver(group) => {
                 Call::to_group(machines, group, GroupRequest::List(Listing::Leaves(keys)))

@@ -1,7 +1,6 @@
 //! What a replica tells operators of itself.
 
 use rightlink_tree::{Fences, Level};
-use rightlink_wire::Outcome;
 
 use super::mates::NoHorizon;
 use super::{Core, Replica};
@@ -11,6 +10,7 @@ use crate::env::Env;
 use crate::ops::recover;
 use crate::persist::Unread;
 use crate::query::Outlook;
+use crate::recovery::RecoveryReply;
 
 /// Bound what one replica adds to its machine's status.
 const RUNS_SHOWN: usize = 256;
@@ -67,9 +67,9 @@ impl Replica {
         })
     }
 
-    /// Reads a page of this replica's own leaves, however far behind it is.
-    pub fn read_older_copy(&self, keys: &Fences, env: &mut Env) -> Result<Outcome, Unread> {
-        recover::list_older_copy(keys, &self.core.consensus, &self.core.state, env)
+    /// Reads what is sound of this replica's own leaf at the start of `keys`, however far behind it is.
+    pub fn read_older_copy(&self, keys: &Fences, env: &mut Env) -> Result<RecoveryReply, Unread> {
+        recover::read_older_copy(keys, &self.core.consensus, &self.core.state, env)
     }
 
     fn repair_status(&self, env: &Env) -> RepairStatus {

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use rightlink_tree::{Fences, Record, Records};
 use serde::{Deserialize, Serialize};
 
+use crate::Index;
 use crate::persist::{Page, Pages, Unread};
 use crate::storage::PageId;
 
@@ -30,6 +31,8 @@ pub struct Leaf {
     /// replaces them, so that late uploads do not pile up until the whole leaf has to be rewritten.
     upper: Option<Arc<Records>>,
     size: Size,
+    /// See [`SoundPart::merged_at`].
+    merged_at: Index,
     /// Read since the cache last looked.
     used: bool,
     /// How many bytes of the image the cache has counted.
@@ -41,6 +44,8 @@ struct Layer<P> {
     page: P,
     /// Set if only a part of the page belongs to this leaf.
     clip: Option<Box<Fences>>,
+    /// The entry that had last changed the leaf when the page was made.
+    as_of: Index,
 }
 
 /// Exact while the leaf is in memory. Otherwise each write is taken for a new key.
@@ -55,15 +60,46 @@ pub struct Size {
 pub struct LeafRow {
     layers: Vec<Layer<PageId>>,
     size: Size,
+    merged_at: Index,
 }
 
 /// What one replica can still read of a leaf.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SoundPart {
-    /// The records beneath the last damaged page, which may have changed them. `None` if no page is damaged.
-    pub older: Option<Records>,
-    /// The puts and deletes above the last damaged page. Each is the latest write to its key.
-    pub newer: Records,
+    /// One for each run of sound pages, oldest first. The last ends at the leaf's last change, and may be empty. A key is
+    /// only in the last delta that changed it.
+    pub deltas: Vec<Delta>,
+    /// The leaf may have absorbed an empty neighbour at this entry. No delta has the deletes that emptied that neighbour.
+    pub merged_at: Index,
+}
+
+/// The puts and deletes that a leaf took in some span of its group's log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    /// The span begins after this entry. If there is none, the changes are all that the leaf held.
+    pub after: Option<Index>,
+    pub up_to: Index,
+    pub changes: Records,
+}
+
+impl SoundPart {
+    /// Whether no page is damaged.
+    pub fn is_whole(&self) -> bool {
+        self.deltas.iter().all(|delta| delta.after.is_none())
+    }
+
+    /// The last put or delete of each key that can be read. A damaged page may have a later one.
+    pub fn changes(&self) -> Records {
+        let mut all = Records::default();
+        self.deltas.iter().flat_map(|delta| delta.changes.iter()).for_each(|change| _ = all.insert(change));
+        all
+    }
+}
+
+impl<P> Layer<P> {
+    fn map_page<Q>(&self, convert: impl FnOnce(&P) -> Q) -> Layer<Q> {
+        Layer { page: convert(&self.page), clip: self.clip.clone(), as_of: self.as_of }
+    }
 }
 
 impl Size {
@@ -82,9 +118,9 @@ impl Leaf {
     }
 
     /// A leaf that goes straight to disk.
-    pub fn spilled(image: Arc<Records>, pages: &mut Pages) -> Leaf {
+    pub fn spilled(image: Arc<Records>, changed_at: Index, pages: &mut Pages) -> Leaf {
         let mut leaf = Leaf::new(image);
-        leaf.save(pages);
+        leaf.save(changed_at, pages);
         leaf.evict();
         leaf
     }
@@ -93,12 +129,13 @@ impl Leaf {
         if row.layers.is_empty() {
             return Leaf::empty();
         }
-        let layers = row.layers.into_iter().map(|layer| Layer { page: adopt(layer.page), clip: layer.clip });
-        Leaf::stacked(layers.collect(), row.size)
+        let layers = row.layers.iter().map(|layer| layer.map_page(|&id| adopt(id)));
+        Leaf { merged_at: row.merged_at, ..Leaf::stacked(layers.collect(), row.size) }
     }
 
     fn stacked(layers: Vec<Layer<Page>>, size: Size) -> Leaf {
-        Leaf { layers, patch: None, image: None, upper: None, size, used: false, cached: 0 }
+        let merged_at = Index::default();
+        Leaf { layers, patch: None, image: None, upper: None, size, merged_at, used: false, cached: 0 }
     }
 
     pub fn size(&self) -> Size {
@@ -135,6 +172,11 @@ impl Leaf {
         }
     }
 
+    /// Notes that the entry `at` has given the leaf the keys of an empty neighbour.
+    pub fn note_merge(&mut self, at: Index) {
+        self.merged_at = at;
+    }
+
     fn reopen_upper(&mut self) {
         if let Some(upper) = self.upper.take() {
             self.layers.truncate(1);
@@ -155,10 +197,11 @@ impl Leaf {
         }
         let share = |layer: &Layer<Page>| {
             let clip = layer.clip.as_ref().map_or(Some(fences.clone()), |clip| clip.intersect(fences))?;
-            Some(Layer { page: layer.page.clone(), clip: Some(Box::new(clip)) })
+            Some(Layer { page: layer.page.clone(), clip: Some(Box::new(clip)), as_of: layer.as_of })
         };
         let size = Size { records: self.size.records / parts, bytes: self.size.bytes / parts };
         let mut part = Leaf::stacked(self.layers.iter().filter_map(share).collect(), size);
+        part.merged_at = self.merged_at;
         part.patch = self.patch.as_ref().map(|patch| Arc::new(patch.clip(fences)));
         if part.layers.is_empty() { Leaf::new(part.combine(Vec::new())) } else { part }
     }
@@ -222,23 +265,42 @@ impl Leaf {
     }
 
     /// Reads the pages that are not damaged, and returns what they and the patch hold within `keys`.
-    pub fn sound_part(&self, keys: &Fences, pages: &mut Pages) -> Result<SoundPart, Unread> {
+    pub fn sound_part(
+        &self,
+        keys: &Fences,
+        changed_at: Index,
+        pages: &mut Pages,
+    ) -> Result<SoundPart, Unread> {
+        let begin = |after| Delta { after, up_to: changed_at, changes: Records::default() };
         if let Some(image) = &self.image {
-            return Ok(SoundPart { older: None, newer: image.clip(keys) });
+            let deltas = vec![Delta { changes: image.clip(keys), ..begin(None) }];
+            return Ok(SoundPart { deltas, merged_at: self.merged_at });
         }
         let sound: Vec<_> = self.pages().filter(|page| !pages.damaged().contains(page)).collect();
         pages.request(sound.iter().copied())?;
-        let (mut older, mut newer) = (None::<Records>, Records::default());
+        let (mut deltas, mut top, mut beneath) = (Vec::<Delta>::new(), begin(None), None);
+        let add = |change: Record<'_>, top: &mut Delta, earlier: &mut Vec<Delta>| {
+            earlier.iter_mut().for_each(|delta| delta.changes.remove(change.key));
+            top.changes.insert(change);
+        };
         for layer in &self.layers {
             if !sound.contains(&layer.page.id()) {
-                let older = older.get_or_insert_default();
-                std::mem::take(&mut newer).iter().for_each(|change| older.apply(change));
-            } else if let Some(clip) = keys.intersect(layer.clip.as_deref().unwrap_or(keys)) {
-                pages.share(layer.page.id()).within(&clip).for_each(|change| _ = newer.insert(change));
+                let ended = std::mem::replace(&mut top, begin(Some(layer.as_of)));
+                deltas.extend(beneath.take().map(|up_to| Delta { up_to, ..ended }));
+                continue;
+            }
+            beneath = Some(layer.as_of);
+            if let Some(clip) = keys.intersect(layer.clip.as_deref().unwrap_or(keys)) {
+                pages
+                    .share(layer.page.id())
+                    .within(&clip)
+                    .for_each(|change| add(change, &mut top, &mut deltas));
             }
         }
-        self.patch.iter().flat_map(|patch| patch.within(keys)).for_each(|change| _ = newer.insert(change));
-        Ok(SoundPart { older, newer })
+        let patch = self.patch.iter().flat_map(|patch| patch.within(keys));
+        patch.for_each(|change| add(change, &mut top, &mut deltas));
+        deltas.push(top);
+        Ok(SoundPart { deltas, merged_at: self.merged_at })
     }
 
     /// Whether reading the leaf and writing it again would save reads or free a shared page.
@@ -275,18 +337,17 @@ impl Leaf {
         }
     }
 
-    /// Puts whatever is only in memory into a page.
-    pub fn save(&mut self, pages: &mut Pages) -> LeafRow {
+    /// Puts whatever is only in memory into a page. `changed_at` is the entry that last changed the leaf.
+    pub fn save(&mut self, changed_at: Index, pages: &mut Pages) -> LeafRow {
         self.tidy();
         let unsaved = if self.layers.is_empty() { self.image.clone() } else { self.patch.take() };
         if let Some(records) = unsaved.filter(|records| !records.is_empty()) {
             let is_all_upper = self.layers.len() == 1 && self.image.is_some() && !self.is_clipped();
             self.upper = is_all_upper.then(|| records.clone());
-            self.layers.push(Layer { page: pages.save(records), clip: None });
+            self.layers.push(Layer { page: pages.save(records), clip: None, as_of: changed_at });
         }
-        let layers =
-            self.layers.iter().map(|layer| Layer { page: layer.page.id(), clip: layer.clip.clone() });
-        LeafRow { layers: layers.collect(), size: self.size }
+        let layers = self.layers.iter().map(|layer| layer.map_page(Page::id));
+        LeafRow { layers: layers.collect(), size: self.size, merged_at: self.merged_at }
     }
 
     /// Replaces a damaged page, and all beneath it, with `sound`: another replica's records for `fences`,
@@ -298,7 +359,8 @@ impl Leaf {
             // records that, so `sound` may speak only for the keys that the damaged page did.
             let clip = self.layers[position].clip.take().unwrap_or_else(|| Box::new(fences));
             self.upper = None;
-            self.layers.splice(..=position, [Layer { page: sound.clone(), clip: Some(clip) }]);
+            let as_of = self.layers[position].as_of;
+            self.layers.splice(..=position, [Layer { page: sound.clone(), clip: Some(clip), as_of }]);
         }
     }
 
@@ -332,7 +394,7 @@ mod tests {
         let (mut leaf, mut pages, mut counted) = (Leaf::empty(), Pages::default(), 0);
         for value_bytes in [1, 100, 10_000, 30_000] {
             leaf.write(Record { key: b"key", value: Some(&vec![0; value_bytes]) });
-            leaf.save(&mut pages);
+            leaf.save(Index::FOUNDING, &mut pages);
             counted += leaf.offer_to_cache().unwrap_or(0);
             assert!(counted >= value_bytes, "{counted} bytes are counted of {value_bytes}");
             assert_eq!(leaf.offer_to_cache(), None);

@@ -19,13 +19,14 @@ use serde::{Deserialize, Serialize};
 pub use coverage::Coverage;
 pub use handoffs::{HandoffNumber, Handoffs, Outgoing, Tally};
 pub use incoming::Incoming;
-pub use leaf::{Leaf, LeafRow, Size, SoundPart};
+pub use leaf::{Delta, Leaf, LeafRow, Size, SoundPart};
 pub use node::{Body, Duties, Node, NodeImage, read_ahead};
 pub use nodes::{NodeKey, Nodes};
 pub use sessions::{Sessions, Verdict};
 pub use view::{Source, View};
 
 use crate::Index;
+use crate::recovery::Reversion;
 use crate::roster::{Draft, FIRST_GROUP, Roster, Settings};
 
 pub struct GroupState {
@@ -43,6 +44,8 @@ pub struct Ledger {
     pub incoming: Incoming,
     /// Only the roster group has one.
     pub roster: Option<Roster>,
+    /// The first parts of the new records of a damaged leaf that is in a handoff.
+    pub partial_reversion: Option<Reversion>,
 }
 
 impl GroupState {

@@ -167,7 +167,7 @@ mod tests {
             nodes.edit(Level::LEAF, point, at, |leaf| write::change_leaf(record, leaf));
         };
         put(Index(10), nodes);
-        nodes.rearrange(point, |leaf| _ = leaf.save(&mut pages));
+        nodes.rearrange(point, |leaf| _ = leaf.save(Index::FOUNDING, &mut pages));
         pages.submit(StoreWrite::default());
         pages.handle_stored();
         let cached = nodes.iter().find_map(|node| node.leaf()?.image()).map(Arc::downgrade).unwrap();

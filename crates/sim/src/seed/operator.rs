@@ -12,7 +12,7 @@ use rightlink_census::diagnosis::{self, Advice, LostLeaves};
 use rightlink_census::{Census, Group};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
-use rightlink_protocol::recovery::Failure;
+use rightlink_protocol::recovery::{Consent, Doubtful, Failure};
 use rightlink_tree::Fences;
 use rightlink_wire::{Op, Scan};
 
@@ -148,15 +148,19 @@ impl<'a> Operator<'a> {
         Err(Broken::Status.by(format!("{:?} was {error}, and it lists only {problems:?}", ended.op)))
     }
 
-    /// Gives up leaves as `rightlink delete --unreadable` does.
+    /// Gives up leaves as `rightlink delete --unreadable --doubtful keep` does.
     fn give_up(&mut self, leaves: LostLeaves) -> Result<(), Violation> {
         let census = self.workload.status(self.world)?;
         let Some(copies) = leaves.copies(&census).filter(|_| leaves.are_still_lost(&census)) else {
             return Ok(());
         };
-        let result = self.world.revert_to(copies.clone(), leaves.keys.clone(), false)?;
+        let consent = Consent { doubtful: Some(Doubtful::Keep), without_laggards: false };
+        let result = self.world.revert_to(copies.clone(), leaves.keys.clone(), consent)?;
         if matches!(result, Err(Failure::Unfinished(reason)) if reason.contains("--without")) {
-            return self.world.revert_to(copies, leaves.keys, true).map(drop);
+            return self
+                .world
+                .revert_to(copies, leaves.keys, Consent { without_laggards: true, ..consent })
+                .map(drop);
         }
         Ok(())
     }

@@ -12,8 +12,8 @@ use rightlink_census::diagnosis::Copies;
 use rightlink_protocol::Machine;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Position};
 use rightlink_protocol::recovery::{
-    Action, Contents, Failure, GroupRequest, Procedure, Progress, RecoveryReply, RecoveryRequest, Reversion,
-    RunId, SoundPart, Waivers,
+    Action, Consent, Contents, Doubtful, Failure, GroupRequest, Procedure, Progress, RecoveryReply,
+    RecoveryRequest, Reversion, RunId, SoundPart, Waivers,
 };
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{Index, MachineId, Time};
@@ -64,30 +64,35 @@ impl World {
         self.finish_run()
     }
 
-    /// Reverts unreadable leaves to the laggards' older copy, as `rightlink delete --unreadable` does, and runs until
-    /// that has ended. The history allows only for what [`World::concede_reversion`] does.
+    /// Reverts unreadable leaves to the laggards' older copy, as `rightlink delete --unreadable --doubtful keep` does,
+    /// and runs until that has ended. The history allows only for what [`World::concede_reversion`] does.
     pub fn revert_leaves(
         &mut self,
         group: GroupId,
         keys: Fences,
         laggards: &[MachineId],
     ) -> Result<Result<(), Failure>, Violation> {
-        self.revert_leaves_with(group, keys, laggards, false)
+        self.revert_leaves_with(
+            group,
+            keys,
+            laggards,
+            Consent { doubtful: Some(Doubtful::Keep), ..Consent::default() },
+        )
     }
 
-    /// The same, for a command that may give up the leaves which the laggards cannot read either.
+    /// The same, with other arguments to the command.
     pub fn revert_leaves_with(
         &mut self,
         group: GroupId,
         keys: Fences,
         laggards: &[MachineId],
-        may_give_up: bool,
+        consent: Consent,
     ) -> Result<Result<(), Failure>, Violation> {
         let has_replica = |machine: &Machine| machine.status().replicas.iter().any(|one| one.group == group);
         let holders = self.running().filter(|(id, machine)| !laggards.contains(id) && has_replica(machine));
         let copies =
             Copies { group, holders: holders.map(|(id, _)| id).collect(), laggards: laggards.to_vec() };
-        self.revert_to(copies, keys, may_give_up)
+        self.revert_to(copies, keys, consent)
     }
 
     /// The same, with the replicas that `status` has found.
@@ -95,12 +100,12 @@ impl World {
         &mut self,
         Copies { group, holders, laggards }: Copies,
         keys: Fences,
-        may_give_up: bool,
+        consent: Consent,
     ) -> Result<Result<(), Failure>, Violation> {
         trace!(self, Story, "operator: revert {keys:?} to what {holders:?} and {laggards:?} can read");
         let [holders, laggards] = [holders, laggards]
             .map(|machines| machines.iter().map(|machine| self.hosts[machine].address.clone()).collect());
-        self.begin_run(Procedure::revert_leaves(group, keys, holders, laggards, may_give_up));
+        self.begin_run(Procedure::revert_leaves(group, keys, holders, laggards, consent));
         self.finish_run()
     }
 
@@ -300,12 +305,14 @@ impl World {
         parts.retain(|(keys, changed_at, _)| {
             *changed_at == reversion.changed_at && keys.encloses(&reversion.keys)
         });
-        if parts.is_empty() || parts.iter().any(|(.., part)| part.older.is_none()) {
+        if parts.is_empty() || parts.iter().any(|(.., part)| part.is_whole()) {
             return;
         }
         let mut doubtful = RangeSet::default();
         doubtful.insert(&reversion.keys);
-        for change in parts.iter().flat_map(|(.., part)| part.newer.iter()) {
+        for change in
+            parts.iter().filter_map(|(.., part)| part.deltas.last()).flat_map(|top| top.changes.iter())
+        {
             doubtful.remove(&Fences::new(change.key, Some(&[change.key, &[0]].concat())));
         }
         for keys in doubtful.iter() {

@@ -147,7 +147,9 @@ impl IncomingSnapshot {
             match item {
                 SnapshotItem::Header(header) => self.header = Some(header),
                 SnapshotItem::Changed(image) => {
-                    self.changed.push(image.map_leaf(|records| Leaf::spilled(records, &mut env.pages)));
+                    let changed_at = image.changed_at;
+                    self.changed
+                        .push(image.map_leaf(|records| Leaf::spilled(records, changed_at, &mut env.pages)));
                 }
                 SnapshotItem::Unchanged(level, run) => self.unchanged.entry(level).or_default().insert(&run),
                 SnapshotItem::Sessions(batch) => self.sessions.extend(batch),
