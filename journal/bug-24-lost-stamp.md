@@ -1,57 +1,47 @@
 # Bug 24: a lost stamp discarded a sound store
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
-An outside review zeroed the 8 KiB file `stamp` on two machines. Both set their whole stores aside, or deleted them if the disk was nearly full.
+An outside review zeroed the 8 KiB file `stamp` on two machines. Both set their whole stores aside in `damaged/`, or deleted them if the disk was nearly full. `status` did not mention those files, and no command read them.
+
+Independent readers of the first fixes found that a start on a full disk still deleted an unusable store, that a second such start deleted the first one's files, that the log's head had the same weakness as the stamp,
+and that a stamp which could not be read failed the start although its mirror was sound.
 
 ## Cause
 
-Nothing else says which commit of the index counts, and the stamp's two copies were neighbouring sectors of one file.
+Nothing else said which commit of the index counts, and the stamp's two copies were neighbouring sectors of one file.
 
 ## Fix
 
-The stamp is also kept in `stamp.mirror`, which is written before a commit is reported. A start uses it if the stamp is lost or leads to no sound index.
-A store is now set aside only if both files of the stamp, or both of the index, are damaged.
+- The stamp and the log's head each have a mirror, which is written before a commit is reported.
+- If both files of the stamp are lost, the start searches the index for the last commit. Each manifest names the start that wrote it, and the log's head names the last start, so a commit that never counted is not taken.
+  The store is kept if the log goes on from that commit. The machine counts as damaged, so it must catch up before it votes, but a recovery reads its records.
+- A store that is unusable is always set aside, beside any earlier one. It is given up only on a full disk, once enough sound members of each of the machine's groups have answered to rebuild it.
+- `status` names each machine that keeps such files. That is a problem, listed before the advice, while a group is stopped or a leaf is unreadable. Otherwise it is a note.
+
+A sound store is still set aside if both files of the stamp are intact but old, or another disk's. [docs/storage.md](../docs/storage.md#what-a-fault-costs) says how to put it back.
+A store whose index is damaged in both copies is not sound, and no command reads what is left of it.
 
 ## Test
 
-`damaged_store::either_file_of_the_stamp_is_enough_and_restores_the_other`. Without the fix the store was empty.
+`damaged_store::either_file_of_the_stamp_is_enough_and_restores_the_other` and `a_missing_stamp_is_damage_and_spares_the_store` found the store empty without the fix.
+On real processes, `damaged_files::a_write_outlives_the_stamps_of_both_machines_that_have_it` lost its write, and `status_names_the_stores_that_were_set_aside_before_it_advises_accepting_a_loss` found no warning.
+`a_commit_that_never_counted_is_not_taken_for_a_lost_stamps` fails if the manifests of earlier starts are accepted. `crashes::a_power_cut_at_any_moment_loses_nothing_that_was_confirmed` also removes both files of the stamp after each cut,
+and each single file of the stamp and the head after every fifth.
+
+The readers' findings have `recovery::what_was_set_aside_is_kept_on_a_full_disk_until_it_is_released`, `what_was_set_aside_is_kept_when_the_next_store_is_set_aside_too`, `a_start_needs_only_one_readable_file_of_a_note`
+and `damaged_log::either_file_of_the_head_is_enough_and_restores_the_other`, each of which failed first.
 
 ## Tests that changed
 
-Four tests that demand that a lost, old or foreign stamp is noticed now do that to both files: `a_missing_index_or_stamp_is_damage`,
-`a_stamp_that_has_gone_back_or_is_another_disks_is_noticed`, `a_stamp_that_is_one_commit_behind_hides_no_batch` and `a_power_cut_during_a_repair_does_not_hide_the_damage`.
-`either_copy_of_a_note_is_enough` removes the mirror, so that it still tests the copies.
+- `a_missing_index_or_stamp_is_damage` is now two tests. For the stamp it demanded an empty store, and now demands the whole store. Both still demand that the damage is reported.
+- Tests that lose, age or swap the stamp or the head now do that to both files, and tests of a note's two copies remove the mirror, which would hide a failure. An independent reader found them as strict as before.
+- `what_was_set_aside_gives_way_to_the_copy_that_replaces_it` releases the files first. The disk's seeds let the log wait for a stalled repair of the head's mirror, as they did for the head.
 
 ## Cost
 
-Speed: two more small syncs for each checkpoint. Format: one more file.
-
-## Second reading
-
-An independent reader found the changed tests as strict as before. But a start on a full disk still deleted an unusable store, before it knew of any other copy. The store is now always set aside,
-and may be given up only once enough sound members of each of the machine's groups have answered to rebuild it. `recovery::what_was_set_aside_is_kept_on_a_full_disk_until_it_is_released` failed
-without that, and `races::set_aside` tests when the files are released. `what_was_set_aside_gives_way_to_the_copy_that_replaces_it` now releases them first.
-The cost is that a start fails on a disk with no room at all, even without its ballast, until an operator makes some.
-
-The log's head had the same weakness, and its loss cut the whole log. It is now also kept in `log.head.mirror`, at two more small syncs for each start and each change of the log's length.
-And a stamp that could not be read failed the start although its mirror was sound. `damaged_log::either_file_of_the_head_is_enough_and_restores_the_other` and
-`recovery::a_start_needs_only_one_readable_file_of_a_note` failed first. Two tests that lose the head now lose both its files (`a_missing_file_of_the_log_is_damage_and_spares_the_store`,
-`a_power_cut_during_a_repair_does_not_hide_the_damage`). Four tests of a note's two copies now remove the mirror, which would hide a failure (`either_copy_of_a_note_is_enough`,
-`the_scrub_repairs_one_copy_before_the_other_is_damaged`, `a_torn_copy_of_a_note_is_repaired_before_the_other_is_written_over`, `a_lost_write_of_one_copy_of_a_note_costs_nothing`).
-The disk's seeds let the log wait for a stalled repair of the head's mirror, as they did for the head.
-
-A further reader found that a start which set a store aside still deleted the one before it, released or not. So a fault that struck twice put an empty store in the place of the last copy. The earlier files now stay, with a number
-after their names, and take room until the disk is full and they are released. `recovery::what_was_set_aside_is_kept_when_the_next_store_is_set_aside_too` failed without that.
-
-The mirrors held. That reader removed each file of the stamp and of the head after each power cut of `crashes::a_power_cut_at_any_moment_loses_nothing_that_was_confirmed`, and nothing was lost. The test now does so after every fifth cut.
-The tests that changed for the mirrors are as strict as before.
-
-The last reader read the numbering for a crash between any two steps, ran nothing, and found no way to overwrite a file. Each name takes its own next free number, so the files of one store can end in different numbers if an earlier store lacked one.
-
-## What is left
-
-The review also found that `status` does not mention the files in `damaged/`, and that no command reads them. That is still so, and no fix was tried. It now takes the loss of both files of the stamp, or of the same block in both
-copies of the index, on two machines. `tests/known-issues/24-status-is-silent-about-damaged-files.py` shows it.
+- Speed: two more small syncs for each checkpoint, each start and each change of the log's length. A start without a stamp reads both copies of the index whole.
+- Availability: a start that must set a store aside fails on a disk with no room at all, until an operator makes some.
+- Format: two more files, and new fields in the manifest, the log's head and a machine's status.

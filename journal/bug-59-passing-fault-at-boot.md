@@ -18,7 +18,8 @@ out of date, or if a read of its files fails. The units also start after `time-s
 ## Test
 
 `startup::an_address_that_is_not_up_yet_is_no_bad_input` and `settings::a_certificate_that_the_clock_refuses_is_no_bad_input_to_a_service`. Without the fix both
-found bad input. The failed reads have no test.
+found bad input. `settings::a_read_that_fails_at_a_start_is_no_bad_input_to_a_service` fails the reads of the settings, a key, the data directory and the watermark's directory in turn.
+Without the fix it saw exit code 2.
 
 ## Tests that changed
 

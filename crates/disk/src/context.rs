@@ -3,10 +3,10 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::thread::{self, JoinHandle};
 
-use rightlink_protocol::storage::{DiskEvent, LogSeq};
+use rightlink_protocol::storage::{DiskEvent, FileTrouble, LogSeq};
 
 use crate::SyncHook;
 use crate::error::{DiskError, Doing, Result, contain, is_out_of_room};
@@ -21,6 +21,8 @@ pub(crate) struct Context {
     pub dir: PathBuf,
     pub room: Room,
     pub opened: Opened,
+    /// As of the start, or of the last commit.
+    pub trouble: Mutex<FileTrouble>,
     before_sync: Option<SyncHook>,
     /// Taken by the first failure. Events are reported under the lock, so that none can follow it.
     on_event: RwLock<Option<OnEvent>>,
@@ -43,6 +45,7 @@ impl Context {
             room: Room::new(fs.clone(), &dir),
             fs,
             dir,
+            trouble: Mutex::default(),
             before_sync,
             on_event: RwLock::new(Some(on_event)),
             on_full,

@@ -41,7 +41,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Sender};
 use std::thread::JoinHandle;
 
-use rightlink_protocol::storage::{DiskEvent, DiskRequest, LogBatch, Recovered};
+use rightlink_protocol::storage::{DiskEvent, DiskRequest, FileTrouble, LogBatch, Recovered};
 
 use crate::context::Context;
 pub use crate::error::DiskError;
@@ -122,6 +122,7 @@ impl Disk {
         let (log, store, recovered) = recovery::recover(&context, options.mark_path, watermark.as_ref())?;
         let notes = watermark.iter().map(Watermark::link_note).chain([log.head_note()]).collect();
         let small_files = SmallFiles::new(&context, notes, options.constant_files);
+        context.trouble.lock().unwrap().has_set_aside = recovered.has_set_aside;
         context.set_running(true);
         let mut disk = Disk {
             readers: store.readers(),
@@ -145,6 +146,11 @@ impl Disk {
     /// What the file system had left when the disk last looked. Never blocks.
     pub fn free_bytes(&self) -> Option<u64> {
         self.context.room.free_bytes()
+    }
+
+    /// What the disk had found by its last commit. Never waits for the device.
+    pub fn trouble(&self) -> FileTrouble {
+        *self.context.trouble.lock().unwrap()
     }
 
     /// Never blocks. So the queues are bounded by the caller, who knows how much is still unreported.

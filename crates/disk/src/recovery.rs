@@ -17,7 +17,7 @@ use crate::log::{self, FoundLog, Log};
 use crate::mark::MarkFile;
 use crate::room::SET_ASIDE;
 use crate::seal::{Unreadable, unseal};
-use crate::stamp::{self, DiskId, Stamp, StampFiles};
+use crate::stamp::{self, DiskId, Stamp, StampFiles, Start, StartId};
 use crate::store::{self, FoundStore, Store};
 use crate::watermark::Watermark;
 
@@ -62,6 +62,10 @@ pub(crate) fn recover(
         (Some(found), _) => found,
         // The file that could not be read may lead to a sound store.
         (None, Some(error)) => return Err(error),
+        (None, None) if stamps.is_empty() => match find_without_stamp(context)? {
+            Some(found) => found,
+            None => start_empty(context, &stamp_files, None)?,
+        },
         (None, None) => start_empty(context, &stamp_files, stamps.first().copied())?,
     };
 
@@ -76,8 +80,9 @@ pub(crate) fn recover(
     stamp_files.write(&stamp)?;
 
     let (rows, pages, covered) = (found_store.take_rows(), found_store.page_ids(), found_store.covered());
-    let store = found_store.resume(stamp_files, stamp)?;
-    let (log, batches) = found_log.resume(mark_file)?;
+    let start = Start { id: StartId(fastrand::u64(..)), manifest: stamp.manifest };
+    let store = found_store.resume(stamp_files, stamp, start.id)?;
+    let (log, batches) = found_log.resume(mark_file, start)?;
     context.sync_dir()?;
     context.set_covered(covered);
     Ok((
@@ -109,6 +114,23 @@ fn find(context: &Arc<Context>, stamps: &[Stamp]) -> Result<Option<Found>> {
         }
     }
     Ok(None)
+}
+
+/// Returns the store of the last commit, if the log goes on from there. That commit may be torn, but not the one before.
+///
+/// The stamp may have known of damage, and a later manifest may be lost too. So the machine keeps its records, but has to
+/// catch up before it counts.
+fn find_without_stamp(context: &Arc<Context>) -> Result<Option<Found>> {
+    // Looking for the head would create its files, and a new directory would then seem to have held a store.
+    if data_files(context)?.is_empty() {
+        return Ok(None);
+    }
+    let Some((disk, start)) = FoundLog::last_start(context)? else { return Ok(None) };
+    let manifests =
+        FoundStore::find_manifests(context, start.id)?.into_iter().map(Some).chain([start.manifest]);
+    let stamps: Vec<_> =
+        manifests.take(2).map(|manifest| Stamp { disk: Some(disk), manifest, damaged: true }).collect();
+    Ok(find(context, &stamps)?.filter(|(_, (_, log))| !log.is_damaged()))
 }
 
 /// Creates an empty store and log. Unless there was a store, the directory is new, or an earlier start died in here.

@@ -43,6 +43,13 @@ pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable>
     }
 }
 
+/// Returns the value at the front of `bytes` and its envelope, if there is one. Other bytes are rejected without a checksum.
+pub(crate) fn try_unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
+    let format = u32::from_le_bytes(*bytes.get(8..)?.first_chunk()?);
+    let value = FORMAT.reads.contains(format).then(|| unseal(bytes))?.ok()?;
+    Some((value, envelope(bytes)))
+}
+
 /// Returns the envelope at the front of `bytes`, which must be intact, without what follows it.
 pub(crate) fn envelope(bytes: &[u8]) -> &[u8] {
     let (_, value) = open_envelope(bytes).expect("the envelope is intact");

@@ -2,6 +2,7 @@
 //!
 //! Without it nothing else can be read, and a note's two copies are neighbouring sectors of one file. So it is kept in
 //! two files. The mirror is written second, and before anything is confirmed or freed, so either leads to a sound store.
+//! If both are lost, the log's head says which [`Start`] was the last, and the index is searched for its last commit.
 
 use std::sync::Arc;
 
@@ -27,6 +28,19 @@ pub(crate) struct Stamp {
     /// Something was lost, and there has been no checkpoint since.
     pub damaged: bool,
 }
+
+/// One start of the disk. The log's head holds the latest, from before its first commit.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Start {
+    /// Each of its manifests holds this. One of an earlier start may be of a commit that never counted.
+    pub id: StartId,
+    /// The manifest that it began with.
+    pub manifest: Option<Place>,
+}
+
+/// Drawn at random.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StartId(pub u64);
 
 pub(crate) struct StampFiles([Note; 2]);
 

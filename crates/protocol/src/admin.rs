@@ -15,7 +15,7 @@ use crate::recovery::{GroupRequest, Listing, RecoveryReply, RecoveryRequest};
 use crate::roster::{Applicant, RecoveryNumber, Roster, is_roster_group};
 pub use crate::state::Coverage;
 use crate::state::HandoffNumber;
-use crate::storage::WatermarkPlace;
+use crate::storage::{FileTrouble, WatermarkPlace};
 use crate::traffic::Traffic;
 use crate::{Condition, Index, MachineId, Retention, Start, Symptom, Term, TimeOfDay, codec};
 
@@ -231,6 +231,7 @@ pub struct MachineStatus {
     pub unsalvaged: Vec<GroupId>,
     /// It has heard too few machines since it started to know that it has missed no recovery, so it votes in no group.
     pub lacks_roster_proof: bool,
+    pub file_trouble: FileTrouble,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

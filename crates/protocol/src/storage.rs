@@ -146,6 +146,15 @@ pub enum WatermarkPlace {
     OtherFileSystem,
 }
 
+/// What an operator should know about a disk's files, although the machine runs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileTrouble {
+    /// See [`Recovered::has_set_aside`].
+    pub has_set_aside: bool,
+    /// Neither copy of some block of the index can be read, so the machine could not start again.
+    pub is_index_unreadable: bool,
+}
+
 #[derive(Clone, Debug)]
 pub enum DiskRequest {
     Append(LogBatch),

@@ -56,20 +56,32 @@ impl Directory {
         if let Some(owner) = self.entries()?.iter().find_map(drained_owner) {
             return Ok(Contents::Drained(owner));
         }
-        let identity = match read_identity(self.path.join(IDENTITY))? {
-            Some(identity) => identity,
-            None => {
-                let Some(owner) = self.owner_of_data()? else { return Ok(Contents::Empty) };
-                match read_identity(self.path.join(owner.folder_name()).join(IDENTITY_MIRROR))? {
-                    Some(identity) if identity.owner() == owner => identity,
-                    _ => return Ok(Contents::Orphaned(owner)),
-                }
-            }
+        let identity = match read_identity(self.path.join(IDENTITY)) {
+            Ok(Some(identity)) => identity,
+            Ok(None) => match self.inspect_mirror()? {
+                Contents::Member(identity) => *identity,
+                contents => return Ok(contents),
+            },
+            // A read that fails says nothing about the file. Unless the mirror is sound, the next start tries again.
+            Err(failed_read @ ServerError::System { .. }) => match self.inspect_mirror() {
+                Ok(Contents::Member(identity)) => *identity,
+                _ => return Err(failed_read),
+            },
+            Err(error) => return Err(error),
         };
         if identity.address != *address {
             return Err(ServerError::OtherAddress { owner: identity.address, address: address.clone() });
         }
         Ok(Contents::Member(Box::new(identity)))
+    }
+
+    /// Says what the directory holds, leaving the first file of the identity aside.
+    fn inspect_mirror(&self) -> Result<Contents, ServerError> {
+        let Some(owner) = self.owner_of_data()? else { return Ok(Contents::Empty) };
+        Ok(match read_identity(self.path.join(owner.folder_name()).join(IDENTITY_MIRROR))? {
+            Some(identity) if identity.owner() == owner => Contents::Member(Box::new(identity)),
+            _ => Contents::Orphaned(owner),
+        })
     }
 
     fn entries(&self) -> Result<Vec<String>, ServerError> {
@@ -155,7 +167,6 @@ impl Directory {
 
 /// Returns `None` if the file is missing or damaged.
 fn read_identity(path: PathBuf) -> Result<Option<Identity>, ServerError> {
-    // A read that fails says nothing about the file, so it ends this start and the next one tries again.
     let file = read_whole(&OsFs, &path).map_err(ServerError::while_trying_to("read the identity file"))?;
     match file.as_deref().map(Identity::decode) {
         Some(Ok(identity)) => Ok(Some(identity)),

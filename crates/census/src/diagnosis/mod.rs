@@ -42,6 +42,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(out_of_sight(census));
     problems.extend(anomalies::describe(census));
     problems.extend(missing_volumes(census));
+    problems.extend(remains::set_aside_problem(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
     problems.extend(remains::problems(census));
     problems.extend(displaced_machines(census));
@@ -266,7 +267,13 @@ fn disk_trouble(census: &Census, status: &MachineStatus) -> impl Iterator<Item =
             status.sync_wait.as_secs()
         )
     });
-    [full, hung, damaged].into_iter().flatten()
+    let index = status.file_trouble.is_index_unreadable.then(|| {
+        format!(
+            "{address} can read neither copy of a part of its index. It serves, but could not start again, so do not \
+             stop it. If that lasts, move its data to other machines with `rightlink drain`, and replace its disk."
+        )
+    });
+    [full, hung, damaged, index].into_iter().flatten()
 }
 
 /// Clocks matter only to retention.

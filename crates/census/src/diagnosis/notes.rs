@@ -37,6 +37,7 @@ pub fn notes(census: &Census) -> Vec<String> {
         .chain(past_losses(census.roster.ranges_at_risk()))
         .chain(twins(census))
         .chain(super::remains::note(census))
+        .chain(super::remains::set_aside_note(census))
         .chain(crowded_zones(census))
         .chain(health::probations(census))
         .collect()

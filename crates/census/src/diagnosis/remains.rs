@@ -1,10 +1,10 @@
-//! Records that are on some disk and not in the cluster, because no recovery read them.
+//! Records that are on some disk and not in the cluster, because no recovery read them or a start could not use their files.
 
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::MachineStatus;
 use rightlink_tree::GroupId;
 
-use super::addresses;
+use super::{addresses, stopped_groups};
 use crate::words::{count, list};
 use crate::{Census, Presence};
 
@@ -56,5 +56,36 @@ pub(super) fn note(census: &Census) -> Option<String> {
     Some(format!(
         "No longer in the cluster, but not known to have erased its data, which may be the last copy of some records: \
          {names}. If it is gone for good, `rightlink drain` forgets it."
+    ))
+}
+
+/// Names the machines that keep a store which a start could not use.
+fn with_set_aside(census: &Census) -> Option<String> {
+    let all = census.up().chain(census.keepers.values().filter_map(Presence::status));
+    let machines = all.filter(|status| status.file_trouble.has_set_aside).map(|status| status.machine);
+    Some(addresses(census, machines)).filter(|names| !names.is_empty())
+}
+
+/// Whether an operator may be about to give up records.
+fn may_lose_records(census: &Census) -> bool {
+    !stopped_groups(census).is_empty()
+        || census.roster.recovery().is_some()
+        || super::LostLeaves::all(census).next().is_some()
+}
+
+pub(super) fn set_aside_problem(census: &Census) -> Option<String> {
+    let names = with_set_aside(census).filter(|_| may_lose_records(census))?;
+    Some(format!(
+        "A start found the store unusable, and set its files aside in data-*/damaged/ of the node's directory: {names}. \
+         They may be the last copy of some writes, and no recovery reads them. Copy them to another disk before you \
+         accept any loss."
+    ))
+}
+
+pub(super) fn set_aside_note(census: &Census) -> Option<String> {
+    let names = with_set_aside(census).filter(|_| !may_lose_records(census))?;
+    Some(format!(
+        "A start found the store unusable, and set its files aside in data-*/damaged/ of the node's directory: {names}. \
+         Check that disk. Unless a loss has been accepted since, the cluster has their records, and you may remove them."
     ))
 }

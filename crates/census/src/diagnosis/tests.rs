@@ -66,6 +66,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         clock: None,
         expiry_stopped: false,
         free_bytes: None,
+        file_trouble: Default::default(),
         counters: Default::default(),
         traffic: Default::default(),
     }))

@@ -11,6 +11,7 @@ mod balance;
 mod browsers;
 mod check_gaps;
 mod commands;
+mod damaged_files;
 mod demo;
 mod drain;
 mod expiry;

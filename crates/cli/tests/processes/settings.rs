@@ -87,3 +87,38 @@ fn a_certificate_that_the_clock_refuses_is_no_bad_input_to_a_service() {
         rightlink(&format!("{service} --listen 127.0.0.1:1 --tls {}", tls.display())).fails(1, "not valid");
     }
 }
+
+/// A device may fail one read and serve the next.
+#[test]
+fn a_read_that_fails_at_a_start_is_no_bad_input_to_a_service() {
+    use rightlink_access::{Authority, Identity, Role};
+    if Command::new("strace").arg("-V").output().is_err() {
+        return eprintln!("skipped: strace is not installed");
+    }
+    let (dir, ports) = (tempfile::tempdir().unwrap(), rightlink_local::lease_ports(1).unwrap());
+    let root = dir.path().canonicalize().unwrap();
+    let machine = Identity { name: "m".into(), role: Role::Machine };
+    let life = std::time::Duration::from_secs(3600);
+    let tls = Authority::create(&root).unwrap().issue(&machine, &["127.0.0.1".into()], life).unwrap();
+    let [config, data, watermarks] = ["settings.toml", "data", "watermarks"].map(|name| root.join(name));
+    fs::write(&config, format!("listen = '127.0.0.1:{}'\ntls = '{}'", ports.base(), tls.display())).unwrap();
+    [&data, &watermarks].into_iter().for_each(|dir| fs::create_dir(dir).unwrap());
+    let node = format!("node --dir {} --watermark-dir {}", data.display(), watermarks.display());
+    let (proxy, key) = ("proxy --cluster 127.0.0.1:2", tls.join("key.pem"));
+    for (service, failing, calls) in [
+        (&node[..], &config, "read"),
+        (proxy, &config, "read"),
+        (&node, &key, "read"),
+        (proxy, &key, "read"),
+        (&node, &data, "getdents64"),
+        (&node, &watermarks, "%%stat"),
+    ] {
+        let mut command = Command::new("strace");
+        command
+            .args(["-f", "-o", "/dev/null", "-e", &format!("inject={calls}:error=EIO"), "-P"])
+            .arg(failing);
+        // A service that met no error would run for ever.
+        command.args(["timeout", "60", BINARY]).args(service.split(' ')).arg("--config").arg(&config);
+        run(&mut command, "").fails(1, "Input/output error").fails(1, &failing.display().to_string());
+    }
+}

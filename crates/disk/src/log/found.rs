@@ -15,7 +15,7 @@ use crate::file::DataFile;
 use crate::mark::MarkFile;
 use crate::note::Note;
 use crate::space::Space;
-use crate::stamp::DiskId;
+use crate::stamp::{DiskId, Start};
 
 /// Each start that logs something adds a run to the head, which has room for about 190, and only a checkpoint
 /// removes any. So a start that finds more than this many merges two of them.
@@ -43,12 +43,18 @@ impl FoundLog {
         Ok(log)
     }
 
+    /// Returns whose log this is and its latest start, if its head is intact.
+    pub fn last_start(context: &Arc<Context>) -> Result<Option<(DiskId, Start)>> {
+        let (_, head) = Note::open::<Head>(context, &HEAD_FILES)?;
+        Ok(head.and_then(|head| Some((head.disk, head.start?))))
+    }
+
     pub fn read(context: &Arc<Context>, disk: DiskId, covered: LogSeq) -> Result<FoundLog> {
         let file = DataFile::open(context, FILE)?;
         let (note, head) = Note::open::<Head>(context, &HEAD_FILES)?;
         let head = head.filter(|head| head.disk == disk);
         let mut lost = head.is_none();
-        let mut head = head.unwrap_or(Head { disk, len: 0, runs: Vec::new() });
+        let mut head = head.unwrap_or(Head { disk, len: 0, runs: Vec::new(), start: None });
 
         let mut bytes = vec![0; file.len()?.min(head.len) as usize];
         lost |= (bytes.len() as u64) < head.len;
@@ -94,7 +100,7 @@ impl FoundLog {
     }
 
     /// Cuts off whatever follows the valid prefix, and begins a new run.
-    pub fn resume(self, mark: MarkFile) -> Result<(Log, Vec<Bytes>)> {
+    pub fn resume(self, mark: MarkFile, start: Start) -> Result<(Log, Vec<Bytes>)> {
         let FoundLog { context, file, note, mut head, prefix, .. } = self;
         let cut_after_last_live_frame = |run: &Run| {
             let frame = prefix.frames.iter().rfind(|frame| frame.run == run.id)?;
@@ -103,6 +109,7 @@ impl FoundLog {
         head.runs = head.runs.iter().filter_map(cut_after_last_live_frame).collect();
         let run = RunId(fastrand::u64(..));
         head.runs.push(Run { id: run, cut: None });
+        head.start = Some(start);
 
         let runs = head.runs.clone();
         let file = LogFile::resume(file, note, head)?;

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::error::{DiskError, Result};
 use crate::file::DataFile;
 use crate::space::Place;
-use crate::stamp::{DiskId, Stamp, StampFiles};
+use crate::stamp::{DiskId, Stamp, StampFiles, StartId};
 
 pub(crate) struct FoundStore {
     context: Arc<Context>,
@@ -40,6 +40,11 @@ impl FoundStore {
         }
     }
 
+    /// See [`Index::find_manifests`].
+    pub fn find_manifests(context: &Arc<Context>, start: StartId) -> Result<Vec<Place>> {
+        Index::find_manifests(context, start)
+    }
+
     pub fn covered(&self) -> LogSeq {
         self.index.covered()
     }
@@ -52,8 +57,9 @@ impl FoundStore {
         self.contents.places.iter().map(|&(id, _)| id).collect()
     }
 
-    pub fn resume(self, stamp_files: StampFiles, stamp: Stamp) -> Result<Store> {
-        let FoundStore { context, index, contents, pages, is_cut_short } = self;
+    pub fn resume(self, stamp_files: StampFiles, stamp: Stamp, start: StartId) -> Result<Store> {
+        let FoundStore { context, mut index, contents, pages, is_cut_short } = self;
+        index.note_start(start);
         if is_cut_short {
             // The lost pages now fail their checksums, like any other damaged page.
             pages.file.set_len(pages.end())?;

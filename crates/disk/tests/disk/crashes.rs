@@ -72,7 +72,8 @@ fn assert_keeps_its_word(files: &Backup, logged: u64, stored: u64) {
     let rig = Rig::in_memory();
     rig.restore(files);
     let (open, recovered) = rig.open();
-    assert!(!recovered.damaged, "after {logged} batches and {stored} checkpoints");
+    let has_lost_stamp = logged > 0 && !STAMP.iter().any(|name| files.0.contains_key(*name));
+    assert_eq!(recovered.damaged, has_lost_stamp, "after {logged} batches and {stored} checkpoints");
     let rounds = recovered.covered.0.div_ceil(3);
     let last = recovered.covered.0 + recovered.log.len() as u64;
     assert!(rounds >= stored && last >= logged);
@@ -102,6 +103,11 @@ fn a_power_cut_at_any_moment_loses_nothing_that_was_confirmed() {
         for name in STAMP.iter().chain(&HEAD).filter(|_| *logged > 0 && i % 5 == 0) {
             let mut rest = files.clone();
             rest.0.remove(*name).unwrap();
+            assert_keeps_its_word(&rest, *logged, *stored);
+        }
+        if *logged > 0 {
+            let mut rest = files.clone();
+            rest.0.retain(|name, _| !STAMP.contains(&name.as_str()));
             assert_keeps_its_word(&rest, *logged, *stored);
         }
         if i % 13 == 0 {

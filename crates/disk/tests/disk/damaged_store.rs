@@ -102,14 +102,59 @@ fn rows_that_go_bad_under_a_running_disk_are_not_laundered_by_later_commits() {
 }
 
 #[test]
-fn a_missing_index_or_stamp_is_damage() {
+fn a_missing_index_is_damage() {
     let rig = Rig::new();
-    let backup = three_checkpoints(&rig);
-    for names in [INDEX, STAMP] {
-        rig.restore(&backup);
-        names.iter().for_each(|name| fs::remove_file(rig.path(name)).unwrap());
-        assert!(assert_all_or_nothing(&rig, names[0]));
+    three_checkpoints(&rig);
+    INDEX.iter().for_each(|name| fs::remove_file(rig.path(name)).unwrap());
+    assert!(assert_all_or_nothing(&rig, "index"));
+}
+
+fn remove_stamp(rig: &Rig) {
+    STAMP.iter().for_each(|name| fs::remove_file(rig.path(name)).unwrap());
+}
+
+#[test]
+fn a_missing_stamp_is_damage_and_spares_the_store() {
+    let rig = Rig::in_memory();
+    three_checkpoints(&rig);
+    // The second time, the last start has made no commit.
+    for _ in 0..2 {
+        remove_stamp(&rig);
+        let (open, recovered) = rig.open();
+        assert!(recovered.damaged && !recovered.has_set_aside && recovered.log == batches(4..=5));
+        assert_holds(&open, &recovered, 0..60);
     }
+}
+
+/// The process died before it wrote the stamp, and the next one logged other batches under the same numbers.
+#[test]
+fn a_commit_that_never_counted_is_not_taken_for_a_lost_stamps() {
+    let rig = Rig::in_memory();
+    let before = three_checkpoints(&rig);
+    rig.open().0.store(covering(7, adding(60..70)));
+    STAMP.iter().for_each(|name| fs::write(rig.path(name), &before.0[*name]).unwrap());
+    rig.open().0.append_all(6..=8);
+    remove_stamp(&rig);
+    let (open, recovered) = rig.open();
+    assert_eq!(recovered.log, batches(4..=8));
+    assert_holds(&open, &recovered, 0..60);
+}
+
+/// This is what the documents tell an operator to do.
+#[test]
+fn a_sound_store_that_was_set_aside_can_be_put_back_without_its_stamp() {
+    let (rig, other) = (Rig::in_memory(), Rig::in_memory());
+    let foreign = three_checkpoints(&other);
+    three_checkpoints(&rig);
+    STAMP.iter().for_each(|name| fs::write(rig.path(name), &foreign.0[*name]).unwrap());
+    assert!(assert_all_or_nothing(&rig, "another's"));
+    for file in fs::read_dir(rig.path("damaged")).unwrap().map(Result::unwrap) {
+        fs::copy(file.path(), rig.dir.join(file.file_name())).unwrap();
+    }
+    remove_stamp(&rig);
+    let (open, recovered) = rig.open();
+    assert!(recovered.damaged && recovered.log == batches(4..=5));
+    assert_holds(&open, &recovered, 0..60);
 }
 
 #[test]

@@ -242,6 +242,33 @@ fn a_block_that_is_unreadable_in_both_copies_does_not_stop_the_merging_of_later_
     assert!(rig.try_open().is_err(), "the block was written over");
 }
 
+#[test]
+fn an_index_that_neither_copy_can_supply_is_reported_until_one_can() {
+    let (rig, fs) = filled(0);
+    let (open, _) = rig.open();
+    for (failing, is_unreadable) in [(1, false), (2, true), (0, false)] {
+        fs.set_hook(move |call, path| {
+            let fails = call == Call::Read && INDEX[..failing].iter().any(|name| path.ends_with(name));
+            if fails { Err(io::Error::other("the device has failed")) } else { Ok(()) }
+        });
+        // The scrub that follows one commit is over when the next is reported.
+        (0..2).for_each(|_| open.store(covering(2, StoreWrite::default())));
+        assert_eq!(open.disk.trouble().is_index_unreadable, is_unreadable, "{failing} copies fail");
+    }
+}
+
+#[test]
+fn what_was_set_aside_is_reported_until_it_is_removed() {
+    let (rig, fs) = filled(0);
+    ruin_index(&rig, &fs);
+    let (open, _) = rig.open();
+    for is_there in [true, false] {
+        (0..2).for_each(|id| open.store(adding(id..=id)));
+        assert_eq!(open.disk.trouble().has_set_aside, is_there);
+        fs.remove(&rig.path("damaged")).unwrap();
+    }
+}
+
 /// Nothing shows that the sector is unused, since it could hold the newest frame.
 #[test]
 fn an_unreadable_sector_of_the_log_stops_each_start_and_discards_nothing() {

@@ -53,7 +53,7 @@ use crate::replica::IncarnationDigest;
 use crate::roster::Roster;
 use crate::roster_check::RosterCheck;
 use crate::routing::{Copies, Guide, Inquirers, Owner, Relays, Searches, Survey};
-use crate::storage::{DiskEvent, DiskRequest, LogSeq, Recovered, WatermarkPlace};
+use crate::storage::{DiskEvent, DiskRequest, FileTrouble, LogSeq, Recovered, WatermarkPlace};
 use crate::traffic::Traffic;
 use crate::transfer::envelopes::LargeEnvelopes;
 use crate::twins::Eviction;
@@ -108,6 +108,7 @@ pub struct Machine {
     beat: Beat,
     /// The disk keeps the files of an unusable store, and has not been told that it may give them up.
     guards_set_aside: bool,
+    file_trouble: FileTrouble,
 }
 
 impl Machine {
@@ -180,6 +181,7 @@ impl Machine {
             logged_roster: None,
             beat: Beat::new(now),
             guards_set_aside,
+            file_trouble: FileTrouble { has_set_aside: guards_set_aside, is_index_unreadable: false },
             env,
         }
     }
@@ -283,6 +285,11 @@ impl Machine {
     /// How much room the disk has left. It is only reported to operators.
     pub fn note_free_bytes(&mut self, bytes: Option<u64>) {
         self.env.health.free_bytes = bytes;
+    }
+
+    /// What the disk has found of its own files. It too is only reported.
+    pub fn note_file_trouble(&mut self, trouble: FileTrouble) {
+        self.file_trouble = trouble;
     }
 
     /// What the driver has measured of its clients' requests. It too is only reported.

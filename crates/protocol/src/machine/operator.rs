@@ -193,6 +193,7 @@ impl Machine {
             expiry_stopped: self.replicas.iter().any(|replica| replica.is_expiry_stopped(&self.env)),
             busy: self.env.gauge.burden.busy,
             handicap: self.env.gauge.burden.handicap,
+            file_trouble: self.file_trouble,
             free_bytes: self.env.health.free_bytes,
             watermark: self.env.health.watermark,
             counters: self.env.counters.clone(),

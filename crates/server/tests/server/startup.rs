@@ -32,6 +32,26 @@ fn remove_mirror(options: &Options) {
     fs::remove_file(mirror.unwrap()).unwrap();
 }
 
+/// Makes every read of a file fail, whoever runs the test.
+fn make_unreadable(path: &std::path::Path) {
+    fs::remove_file(path).unwrap();
+    fs::create_dir(path).unwrap();
+}
+
+#[test]
+fn an_unreadable_identity_stops_a_start_only_if_its_mirror_is_lost_too() {
+    let (_dir, options, roster) = stopped_member();
+    make_unreadable(&options.dir.join("identity"));
+    let node = Node::start(options);
+    assert_eq!(node.cluster(), Some(roster.cluster));
+    node.connect().ask(get(1).op);
+    let options = node.stop();
+
+    remove_mirror(&options);
+    let error = Server::open(options, 0).err().expect("it should not start");
+    assert!(!error.is_bad_input() && error.to_string().contains("read the identity file"), "{error}");
+}
+
 #[test]
 fn a_port_in_use_is_reported_before_the_directory_is_made() {
     let parent = tempdir().unwrap();

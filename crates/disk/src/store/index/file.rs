@@ -3,13 +3,17 @@
 //! No other machine can repair the index, and without it no page can be found. So it is mirrored: two files get the
 //! same writes. Every read checks both on the device, and repairs either from the other.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
+
+use serde::de::DeserializeOwned;
 
 use crate::context::Context;
 use crate::error::{DiskError, Result};
 use crate::file::{DataFile, SYNC_BYTES};
 use crate::fs::SECTOR_BYTES;
-use crate::seal::{checksum, seal};
+use crate::seal::{checksum, seal, try_unseal};
 use crate::space::{Extent, Place, Space};
 use crate::stamp::DiskId;
 use crate::store::INDEX_FILES;
@@ -25,6 +29,8 @@ pub struct IndexFile {
     header: Place,
     space: Space,
     unsynced_bytes: u64,
+    /// By offset, the places in use whose last read failed, and which neither copy supplied.
+    unreadable: RefCell<BTreeMap<u64, Place>>,
 }
 
 impl IndexFile {
@@ -50,7 +56,28 @@ impl IndexFile {
             header: place_at(0, &seal(&disk)),
             space: Space::default(),
             unsynced_bytes: 0,
+            unreadable: RefCell::default(),
         })
+    }
+
+    /// Returns every sealed value of this type that begins a sector of either copy, whether it is in use or not.
+    pub fn find_sealed<T: DeserializeOwned>(context: &Arc<Context>) -> Result<Vec<(Place, T)>> {
+        let mut found = Vec::new();
+        for name in INDEX_FILES {
+            let copy = DataFile::open(context, name)?;
+            let mut bytes = vec![0; copy.len()? as usize];
+            copy.read_device(0, &mut bytes)?;
+            for offset in (SECTOR_BYTES..bytes.len()).step_by(SECTOR_BYTES) {
+                let sealed = try_unseal(&bytes[offset..]);
+                found.extend(sealed.map(|(value, envelope)| (place_at(offset as u64, envelope), value)));
+            }
+        }
+        Ok(found)
+    }
+
+    /// Returns one of the places that could not be read, if there are any.
+    pub fn unreadable(&self) -> Option<Place> {
+        self.unreadable.borrow().values().next().copied()
     }
 
     pub fn header(&self) -> Place {
@@ -80,6 +107,11 @@ impl IndexFile {
                     error = failed_read;
                 }
             }
+        }
+        if sound.is_none() && error.is_failed_read() {
+            self.unreadable.borrow_mut().insert(place.extent.offset, place);
+        } else {
+            self.unreadable.borrow_mut().remove(&place.extent.offset);
         }
         let bytes = sound.ok_or(error)?;
         for copy in unsound {
@@ -116,7 +148,10 @@ impl IndexFile {
     }
 
     pub fn free(&mut self, places: Vec<Place>) -> Result<()> {
-        places.into_iter().for_each(|place| _ = self.space.free(padded(place)));
+        for place in places {
+            self.unreadable.get_mut().remove(&place.extent.offset);
+            self.space.free(padded(place));
+        }
         let end = self.space.end();
         for copy in &self.copies {
             if copy.len()? > 2 * end + SPARE_BYTES {
