@@ -51,6 +51,16 @@ Tests are in `crates/protocol/src` unless another crate is named. Where the last
 
 The test of mutant 80 rewrites the leader's second answer into a refusal, and does not really overload the leader.
 
+The review's 41 other mutants in Rust were planted again too, since the code has changed much. All but three still fail the test that caught them then, and each of the 41 fails some test.
+Mutant 104 now fails `rule9-image-waits-for-every-voter`. These have gained a direct test, which was seen to fail with the mutant:
+
+| Mutant | The rule that it breaks | Test | Before |
+|---|---|---|---|
+| 74 | A write at a deposed leader may still apply | `client::tests::writes::a_write_that_waits_at_a_deposed_leader_is_unknown_although_the_new_leader_refuses_it` | Only a test of throughput met it |
+| 77 | So may one whose only attempt is unanswered | `client::tests::writes::a_write_whose_time_runs_out_during_its_only_attempt_is_unknown` | Only seeds |
+| 103 | A watermark from an earlier start is stale | disk: `watermarks::one_from_before_the_last_start_is_stale` | The disk's tests of watermarks had ceased to catch it |
+| 106 | A token is synced before it goes to its holder | `races::tokens::a_token_is_synced_before_it_goes_to_its_holder` | One script, indirectly |
+
 ## Tests that changed
 
 The helper of `forgotten_is_passed_on_only_if_no_other_attempt_can_have_applied` takes the kind of failure as an argument. Its assertions are the same.

@@ -8,7 +8,7 @@ use rightlink_protocol::admin::{AdminRequest, Setting};
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{Machine, MachineId};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{Crash, Fault, Setup, World};
+use rightlink_sim::world::{Crash, Fault, Injury, Setup, World};
 use rightlink_tree::GroupId;
 
 type Result<T = ()> = std::result::Result<T, Violation>;
@@ -125,4 +125,29 @@ fn a_proxy_that_has_served_a_discarded_history_still_hears_of_revocations() -> R
     }
     assert!(!world.proxy_admits(veteran, "dock"), "an older list takes no name off");
     Ok(())
+}
+
+/// The recovery knows only a roster from before the drain, so the cluster waits for a machine that will never return.
+#[test]
+fn a_drained_machine_that_a_recovery_lists_again_can_be_drained_again() -> Result {
+    let mut world = cluster_of_five()?;
+    let [old, departed] = machines([1, 5]);
+    world.tell(old, &AdminRequest::Drain(departed));
+    world.run_for(SECOND)?;
+    world.await_drains()?;
+    world
+        .machines()
+        .into_iter()
+        .try_for_each(|machine| world.inject(Fault::Crash(machine, Crash::PowerCut)))?;
+    world
+        .machines()
+        .into_iter()
+        .try_for_each(|machine| world.inject(Fault::Injure(machine, Injury::Wipe)))?;
+    world.heal();
+    world.run_for(3 * SECOND)?;
+    recover(&mut world, old)?;
+    world.run_for(5 * SECOND)?;
+    assert!(world.roster().is_missing(departed));
+    world.drain_the_departed()?;
+    world.await_groups()
 }

@@ -138,7 +138,7 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     let addresses = proxies.as_ref().map_or_else(|| cluster.addresses(), Proxies::addresses);
     let load = Load::start(&recorder.knowing(addresses), args.seed, args.rate, args.duration, args.hot)?;
 
-    let mut downtime = Duration::ZERO;
+    let mut excusable_delay = Duration::ZERO;
     let survived = std::thread::scope(|scope| {
         let proxy_faults = proxies
             .as_mut()
@@ -149,7 +149,7 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
             let mut nemesis = Nemesis::new(cluster, network, stopwatch, args.seed, &args.faults);
             let survived = nemesis.run(|| load.is_over());
             println!("faults: {}", nemesis.counts());
-            downtime = nemesis.longest_downtime();
+            excusable_delay = nemesis.excusable_delay();
             survived
         };
         survived
@@ -157,7 +157,7 @@ fn torture(args: &Args, stopwatch: &Stopwatch, cluster: &Cluster, network: Optio
     });
     let survived = survived
         .and_then(|()| load.finish())
-        .and_then(|()| verdict::recover(cluster, &recorder, downtime, stopwatch));
+        .and_then(|()| verdict::recover(cluster, &recorder, excusable_delay, stopwatch));
 
     // A wrong answer is the worse news, and may be the cause of the other, so look for one in any case.
     stopwatch.sleep(Duration::ZERO)?;

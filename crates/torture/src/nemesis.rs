@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 use clap::ValueEnum;
 use fastrand::Rng;
 use rightlink_local::Signal;
+use rightlink_protocol::Limits;
 
 use crate::census::{Census, Group, require_readable};
 use crate::cluster::Cluster;
@@ -67,6 +68,8 @@ pub struct Nemesis<'a> {
     rng: Rng,
     kinds: Vec<Fault>,
     counts: BTreeMap<Fault, u32>,
+    /// How often every node was stopped in the course of harming a disk.
+    traps: u32,
     /// The node whose disk was harmed last, if it has not been seen to read them all since.
     harmed: Option<usize>,
 }
@@ -89,6 +92,7 @@ impl<'a> Nemesis<'a> {
             rng: Rng::with_seed(seed),
             kinds,
             counts: BTreeMap::new(),
+            traps: 0,
             harmed: None,
         }
     }
@@ -130,10 +134,10 @@ impl<'a> Nemesis<'a> {
         format!("{} ({})", self.counts.values().sum::<u32>(), counts.join(", "))
     }
 
-    /// Returns a generous bound on the time for which every node was down: twice the longest outage for each such fault.
-    pub fn longest_downtime(&self) -> Duration {
+    /// Returns the longest delay of expiry that the outages of the whole cluster excuse. A few outages excuse none.
+    pub fn excusable_delay(&self) -> Duration {
         let outages = [Fault::KillAll, Fault::RebootAll].iter().filter_map(|fault| self.counts.get(fault));
-        2 * Duration::from_millis(OUTAGE.end) * outages.sum()
+        excusable_delay(outages.sum(), self.traps)
     }
 
     /// Mostly the busiest group, but the roster and the quiet ones must have their turn.
@@ -229,6 +233,7 @@ impl<'a> Nemesis<'a> {
         }
         let mut down = vec![victim];
         if trap {
+            self.traps += 1;
             self.kill(&[follower])?;
             self.wait(CALM, rng)?;
             down = self.cluster.nodes();
@@ -284,6 +289,16 @@ impl<'a> Nemesis<'a> {
     fn wait(&self, millis: Range<u64>, rng: &mut Rng) -> Result<()> {
         self.stopwatch.sleep(Duration::from_millis(rng.u64(millis)))
     }
+}
+
+fn excusable_delay(outages: u32, traps: u32) -> Duration {
+    // Twice the longest outage leaves time for the nodes to start.
+    let downtime = 2 * Duration::from_millis(OUTAGE.end);
+    if downtime * outages <= RECOVERY_PATIENCE / 2 {
+        return Duration::ZERO;
+    }
+    // The cluster's clock goes on from the last checkpoint.
+    (downtime + Limits::default().checkpoint_interval) * (outages + traps)
 }
 
 impl Fault {

@@ -67,19 +67,19 @@ pub fn run(mut driver: impl Driver, recorder: &Recorder, seed: u64, duration: Du
     }
 }
 
-/// Each outage of the whole cluster delays expiry by its length, until an operator confirms the time. That is done
-/// only when a long run has gathered a delay that would take up most of the wait for expiry. `downtime` is the most
-/// that the outages can have lasted, so that the cluster is not excused on its own word.
-fn confirm_time_if_far_behind(cluster: &Cluster, downtime: Duration) -> Result<()> {
+/// Each outage of the whole cluster delays expiry by its length or a little more, until an operator confirms the time. That is done
+/// only when a long run has gathered a delay that would take up most of the wait for expiry. The outages must
+/// account for all of it, so that the cluster is not excused on its own word.
+fn confirm_time_if_far_behind(cluster: &Cluster, excusable: Duration) -> Result<()> {
     let status: serde_json::Value =
         serde_json::from_slice(&cluster.rightlink(&["status", "--json"])?.stdout)?;
     let delay = Duration::from_millis(status["expiry_delay_ms"].as_u64().context("there is no retention")?);
     println!("outages of the whole cluster have delayed expiry by {delay:?}");
-    if delay.min(downtime) > RECOVERY_PATIENCE / 2 { switch_on(cluster) } else { Ok(()) }
+    if RECOVERY_PATIENCE / 2 < delay && delay <= excusable { switch_on(cluster) } else { Ok(()) }
 }
 
-pub fn await_expiry(cluster: &Cluster, downtime: Duration, stopwatch: &Stopwatch) -> Result<()> {
-    confirm_time_if_far_behind(cluster, downtime)?;
+pub fn await_expiry(cluster: &Cluster, excusable: Duration, stopwatch: &Stopwatch) -> Result<()> {
+    confirm_time_if_far_behind(cluster, excusable)?;
     let (from, to) = (DEPOTS.start.to_string(), DEPOTS.end.to_string());
     let all_gone = stopwatch.retry(RECOVERY_PATIENCE, || {
         let scan = cluster.rightlink(&["scan", "--from", &from, "--to", &to, "--limit", "1"])?;

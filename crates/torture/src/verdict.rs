@@ -33,15 +33,15 @@ pub fn await_whole(cluster: &Cluster, stopwatch: &Stopwatch) -> Result<()> {
 /// Reads everything back through a new client, both ways, and writes all over the key space. Nothing may fail
 /// now. The pages go into the history, where they are checked against every write of the run.
 ///
-/// `downtime` is the most time for which the faults can have stopped the whole cluster.
+/// `excusable_delay` is the most by which the faults can have delayed expiry.
 pub fn recover(
     cluster: &Cluster,
     recorder: &Recorder,
-    downtime: Duration,
+    excusable_delay: Duration,
     stopwatch: &Stopwatch,
 ) -> Result<()> {
     await_whole(cluster, stopwatch)?;
-    turnover::await_expiry(cluster, downtime, stopwatch)?;
+    turnover::await_expiry(cluster, excusable_delay, stopwatch)?;
     let mut driver = recorder.connect(TIMEOUT, Share { clients: 1, threads: 1 })?;
     for reverse in [false, true] {
         let mut scan = Scan { from: Bytes::new(), to: None, reverse, max_rows: PAGE_ROWS, max_bytes: 0 };

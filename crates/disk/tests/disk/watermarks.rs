@@ -157,6 +157,17 @@ fn a_start_without_it_removes_it_and_disowns_any_copy_of_it() {
     assert_eq!(computer.start().1.watermark, None);
 }
 
+/// Its volume has gone back to a snapshot, so it is the same file and no longer follows the disk.
+#[test]
+fn one_from_before_the_last_start_is_stale() {
+    let computer = Computer::new(0);
+    computer.start().0.append_all(1..=2);
+    let snapshot = computer.read_watermark().unwrap();
+    computer.start().0.append_all(3..=3);
+    computer.write_watermark(&snapshot);
+    assert_eq!(computer.start().1.watermark, None);
+}
+
 #[test]
 fn one_that_was_unmounted_during_a_start_is_stale() {
     let computer = Computer::new(0);

@@ -67,6 +67,7 @@ pub fn stage(
     disaster.follow_advice()?;
     disaster.demand_service()?;
     disaster.bring_back_the_dead()?;
+    disaster.world.drain_the_departed()?;
     if disaster.has_wiped { Ok(()) } else { world.check_nothing_destroyed() }
 }
 

@@ -53,6 +53,9 @@ struct Run {
     sound_parts: Vec<(Fences, Index, SoundPart)>,
 }
 
+/// A drain of a dead machine is refused while its groups elect, so the operator asks again, once a second.
+const DRAIN_TRIES: u32 = 30;
+
 impl World {
     /// Gives up the groups, reaching the cluster through these machines, and runs until that has ended.
     pub fn accept_loss(
@@ -160,6 +163,24 @@ impl World {
     /// Whether the machine is up, and has heard of this roster or a newer one of the same history.
     pub fn has_caught_up_with(&self, machine: MachineId, roster: &Roster) -> bool {
         self.machine(machine).is_some_and(|up| recency(up.roster()) >= recency(roster))
+    }
+
+    /// Drains each machine that the roster lists although it has left for good, as after a recovery from an old roster.
+    pub fn drain_the_departed(&mut self) -> Result<(), Violation> {
+        let departed = |world: &World| {
+            let roster = world.roster();
+            let has_left = |id: &MachineId| world.hosts.get(id).is_some_and(|host| host.has_left);
+            roster.machines.keys().copied().find(|id| has_left(id) && !roster.is_draining(*id))
+        };
+        for _ in 0..DRAIN_TRIES {
+            let Some(machine) = departed(self) else { return Ok(()) };
+            if let Some(leader) = self.leader_of(self.roster().home()) {
+                self.tell(leader, &AdminRequest::Drain(machine));
+            }
+            self.run_for(Duration::from_secs(1))?;
+        }
+        departed(self)
+            .map_or(Ok(()), |id| Err(Broken::Progress.by(format!("{id} has left, and cannot be drained"))))
     }
 
     /// Does what `status` advises for a machine that has stood aside: stops it, and starts it on an empty directory.

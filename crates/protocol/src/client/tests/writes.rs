@@ -176,3 +176,27 @@ fn a_write_whose_time_runs_out_in_the_backlog_is_refused_unsent() {
     world.pass(1000);
     assert_eq!(world.sent.iter().filter_map(write_id).count(), 0);
 }
+
+#[test]
+fn a_write_whose_time_runs_out_during_its_only_attempt_is_unknown() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Serves(50);
+    let tag = usize::MAX;
+    world.router.submit(world.now, put("a"), world.now + Duration::from_millis(10), (tag, world.now));
+    assert!(world.finish(tag).is_unknown());
+    assert_eq!(world.sent.len(), 1);
+}
+
+#[test]
+fn a_write_that_waits_at_a_deposed_leader_is_unknown_although_the_new_leader_refuses_it() {
+    let mut world = World::warm(3);
+    (world.moods[0], world.leader) = (Mood::Frozen, 2);
+    let tag = world.submit(put("a"));
+    // The probe is answered, and the write that follows it is not served.
+    while locates(&world) == 0 {
+        world.pass(1);
+    }
+    world.moods[1..].fill(Mood::Fails(FailureKind::DiskFull, 1));
+    assert!(world.finish(tag).is_unknown());
+    assert!(world.sent.iter().any(|sent| sent.to == 2 && write_id(sent).is_some()));
+}

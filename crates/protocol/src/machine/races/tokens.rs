@@ -13,6 +13,23 @@ fn is_token_for(holder: MachineId, packet: &Packet) -> bool {
     packet.to == holder && matches!(packet.replica(), Some(ReplicaMessage::Rejoin(_)))
 }
 
+/// The holder speaks for the replica from then on, which it must not do for one that a crash would set free.
+#[test]
+fn a_token_is_synced_before_it_goes_to_its_holder() {
+    let mut trio = Trio::new();
+    let [leader, stopping, absent] = trio.roles();
+    trio.suspend(absent);
+    trio.run_ms(1000);
+    trio.disk(stopping).is_stalled = true;
+    trio.hold(|_| false);
+    trio.leave_tokens(stopping);
+    trio.run_ms(1000);
+    assert!(trio.sent(|packet| is_token_for(leader, packet)).is_none());
+
+    trio.disk(stopping).is_stalled = false;
+    trio.run_until_sent(|packet| is_token_for(leader, packet));
+}
+
 #[test]
 fn a_replica_that_has_left_its_token_takes_no_more_entries() {
     let mut trio = Trio::new();
