@@ -1,29 +1,58 @@
 # Bug 65: memory passed its bound
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
-An outside review read 600 MB of records while their values were short, and then overwrote them with long ones. The idle node held over 830 MiB, where 288 were allowed.
+An outside review found four ways past `--cache-mb` and 256 MiB.
+
+| Case | MiB held | MiB allowed |
+|---|---|---|
+| Records were read while their values were short, and then overwritten with long ones | 830 | 288 |
+| A lost file of pages was repaired on a disk that took 20 ms for a sync | 850 | 384 |
+| A node started after its checkpoints had stalled, with a log file of 420 MB | 441 | 288 |
+| Large values came faster than the disks took them (the story `swamped-disk`) | 503 | 320 |
 
 ## Cause
 
-The cache counted a leaf once, at the size that it had when it came in.
+1. The cache counted a leaf once, at the size that it had when it came in.
+2. Neither a repair nor the rewriting of the repaired leaves looked at how much was still unwritten.
+3. A start read the whole file of the log, and then held what it replayed three times: as batches, as entries and in leaves.
+4. The log could get 256 MiB ahead of the *latest* checkpoint, finished or not, whatever the machine's memory. A leader also kept 128 MiB of entries for a member that took a snapshot.
+   Nodes with a cache of 32 MiB or less did not measure their memory at all.
 
 ## Fix
 
-A leaf remembers how much of it was counted. When it is saved or read, and has grown by an eighth, the cache counts the difference.
-
-Page repair on a slow disk, a swamped disk and a start on a long log can still pass the bound. They were not tried, and are in the README's known issues.
+1. A leaf remembers how much of it was counted. When it is saved or read, and has grown by an eighth, the cache counts the difference.
+2. A repair waits while 16 MiB of pages are unwritten, as a snapshot does. The tidier waits from 8 MiB on, and its pages count at once.
+3. The file is scanned in pieces, and frames that the checkpoint covers are not kept. Batches and entries are let go of as they are used.
+4. The limit counts all that no *durable* checkpoint covers, and 256 bytes more for each batch. It is at most a third of the cache's size and 200 MiB, and falls to 32 MiB once the cache
+   has given way as far as it can. A leader then also drops the entries that it kept for a snapshot. Every node measures its memory.
 
 ## Test
 
-`the_cache_counts_what_a_leaf_has_grown_by_since_it_was_admitted`, in `protocol/src/state/leaf.rs`. Without the fix the count stayed at the first size.
+Each was seen to fail without its fix.
+
+| Test | Without the fix |
+|---|---|
+| `the_cache_counts_what_a_leaf_has_grown_by_since_it_was_admitted`, in `protocol/src/state/leaf.rs` | The count stayed at the first size |
+| `a_repair_waits_for_the_disk_and_ends_once_that_goes_on`, in `protocol/src/machine/races/memory.rs` | All 40 MiB waited in memory |
+| `stalled_checkpoints_stop_writes_before_half_of_the_memory_is_needed_to_replay_them`, there too | All 140 MiB were taken |
+| `a_machine_at_its_bound_lets_little_wait_for_the_disk`, there too | All 40 MiB were taken |
+| `a_leader_at_its_bound_keeps_no_long_log_for_a_member_that_takes_a_snapshot`, there too | It kept the log |
+| `a_start_holds_only_what_no_checkpoint_covers`, in `disk/tests/disk/long_log.rs` | The start took more memory than the file's length |
+
+## Tests that changed
+
+The two expected failures on real processes are replaced by the tests above, which demand a margin below the bound and do not depend on timing.
 
 ## Cost
 
-A leaf that has grown has several entries in the cache's queue, and so may be evicted early.
+- With a cache of under 568 MiB, checkpoints come more often under a heavy load, and a disk that is behind leads to refusals sooner: after 88 MiB with a cache of 64.
+- A member that takes a snapshot from a leader that is short of memory may need a further one. A repair goes no faster than the disk writes.
+- A leaf that has grown has several entries in the cache's queue, and so may be evicted early.
+- No format or protocol changed. The log's file still takes 4 KiB for each sync while checkpoints stall.
 
 ## Second reading
 
-An independent reader read the change to the cache, and ran nothing against it. Where a leaf has several entries, the count can be too high but not too low.
+An independent reader read the first of these changes, and ran nothing against it. Where a leaf has several entries, the count can be too high but not too low.

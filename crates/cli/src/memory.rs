@@ -12,9 +12,10 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::c_char;
 use std::fs;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::mm::{Advice, madvise};
 use rustix::param::page_size;
@@ -24,6 +25,8 @@ use tikv_jemallocator::Jemalloc;
 /// More than a node's memory grows between two looks.
 const PROBE_BYTES: usize = 16 << 20;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// A process that is smaller than this is far from any bound, and is spared the cost of asking its heap.
+const SURELY_FITS_BYTES: usize = 128 << 20;
 const HUGE_PAGE: usize = 2 << 20;
 
 #[global_allocator]
@@ -37,11 +40,14 @@ static OPTIONS: &c_char =
 
 /// Zero once it has been taken.
 static IN_USE: AtomicUsize = AtomicUsize::new(0);
+/// A small node has no thread to measure it. Whoever takes a reading does that, once it is due.
+static SMALL_NODE: Mutex<Option<(Gauge, Instant)>> = Mutex::new(None);
 
 /// A huge page for each of the allocator's few busy regions would be most of a small node's memory.
 pub fn keep_small() {
     // Without this it only takes more.
     let _ = rustix::thread::disable_transparent_huge_pages(true);
+    *SMALL_NODE.lock().expect("no holder panics") = Some((Gauge::default(), Instant::now()));
 }
 
 /// Costs about 30 MiB at once, so it is not for one of many small nodes.
@@ -55,9 +61,7 @@ pub fn keep_warm() {
         let mut gauge = Gauge::default();
         loop {
             thread::sleep(LOOK_EVERY);
-            if let Some((resident, active)) = resident_bytes().zip(active_bytes()) {
-                IN_USE.store(gauge.read(resident, active), Ordering::Relaxed);
-            }
+            gauge.measure();
             warm_next();
         }
     });
@@ -65,6 +69,12 @@ pub fn keep_warm() {
 
 /// What the process has in use, if that has been measured since the last call. Measuring takes the heap's locks.
 pub fn take_reading() -> Option<usize> {
+    if let Some((gauge, due)) = &mut *SMALL_NODE.lock().expect("no holder panics")
+        && Instant::now() >= *due
+    {
+        *due = Instant::now() + LOOK_EVERY;
+        gauge.measure();
+    }
     (IN_USE.load(Ordering::Relaxed) > 0).then(|| IN_USE.swap(0, Ordering::Relaxed)).filter(|&bytes| bytes > 0)
 }
 
@@ -87,6 +97,17 @@ struct Gauge {
 }
 
 impl Gauge {
+    /// Leaves a reading for [`take_reading`].
+    fn measure(&mut self) {
+        let Some(resident) = resident_bytes() else { return };
+        let in_use = if resident < SURELY_FITS_BYTES {
+            Some(resident)
+        } else {
+            active_bytes().map(|active| self.read(resident, active))
+        };
+        IN_USE.store(in_use.unwrap_or(0), Ordering::Relaxed);
+    }
+
     /// The memory that cannot be put to a new use.
     fn read(&mut self, resident: usize, active: usize) -> usize {
         if resident >= self.peak + PROBE_BYTES / 4 {

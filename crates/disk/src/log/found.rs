@@ -7,7 +7,7 @@ use rightlink_protocol::storage::{LogSeq, Mark};
 
 use super::file::{Head, LogFile};
 use super::frame::{RunId, SECTOR_BYTES};
-use super::scan::{Prefix, Run, scan};
+use super::scan::{Prefix, Run, Scanner};
 use super::{FILE, HEAD_FILES, Log};
 use crate::context::Context;
 use crate::error::{DiskError, Result};
@@ -56,18 +56,20 @@ impl FoundLog {
         let mut lost = head.is_none();
         let mut head = head.unwrap_or(Head { disk, len: 0, runs: Vec::new(), start: None });
 
-        let mut bytes = vec![0; file.len()?.min(head.len) as usize];
-        lost |= (bytes.len() as u64) < head.len;
-        let mut unreadable = Vec::new();
-        for (offset, piece) in (0..).step_by(READ_BYTES).zip(bytes.chunks_mut(READ_BYTES)) {
-            match file.read_device(offset, piece) {
+        let len = file.len()?.min(head.len);
+        lost |= len < head.len;
+        head.len = len;
+        let (mut scanner, mut unreadable) = (Scanner::new(&head.runs, covered), Vec::new());
+        for offset in (0..len).step_by(READ_BYTES) {
+            let mut piece = vec![0; (len - offset).min(READ_BYTES as u64) as usize];
+            match file.read_device(offset, &mut piece) {
                 Ok(is_whole) => lost |= !is_whole,
-                Err(_) => lost |= !read_by_sectors(&file, offset, piece, &mut unreadable)?,
+                Err(_) => lost |= !read_by_sectors(&file, offset, &mut piece, &mut unreadable)?,
             }
+            scanner.push(&piece);
         }
-        head.len = bytes.len() as u64;
 
-        let mut prefix = scan(&bytes, &head.runs, covered);
+        let mut prefix = scanner.finish();
         prefix.damaged |= lost;
         Ok(FoundLog { context: context.clone(), file, note, head, prefix, unreadable })
     }

@@ -4,7 +4,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use rightlink_disk::log::frame::{self, RunId, SECTOR_BYTES};
-use rightlink_disk::log::scan::{Run, scan};
+use rightlink_disk::log::scan::{Run, Scanner, scan};
 use rightlink_disk::store::page;
 use rightlink_protocol::storage::LogSeq;
 use rightlink_tree::{Record, Records};
@@ -60,6 +60,7 @@ proptest! {
         frames in Just((0..10u64).collect::<Vec<_>>()).prop_shuffle(),
         covered in 0..30u64,
         damage in vec(any::<(Index, u8)>(), 0..5),
+        piece_bytes in 100..20_000usize,
     ) {
         let mut file = Vec::new();
         for first in frames.into_iter().map(|frame| frame * 3 + 1) {
@@ -71,6 +72,9 @@ proptest! {
         damage.iter().for_each(|(place, byte)| *place.get_mut(&mut file) = *byte);
         let prefix = scan(&file, &[Run { id: RunId(1), cut: None }], LogSeq(covered));
         prop_assert!(prefix.batches == batches(covered + 1..=prefix.last.0));
+        let mut scanner = Scanner::new(&[Run { id: RunId(1), cut: None }], LogSeq(covered));
+        file.chunks(piece_bytes).for_each(|piece| scanner.push(piece));
+        prop_assert_eq!(format!("{:?}", scanner.finish()), format!("{prefix:?}"));
         // Each mutation can pass one more frame off as torn, but only at the end.
         prop_assert!(prefix.damaged || prefix.last.0 + 3 * damage.len() as u64 >= 30);
     }

@@ -8,6 +8,7 @@ mod failures;
 mod full;
 mod healthy;
 mod killed;
+mod long_log;
 mod marks;
 mod merges;
 mod names;

@@ -16,7 +16,7 @@ impl Group {
         let saved =
             Saved::founded(Membership { voters: VOTERS.into(), generation: 1, ..Membership::default() });
         let member = |id| Consensus::new(GroupId(1), id, Start(0), saved.clone(), &Limits::default());
-        let mut group = Group(VOTERS.map(|id| (member(id), Log::new(LogSeq(0), 0))));
+        let mut group = Group(VOTERS.map(|id| (member(id), Log::new(LogSeq(0), &[]))));
         group.leader().campaign();
         group.exchange(&[0, 1, 2]);
         while group.leader().next_committed().is_some() {}

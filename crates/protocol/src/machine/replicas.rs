@@ -266,6 +266,7 @@ impl Replicas {
 
     pub fn handle_checkpoint_durable(&mut self, env: &mut Env) {
         self.checkpoints.handle_durable();
+        env.log.handle_checkpoint_durable();
         self.iter_mut().for_each(|replica| replica.handle_checkpoint_durable(env));
     }
 

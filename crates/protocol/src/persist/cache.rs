@@ -47,6 +47,11 @@ impl Cache {
         self.limit < self.size && self.limit == self.size / LEAST_SHARE
     }
 
+    /// The memory that writes may fill while they wait for the disk, if the cache gives way to them.
+    pub fn room(&self) -> usize {
+        if self.is_squeezed() { 0 } else { self.size + OVERHEAD_BYTES }
+    }
+
     pub fn admit(&mut self, group: GroupId, low: Key, bytes: usize) {
         self.bytes += bytes;
         self.queue.push_back((group, low, bytes));

@@ -36,6 +36,8 @@ const LEISURE: f32 = 48.0;
 const NEARLY_DUE: f32 = 0.9;
 /// A log that is this far behind is only filling the memory.
 const MAX_UNSYNCED_BYTES: usize = 32 << 20;
+/// However short of memory a machine is, it lets the log get this far ahead of the store.
+const LEAST_BACKLOG_BYTES: usize = 32 << 20;
 /// Even an idle machine saves the cluster's clock. If a power cut set it back by more than a minute, the
 /// stamps that clients hold would be refused as lying in the future.
 const IDLE_INTERVAL: Duration = Duration::from_secs(20);
@@ -184,8 +186,10 @@ impl Checkpoints {
 
     /// How near the next checkpoint is, from 0 to 1, if anything has changed.
     fn progress(&self, env: &Env) -> f32 {
-        let most_bytes = env.limits.checkpoint_bytes.min(env.limits.backlog_bytes / 4);
-        let by_log = env.log.bytes_since_checkpoint() as f32 / most_bytes as f32;
+        let by_bytes = env.log.bytes_since_checkpoint() as f32 / env.limits.checkpoint_bytes as f32;
+        let by_backlog =
+            env.log.replay_bytes_since_checkpoint() as f32 / (Checkpoints::backlog_limit(env) / 4) as f32;
+        let by_log = by_bytes.max(by_backlog);
         let by_time = (env.now - self.last_at).div_duration_f32(env.limits.checkpoint_interval);
         by_log.max(by_time).max(self.pending.rows.len() as f32 / ROWS as f32) / self.share
     }
@@ -204,18 +208,25 @@ impl Checkpoints {
         !self.writing && (pressing || new_roster || is_time)
     }
 
+    /// Returns how far the log may get ahead of the store. That much waits in memory, both now and after a restart,
+    /// beside the entries and buffers through which it passes.
+    fn backlog_limit(env: &Env) -> usize {
+        env.limits.backlog_bytes.min((env.cache.room() / 3).max(LEAST_BACKLOG_BYTES))
+    }
+
     /// A leader should give way before it has to refuse anything.
     pub fn is_falling_behind(env: &Env) -> bool {
-        env.log.bytes_since_checkpoint() > env.limits.backlog_bytes / 2 || Checkpoints::is_backlog(env)
+        env.log.replay_bytes_since_checkpoint() > Checkpoints::backlog_limit(env) / 2
+            || Checkpoints::is_backlog(env)
     }
 
     /// Whether the store has fallen so far behind the log that no more should be taken on.
     pub fn is_backlog(env: &Env) -> bool {
-        let limit = env.limits.backlog_bytes;
-        env.log.bytes_since_checkpoint() > limit
+        let limit = Checkpoints::backlog_limit(env);
+        env.log.replay_bytes() > limit
             || env.log.unsynced_bytes() > (limit / 2).min(MAX_UNSYNCED_BYTES)
             // Pages wait for the store in memory, at the cache's expense for as long as it has any to spare.
-            || (env.cache.is_squeezed() && env.pages.unstored_bytes() > limit / 4)
+            || (env.cache.is_squeezed() && env.pages.unstored_bytes() > limit)
     }
 
     /// Whether there is a backlog, and it is more than a burst that the disk is about to absorb.

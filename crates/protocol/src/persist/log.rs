@@ -4,6 +4,7 @@ use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +17,8 @@ use crate::{Index, Start, Time, codec};
 
 /// Each batch is given room by the size of the last, so that it is seldom moved as it grows.
 const LARGEST_GUESS_BYTES: usize = 256 << 10;
+/// The memory that a start needs for each batch, besides its bytes.
+const BATCH_OVERHEAD_BYTES: usize = 256;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LogRecord<'a> {
@@ -90,6 +93,9 @@ pub struct Log {
     unsynced: VecDeque<(Time, usize)>,
     unsynced_bytes: usize,
     bytes_since_checkpoint: usize,
+    batches_since_checkpoint: usize,
+    /// What the checkpoint that is being written will take off [`Log::replay_bytes`].
+    covering_bytes: usize,
     /// How long batches have lately waited.
     usual_wait: Duration,
     synced_at: Time,
@@ -100,7 +106,8 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn new(last: LogSeq, bytes_since_checkpoint: usize) -> Log {
+    /// `uncovered` are the batches that the start found, which end with `last`.
+    pub fn new(last: LogSeq, uncovered: &[Bytes]) -> Log {
         Log {
             room: LogRoom::default(),
             open: Vec::new(),
@@ -109,7 +116,9 @@ impl Log {
             recovered: last,
             unsynced: VecDeque::new(),
             unsynced_bytes: 0,
-            bytes_since_checkpoint,
+            bytes_since_checkpoint: uncovered.iter().map(Bytes::len).sum(),
+            batches_since_checkpoint: uncovered.len(),
+            covering_bytes: 0,
             usual_wait: Duration::ZERO,
             synced_at: Time::ZERO,
             found_marks: Vec::new(),
@@ -187,6 +196,7 @@ impl Log {
         self.unsynced_bytes += self.open.len();
         self.room.spend(self.open.len());
         self.bytes_since_checkpoint += self.open.len();
+        self.batches_since_checkpoint += 1;
         let mark = Mark {
             start,
             synced: self.sealed,
@@ -247,13 +257,28 @@ impl Log {
         self.bytes_since_checkpoint
     }
 
+    /// The memory that a start would need for the batches that no durable checkpoint covers.
+    pub fn replay_bytes(&self) -> usize {
+        self.covering_bytes + self.replay_bytes_since_checkpoint()
+    }
+
+    /// The part of [`Log::replay_bytes`] that will be left once the latest checkpoint is durable.
+    pub fn replay_bytes_since_checkpoint(&self) -> usize {
+        self.bytes_since_checkpoint + self.batches_since_checkpoint * BATCH_OVERHEAD_BYTES
+    }
+
+    pub fn handle_checkpoint_durable(&mut self) {
+        self.covering_bytes = 0;
+    }
+
     /// Returns the last batch that a checkpoint taken now would cover.
     pub fn cover(&mut self) -> LogSeq {
         assert!(
             self.open.is_empty(),
             "a checkpoint must not hold the effects of a batch that it does not cover"
         );
-        self.bytes_since_checkpoint = 0;
+        self.covering_bytes = self.replay_bytes();
+        (self.bytes_since_checkpoint, self.batches_since_checkpoint) = (0, 0);
         self.sealed
     }
 }
@@ -266,7 +291,7 @@ mod tests {
     /// Raft writes nothing for an append that it rejects, so no batch follows, and the leader sends the entries again.
     #[test]
     fn room_that_was_claimed_for_entries_that_were_not_logged_can_be_claimed_again() {
-        let mut log = Log::new(LogSeq(0), 0);
+        let mut log = Log::new(LogSeq(0), &[]);
         log.handle_room(LogSeq(0), 512 << 10);
         assert!(log.room.claim(300 << 10, Purpose::Election));
         assert!(!log.room.claim(300 << 10, Purpose::Election));

@@ -19,6 +19,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES_PER_INTERVAL: usize = 1024;
 /// A read that has taken this long is taken to hang. It may still finish.
 const READ_HANGS_AFTER: Duration = Duration::from_secs(2);
+/// Snapshots and repairs pull no more while this much waits in memory for the store.
+const BEHIND_BYTES: usize = 16 << 20;
 
 /// A claim on a page. When the last one is dropped, the next checkpoint frees the page.
 #[derive(Clone, Debug)]
@@ -193,6 +195,16 @@ impl Pages {
 
     pub fn unstored_bytes(&self) -> usize {
         self.unstored_bytes
+    }
+
+    /// Whether so much waits for the store that nothing should be fetched for it.
+    pub fn is_store_behind(&self) -> bool {
+        self.unstored_bytes > BEHIND_BYTES
+    }
+
+    /// Whether work that can wait should, to leave the store to snapshots and repairs.
+    pub fn is_store_busy(&self) -> bool {
+        self.unstored_bytes > BEHIND_BYTES / 2
     }
 
     /// For how long reads have been outstanding with none finished.

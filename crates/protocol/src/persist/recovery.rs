@@ -78,14 +78,14 @@ impl Recovery {
             lineage: Lineage::default(),
             roster,
             clock: Stamp::default(),
-            log: Log::new(last, disk.log.iter().map(|batch| batch.len()).sum()),
+            log: Log::new(last, &disk.log),
             pages: Pages::default(),
         };
         recovery.load_checkpoint(disk.rows, disk.pages);
         let mut misfits = BTreeSet::new();
         recovery.lineage.advance(disk.covered);
-        for (seq, batch) in (disk.covered.0 + 1..).zip(&disk.log) {
-            recovery.replay(batch, &mut misfits);
+        for (seq, batch) in (disk.covered.0 + 1..).zip(disk.log) {
+            recovery.replay(&batch, &mut misfits);
             recovery.lineage.advance(LogSeq(seq));
         }
         let marked: Vec<Start> = disk.mark.iter().chain(&disk.watermark).flat_map(Mark::starts).collect();

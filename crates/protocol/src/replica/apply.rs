@@ -9,15 +9,26 @@ use crate::env::Env;
 use crate::ops::{self, Command};
 use crate::{Index, codec};
 
+/// A start applies a long log in one poll. It lets go of the entries at this interval, or it would hold all of it twice.
+const TRIM_INTERVAL_BYTES: usize = 4 << 20;
+
 pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, env: &mut Env) {
+    let mut untrimmed_bytes = 0;
     while let Some((index, payload)) = core.consensus.next_committed() {
         match payload {
-            Payload::Commands(encoded) => entry(index, &encoded, core, leader.as_deref_mut(), env),
+            Payload::Commands(encoded) => {
+                entry(index, &encoded, core, leader.as_deref_mut(), env);
+                untrimmed_bytes += encoded.len();
+            }
             // Raft has applied it already.
             Payload::Membership(_) => {
                 core.consensus.keep_membership(&mut env.log);
                 env.pulse_now = true;
             }
+        }
+        if untrimmed_bytes >= TRIM_INTERVAL_BYTES {
+            core.trim_log(leader.as_deref(), env);
+            untrimmed_bytes = 0;
         }
     }
 }

@@ -102,7 +102,7 @@ impl Mender {
         {
             self.look(&verified, usize::MAX, core, env);
         }
-        self.tidier.tick(&mut core.state.nodes, env);
+        self.tidier.tick(&core.state.nodes);
         self.find_wounds(core, env);
         // The groups share one file, so damage to any of them is a warning to all.
         let seen_before = std::mem::replace(&mut self.damage_seen, env.counters.pages_damaged);
@@ -112,15 +112,14 @@ impl Mender {
         self.ask_for_cures(core, env);
     }
 
-    /// Asks one peer for the leaves of some wounds, once the last request has been dealt with.
+    /// Asks one peer for the leaves of some wounds, once the last request has been dealt with and the disk has caught up.
     fn ask_for_cures(&mut self, core: &Core, env: &mut Env) {
         if let Some(fetch) = self.fetch.take_if(|fetch| fetch.is_over(core, env)) {
             self.patience = fetch.next_patience(env.now);
         }
         let earliest = self.wounds.values().map(|wound| wound.since).min();
-        let Some(earliest) = earliest.filter(|_| self.fetch.is_none() && self.replacements.is_empty()) else {
-            return;
-        };
+        let is_ready = self.fetch.is_none() && self.replacements.is_empty() && !env.pages.is_store_behind();
+        let Some(earliest) = earliest.filter(|_| is_ready) else { return };
         // A member that is behind cannot answer, and may be waiting for a snapshot that needs this page.
         let members = core.consensus.membership().members();
         let peers = members.filter_map(|member| Some((member, core.mates.live(member, env)?.committed)));
@@ -193,6 +192,7 @@ impl Mender {
 
     pub fn poll(&mut self, core: &mut Core, env: &mut Env) {
         self.supplies.poll(core, env);
+        self.tidier.poll(&mut core.state.nodes, env);
         // Records from this replica's future would show writes that it has not applied.
         let applied = core.consensus.applied().index;
         let reached = self.replacements.extract_if(.., |leaf| leaf.as_of.index <= applied);

@@ -92,8 +92,11 @@ impl Fetch {
         leaves
     }
 
-    /// Pulls the next window. A request that gets no answer at all is not repeated, so that the next may go to another peer.
+    /// Pulls the next window, if the disk keeps up. A request that gets no answer at all is not repeated, so that the next may go to another peer.
     pub fn poll(&mut self, core: &Core, env: &mut Env) {
+        if env.pages.is_store_behind() && self.receiver.stream().is_some() {
+            return self.receiver.hold_back(env.now);
+        }
         match (!self.is_over).then(|| self.receiver.poll_pull(env.now, &mut env.wake)).flatten() {
             Some(pull) if pull.stream.is_none() => self.is_over = true,
             Some(pull) => core.send(self.peer, ReplicaMessage::Mend(MendMessage::Pull(pull)), env),

@@ -626,7 +626,7 @@ mod tests {
                 (
                     id,
                     Consensus::new(GroupId(1), id, Start(0), saved.clone(), &crate::Limits::default()),
-                    Log::new(LogSeq(0), 0),
+                    Log::new(LogSeq(0), &[]),
                 )
             };
             Pair([member(LEADER), member(FOLLOWER)])

@@ -305,7 +305,12 @@ impl Leaf {
 
     /// Whether reading the leaf and writing it again would save reads or free a shared page.
     pub fn is_untidy(&self) -> bool {
-        self.layers.len() > MAX_LAYERS || self.is_clipped()
+        self.has_most_pages() || self.is_clipped()
+    }
+
+    /// Whether it has as many pages as a read may need, so that it should be tidied before it is changed again.
+    pub fn has_most_pages(&self) -> bool {
+        self.layers.len() > MAX_LAYERS
     }
 
     fn is_clipped(&self) -> bool {

@@ -16,14 +16,22 @@ pub struct Disk {
     watermark: Option<Mark>,
     /// While this is set, batches wait for [`Disk::sync_one`].
     pub is_stalled: bool,
+    /// While these are set, writes to the store, or reads of it, wait for [`Disk::resume_one`].
+    pub holds_writes: bool,
+    pub holds_reads: bool,
+    held: VecDeque<DiskRequest>,
     /// An unusable store is kept, and has not been released.
     pub has_set_aside: bool,
 }
 
 impl Disk {
-    /// Takes a request, and returns its answer unless it has to wait for a sync.
+    /// Takes a request, and returns its answer unless it has to wait.
     pub fn submit(&mut self, request: DiskRequest) -> Option<DiskEvent> {
         match request {
+            _ if self.holds(&request) => {
+                self.held.push_back(request);
+                None
+            }
             DiskRequest::Append(batch) => {
                 self.unsynced.push_back(batch);
                 None
@@ -50,6 +58,21 @@ impl Disk {
         }
     }
 
+    fn holds(&self, request: &DiskRequest) -> bool {
+        match request {
+            DiskRequest::Store(_) => self.holds_writes,
+            DiskRequest::Read(_) | DiskRequest::Verify(_) => self.holds_reads,
+            _ => false,
+        }
+    }
+
+    /// Carries out the oldest request that was held, if its kind no longer is.
+    pub fn resume_one(&mut self) -> Option<DiskEvent> {
+        let position = self.held.iter().position(|request| !self.holds(request))?;
+        let request = self.held.remove(position)?;
+        self.submit(request)
+    }
+
     /// Syncs the oldest batch that waits, if there is one.
     pub fn sync_one(&mut self) -> Option<DiskEvent> {
         let batch = self.unsynced.pop_front()?;
@@ -74,6 +97,10 @@ impl Disk {
         self.restore(Disk { has_set_aside: true, ..Disk::default() });
     }
 
+    pub fn has_page(&self, page: PageId) -> bool {
+        self.pages.contains_key(&page)
+    }
+
     /// Makes every page read as damaged.
     pub fn lose_pages(&mut self) {
         self.pages.clear();
@@ -87,6 +114,7 @@ impl Disk {
     /// Loses what was not synced, and returns what a new process finds.
     pub fn recover(&mut self) -> Recovered {
         self.unsynced.clear();
+        self.held.clear();
         let log = self.synced.iter().filter(|batch| batch.seq > self.covered);
         Recovered {
             rows: self.rows.clone().into_iter().collect(),

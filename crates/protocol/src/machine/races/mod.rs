@@ -9,6 +9,8 @@ mod copies;
 mod disk;
 mod forks;
 mod incarnations;
+mod memory;
+mod page_stacks;
 mod reads;
 mod recovery;
 mod set_aside;

@@ -270,7 +270,8 @@ impl Trio {
         let mut packets = Vec::new();
         for (&from, host) in self.hosts.iter_mut().filter(|(_, host)| !host.is_suspended) {
             host.now = host.now + Duration::from_millis(1);
-            let (mut effects, mut events) = (Vec::new(), Vec::new());
+            let (mut effects, mut events) =
+                (Vec::new(), Vec::from_iter(std::iter::from_fn(|| host.disk.resume_one())));
             host.machine.handle_time_of_day(TimeOfDay(FIRST_TIME_OF_DAY.0 + host.now.as_micros()));
             host.machine.poll(host.now, &mut effects);
             for effect in effects {

@@ -14,9 +14,6 @@ use crate::state::{Leaf, Node, Sessions};
 use crate::transfer::{Decoder, Piece, Receiver};
 use crate::{MachineId, Moment};
 
-/// No more is pulled while this much waits in memory for the disk.
-const UNSTORED_BYTES: usize = 16 << 20;
-
 /// How far a replica has come with a snapshot.
 #[derive(Default)]
 pub enum Intake {
@@ -100,7 +97,7 @@ impl Intake {
         let Intake::Fetching(snapshot) = self else { return };
         if env.health.disk_full {
             // The snapshot will time out, which frees the pages that it has written.
-        } else if env.pages.unstored_bytes() > UNSTORED_BYTES {
+        } else if env.pages.is_store_behind() {
             snapshot.receiver.hold_back(env.now);
         } else if let Some(pull) = snapshot.receiver.poll_pull(env.now, &mut env.wake) {
             let fetch = SnapshotMessage::Fetch(snapshot.request, pull);

@@ -1,0 +1,105 @@
+//! What waits in memory for a disk that does not keep up.
+
+use rightlink_wire::{FailureKind, Op, Outcome, Write};
+
+use super::trio::{GROUP, Trio};
+use crate::MachineId;
+use crate::replica::ReplicaMessage;
+use crate::roster::Settings;
+use crate::state::{Leaf, Node};
+
+const MIB: usize = 1 << 20;
+/// The cache of these machines, and the 256 MiB beside it.
+const BOUND_BYTES: usize = 257 * MIB;
+static VALUE: [u8; MIB / 16] = [7; MIB / 16];
+
+/// Puts up to so many mebibytes of new records, and returns how many were taken before the first refusal.
+fn fill(trio: &mut Trio, via: MachineId, first: usize, most: usize) -> usize {
+    let is_taken = |mebibyte: &usize| {
+        let key = |n| format!("{mebibyte:04}/{n:02}").into();
+        let puts = (0..16)
+            .map(|n| Op::Write { id: None, write: Write::Put { key: key(n), value: VALUE[..].into() } });
+        let requests: Vec<_> = puts.map(|put| trio.submit(via, put)).collect();
+        requests.into_iter().all(|request| match trio.wait(request) {
+            Outcome::Written => true,
+            Outcome::Failed(failure)
+                if matches!(failure.kind, FailureKind::Busy | FailureKind::Overloaded) =>
+            {
+                false
+            }
+            other => panic!("{other:?}"),
+        })
+    };
+    (first..first + most).take_while(is_taken).count()
+}
+
+fn hold_writes(trio: &mut Trio, holds: bool) {
+    trio.roles().into_iter().for_each(|id| trio.disk(id).holds_writes = holds);
+}
+
+#[test]
+fn a_repair_waits_for_the_disk_and_ends_once_that_goes_on() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, hurt, _] = trio.roles();
+    assert_eq!(fill(&mut trio, leader, 0, 40), 40);
+    trio.run_ms(6000);
+    trio.disk(hurt).lose_pages();
+    trio.disk(hurt).holds_writes = true;
+    trio.restart(hurt);
+    trio.run_ms(8000);
+    let unstored = trio.machine(hurt).env.pages.unstored_bytes();
+    assert!((8 * MIB..20 * MIB).contains(&unstored), "{unstored} bytes wait for the disk");
+
+    trio.disk(hurt).holds_writes = false;
+    trio.run_ms(8000);
+    let nodes = &trio.machine(hurt).replicas.get(GROUP).unwrap().core().state.nodes;
+    let pages: Vec<_> = nodes.iter().filter_map(Node::leaf).flat_map(Leaf::pages).collect();
+    assert!(pages.len() >= 40 * 16 && pages.iter().all(|&page| trio.disk(hurt).has_page(page)));
+}
+
+/// Each write is in memory twice for a while, as an entry and in a leaf.
+#[test]
+fn stalled_checkpoints_stop_writes_before_half_of_the_memory_is_needed_to_replay_them() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, ..] = trio.roles();
+    hold_writes(&mut trio, true);
+    let taken = fill(&mut trio, leader, 0, 140);
+    assert!((48 * MIB..BOUND_BYTES / 2).contains(&(taken * MIB)), "{taken} MiB were taken");
+
+    hold_writes(&mut trio, false);
+    trio.run_ms(2000);
+    let [leader, ..] = trio.roles();
+    assert_eq!(fill(&mut trio, leader, 140, 4), 4);
+}
+
+#[test]
+fn a_machine_at_its_bound_lets_little_wait_for_the_disk() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, ..] = trio.roles();
+    hold_writes(&mut trio, true);
+    trio.roles().into_iter().for_each(|id| trio.machine_mut(id).handle_memory(BOUND_BYTES));
+    let taken = fill(&mut trio, leader, 0, 40);
+    assert!((16..=32).contains(&taken), "{taken} MiB were taken");
+}
+
+#[test]
+fn a_leader_at_its_bound_keeps_no_long_log_for_a_member_that_takes_a_snapshot() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, slow, _] = trio.roles();
+    trio.suspend(slow);
+    assert_eq!(fill(&mut trio, leader, 0, 20), 20);
+    trio.run_ms(100);
+    trio.disk(slow).holds_writes = true;
+    trio.resume(slow);
+    trio.run_ms(2000);
+    assert!(trio.sent(|packet| matches!(packet.replica(), Some(ReplicaMessage::Snapshot(_)))).is_some());
+    assert_eq!(fill(&mut trio, leader, 20, 20), 20);
+    let base = |trio: &Trio| trio.machine(leader).replicas.get(GROUP).unwrap().core().consensus.base().index;
+    let kept_from = base(&trio);
+    trio.run_ms(100);
+    assert_eq!(base(&trio), kept_from);
+
+    trio.machine_mut(leader).handle_memory(BOUND_BYTES);
+    trio.run_ms(100);
+    assert!(base(&trio) > kept_from);
+}

@@ -1,0 +1,82 @@
+//! Each write to a leaf that is not in memory adds a page to it, and a read must need no more than five.
+
+use std::time::Duration;
+
+use rightlink_wire::{Op, Outcome, Write};
+
+use super::trio::{GROUP, RequestId, Trio};
+use crate::MachineId;
+use crate::persist::Cache;
+use crate::roster::Settings;
+use crate::state::Node;
+
+const MOST_PAGES: usize = 5;
+const CHECKPOINT_MS: u32 = 100;
+
+/// A cluster that caches nothing and takes frequent checkpoints, with about so many leaves.
+fn cluster_with(leaves: usize) -> Trio {
+    let mut trio = Trio::with(Settings { leaf_records: 32, ..Settings::default() });
+    for id in trio.roles() {
+        let env = &mut trio.machine_mut(id).env;
+        env.cache = Cache::new(0);
+        env.limits.checkpoint_interval = Duration::from_millis(CHECKPOINT_MS.into());
+    }
+    for leaf in 0..leaves {
+        let requests: Vec<_> = (0..32).map(|n| put(&mut trio, leaf, n)).collect();
+        requests.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
+    }
+    trio.run_ms(10 * CHECKPOINT_MS);
+    trio
+}
+
+fn put(trio: &mut Trio, leaf: usize, n: usize) -> RequestId {
+    let write = Write::Put { key: format!("{leaf:04}/{n:02}").into(), value: "value".into() };
+    trio.submit(trio.roles()[0], Op::Write { id: None, write })
+}
+
+fn most_pages(trio: &Trio, id: MachineId) -> usize {
+    let nodes = &trio.machine(id).replicas.get(GROUP).unwrap().core().state.nodes;
+    nodes.iter().filter_map(Node::leaf).map(|leaf| leaf.pages().count()).max().unwrap()
+}
+
+/// Writes to each of the leaves once, and lets a checkpoint pass. Returns the requests.
+fn scatter(trio: &mut Trio, leaves: usize) -> Vec<RequestId> {
+    let requests = (0..leaves).map(|leaf| put(trio, leaf, 16)).collect();
+    trio.run_ms(CHECKPOINT_MS + 20);
+    requests
+}
+
+#[test]
+fn followers_tidy_as_fast_as_scattered_writes_come() {
+    let mut trio = cluster_with(500);
+    for _ in 0..12 {
+        scatter(&mut trio, 500);
+        trio.roles().into_iter().for_each(|id| assert!(most_pages(&trio, id) <= MOST_PAGES));
+    }
+}
+
+#[test]
+fn a_write_waits_rather_than_add_a_sixth_page() {
+    let mut trio = cluster_with(4);
+    let [leader, ..] = trio.roles();
+    trio.roles().into_iter().for_each(|id| trio.disk(id).holds_reads = true);
+    let requests: Vec<_> = (0..6).flat_map(|_| scatter(&mut trio, 4)).collect();
+    assert_eq!(most_pages(&trio, leader), MOST_PAGES);
+
+    trio.roles().into_iter().for_each(|id| trio.disk(id).holds_reads = false);
+    requests.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
+}
+
+#[test]
+fn a_start_finds_the_leaves_that_were_left_untidy() {
+    let mut trio = cluster_with(4);
+    let [_, slow, _] = trio.roles();
+    trio.disk(slow).holds_reads = true;
+    (0..8).for_each(|_| drop(scatter(&mut trio, 4)));
+    trio.run_ms(3 * CHECKPOINT_MS);
+    assert!(most_pages(&trio, slow) > MOST_PAGES);
+
+    trio.disk(slow).holds_reads = false;
+    trio.restart(slow);
+    trio.run_until(|trio| most_pages(trio, slow) <= MOST_PAGES);
+}
