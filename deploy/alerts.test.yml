@@ -162,6 +162,20 @@ tests:
           - { labels: '{alertname="RightlinkDiskFull"}', value: 1 }
           - { labels: '{alertname="RightlinkDamagedPages"}', value: 1 }
 
+  - name: The leaves of a machine fill its memory
+    interval: 1m
+    input_series:
+      - { series: 'up{job="rightlink", instance="a"}', values: 1x30 }
+      - *member
+      - { series: 'rightlink_metadata_bytes{instance="a"}', values: 700+10x30 }
+      - { series: 'rightlink_metadata_limit_bytes{instance="a"}', values: 1000x30 }
+    promql_expr_test:
+      - { expr: *firing, eval_time: 10m, exp_samples: [] }
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="RightlinkMemoryFilling"}', value: 1 }
+
   - name: A disk hangs, one machine stays slow, and another is slow only once
     interval: 1m
     input_series:

@@ -53,6 +53,12 @@ groups:
         labels: { severity: page }
         annotations: { summary: "The disk of {{ $labels.instance }} is full" }
 
+      - alert: RightlinkMemoryFilling
+        expr: rightlink_metadata_bytes > 0.8 * rightlink_metadata_limit_bytes
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "{{ $labels.instance }} is running out of memory for its leaves" }
+
       - alert: RightlinkDiskFaulty
         expr: rightlink_disk_faulty == 1 unless rightlink_disk_full == 1
         for: 1m

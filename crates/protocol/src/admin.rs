@@ -232,6 +232,27 @@ pub struct MachineStatus {
     /// It has heard too few machines since it started to know that it has missed no recovery, so it votes in no group.
     pub lacks_roster_proof: bool,
     pub file_trouble: FileTrouble,
+    pub metadata: MetadataUse,
+}
+
+/// The memory that a machine needs for its nodes of the tree even if none is cached, and the most that it can give them
+/// within its bound.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MetadataUse {
+    pub bytes: u64,
+    pub limit_bytes: u64,
+}
+
+impl MetadataUse {
+    /// Whether the machine's groups refuse puts.
+    pub fn is_at_limit(self) -> bool {
+        self.bytes > self.limit_bytes
+    }
+
+    /// Whether operators should be told.
+    pub fn is_near_limit(self) -> bool {
+        self.bytes > self.limit_bytes / 5 * 4
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -35,6 +35,13 @@ impl Chronicle {
             (true, false) => info!(event = "disk_freed", "the disk has room again"),
             _ => {}
         }
+        match (before.metadata.is_at_limit(), after.metadata.is_at_limit()) {
+            (false, true) => {
+                warn!(event = "memory_full", "there is no memory for more leaves. Raise --cache-mb")
+            }
+            (true, false) => info!(event = "memory_freed", "there is memory for more leaves again"),
+            _ => {}
+        }
         match (before.probation, after.probation) {
             (None, Some((symptom, _))) => {
                 warn!(event = "probation", ?symptom, "this machine is slow or faulty, and gives up its leads")

@@ -114,7 +114,7 @@ pub enum FailureKind {
     Busy,
     /// The machine has more work than it can queue. Slow down.
     Overloaded,
-    /// The group's disks are full. Reads still work.
+    /// The group's disks are full, or one of its machines has no memory for more leaves. Reads still work.
     DiskFull,
     /// The write's id is older than the group remembers, so it cannot tell whether the write was applied.
     Forgotten,

@@ -53,6 +53,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(members_out_of_touch(census));
     problems.extend(laggards(census));
     problems.extend(census.up().flat_map(|status| disk_trouble(census, status)));
+    problems.extend(short_of_memory(census));
     problems.extend(health::faulty_disks(census));
     problems.extend(expiry::stopped(census));
     problems.extend(wrong_clocks(census));
@@ -274,6 +275,22 @@ fn disk_trouble(census: &Census, status: &MachineStatus) -> impl Iterator<Item =
         )
     });
     [full, hung, damaged, index].into_iter().flatten()
+}
+
+fn short_of_memory(census: &Census) -> impl Iterator<Item = String> {
+    census.up().filter(|status| status.metadata.is_near_limit()).map(|status| {
+        let effect = match status.metadata.is_at_limit() {
+            true => "So its groups refuse puts. Reads and deletes still work",
+            false => "At that limit its groups will refuse puts",
+        };
+        format!(
+            "{} needs {} of memory to keep track of its leaves, and its --cache-mb allows {}. {effect}. Restart it with \
+             a larger --cache-mb, delete old records, or add machines.",
+            census.address(status.machine),
+            HumanBytes(status.metadata.bytes),
+            HumanBytes(status.metadata.limit_bytes),
+        )
+    })
 }
 
 /// Clocks matter only to retention.

@@ -53,6 +53,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         root_level: Level::LEAF,
         runs: 0,
         cache_bytes: 0,
+        metadata: Default::default(),
         twins: Vec::new(),
         disk_full: false,
         disk_slow: false,

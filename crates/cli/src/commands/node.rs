@@ -34,7 +34,7 @@ pub struct Args {
     /// A name shared by machines that may fail together, such as a rack. A group's replicas avoid sharing one
     #[arg(long, value_name = "Z")]
     zone: Option<String>,
-    /// Memory for leaves, in MiB. The node takes up to 256 more. The data may be many times larger
+    /// Memory for leaves, in MiB. The node takes up to 256 more. The data may be about 30 times larger
     #[arg(long, value_name = "M", default_value_t = 1024, value_parser = clap::value_parser!(u32).range(1..))]
     cache_mb: u32,
     /// Listen beyond loopback without TLS. Whoever can reach the port may then do anything

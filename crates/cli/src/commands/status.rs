@@ -49,6 +49,7 @@ fn to_json(census: &Census) -> Value {
             "interior_nodes": sum(|replica| replica.nodes.iter().skip(1).sum()),
             "watermark": presence.status().map(|status| status.watermark != WatermarkPlace::Nowhere),
             "cache_bytes": presence.status().map(|status| status.cache_bytes),
+            "metadata": presence.status().map(|status| status.metadata),
             "counters": presence.status().map(|status| &status.counters),
         })
     };

@@ -101,3 +101,33 @@ async fn a_machine_joins_by_address_and_takes_a_share() {
     assert_holds_exactly(&cluster, &acknowledged).await;
     cluster.converged().await;
 }
+
+/// Small leaves stand in for a large disk. All these records would be a million leaves, and take 600 MiB.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+async fn a_machine_refuses_more_leaves_than_its_memory_can_keep_track_of() {
+    const CACHE_MIB: usize = 64;
+    let cluster = Cluster::up(1, &format!("--cache-mb {CACHE_MIB} --leaf-records 4"));
+    let assert_within_bound = || {
+        let status =
+            std::fs::read_to_string(format!("/proc/{}/status", cluster.local.pid(0).unwrap())).unwrap();
+        let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        let peak_mib = peak.trim().trim_end_matches(" kB").parse::<usize>().unwrap() >> 10;
+        assert!(peak_mib <= CACHE_MIB + 256, "the node took {peak_mib} MiB");
+    };
+    cluster.run("put first value").succeeds();
+    cluster
+        .run("bench --preload 3000000 --value-bytes 16 --duration 0s")
+        .fails(4, "needs a larger --cache-mb");
+    assert_within_bound();
+
+    cluster.local.kill(&[0]).unwrap();
+    cluster.local_command("up").succeeds();
+    assert_eq!(cluster.run("get first").succeeds().trim(), "value");
+    until("status names the limit", || {
+        cluster.run("status").stdout.contains("Restart it with a larger --cache-mb")
+    })
+    .await;
+    cluster.run("delete first").succeeds();
+    assert_within_bound();
+}

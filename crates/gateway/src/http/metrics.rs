@@ -128,6 +128,10 @@ impl Page<'_> {
             status.busy.into(),
         )?;
         self.gauge("cache_bytes", "Leaves in memory", status.cache_bytes as f64)?;
+        let help = "The memory that it needs for its leaves even if none is cached";
+        self.gauge("metadata_bytes", help, status.metadata.bytes as f64)?;
+        let help = "Beyond this much of that, its groups refuse puts";
+        self.gauge("metadata_limit_bytes", help, status.metadata.limit_bytes as f64)?;
         self.gauge(
             "disk_full",
             "Whether it has stopped taking writes for want of space",

@@ -180,6 +180,7 @@ impl Machine {
             root_level: self.copies.root_level(),
             runs: self.copies.runs() as u64,
             cache_bytes: self.env.cache.bytes() as u64,
+            metadata: self.env.cache.metadata(&self.env.limits),
             disk_full: self.env.health.disk_full,
             disk_slow: self.env.health.is_disk_slow(),
             condition: self.env.health.condition(self.env.now),

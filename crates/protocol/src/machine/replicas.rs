@@ -303,6 +303,8 @@ impl Replicas {
             }
         }
         let bytes = self.iter().map(|replica| replica.core().state.nodes.total().bytes).sum();
+        env.cache
+            .handle_metadata(self.iter().map(|replica| replica.core().state.nodes.metadata_bytes()).sum());
         env.gauge.tick(env.now, bytes, env.me, &env.loads, &env.limits);
         env.gauge.burden.rate = env.loads.rate_of(env.me);
         self.iter_mut().filter(|replica| !replica.is_halted()).for_each(|replica| replica.tick(env));

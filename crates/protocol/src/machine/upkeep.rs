@@ -16,6 +16,7 @@ use crate::persist::LogRecord;
 use crate::query::Outlook;
 use crate::replica::Replica;
 use crate::roster::{Amendment, Change, Description, Roster, Stage};
+use crate::state::Nodes;
 use crate::{MachineId, Moment, Start, Time};
 
 const REPEAT: Duration = Duration::from_millis(250);
@@ -82,10 +83,14 @@ impl Upkeep {
     /// another would take. It asks for more before it says that it has room again, so that the entry does not flap.
     fn describe_machine(&self, replicas: &Replicas, env: &mut Env) {
         let Some(entry) = env.roster.machines.get(&env.me) else { return };
-        let largest =
-            replicas.iter().map(|replica| replica.core().state.nodes.total().bytes).max().unwrap_or(0);
-        let needed = if entry.has_room { largest + largest / 2 } else { 2 * largest };
-        let has_room = env.health.free_bytes.is_none_or(|free| free >= needed as u64);
+        let needed = |size: fn(&Nodes) -> usize| {
+            let largest =
+                replicas.iter().map(|replica| size(&replica.core().state.nodes)).max().unwrap_or(0) as u64;
+            if entry.has_room { largest + largest / 2 } else { 2 * largest }
+        };
+        let metadata = env.cache.metadata(&env.limits);
+        let has_room = env.health.free_bytes.is_none_or(|free| free >= needed(|nodes| nodes.total().bytes))
+            && metadata.bytes + needed(Nodes::metadata_bytes) <= metadata.limit_bytes;
         let zone = self.zone.as_ref().unwrap_or(&entry.zone);
         if (zone, has_room) != (&entry.zone, entry.has_room) {
             env.petition(Change::Describe(env.me, Description { zone: zone.clone(), has_room }));

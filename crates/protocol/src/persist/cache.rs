@@ -4,6 +4,9 @@ use std::collections::VecDeque;
 
 use rightlink_tree::{GroupId, Key};
 
+use crate::Limits;
+use crate::admin::MetadataUse;
+
 /// What a machine may use besides its cache: for connections, logs, unsaved leaves, the heap's gaps, and an entry for
 /// every leaf. Whatever goes beyond this is taken from the cache. It leaves a margin below the 256 MiB that are
 /// promised, since the cache is a little late to give way.
@@ -25,11 +28,19 @@ pub struct Cache {
     size: usize,
     limit: usize,
     admitted_since_trim: usize,
+    metadata_bytes: usize,
 }
 
 impl Cache {
     pub fn new(size: usize) -> Cache {
-        Cache { queue: VecDeque::new(), bytes: 0, size, limit: size, admitted_since_trim: 0 }
+        Cache {
+            queue: VecDeque::new(),
+            bytes: 0,
+            size,
+            limit: size,
+            admitted_since_trim: 0,
+            metadata_bytes: 0,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -49,7 +60,17 @@ impl Cache {
 
     /// The memory that writes may fill while they wait for the disk, if the cache gives way to them.
     pub fn room(&self) -> usize {
-        if self.is_squeezed() { 0 } else { self.size + OVERHEAD_BYTES }
+        if self.is_squeezed() { 0 } else { (self.size + OVERHEAD_BYTES).saturating_sub(self.metadata_bytes) }
+    }
+
+    /// Takes the memory that the machine's nodes need whether they are cached or not.
+    pub fn handle_metadata(&mut self, bytes: usize) {
+        self.metadata_bytes = bytes;
+    }
+
+    pub fn metadata(&self, limits: &Limits) -> MetadataUse {
+        let limit = self.size - self.size / LEAST_SHARE + limits.metadata_bytes;
+        MetadataUse { bytes: self.metadata_bytes as u64, limit_bytes: limit as u64 }
     }
 
     pub fn admit(&mut self, group: GroupId, low: Key, bytes: usize) {
@@ -76,7 +97,11 @@ impl Cache {
 
 #[cfg(test)]
 mod tests {
+    use rightlink_tree::{Fences, Header, Level};
+
     use super::*;
+    use crate::Index;
+    use crate::state::{Body, Leaf, Node};
 
     const MIB: usize = 1 << 20;
 
@@ -105,6 +130,20 @@ mod tests {
             cache.trim(|_, _| None);
             assert_eq!(cache.bytes(), 400 * MIB, "it takes the room back");
         }
+    }
+
+    /// Four billion records of 130 bytes, in three copies on 300 machines, and leaves that are half full.
+    #[test]
+    fn the_default_cache_has_room_for_twice_the_leaves_of_a_large_cluster() {
+        let leaves = 4_000_000_000 * 130 * 3 / 300 / (16 << 10);
+        let key = Key::from(&[0; 40][..]);
+        let header =
+            Header { fences: Fences::new(&key, Some(&Key::after(&key))), ..Header::root(Level::LEAF) };
+        let mut cache = Cache::new(1024 * MIB);
+        cache.handle_metadata(
+            2 * leaves * Node::new(header, Body::Leaf(Leaf::empty()), Index(1)).metadata_bytes(),
+        );
+        assert!(!cache.metadata(&Limits::default()).is_near_limit());
     }
 
     #[test]

@@ -28,11 +28,14 @@ const PENDING_BYTES_WHEN_FULL: usize = 32 << 10;
 const NEED_SETTLES: Duration = Duration::from_millis(10);
 const STALLED: &str =
     "the group can commit nothing, since most of its replicas have stopped writing to their disks";
+const MEMORY_FULL: &str = "a machine of the key's group has as many leaves as its memory allows, and needs a larger \
+                           --cache-mb or fewer records. `rightlink status` names it";
 
 pub struct Admission {
     /// As of the last tick.
     pub majority_has_room: bool,
     majority_can_log: bool,
+    all_have_memory: bool,
 }
 
 impl Admission {
@@ -40,6 +43,7 @@ impl Admission {
         Admission {
             majority_has_room: core.mates.majority_has_room(core, env),
             majority_can_log: core.mates.majority_can_log(core, env),
+            all_have_memory: core.mates.all_have_memory(core, env),
         }
     }
 
@@ -109,6 +113,8 @@ impl Admission {
             Some((FailureKind::Busy, "the key's group is on one disk until a second machine has copied it"))
         } else if !self.majority_can_log || ((needs_room || is_log_full) && !self.majority_has_room) {
             Some((FailureKind::DiskFull, "the disks of the key's group are full"))
+        } else if needs_room && !self.all_have_memory {
+            Some((FailureKind::DiskFull, MEMORY_FULL))
         } else if core.has_stalled() {
             Some((FailureKind::Unavailable, STALLED))
         } else if is_log_full || (needs_room && env.health.disk_full) {
@@ -140,6 +146,7 @@ impl Admission {
             && env.roster.is_open(core.state.group())
             && membership::is_whole(core, env)
             && self.majority_has_room
+            && self.all_have_memory
             && !core.has_stalled()
     }
 }

@@ -78,9 +78,10 @@ pub fn obstacle_to_write(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> 
 /// Rewrites the leaf at `point` if it is untidy, or says what that is waiting for.
 fn tidy(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> Result<(), Unread> {
     if leaf_at(point, nodes).is_some_and(Leaf::is_untidy) {
-        nodes.fetch(point, &mut env.pages, &mut env.cache).expect("the leaf is here").1?;
+        let (node, fetched) = nodes.fetch(point, &mut env.pages, &mut env.cache).expect("the leaf is here");
+        let changed_at = fetched.map(|_| node.changed_at)?;
         // The new page is made now and not by the next checkpoint, so that it counts among those that wait for the store.
-        nodes.rearrange(point, |leaf| drop(leaf.save(&mut env.pages)));
+        nodes.rearrange(point, |leaf| drop(leaf.save(changed_at, &mut env.pages)));
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rightlink_tree::{FactMap, Fences, Header, Key, Records};
+use rightlink_tree::{FactMap, Fences, Header, High, Key, Records};
 use serde::{Deserialize, Serialize};
 
 use super::{Leaf, NodeKey};
@@ -11,6 +11,10 @@ use crate::persist::{Pages, Unread};
 
 /// How many leaves to ask the disk for at once, when many are read in turn.
 const READ_AHEAD: usize = 32;
+/// What a node with short keys takes at a start, when its row is in memory too. We measured about 600 bytes.
+const METADATA_BYTES: usize = 640;
+/// A node's keys are also in its row, in the map of nodes and in its parent.
+const COPIES_OF_A_KEY: usize = 4;
 
 /// `L` is the form that a leaf's records take: live, written out whole, or as the names of pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,6 +121,15 @@ impl Node {
     pub fn is_unreadable(&self, pages: &Pages) -> bool {
         let on_disk = self.leaf().filter(|leaf| leaf.image().is_none());
         on_disk.is_some_and(|leaf| leaf.pages().any(|page| pages.damaged().contains(&page)))
+    }
+
+    /// Roughly the memory that it takes besides its records, which no cache can win back.
+    pub fn metadata_bytes(&self) -> usize {
+        let key_bytes = |fences: &Fences| {
+            fences.low.len() + if let High::Key(high) = &fences.high { high.len() } else { 0 }
+        };
+        METADATA_BYTES
+            + COPIES_OF_A_KEY * (key_bytes(self.fences()) + self.undated.as_deref().map_or(0, key_bytes))
     }
 
     /// Roughly what it takes to send this node.

@@ -39,6 +39,7 @@ struct Indexes {
     leaf_limits: LeafLimits,
     fanout: usize,
     total: Size,
+    metadata_bytes: usize,
     overfull: BTreeSet<NodeKey>,
     sparse: BTreeSet<NodeKey>,
     with_duties: BTreeSet<NodeKey>,
@@ -51,6 +52,7 @@ struct Indexes {
 #[derive(Clone, Copy, Default)]
 struct Entry {
     size: Size,
+    metadata_bytes: usize,
     needs: Needs,
 }
 
@@ -67,6 +69,7 @@ impl Nodes {
             leaf_limits: settings.leaf_limits(),
             fanout: settings.fanout as usize,
             total: Size::default(),
+            metadata_bytes: 0,
             overfull: BTreeSet::new(),
             sparse: BTreeSet::new(),
             with_duties: BTreeSet::new(),
@@ -186,6 +189,11 @@ impl Nodes {
     /// The size of all the leaves that are not leaving.
     pub fn total(&self) -> Size {
         self.index.total
+    }
+
+    /// The sum of [`Node::metadata_bytes`] over the nodes that are not leaving.
+    pub fn metadata_bytes(&self) -> usize {
+        self.index.metadata_bytes
     }
 
     pub fn overfull(&self) -> &BTreeSet<NodeKey> {
@@ -426,7 +434,8 @@ impl Indexes {
             Body::Leaf(_) => size.records == 0,
             Body::Interior(_) => node.distinct_children() <= (self.fanout / SPARSE_DIVISOR).max(1),
         } && !node.fences().low.is_empty();
-        Entry { size, needs: Needs { overfull, sparse, has_duties: node.duties.any() } }
+        let needs = Needs { overfull, sparse, has_duties: node.duties.any() };
+        Entry { size, metadata_bytes: node.metadata_bytes(), needs }
     }
 
     fn track<R>(&mut self, node: &mut Node, change: impl FnOnce(&mut Node) -> R) -> R {
@@ -440,6 +449,7 @@ impl Indexes {
     fn update(&mut self, node: &Node, before: Entry, after: Entry) {
         self.total.records = self.total.records + after.size.records - before.size.records;
         self.total.bytes = self.total.bytes + after.size.bytes - before.size.bytes;
+        self.metadata_bytes = self.metadata_bytes + after.metadata_bytes - before.metadata_bytes;
         if before.needs != after.needs {
             self.reindex(node, before.needs, after.needs);
         }

@@ -1,8 +1,9 @@
-//! What waits in memory for a disk that does not keep up.
+//! A machine's memory: what waits there for a disk that does not keep up, and what its leaves always need.
 
+use bytes::Bytes;
 use rightlink_wire::{FailureKind, Op, Outcome, Write};
 
-use super::trio::{GROUP, Trio};
+use super::trio::{GROUP, Trio, found};
 use crate::MachineId;
 use crate::replica::ReplicaMessage;
 use crate::roster::Settings;
@@ -102,4 +103,41 @@ fn a_leader_at_its_bound_keeps_no_long_log_for_a_member_that_takes_a_snapshot() 
     trio.machine_mut(leader).handle_memory(BOUND_BYTES);
     trio.run_ms(100);
     assert!(base(&trio) > kept_from);
+}
+
+#[test]
+fn a_group_stops_growing_while_any_member_has_no_memory_for_more_leaves() {
+    let mut trio = Trio::new();
+    let [leader, small, _] = trio.roles();
+    trio.machine_mut(small).env.limits.metadata_bytes = 0;
+    let key = |n: usize| Bytes::from(format!("{n:08}"));
+    let write = |write| Op::Write { id: None, write };
+    let put = |n| write(Write::Put { key: key(n), value: "value".into() });
+    let (mut taken, mut refusal) = (0, None);
+    while refusal.is_none() {
+        assert!(taken < 10_000, "no put was refused");
+        for request in (taken..taken + 20).map(|n| trio.submit(leader, put(n))).collect::<Vec<_>>() {
+            refusal = refusal.or(Some(trio.wait(request)).filter(|outcome| *outcome != Outcome::Written));
+        }
+        taken += 20;
+    }
+    let Some(Outcome::Failed(failure)) = refusal else { panic!("{refusal:?}") };
+    assert!(failure.kind == FailureKind::DiskFull && failure.message.contains("--cache-mb"), "{failure:?}");
+    trio.run_ms(1000);
+    let metadata = trio.machine(small).status().metadata;
+    assert!(metadata.is_at_limit() && metadata.bytes < metadata.limit_bytes / 4 * 5, "{metadata:?}");
+    assert!(!trio.machine(leader).status().metadata.is_near_limit());
+    assert!(!trio.machine(leader).roster().machines[&small].has_room);
+
+    assert_eq!(trio.call(leader, Op::Get { key: key(0) }), found("value"));
+    for first in (0..taken / 2).step_by(100) {
+        let deletes = (first..first + 100).map(|n| trio.submit(leader, write(Write::Delete { key: key(n) })));
+        deletes
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
+    }
+    trio.run_until(|trio| !trio.machine(small).status().metadata.is_at_limit());
+    trio.run_ms(200);
+    assert_eq!(trio.call(leader, put(taken)), Outcome::Written);
 }

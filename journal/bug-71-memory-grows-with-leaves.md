@@ -1,0 +1,42 @@
+# Bug 71: memory grew with the number of leaves
+
+Status: partly fixed
+
+## How it showed
+
+An outside review restarted a node with a million leaves and a cache of 64 MiB. Idle, it held 594 MiB where 320 were allowed, and with two million it held 1,200.
+It also saw one lookup of a dead range cost the surveying machine 71 MB, in a cluster with 199,000 ranges.
+
+## Cause
+
+Every leaf has its fences and the names of its pages in memory, whether it is cached or not. Nothing counted that, and nothing stopped it from growing. The survey keeps every range that any group reports.
+
+## Fix
+
+Keeping that metadata on disk would make applying the log wait for reads, and was not tried. So it still grows with the leaves, but it is counted and has a limit.
+
+- Each node counts for 640 bytes and four times the length of its keys. A machine's nodes may take three quarters of its cache, which gives way to them, and 96 MiB.
+- From four fifths of that on, `status` names the machine and an alert fires. The planner gives it no replica that would not fit, unless a group is short of members and no machine has room.
+- At the limit, its groups refuse puts and take no ranges from others. One member is enough for that, since it must apply whatever the majority commits. Reads, deletes, expiry and recoveries go on.
+
+The default cache allows about 1.2 million leaves. Four billion records on 300 machines are about 180,000 for each.
+
+**Still open.** A machine can have more leaves than its limit: if its cache is made smaller, or if it copies a replica that is too large for it or that grew while it was away. It then passes its bound, since refusing
+to start or to copy would cost a replica. The survey's memory has no limit either. Only the cache gives way to it.
+
+## Test
+
+- `a_group_stops_growing_while_any_member_has_no_memory_for_more_leaves`, in `protocol/src/machine/races/memory.rs`. Without the fix no put was refused.
+- `a_machine_refuses_more_leaves_than_its_memory_can_keep_track_of`, in `cli/tests/processes/growth.rs`, measures a real process. Without the fix the whole load was taken.
+- `the_default_cache_has_room_for_twice_the_leaves_of_a_large_cluster`, in `protocol/src/persist/cache.rs`, guards against a limit that is too low.
+
+What is still open has expected failures in `tests/known-issues`.
+
+## Tests that changed
+
+The earlier expected failure needed its load of three million records to be taken. The second test above has the same load and the same bound, expects the refusal, and judges the peak both before and after the restart.
+
+## Cost
+
+A cluster whose machines have more memory than `--cache-mb` says is now refused puts where it used to grow. One machine with too small a cache stops the puts of all its groups, until it is restarted with a larger one, drained or stopped.
+A pulse and a machine's status have one more field.
