@@ -19,7 +19,7 @@ A leaf now notes, for each of its pages, the log entry that had last changed it.
 sound spans, of any current replicas, cover the whole log after it (`recovery/sound_parts.rs`). The command keeps exactly those writes.
 
 Any other record that can be read may have been replaced or deleted by a damaged page, and nothing can tell. The command leaves such a leaf as it is and names it, until the operator adds `--doubtful keep` or `--doubtful drop`.
-With `keep`, the newest readable write to each key wins, be it a put or a delete. A laggard is read in the same way, with the entries that it has logged and not applied, and all its records are doubtful.
+With `keep`, the newest readable write to each key wins, be it a put or a delete. A laggard is read in the same way, with the entries that it has logged and not applied, and all its records are doubtful. A replica with another history refuses to be read.
 
 The entry that replaces a leaf names the last change that was read, so it cannot undo a later write. A leaf that is too large for one entry is split. One in a handoff cannot be, so the group gathers its parts and applies them together.
 `remains --save` saves the sound parts of damaged leaves. `vouch --accept-loss --unreadable` passes over whole leaves, but keeps those replicas for `remains`.

@@ -5,11 +5,14 @@ use rightlink_wire::{FailureKind, Outcome};
 
 use super::Machine;
 use super::operator::{Sequel, invalid};
+use super::replicas::Replicas;
 use crate::admin::{AdminReply, Position};
+use crate::env::Env;
 use crate::ops::recover;
 use crate::persist::{LogRecord, Unread};
 use crate::query::Ask;
 use crate::recovery::{RecoveryReply, RecoveryRequest};
+use crate::replica::Replica;
 use crate::roster::{Change, Roster};
 
 impl Machine {
@@ -74,24 +77,13 @@ impl Machine {
     }
 
     fn read_older_copy(&mut self, group: GroupId, keys: Fences) -> Result<Sequel, Outcome> {
-        let replica = self.replicas.get(group);
-        let replica =
-            replica.ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
-        if replica.has_forked_from_leader(&self.env) {
-            return Err(invalid(format!(
-                "this machine has another history of group {group}, and no older copy. To go on without it, stop it, and \
-                 ask `rightlink status` again"
-            )));
-        }
-        let part = replica.read_older_copy(&keys, &mut self.env);
+        let part = replica_to_read(group, &self.replicas, &self.env)?.read_older_copy(&keys, &mut self.env);
         self.reply_with_sound_part(part)
     }
 
     fn read_sound_part(&mut self, group: GroupId, keys: &Fences) -> Result<Sequel, Outcome> {
-        let replica = self.replicas.get(group);
-        let replica =
-            replica.ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
-        let part = recover::read_sound_part(keys, &replica.core().state.nodes, &mut self.env.pages);
+        let nodes = &replica_to_read(group, &self.replicas, &self.env)?.core().state.nodes;
+        let part = recover::read_sound_part(keys, nodes, &mut self.env.pages);
         self.reply_with_sound_part(part)
     }
 
@@ -118,4 +110,19 @@ impl Machine {
             || Outcome::failed(FailureKind::Busy, "the machine is still reading what is left of the group");
         replica.read_remains(keys, &mut self.env).map(Sequel::Answer).ok_or_else(busy)
     }
+}
+
+/// Returns the replica of `group`, unless the group lives on with another history. Its pages are dated by its own log, and
+/// so could not be put in order with those of the other replicas.
+fn replica_to_read<'a>(group: GroupId, replicas: &'a Replicas, env: &Env) -> Result<&'a Replica, Outcome> {
+    let replica = replicas
+        .get(group)
+        .ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
+    if !replica.is_halted() && replica.has_forked_from_leader(env) {
+        return Err(invalid(format!(
+            "this machine has another history of group {group}, and no older copy. To go on without it, stop it, and \
+             ask `rightlink status` again"
+        )));
+    }
+    Ok(replica)
 }

@@ -151,6 +151,12 @@ fn a_kept_replica_is_not_read_as_an_older_copy() {
     assert!(with_kept_replica().ask(FORKED, &request).is_err_and(|why| why.contains("another history")));
 }
 
+#[test]
+fn the_pages_of_a_kept_replica_are_not_put_together_with_those_of_its_group() {
+    let request = AdminRequest::Recover(RecoveryRequest::SoundPart(GROUP, Fences::all()));
+    assert!(with_kept_replica().ask(FORKED, &request).is_err_and(|why| why.contains("another history")));
+}
+
 /// A recovery would take the records of the log that looks newest, and then drop the other replica.
 #[test]
 fn no_loss_is_accepted_while_the_survivors_have_two_histories() {
