@@ -1,29 +1,40 @@
 # Bug 38: `init` founded a second cluster on a spare of a live one
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
 An outside review ran `init` on a spare that was asking to join a cluster whose roster had no majority. It exited with 0, and the spare then served an empty cluster of its own.
+The same happened to a spare that had reached none of its seeds.
 
 ## Cause
 
-The thread that applies to the seeds had learnt their cluster, but the code that answers `init` had copied that field before.
+The thread that applies to the seeds had learnt their cluster, but the code that answers `init` had copied that field before. And a seed's silence was taken for proof that there was no cluster.
 
 ## Fix
 
 Both share one cell, which is set once: by a seed's answer, by an application, or by a founding. A machine that has chosen a cluster refuses `init` for any other, already at its first question.
-A spare that has reached none of its seeds cannot tell them from founders that have yet to start, and still accepts `init`. `--cluster-id` covers that case.
-`tests/known-issues/38-init-takes-a-spare-that-hears-nobody.py` shows it. No fix was tried for it.
+
+Before it founds anything, `init` asks each founder for its seeds. Each seed must be a founder, or must say then that it is in no cluster. Its own seeds are asked in turn, since it may be a member that has lost its disk.
+A machine with neither `--join` nor `--cluster-id` is nobody's spare, and `init` takes it.
 
 ## Test
 
-`waiting::a_spare_that_is_asking_to_join_a_cluster_founds_no_other` in the server's tests. Without the fix the spare went on offering itself as a founder.
+| Test | Without the fix |
+|---|---|
+| `a_spare_that_is_asking_to_join_a_cluster_founds_no_other` | The spare went on offering itself as a founder |
+| `init_founds_no_cluster_on_a_spare_of_one_that_is_down` | `init` succeeded |
 
 ## Cost
 
-None.
+A cluster cannot be founded while one of its seeds is down, or has an address that the operator's computer cannot reach. To found it on one machine and add the others later, start that one without `--join`.
+Operators' requests gain `Seeds`.
+
+## Tests that changed
+
+Two rigs founded a cluster on a machine whose seeds did not answer, which is now refused. `Successor` in `other_clusters.rs` has a waiting machine for its seed, in place of a closed port.
+`Site.found` in `tests/known-issues/support` gives the founders only each other as seeds at their first start. No assertion changed.
 
 ## Second reading
 
-An independent reader read the change and found no fault, but ran no cases of its own.
+An independent reader read the shared cell and found no fault, but ran no cases of its own. The check of the seeds came later.

@@ -33,6 +33,7 @@ These now wait for a machine to return or for an operator, where they used to se
 - Machines that restart, are no more than half of the cluster, and reach none that kept running (bugs 17 and 79).
 - Writes, while a cluster that has grown from one machine to three has only one copy (bug 20).
 - A recovery whose survivor cannot read a leaf, or holds less than it did (bugs 15 and 16). A replica that a recovery did not read keeps its disk space until `rightlink remains` (bug 17).
+- `init`, while a machine that a founder's `--join` names does not answer (bug 38).
 
 A group that commits nothing for five seconds is refused (bug 55), and a node whose files are removed stops (bug 21).
 

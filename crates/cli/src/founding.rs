@@ -26,6 +26,7 @@ pub struct Shape {
 /// Founds a cluster on the fleet's machines, and on those that have asked to join them.
 pub async fn found(fleet: &Fleet, shape: Shape) -> Result<Roster> {
     let applicants = applicants(fleet).await?;
+    check_seeds(fleet, &applicants).await?;
     if applicants.len() < 3 {
         note("warning: with fewer than three machines, the loss of one stops the cluster and may lose data.");
     }
@@ -82,6 +83,40 @@ async fn applicants(fleet: &Fleet) -> Result<Vec<Applicant>> {
         next = &listed - &asked;
     }
     Ok(applicants.into_values().collect())
+}
+
+/// Fails unless every machine to which the founders' `--join` leads says that it is in no cluster.
+///
+/// A seed that is silent may belong to a cluster that is down, of which the founder is a spare. One that is waiting may
+/// have lost its disk, so its own seeds are asked in turn.
+async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result {
+    let mut waiting: Vec<_> = founders.iter().map(|founder| founder.address.clone()).collect();
+    let mut asked: BTreeSet<_> = waiting.iter().cloned().collect();
+    while !waiting.is_empty() {
+        let replies = for_each(&waiting, |address| fleet.ask(address, AdminRequest::Seeds)).await;
+        let mut named = Vec::new();
+        for (address, reply) in waiting.iter().zip(replies) {
+            let AdminReply::Seeds(seeds) = reply? else { return Err(unexpected(address)) };
+            let new = seeds.into_iter().filter(|seed| asked.insert(seed.clone()));
+            named.extend(new.map(|seed| (address, seed)));
+        }
+        let replies = for_each(&named, |(_, seed)| fleet.ask(seed, AdminRequest::Roster)).await;
+        for ((address, seed), reply) in named.iter().zip(replies) {
+            let problem = match reply {
+                Ok(AdminReply::Waiting(_)) => continue,
+                Ok(AdminReply::Roster(roster)) => format!("is in cluster {}.", roster.cluster),
+                Ok(_) => return Err(unexpected(seed)),
+                Err(error) => format!("has not said that it is in no cluster:\n{error}"),
+            };
+            return Err(Exit::Refused.because(format!(
+                "the --join of {address} names {seed}, which {problem}\nNo cluster was founded, since {address} may \
+                 be a spare of one that exists. If this is a new cluster, start all the machines of --join first, or \
+                 restart {address} without naming that one."
+            )));
+        }
+        waiting = named.into_iter().map(|(_, seed)| seed).collect();
+    }
+    Ok(())
 }
 
 async fn enrol(fleet: &Fleet, address: &Address, roster: &Roster) -> Result {

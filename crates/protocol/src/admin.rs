@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Link};
-use rightlink_wire::{MAX_PEER_FRAME, Op, Outcome, Stamp};
+use rightlink_wire::{Address, MAX_PEER_FRAME, Op, Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
 pub use crate::consensus::Position;
@@ -71,6 +71,8 @@ pub enum AdminRequest {
     Revocations {
         known: Option<RevocationsVersion>,
     },
+    /// The machines that a waiting machine was told to join.
+    Seeds,
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -149,6 +151,7 @@ pub enum AdminReply {
         version: RevocationsVersion,
         names: Option<BTreeSet<String>>,
     },
+    Seeds(Vec<Address>),
 }
 
 impl AdminRequest {

@@ -27,6 +27,7 @@ pub struct Waiting {
     cluster: Option<ClusterId>,
     /// The cluster that it has begun to enter, by applying to it or by founding it.
     chosen: Arc<OnceLock<ClusterId>>,
+    seeds: Vec<Address>,
     applicants: BTreeMap<Address, (Applicant, Instant)>,
     /// Founders start moments apart. Keeping the calls of the early ones saves their first envelopes.
     callers: VecDeque<Caller>,
@@ -56,6 +57,7 @@ impl Waiting {
             owner,
             cluster: joiner.cluster.get().copied(),
             chosen: joiner.cluster.clone(),
+            seeds: joiner.seeds.clone(),
             applicants: BTreeMap::new(),
             callers: VecDeque::new(),
             joiner: joiner.spawn()?,
@@ -98,6 +100,7 @@ impl Waiting {
                 Some(&cluster) => self.is_joining(cluster),
                 None => self.list(now),
             },
+            Ok(AdminRequest::Seeds) => Answer::Reply(admin_outcome(&AdminReply::Seeds(self.seeds.clone()))),
             Ok(AdminRequest::Join(applicant)) => {
                 self.note(now, applicant);
                 self.list(now)

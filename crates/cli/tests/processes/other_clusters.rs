@@ -13,18 +13,27 @@ use crate::support::{BINARY, Cluster, fetch_with, key, rightlink, until};
 struct Successor {
     address: String,
     process: Child,
+    _seed: Option<Box<Successor>>,
 }
 
 impl Successor {
     async fn of(cluster: &Cluster, node: usize) -> Successor {
+        // With a seed, though one that is in no cluster, it does not follow the calls of the old cluster.
+        let spare = cluster.local.nodes().len();
+        let seed = Successor::joining(cluster, spare, &cluster.local.address(spare)).await;
+        let mut successor = Successor::joining(cluster, node, &seed.address).await;
+        successor._seed = Some(Box::new(seed));
+        successor
+    }
+
+    async fn joining(cluster: &Cluster, node: usize, seed: &str) -> Successor {
         cluster.local.kill(&[node]).unwrap();
-        let (address, dir) = (cluster.local.address(node), cluster.dir().join("successor"));
+        let (address, dir) = (cluster.local.address(node), cluster.dir().join(format!("successor-{node}")));
         fs::create_dir(&dir).unwrap();
-        // With a seed, though none that answers, it does not follow the calls of the old cluster.
         let mut command = Command::new(BINARY);
-        command.args(["node", "--listen", &address, "--join", "127.0.0.1:1", "--cache-mb", "8", "--dir"]);
-        let successor =
-            Successor { process: command.arg(dir).stderr(Stdio::null()).spawn().unwrap(), address };
+        command.args(["node", "--listen", &address, "--join", seed, "--cache-mb", "8", "--dir"]);
+        let process = command.arg(dir).stderr(Stdio::null()).spawn().unwrap();
+        let successor = Successor { process, address, _seed: None };
         until("it waits", || successor.run("status").stderr.contains("in no cluster yet")).await;
         successor
     }
@@ -38,6 +47,26 @@ impl Drop for Successor {
     fn drop(&mut self) {
         let _ = self.process.kill().and_then(|()| self.process.wait());
     }
+}
+
+/// A new cluster would say that the old one's keys are absent, and keep the puts that it gets to itself.
+#[tokio::test]
+async fn init_founds_no_cluster_on_a_spare_of_one_that_is_down() {
+    let old = Cluster::up(3, "");
+    old.local.kill(&[0, 1, 2]).unwrap();
+    let seed = old.local.address(0);
+    let spare = Successor::joining(&old, 1, &seed).await;
+    // This one's only seed answers, and is in no cluster.
+    let further = Successor::joining(&old, 2, &spare.address).await;
+    for machine in [&spare, &further] {
+        machine.run("init").fails(3, &format!("the --join of {} names {seed}", spare.address));
+    }
+    for machine in [&spare, &further] {
+        machine.run("status").fails(3, "in no cluster yet");
+    }
+
+    old.local.start(&[0]).unwrap();
+    until("the spare has joined", || spare.run("init").stderr.contains("is already in cluster")).await;
 }
 
 #[tokio::test]
