@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::extract::Request;
 use axum::response::Response;
 use futures_util::TryFutureExt;
@@ -22,7 +23,9 @@ use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio_rustls::TlsAcceptor;
 
-use crate::tab::Tab;
+use crate::grpc;
+use crate::socket::Socket;
+use crate::tab::{MAX_STREAMS, Tab};
 use crate::visitor::Visitor;
 
 /// For the head of an HTTP/1 request, counted from the end of the last.
@@ -40,6 +43,10 @@ pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Ar
     let (router, charged) = (TowerToHyperService::new(router), tab.clone());
     let service = service_fn(move |request: Request<Incoming>| {
         let (mut request, bill) = charged.charge_request(request);
+        // Nothing else reads a body, and one that waited unread would not be charged for.
+        if !grpc::is_call(&request) {
+            *request.body_mut() = Body::empty();
+        }
         let visitor = Visitor {
             pass: pass.clone(),
             bill: bill.clone(),
@@ -53,7 +60,7 @@ pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Ar
     let converse = async {
         let socket = TcpStream::from_std(socket)?;
         let Some(((session, pass), credentials)) = tls.zip(credentials) else {
-            return speak(socket, service).await;
+            return speak(Socket::new(socket, tab.clone()), service).await;
         };
         // The door has done the handshake, so its connection takes the place of the acceptor's new one.
         let answered = session.into_answered().expect("the door only answers");
@@ -64,7 +71,7 @@ pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Ar
         tokio::select! {
             biased;
             _ = void => Ok(pass.check()?),
-            ended = speak(socket, service) => ended,
+            ended = speak(Socket::new(socket, tab.clone()), service) => ended,
         }
     };
     let ended = tokio::select! {
@@ -88,6 +95,10 @@ async fn speak(
         .header_read_timeout(HEAD_PATIENCE)
         .max_buf_size(MAX_HEAD_BYTES as usize);
     // gRPC would hand the date to its callers, among the trailers of every failure.
-    builder.http2().auto_date_header(false).max_header_list_size(MAX_HEAD_BYTES);
+    builder
+        .http2()
+        .auto_date_header(false)
+        .max_concurrent_streams(MAX_STREAMS)
+        .max_header_list_size(MAX_HEAD_BYTES);
     builder.serve_connection(TokioIo::new(socket), service).await
 }

@@ -18,6 +18,7 @@ mod http;
 mod lanes;
 mod member;
 mod refusal;
+mod socket;
 mod tab;
 mod visitor;
 

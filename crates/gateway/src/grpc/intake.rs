@@ -9,7 +9,9 @@ use axum::body::{Body, to_bytes};
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
+use futures_util::stream::{self, StreamExt};
 use prost::Message;
+use tokio::sync::mpsc;
 use tonic::Status;
 
 use super::proto::Failure;
@@ -35,6 +37,30 @@ pub async fn enforce_limits(request: Request, next: Next) -> Response {
         Ok(request) => next.run(request).await,
         Err(failure) => Status::from(failure).into_http(),
     }
+}
+
+/// Takes the messages of a streaming call as they come, so that they are charged for. Its handler reads no more of them while
+/// the caller reads no answers, and HTTP/2 would keep them, each with the buffer in which it arrived.
+pub async fn read_ahead(request: Request) -> Request {
+    request.map(|body| {
+        let (sender, mut receiver) = mpsc::unbounded_channel();
+        let mut pieces = body.into_data_stream();
+        tokio::spawn(async move {
+            loop {
+                tokio::select! {
+                    piece = pieces.next() => {
+                        let Some(piece) = piece else { return };
+                        let has_failed = piece.is_err();
+                        if sender.send(piece).is_err() || has_failed {
+                            return;
+                        }
+                    }
+                    () = sender.closed() => return,
+                }
+            }
+        });
+        Body::from_stream(stream::poll_fn(move |cx| receiver.poll_recv(cx)))
+    })
 }
 
 async fn read(request: Request) -> Result<Request, Failure> {

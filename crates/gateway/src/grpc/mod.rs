@@ -15,7 +15,7 @@ mod service;
 use axum::Router;
 use axum::extract::Request;
 use axum::http::{Method, StatusCode, header};
-use axum::middleware::{Next, from_fn};
+use axum::middleware::{Next, from_fn, map_request};
 use axum::response::{IntoResponse, Response};
 use tonic::server::NamedService;
 use tonic_health::pb::health_server::HealthServer;
@@ -52,12 +52,12 @@ pub(crate) fn routes(store: &Store, requires_cluster_id: bool) -> Router {
     if requires_cluster_id {
         router = router.route_layer(from_fn(crate::cluster::require_name));
     }
-    router
-        .route_service(&methods_of(&health), health)
+    let reflection = Router::new()
         .route_service(&methods_of(&current), current)
         // Many tools still speak only this version.
         .route_service(&methods_of(&older), older)
-        .route_layer(from_fn(require_call))
+        .route_layer(map_request(intake::read_ahead));
+    router.route_service(&methods_of(&health), health).merge(reflection).route_layer(from_fn(require_call))
 }
 
 /// Whether the request is a gRPC call. No page can make a browser send one to another site without first asking
