@@ -15,10 +15,20 @@ connection that all the proxy's clients share.
 
 The proxy refuses an operator's request of more than 4 KiB as `INVALID`. Every other request is encoded afresh, after its sizes have been checked.
 
+A request that the proxy gives up unanswered keeps its room there until two seconds after it came, however short its deadline was. It may still be in the connection's buffer.
+
 ## Test
 
 `a_padded_request_for_the_roster_is_not_passed_on`. Without the fix the request entered the router.
+`a_short_deadline_does_not_let_a_client_send_more_values_that_no_machine_reads` put 250 MiB into the buffer in a second without the fix, against a bound of 64.
 
 ## Cost
 
-None.
+While a machine hangs, clients with short deadlines use up as much of a proxy's room as those with long ones.
+
+## Second reading
+
+An independent reader closed the shared connection in another way, with a scanner's certificate. It sent puts of 64 KiB with a deadline of one millisecond. Each gave back its room when that had passed, but stayed in the buffer,
+until the proxy held 1.2 GB and closed the connection at 256 MiB. The second paragraph of the fix is the result. The same attack then closed nothing, and the proxy held 227 MiB.
+
+Keys, bounds and values of up to a frame's size, padded requests, reversed ranges, extreme write ids and floods of the largest scans closed no connection. A flood still makes the proxy's other clients much slower.

@@ -24,3 +24,8 @@ The door's bound has no test, since a caller shows the fault only while it outru
 ## Cost
 
 A library's own warnings are no longer in the usual log.
+
+## Second reading
+
+An independent reader made 4,000 connections to nodes and a proxy, with a scanner's certificate and a proxy's. It sent random frames of HTTP/2, odd headers, garbage, and 100,000 operators' requests, most of them forbidden or malformed.
+No node's log gained a line, and no process died. It did not attack the door's bound. By reading, a crafted manifest can still make the totals of records and bytes overflow, so that a release build prints wrong totals and a debug build panics.

@@ -16,7 +16,8 @@
 
 mod revocations;
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, BinaryHeap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -60,7 +61,7 @@ pub enum Effect {
 /// Whom an operation in the router is for.
 enum Origin {
     /// A client's request, with the id that the client gave it and the size of the value that it puts.
-    Client { client: ClientId, id: u64, bytes: usize, has_left: Arc<AtomicBool> },
+    Client { client: ClientId, id: u64, bytes: usize, came: Time, has_left: Arc<AtomicBool> },
     /// The proxy's own request for the revoked names, and when it was begun.
     RevocationPoll(Time),
 }
@@ -76,8 +77,11 @@ struct Patron {
 /// See the [module](self).
 pub struct Proxy {
     router: Router<Origin>,
-    /// The size of the values that the operations in the router put.
+    /// The size of the values that the operations in the router put, and those in `given_up`.
     bytes_in_flight: usize,
+    /// Requests that ended early with no answer, each with its client and size. They may still be in a connection's buffer, so
+    /// they keep their room until [`REQUEST_TIMEOUT`]. Short deadlines could otherwise fill that buffer until it is closed.
+    given_up: BinaryHeap<Reverse<(Time, ClientId, usize)>>,
     patrons: IndexMap<ClientId, Patron, FxBuildHasher>,
     revocations: Revocations,
     /// A buffer for the router's effects.
@@ -94,6 +98,7 @@ impl Proxy {
         Proxy {
             router: Router::new(seed, machines).abandoning_if(is_abandoned),
             bytes_in_flight: 0,
+            given_up: BinaryHeap::new(),
             patrons: IndexMap::default(),
             revocations: Revocations::default(),
             routed: Vec::new(),
@@ -123,7 +128,7 @@ impl Proxy {
         patron.in_flight += 1;
         let has_left = patron.has_left.clone();
         let deadline = now + time_left.map_or(REQUEST_TIMEOUT, |left| left.min(REQUEST_TIMEOUT));
-        self.router.submit(now, op, deadline, Origin::Client { client, id, bytes, has_left });
+        self.router.submit(now, op, deadline, Origin::Client { client, id, bytes, came: now, has_left });
     }
 
     /// The client's connection has ended. It may have been revoked, so nothing more is sent on its behalf.
@@ -171,8 +176,12 @@ impl Proxy {
                 client::Effect::Connect(connection, address) => Some(Effect::Connect(connection, address)),
                 client::Effect::Send(connection, request) => Some(Effect::Send(connection, request)),
                 client::Effect::Close(connection) => Some(Effect::Close(connection)),
-                client::Effect::Done(Origin::Client { client, id, bytes, .. }, completion) => {
-                    self.release(client, bytes);
+                client::Effect::Done(Origin::Client { client, id, bytes, came, .. }, completion) => {
+                    if matches!(completion.result, Err(Error::Unknown(_) | Error::Refused(Cause::NoAnswer))) {
+                        self.given_up.push(Reverse((came + REQUEST_TIMEOUT, client, bytes)));
+                    } else {
+                        self.release(client, bytes);
+                    }
                     Some(Effect::Reply(client, self.response(now, id, completion)))
                 }
                 client::Effect::Done(Origin::RevocationPoll(began), completion) => {
@@ -181,6 +190,10 @@ impl Proxy {
             });
         }
         self.routed = routed;
+        while let Some(&Reverse((_, client, bytes))) = self.given_up.peek().filter(|first| first.0.0 <= now) {
+            self.given_up.pop();
+            self.release(client, bytes);
+        }
         router_due.min(self.revocations.next_poll())
     }
 
@@ -228,7 +241,7 @@ impl Proxy {
         // The requests for a range that is down have a bound of their own, and leave this room to the others.
         let stuck = self.router.stuck();
         let fits = |factor: usize| {
-            self.in_flight() - stuck.operations < factor * MAX_IN_FLIGHT
+            self.in_flight() + self.given_up.len() - stuck.operations < factor * MAX_IN_FLIGHT
                 && self.bytes_in_flight - stuck.value_bytes + bytes <= factor * MAX_BYTES_IN_FLIGHT
         };
         let is_modest = || self.patrons.get(&client).is_none_or(|patron| patron.in_flight < MODEST_REQUESTS);
@@ -447,6 +460,31 @@ mod tests {
             (0..room + 10).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
             assert_eq!(proxy.own_replies.len(), 10);
         }
+    }
+
+    /// They would fill the buffer of a connection that all the proxy's clients share, until that is closed.
+    #[test]
+    fn a_short_deadline_does_not_let_a_client_send_more_values_that_no_machine_reads() {
+        let (mut proxy, mut effects, mut sent) = (stalled_proxy(), Vec::new(), 0);
+        let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
+        let op =
+            Op::Write { id, write: Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() } };
+        let time_left = Some(Duration::from_millis(2));
+        let request = Request { id: 1, group: None, any_replica: false, time_left, op };
+        for now in (0..1000).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
+            (0..4).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
+            proxy.poll(now, &mut effects);
+            for effect in effects.drain(..) {
+                match effect {
+                    Effect::Connect(connection, _) => proxy.handle_connected(now, connection),
+                    Effect::Send(_, request) => sent += client::value_bytes(&request.op),
+                    _ => {}
+                }
+            }
+        }
+        assert!((MAX_BYTES_IN_FLIGHT / 2..=MAX_BYTES_IN_FLIGHT).contains(&sent), "{} MiB", sent >> 20);
+        proxy.poll(Time::ZERO + 2 * REQUEST_TIMEOUT, &mut effects);
+        assert!(proxy.bytes_in_flight == 0 && proxy.patrons.is_empty());
     }
 
     #[test]
