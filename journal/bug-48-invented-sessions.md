@@ -1,6 +1,6 @@
 # Bug 48: invented sessions filled all three replicas, or collided in their hash table
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -17,10 +17,21 @@ The table's hasher has a random key. A group counts the bytes of each depot's se
 write that would add to them once the depot has seven eighths of what is left of 24 MiB. Repeats, known sessions with few unsettled writes, and depots with less
 than 64 KiB are still served. A group does not know its callers, so the depot stands in for the party.
 
+## What is left
+
+Two cases remain in which the depot is a poor stand-in. `tests/known-issues/48-invented-sessions-shut-out-another-depot.py` shows both.
+
+- A caller that may write to many depots takes a share for each. At twice the budget, no depot can begin a session in that group.
+- Keys that are neither scans nor in the first 65,536 depots have their ids in common, and so share one allowance. A hashed key looks like a depot of its own, so they cannot be charged by their first bytes.
+
+Both need the group to know the caller's name, which would have to travel with each write through gateways, proxies and forwards, and stay with the session. We have not built that.
+Hiding it in the session's id would shorten the id, and two sessions with one id lose writes.
+
 ## Test
 
 `a_leader_refuses_invented_sessions_and_serves_another_depot`, `invented_sessions_are_refused_to_their_depots_alone` and `numbers_that_are_never_settled_count_too`
 met no refusal without the fix. `no_caller_can_tell_which_sessions_collide` found equal hashes.
+`the_scans_of_each_depot_above_65535_have_room_of_their_own` failed while all those depots shared one allowance.
 
 ## Cost
 
