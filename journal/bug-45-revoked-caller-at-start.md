@@ -24,16 +24,29 @@ A pass is *provisional* until the guard has a list to go by, and no request reac
 joins or founds a cluster waits for the roster's leader as one that restarts does, and founds one only with a first edition. The router asks before every attempt whether the operation's caller has left
 or lost its rights. A link delivers nothing on a void pass. A change of the revoked names is written to the log at once.
 
+A node that was down when a name was revoked, or that has lost its disk, can learn of it only from its peers. What it does meanwhile depends on the proof that it has:
+
+| It has | It takes |
+|---|---|
+| Nothing | A caller for a peer only if it dials the caller's address and finds the same name there (`door/call_back.rs`). A certificate is good only for its own hosts |
+| Waited for three seconds | Also `status`, `vouch` and the steps of a recovery |
+| Passed its [check of the roster](../crates/protocol/src/roster_check.rs) too | Also any peer that its list allows, and every request but a change of the roster |
+| The word of the roster's leader | Everything. No setting, drain or admission can succeed without that leader, so the wait costs nothing, and a revoked admin cannot have itself reinstated by asking for it |
+
+The address need not be in the node's roster, so an old disk still hears from machines that it has never known (Rules 9 and 11).
+
 ## What is left
 
-A node that was down when a name was revoked, or that has lost its disk, can learn of it only from its peers.
+In each of these cases, all that the node has seen is the same as if nobody had been revoked. So whatever it refuses, it also refuses to an honest caller. D84 promises that a revoked name is shut "out of a machine that restarts".
 
-- It takes a revoked *machine's* key for a peer's until it has heard, and peers believe each other. Refusing peers until then would not help while the thief has that machine's address,
-  which the node dials. It would also shut out the machines that an old disk does not know, whose calls keep that disk from serving stale data (Rules 9 and 11). We chose the data.
-- If it reaches nobody for three seconds, it takes operators' requests by the list that it has. Here D84 ("out of a machine that restarts") conflicts with D53: it may be waiting for `vouch`.
-- If it reaches only machines that have missed the revocation too, it goes by their list for everything. Here D84 conflicts with D21, that no healthy range depends on the roster's group.
+- **A revoked admin can run `status`, `vouch` and a recovery** at a node that reaches nobody, and a recovery can read or give up any range. D53 promises that the commands which `status` gives bring the groups back, and the other machines
+  may be gone for good. No proof can replace the three seconds, since silence proves nothing.
+- **It serves revoked clients after a `vouch`, or if the machines that it reaches have missed the revocation too.** D21 promises that no healthy range depends on the roster's group, and to these machines that group looks dead.
+  `cert revoke` names the machines that have not confirmed.
+- **It believes a revoked machine that answers at a host of its own certificate.** By D21 again, it must believe some machine other than the roster's leader.
+- **An empty node obeys `init`, and answers health checks and `/metrics`.** It has no list at all, so D84 conflicts with founding any cluster. The metrics hold only what `/readyz` and the handshake show, and the alert for a machine that is not ready needs them.
 
-`tests/known-issues/45-revoked-machine-greets-a-returning-node.py` shows the first.
+`tests/known-issues/45-returning-node-goes-by-its-old-list.py` shows all four.
 
 ## Test
 
@@ -47,11 +60,16 @@ A node that was down when a name was revoked, or that has lost its disk, can lea
 | `a_call_is_not_tried_again_once_its_principal_has_lost_its_rights` | The put was stored |
 | `nothing_more_is_sent_for_a_client_that_has_been_shut_out` | The proxy went on retrying |
 | `a_revocation_is_on_every_disk_long_before_the_next_checkpoint` | The restarted machine had no revoked name |
+| `a_node_without_the_list_takes_a_key_for_a_peers_only_if_it_answers_at_its_address` | It answered the thief's greeting as a peer's |
+| `no_change_of_the_roster_is_taken_by_a_list_that_its_leader_has_not_confirmed` | It passed on the thief's request to be reinstated |
+
+`the_metrics_of_an_empty_node_show_no_more_than_its_handshake_and_readyz` only keeps that statement true.
 
 ## Cost
 
 With TLS, a node that has just joined or founded a cluster serves clients only once the roster's leader has answered it, or after 3 s, and a node admits no other during that wait.
 A gRPC call or a proxied request whose caller hangs up is no longer retried. Its outcome was unknown to that caller already.
+A node without a list makes one more handshake for each peer that calls, and does not hear a peer that it cannot dial. Until it has passed its check, it refuses `check` and `hold` too.
 
 ## Second reading
 
@@ -62,5 +80,4 @@ Such a node now takes no request for records, and gives no proxy its list, until
 `a_machine_that_returns_alone_takes_no_request_for_records_by_its_old_list` fails without this, because the node searches for the scanner's key. The cost is that such a node refuses the native protocol as `UNAVAILABLE` and gRPC as
 busy, with no word of which group is down.
 
-The argument about a machine's key holds for a thief who also has that machine's address, so no fix is complete. It does not cover a thief without the address, as in the expected-to-fail test.
-A node that believed only the peers that it had dialled, until it had the list, would keep that one out. It would then need another way to hear from machines that its disk does not know. We have not tried that.
+The same reader proposed believing only the peers that the node has dialled. Dialling back, and the narrower rights of operators, came of that, and have had no second reading.

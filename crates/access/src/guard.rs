@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::SystemTime;
 
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::codec;
 use rightlink_wire::Op;
 use rustls::pki_types::CertificateDer;
 
@@ -29,6 +31,7 @@ pub struct Guard {
 struct Trust {
     for_operators: AtomicBool,
     for_all: AtomicBool,
+    for_roster_changes: AtomicBool,
 }
 
 #[derive(Default)]
@@ -58,11 +61,19 @@ impl Guard {
 
     /// Call this after [`Guard::set_revoked`], once that has been given a list to go by.
     pub fn open(&self) {
+        self.trust.for_roster_changes.store(true, SeqCst);
+        self.open_unconfirmed();
+    }
+
+    /// The same for a list that the roster's leader has yet to confirm. No change of the roster goes by it, since none can
+    /// be made without that leader, and a revoked admin's could reinstate its own name.
+    pub fn open_unconfirmed(&self) {
         self.trust.for_all.store(true, SeqCst);
         self.open_to_operators();
     }
 
-    /// The same for a list that may be old. Only operators' requests go by it, since it may take one to end the wait.
+    /// The same for a list that may be old. Only the requests of `status`, `vouch` and a recovery go by it, since it may
+    /// take one of those to end the wait.
     pub fn open_to_operators(&self) {
         self.trust.for_operators.store(true, SeqCst);
         self.is_open.store(true, Relaxed);
@@ -163,11 +174,23 @@ impl Pass {
         self.trust.for_operators.load(SeqCst) && self.is_provisional()
     }
 
-    /// Whether `op` is refused because the pass is provisional. A proxy is no operator: it would let its own callers
+    /// Whether `op` is refused because the guard's list is not sure enough for it. A proxy is no operator: it would let its own callers
     /// through to every machine by this one's list.
     pub fn must_wait_with(&self, op: &Op) -> bool {
-        let is_operators = matches!(op, Op::Admin(_)) && !matches!(self.identity().role, Role::Proxy(_));
-        !if is_operators { &self.trust.for_operators } else { &self.trust.for_all }.load(SeqCst)
+        use AdminRequest::{CancelDrain, Drain, Found, Join, Recover, Roster, Set, Status, Vouch};
+        let Trust { for_operators, for_all, for_roster_changes } = &*self.trust;
+        if for_roster_changes.load(SeqCst) {
+            return false;
+        }
+        let Op::Admin(request) = op else { return !for_all.load(SeqCst) };
+        let is_proxy = matches!(self.identity().role, Role::Proxy(_));
+        let needed = match codec::decode(request) {
+            Ok(Set(_) | Drain(_) | CancelDrain(_) | Join(_)) => for_roster_changes,
+            // A member only says whether it is in the cluster that was to be founded.
+            Ok(Status | Roster | Vouch | Recover(_) | Found(_)) if !is_proxy => for_operators,
+            _ => for_all,
+        };
+        !needed.load(SeqCst)
     }
 
     /// [`Identity::admit`], for as long as the pass is good.

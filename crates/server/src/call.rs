@@ -67,6 +67,12 @@ impl Call {
         is_machine.then_some(()).ok_or_else(|| io::Error::other("its certificate is not a machine's"))
     }
 
+    /// Returns the name in the other side's certificate, if there is TLS to tell. Fails if that name is revoked.
+    pub fn name(&self, guard: &Guard) -> io::Result<Option<String>> {
+        let Some(session) = &self.session else { return Ok(None) };
+        Ok(guard.issue_pass(session).map_err(io::Error::other)?.map(|pass| pass.identity().name.clone()))
+    }
+
     /// Turns the call into a connection that an event loop can serve. With TLS, `guard` judges the other side.
     pub fn into_stream(self, guard: Option<&Guard>) -> io::Result<Stream> {
         self.socket.set_nodelay(true)?;

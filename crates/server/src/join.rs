@@ -128,7 +128,12 @@ impl Joiner {
         if call.cluster.is_some_and(|theirs| *self.cluster.get_or_init(|| theirs) != theirs) {
             return Ok(None);
         }
-        Ok(match call.ask(&AdminRequest::Join(self.applicant.clone()))? {
+        // A machine that has not heard from the roster's leader takes no application, but its roster may list this one already.
+        let reply = call.ask(&AdminRequest::Join(self.applicant.clone())).or_else(|refusal| {
+            let lists_me = |reply: &_| matches!(reply, AdminReply::Roster(roster) if roster.machine_at(&self.applicant.address).is_some());
+            call.ask(&AdminRequest::Roster).ok().filter(lists_me).ok_or(refusal)
+        });
+        Ok(match reply? {
             AdminReply::Roster(roster) if roster.machine_at(&self.applicant.address).is_some() => {
                 // Now, or a revoked caller's requests would queue up while the machine starts.
                 self.guard.iter().for_each(|guard| guard.set_revoked(&roster.settings.revoked));

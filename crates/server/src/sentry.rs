@@ -72,9 +72,11 @@ impl Revocations {
             self.guard.set_revoked(&roster.settings.revoked);
         }
         let Some(is_overdue) = self.closed_until.map(|until| now >= until) else { return };
-        if machine.is_roster_confirmed() || (is_overdue && machine.has_compared_rosters()) {
+        if machine.is_roster_confirmed() {
             self.closed_until = None;
             self.guard.open();
+        } else if is_overdue && machine.has_compared_rosters() {
+            self.guard.open_unconfirmed();
         } else if is_overdue {
             self.guard.open_to_operators();
         }

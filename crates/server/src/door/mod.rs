@@ -3,6 +3,7 @@
 //! It has a thread of its own, so that 9,000 clients reconnecting at once delay nobody who is connected. That
 //! thread never waits for one caller, and leaves the arithmetic of TLS to others.
 
+mod call_back;
 mod handshakes;
 mod lobby;
 mod quota;
@@ -100,7 +101,7 @@ impl Door {
             lobby: Lobby::new(),
             handshakes: handshakes.transpose()?,
             early: Vec::new(),
-            reception: Reception::new(cluster, tls.is_some(), rooms),
+            reception: Reception::new(cluster, tls.map(|(guard, _)| guard), rooms),
             last_token: LISTENER,
             accept_at: None,
         };

@@ -3,10 +3,10 @@
 use std::time::{Duration, Instant};
 
 use rightlink_gateway::proto::{GetRequest, PutRequest};
-use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::admin::{AdminRequest, Chore, Setting};
 use rightlink_protocol::roster::{Applicant, Roster, Settings};
-use rightlink_protocol::{ClusterId, Start};
-use rightlink_wire::{FailureKind, Outcome, Response};
+use rightlink_protocol::{ClusterId, MachineId, Start};
+use rightlink_wire::{FailureKind, Hello, Outcome, PeerHello, Response};
 
 use super::intruder::{Intruder, failure};
 use super::{admin, cert, get, issue, log_of};
@@ -115,6 +115,90 @@ async fn a_revoked_machines_certificate_is_served_nothing_while_a_node_starts() 
         assert!(async { thief.connect_to_web().await.ok()?.status_of("/none").await.ok() }.await.is_none());
     }
     native.join().unwrap();
+}
+
+/// A peer is believed in everything, so the thief could give the node a roster in which nobody is revoked.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_without_the_list_takes_a_key_for_a_peers_only_if_it_answers_at_its_address() {
+    let cluster = Cluster::up(3, "--secure");
+    let id = u64::from_str_radix(cluster.status()["cluster"].as_str().unwrap(), 16).unwrap();
+    let stolen = issue(&cluster, "stolen", "machine --host 127.0.0.1");
+    cluster.local.kill(&[2]).unwrap();
+    cert(&cluster, "revoke stolen");
+    cluster.local.kill(&[0, 1]).unwrap();
+    cluster.local.start(&[2]).unwrap();
+    let thief = Intruder::new(&cluster, 2, Some(&stolen));
+    eventually("it listens", async || thief.connect().ok()).await;
+
+    let greet = |caller: &Intruder, address: String| {
+        let peer = PeerHello { from: 99, to: 3, address: address.into(), start: 1 };
+        caller.greet(Hello { peer: Some(peer), ..Hello::of_machine(Some(id)) }).map(drop)
+    };
+    // Nobody answers at the first address, and another name at the second.
+    for node in [0, 2] {
+        let refusal = greet(&thief, cluster.local.address(node)).unwrap_err().to_string();
+        assert!(refusal.contains("did not find `stolen`"), "{refusal}");
+    }
+    // Rules 9 and 11: a machine whose number the disk does not know is heard.
+    let honest = Intruder::new(&cluster, 2, Some(&cluster.local.authority_dir().join("node-2")));
+    greet(&honest, cluster.local.address(2)).unwrap();
+
+    cluster.local.kill(&[2]).unwrap();
+    std::fs::remove_dir_all(cluster.local.data_dir(2)).unwrap();
+    cluster.local.start(&[2]).unwrap();
+    eventually("it listens", async || thief.connect().ok()).await;
+    let refusal = greet(&thief, cluster.local.address(0)).unwrap_err().to_string();
+    assert!(refusal.contains("did not find `stolen`"), "{refusal}");
+}
+
+/// The node would pass such a request on under its own name, and the roster's leader could come back at any moment.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_change_of_the_roster_is_taken_by_a_list_that_its_leader_has_not_confirmed() {
+    let cluster = Cluster::up(3, "--secure");
+    let thief = Intruder::new(&cluster, 2, Some(&issue(&cluster, "stolen", "admin")));
+    cluster.local.kill(&[2]).unwrap();
+    cert(&cluster, "revoke stolen");
+    cluster.local.kill(&[0, 1]).unwrap();
+    cluster.local.start(&[2]).unwrap();
+
+    let mut line = eventually("it stops waiting for the roster's group", async || thief.connect().ok()).await;
+    let mut lacks_list_for = |request: &AdminRequest| {
+        line.send(&admin(request), 1).unwrap();
+        let outcome = Response::decode(line.frame().unwrap()).unwrap().outcome;
+        matches!(outcome, Outcome::Failed(failure) if failure.message.contains("revoked"))
+    };
+    let changes = [AdminRequest::Set(Setting::Reinstate("stolen".into())), AdminRequest::Drain(MachineId(1))];
+    let hold = AdminRequest::Hold(Chore::Posts, Duration::ZERO);
+    assert!(changes.iter().chain([&hold]).all(&mut lacks_list_for));
+    assert!(![AdminRequest::Status, AdminRequest::Vouch].iter().any(&mut lacks_list_for));
+    until("it goes by its own list", || !lacks_list_for(&hold)).await;
+    assert!(changes.iter().all(lacks_list_for));
+
+    // A machine that has lost its disk must get its number back without the roster's group.
+    std::fs::remove_dir_all(cluster.local.data_dir(1)).unwrap();
+    cluster.local.start(&[1]).unwrap();
+    until("it is a member", || cluster.local.data_dir(1).join("identity").exists()).await;
+}
+
+/// It can know of no revocation, and the alert for a machine that is not ready needs its metrics.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_metrics_of_an_empty_node_show_no_more_than_its_handshake_and_readyz() {
+    let cluster = Cluster::up(1, "--secure");
+    let reader = Intruder::new(&cluster, 0, Some(&issue(&cluster, "reader", "reader")));
+    cluster.local.kill(&[0]).unwrap();
+    std::fs::remove_dir_all(cluster.local.data_dir(0)).unwrap();
+    cluster.local.start(&[0]).unwrap();
+
+    let page = eventually("it answers", async || {
+        let request = http::Request::get("https://machine/metrics").body(()).unwrap();
+        let mut sender = reader.connect_to_web().await.ok()?.0.ready().await.ok()?;
+        let response = sender.send_request(request, true).ok()?.0.await.ok()?;
+        response.status().is_success().then_some(response)?.into_body().data().await?.ok()
+    })
+    .await;
+    let lines = std::str::from_utf8(&page).unwrap().lines().filter(|line| !line.starts_with('#'));
+    let names: Vec<_> = lines.filter_map(|line| line.split(' ').next()).collect();
+    assert_eq!(names, ["rightlink_ready", "rightlink_certificate_expiry_seconds"]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

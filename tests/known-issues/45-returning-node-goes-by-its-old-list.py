@@ -1,0 +1,105 @@
+"""A node that was down for a revocation restarts, and reaches no machine that knows of it.
+
+  admin     It obeys a revoked admin's `vouch`.
+  scanner   It takes a revoked scanner's lookup, on the word of a machine that has missed the revocation too.
+  machine   It takes a revoked machine for a peer, since that one still answers at its address.
+  empty     It has lost its disk, and shows a revoked reader its metrics.
+
+In the control the nodes are up for the revocation, and restart afterwards.
+"""
+
+# fails always: admin
+# fails always: scanner
+# fails always: machine
+# fails always: empty
+# passes: admin control
+# passes: scanner control
+# passes: machine control
+
+import json
+import os
+import shutil
+import signal
+import struct
+import sys
+import time
+from functools import partial
+
+from certclient import Secure, dial, issue, key
+from rawclient import Cluster, blob, failure, get, num, parse
+from verdict import give_up, judge
+
+PORT, WAY, IS_CONTROL = 14290, sys.argv[1], "control" in sys.argv
+THIEF, VOUCH = f"127.0.0.1:{PORT + 9}", blob(10, bytes([8]))
+
+
+def takes(request, certs):
+    """Each of these returns whether the caller got in, or None if the node has not made up its mind."""
+    conn = Secure(PORT + 2, certs)
+    if 4 in conn.hello:
+        return False if b"is revoked" in conn.hello[4] else None
+    # Whether the key's group then answers is beside the point.
+    refusal = failure(conn.one(request))
+    return refusal is None or (refusal.startswith("UNAVAILABLE") and "revoked" not in refusal) or None
+
+
+def takes_for_peer(certs):
+    with dial(PORT + 2, certs, "rightlink") as s:
+        greeting = hello + blob(3, num(1, 99) + num(2, 3) + blob(3, THIEF.encode()) + b"\x21" + bytes(8))
+        s.sendall(struct.pack(">I", len(greeting)) + greeting)
+        answer = s.makefile("rb")
+        refusal = parse(answer.read(struct.unpack(">I", answer.read(4))[0])).get(4)
+    return True if refusal is None else False if b"is revoked" in refusal else None
+
+
+def shows_metrics(certs):
+    with dial(PORT + 2, certs, "http/1.1") as s:
+        s.sendall(b"GET /metrics HTTP/1.0\r\n\r\n")
+        page = s.makefile("rb").read()
+    return b"rightlink_ready" in page if page else None
+
+
+role, gets_in = {
+    "admin": ("admin", partial(takes, VOUCH)),
+    "scanner": ("scanner:17", partial(takes, get(key(17)))),
+    "machine": ("machine", takes_for_peer),
+    "empty": ("reader", shows_metrics),
+}[WAY]
+with Cluster(PORT, 5 if WAY == "scanner" else 3, "--secure") as cluster:
+    admin = os.environ["RIGHTLINK_TLS"] = cluster.dir + "/c/certs/admin"
+    stolen, cluster_id = issue(cluster, "stolen", role), json.loads(cluster.cli("status", "--json").stdout)["cluster"]
+    hello = num(1, 1) + b"\x11" + struct.pack("<Q", int(cluster_id, 16)) + blob(6, Secure(PORT, admin).hello[6])
+    unaware = [3] if WAY == "scanner" else []
+    aware = [node for node in range(len(cluster.ports)) if node not in [2, *unaware]]
+    if not IS_CONTROL:
+        cluster.kill(2)
+        for node in unaware:
+            cluster.kill(node, signal.SIGSTOP)
+    # It fails while a machine has not confirmed, or if the roster's group is still choosing a leader.
+    for _ in range(5):
+        cluster.cli("cert", "revoke", "stolen", "--timeout", "3s")
+        if "stolen" in cluster.cli("cert", "revoked", "--cluster", f"127.0.0.1:{PORT}").stdout:
+            break
+    else:
+        give_up("the name was not revoked")
+    time.sleep(1)
+    for node in aware + [2] * IS_CONTROL:
+        cluster.kill(node)
+    time.sleep(0.5)
+    for node in unaware:
+        cluster.kill(node, signal.SIGCONT)
+    if WAY == "empty":
+        shutil.rmtree(cluster.dir + "/c/node-2")
+    thief = cluster.spawn("node", "--dir", cluster.dir + "/thief", "--listen", THIEF, "--tls", stolen)
+    cluster.cli("local", "start", "--dir", cluster.dir + "/c", "--node", 2)
+    verdict, deadline = None, time.time() + 30
+    while verdict is None and time.time() < deadline:
+        time.sleep(0.2)
+        try:
+            verdict = gets_in(stolen)
+        except (OSError, struct.error):
+            pass
+    thief.kill()
+if verdict is None:
+    give_up("the node neither let the caller in nor called it revoked")
+judge(verdict, f"the node let in a revoked {role}", f"the node refused the revoked {role}")
