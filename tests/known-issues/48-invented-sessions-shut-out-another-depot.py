@@ -1,7 +1,7 @@
 """A scanner invents sessions until a group has no room for a new client of a depot that is not the scanner's.
 
   depots    It may write to a thousand depots, and takes the modest allowance of each.
-  text      Its depot is above 65,535, and it writes keys that are not scans. Those share one allowance with all text keys.
+  text      Its depot is above 65,535, and it writes keys that are not scans. All of those share one allowance.
 
 In the control it sends as many deletes under one session.
 """
@@ -42,4 +42,4 @@ with Cluster(PORT, 1, "--secure") as cluster:
     refusal = new_client_puts(2)
 if refusal and "sessions" not in refusal:
     give_up(f"the put failed for another reason: {refusal}")
-judge(bool(refusal), f"a new client of depot {other} was refused: {refusal}", f"a new client of depot {other} was served")
+judge(bool(refusal), f"a new client of depot {other} was refused: {refusal}", "the other depot's new client was served")
