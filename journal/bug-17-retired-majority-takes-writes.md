@@ -16,29 +16,18 @@ A halted replica was dropped as soon as the recovery had ended, whether or not t
 The roster keeps for good how far each lost group's log was salvaged (`roster/remains.rs`). A replica that goes further stays on its disk. `status` lists it as a problem until
 `rightlink remains` has saved it as a backup or discarded it.
 
-A restarted machine votes only with proof (`roster_check.rs`): the word of a machine that has passed, the rosters of more than half of the machines, or an operator's word. It also asks the `--join` seeds that its roster does not list.
+A restarted machine votes only with proof (`roster_check.rs`): the word of a machine that has passed, the rosters of all the machines, or an operator's word. It also asks the `--join` seeds that its roster does not list.
+A first fix also took the rosters of more than half for proof. They are none, since one survivor and a spare are enough for a recovery.
+
+- A survivor whose disk is empty or old would answer with the old roster. So marks and watermarks hold the number of the latest recovery, and a machine's roster counts only if it has that one.
+- `status`, refusals and the log name the machines that are waited for. `vouch --roster-only` at one machine ends the wait, and says nothing of any disk.
 
 ## What is left
 
-Two cases still give old values. Neither destroys a write.
+No fix is possible for these, by [the arguments in the documents](../docs/correctness.md#after-a-loss-is-accepted-every-promise-holds-again). They give old values, and destroy no write.
 
-- **A majority that runs on behind a partition.** It cannot tell a dead third member from one that has accepted the loss. "A range with a majority keeps serving" (B7) has it serve in the first case, and
-  "each key is linearizable" (B3) has it refuse in the second. Only a lease could fence it, and that would make answers depend on clocks, and every range on the lease's giver.
-- **More than half of the machines in an old roster restart, out of reach of all that know of the recovery.** What counts is the roster that they have, so a recovery on most of a cluster that has since grown is no protection.
-  A and B of three start, and C is silent. Their disks and all that they hear are the same whether C is dead, or has accepted the loss and been stopped. So B7 and B3 conflict here too, and today they serve.
-
-## A fix is left to try
-
-The second case is not settled. That no rule can keep both promises does not say which to keep, and the project chooses right answers over availability. The operator's word was true here, and restarted members are meant to need
-proof. The rosters of more than half are no proof, since a recovery can be made on one survivor. We first argued that a restart with a dead machine is far commoner, and that serving destroys nothing. That is a choice of availability.
-
-**The fix is to take the rosters of more than half out of the proofs** in `roster_check.rs`. That leaves the word of a machine that has passed, the rosters of all, and `vouch`. It widens bug 79: after a restart of the whole
-cluster, nothing would be served until every machine is back or an operator vouches. That keeps D24, but one dead machine of 300 would then need an operator after every power cut. The advice of `status`, and the tests and seeds that
-restart a cluster with a machine down, would have to follow.
-In a trial with only that line changed, the outside review's three cases and their control all passed, while `together` gave the old value without it. No other test was run on the trial, and it is not in the code.
-
-A cheaper rule is to ask for more than half, and also for every voter of the replica's own group. Only the groups of a dead machine would then wait. It closes `together`, where a survivor was a voter, but not a recovery that found no survivor.
-Neither rule helps if every machine that knew of the recovery has lost its disk, or if one that ran on unaware gives its word.
+- **The operator's word is false:** a majority runs on behind a partition, or a machine that has run on unaware gives its word to old members that restart, or they are vouched for.
+- **No machine that the old members list has any trace of the recovery:** the survivor's disk has gone back, and its watermark has too or is lost, or the recovery ran only on machines that they do not list. That is a power cut, bit for bit.
 
 ## Test
 
@@ -46,6 +35,7 @@ Neither rule helps if every machine that knew of the recovery has lost its disk,
 member, a drained one, and a second run. `writes_that_only_a_returning_member_has_are_saved_by_the_advised_command_and_restored` runs the commands on real processes.
 
 `crates/sim/tests/roster_proof.rs`: without the proof, the retired group elects a leader in `closed_ports_do_not_let_a_retired_majority_elect_a_leader` and `silence_does_not_let_a_retired_majority_elect_a_leader`.
+If a majority is proof, it does in `most_of_the_machines_do_not_let_a_retired_majority_elect_a_leader`, and if every machine that answers is a witness, in `a_machine_whose_disk_has_forgotten_a_recovery_is_no_witness`.
 `a_restarted_machine_takes_a_newer_roster_from_a_seed_that_its_own_does_not_list`, in the server's tests, times out if the seeds are not asked.
 
 The seeds that lose a majority now demand that each value which a key was known to have at the loss is salvaged or saved, unless a disk was wiped. Without the fix, 17 of the first 300 seeds fail.
@@ -56,16 +46,27 @@ In one run of the story `old-majority-cut-off`, 1,654 puts that were known to be
 Four scripts (`rule11-better-disk-returns`, `-handoff-to-a-sealed-group`, `-old-members-return-together` and `-returns-to-dead-neighbours`) and the seeds'
 recoveries expected old members to drop records that nobody had read. They now save those replicas as `status` advises, the scripts with an exact count of keys, and end with the same checks as before.
 
-`crates/sim/tests/rivals.rs` and `crates/cli/tests/processes/rival_histories.rs` restart two machines of five by themselves. They now give the word that `status` asks for, and assert what they did before.
+The tests below restart every living machine while another is down. Each now gives the word for a roster, which covers no disk, and fails if the machine was not waiting for it. Each then demands what it did before.
 
-The seeds' outage (`seed/outage.rs`) sometimes restarts every living machine. If those are no more than half of the cluster, it demanded the very election that this fix forbids. It now vouches for one of them in that
-case alone, and demands the same service in the same time.
+- **They demanded service, and now first demand that `status` gives the command:** the scripts `rule5-root-dead`, `-parent-dead`, `-left-neighbour-dead` and `-roster-dead`, and `rule9-token-none-when-all-stop`; `removal.rs`; `rivals.rs`;
+  `a_recovery_on_a_forgotten_disk_…` in `unsalvaged.rs`; and `with_trusted_watermarks_any_two_machines_serve_…` and `rival_histories.rs` on real processes.
+- **They demanded service, and give the word unasked:** `rule9-watermark-any-two-serve`, in the same time as before; `rule12-stand-in-after-a-reboot-…`; one test each of `rivals.rs` and `full_logs.rs`; and the seeds' outage (`seed/outage.rs`).
+- **They demand a refusal that must come from the rules about disks.** They passed unchanged, but the wait for the roster hid those rules, and four planted bugs went unnoticed: `rule9-old-disk`, `-empty-disk`, `-image-waits-for-every-voter`,
+  `-stale-mark-speaks-for-nothing`, `-token-holds-back-the-original`, `-token-outranks-the-mark`, `-vouch-after-power-cut`, `-watermark-missed-one-start` and `-watermark-shows-an-old-disk`; `rule11-survivor-is-damaged`;
+  `rule12-replaced-machine-wakes`; `an_older_copy_does_not_stand_in_…` in `salvage.rs`; and the second half of `with_trusted_watermarks_…`.
+
+In the check of the promises, `stale-proofs`, `lost-files`, `whole-image` and `reboots` give that word too, so that they still try the rules about disks. `reboots` and the first turn of `cold-outage` report bug 79 before any word is given.
+
+A seed that waits for progress with every machine up gives that word in one case only: all have restarted, and each that is waited for has started with neither a mark nor a watermark, and has lost the data of all its replicas.
+
+`a_whole_cluster_comes_back_without_a_dead_minority` demanded the very election that the fix forbids. `a_whole_cluster_waits_for_its_last_machine_and_no_longer` and `one_command_brings_back_…` replace it.
 
 ## Cost
 
 A member that returns with even one more log entry than was salvaged needs an operator's command, and its disk space until then. The roster has a few more bytes for each group that was ever lost.
 
-If half of the machines or fewer restart, and reach none that has kept running, their groups wait for more machines or for `vouch`, even those that have a majority. They used to serve after a second.
+A cluster that restarts as a whole serves nothing until its last machine is back or an operator vouches ([bug 79](bug-79-half-of-the-machines-wait.md)). So one dead machine of 300 needs an operator after every power cut, until it is drained.
+Marks and a machine's status have one more field, and there is one more request for operators.
 
 ## Second reading
 
@@ -98,5 +99,3 @@ The same goes for a drained machine when no member is left: every disk of every 
 By reading, the notes of two runs cannot replace each other, since each run has its own version, and a roll call with an old roster only waits.
 
 The change to `seed/loss.rs` is sound. It spares a victim in one new case only, where every other living machine has been drained, and no cluster would be left to recover. It changes no judge and no limit.
-
-The last reader read the trial's record and the README's entry against each other, and did not repeat the trial. Those commits change no rule for this bug.

@@ -1,6 +1,6 @@
 # Bug 82: founders that lose power before their first sync need an operator
 
-Status: not tried
+Status: fixed
 
 ## How it showed
 
@@ -8,16 +8,23 @@ The simulator crashed all the founders within 300 ms of the founding, and 127 of
 
 ## Cause
 
-A founder saves its identity before its first batch has left a mark or a watermark. Since the fix of [bug 4](bug-04-old-disk-and-late-mount.md), a disk that nothing speaks for counts as one that may have forgotten, and two of those stop a group.
+A founder saved its identity before its first batch had left a mark or a watermark. Since the fix of [bug 4](bug-04-old-disk-and-late-mount.md), a disk that nothing speaks for counts as one that may have forgotten, and two of those stop a group.
+Syncing sooner would not have been enough: a founder that `init` has yet to reach looks like a lost disk too.
 
 ## Fix
 
-None was tried. Nothing is lost: by reading, such a cluster has acknowledged no write.
+`init` has two rounds. In the first, every founder syncs a *draft*: its first batch, with its mark and its watermark, but no identity (`server/src/draft.rs`). Only when all have done so does any become a member.
+If the power fails before that, the directories count as empty, and `init` can be run again. If it fails later, a member calls the others, and they join on disks that their watermarks speak for.
 
 ## Test
 
-`tests/known-issues/82-founders-lose-power.py` is expected to fail. It must kill the founders within their first syncs, so it is allowed to miss. In its control the power fails once the cluster is well.
+`founders_that_lose_power_as_soon_as_one_is_a_member_need_no_operator`, in `crates/cli/tests/processes/reboots.rs`, kills every founder when the first identity appears. Without the first round, its put is never served.
+`founders_that_lose_power_before_any_is_a_member_can_found_another_cluster` covers the other side of that moment. The first replaces the test that was expected to fail.
+
+## Tests that changed
+
+`a_node_syncs_its_files_and_their_names_and_keeps_them_private` demanded that the identity was durable before the data's folder was made. It now demands the new order: the draft is synced before the identity is named, and that name before the member uses the log.
 
 ## Cost
 
-None, since nothing was changed.
+Each founder opens its disk twice, and there is one more request for operators. An `init` that is abandoned leaves a mark and a watermark of no cluster behind.

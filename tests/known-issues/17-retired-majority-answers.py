@@ -1,15 +1,13 @@
-"""Two members of three miss a recovery, and afterwards answer with a value that has been overwritten.
+"""Two members of three run on behind a partition while their loss is accepted, so the operator's word is false. They then
+answer with a value that has been overwritten.
 
-  together   They were stopped, as the operator attested. Later they are started at once, while the others are down.
-             They are more than half of the machines that they know, so they take the third for a dead minority.
-  partition  They were running behind a partition all along, so the operator's word was false.
-
-In the control they are started while the others are up.
+In the controls they were stopped, as the operator attested. They are started while the others are up, or together while the
+others are down.
 """
 
-# fails always: together
 # fails always: partition
 # passes: control
+# passes: together
 
 import sys
 import time

@@ -177,7 +177,9 @@ impl Pass {
     /// Whether `op` is refused because the guard's list is not sure enough for it. A proxy is no operator: it would let its own callers
     /// through to every machine by this one's list.
     pub fn must_wait_with(&self, op: &Op) -> bool {
-        use AdminRequest::{CancelDrain, Drain, Found, Join, Recover, Roster, Set, Status, Vouch};
+        use AdminRequest::{
+            CancelDrain, Drain, Found, Join, Recover, Roster, Set, Status, Vouch, VouchForRoster,
+        };
         let Trust { for_operators, for_all, for_roster_changes } = &*self.trust;
         if for_roster_changes.load(SeqCst) {
             return false;
@@ -187,7 +189,9 @@ impl Pass {
         let needed = match codec::decode(request) {
             Ok(Set(_) | Drain(_) | CancelDrain(_) | Join(_)) => for_roster_changes,
             // A member only says whether it is in the cluster that was to be founded.
-            Ok(Status | Roster | Vouch | Recover(_) | Found(_)) if !is_proxy => for_operators,
+            Ok(Status | Roster | Vouch | VouchForRoster | Recover(_) | Found(_)) if !is_proxy => {
+                for_operators
+            }
             _ => for_all,
         };
         !needed.load(SeqCst)

@@ -1,5 +1,6 @@
 //! The state of a cluster, put together from what each machine says of itself.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -227,6 +228,14 @@ impl Census {
     /// Whether the machine answers, but votes in no group, since it cannot tell that it has missed no recovery.
     pub fn lacks_roster_proof(&self, machine: MachineId) -> bool {
         self.status(machine).is_some_and(|status| status.lacks_roster_proof)
+    }
+
+    /// Of those of these machines that [lack proof](Census::lacks_roster_proof), the one with the newest roster that has
+    /// heard the most others.
+    pub fn best_informed(&self, machines: impl Iterator<Item = MachineId>) -> Option<&MachineStatus> {
+        let unsure =
+            machines.filter_map(|machine| self.status(machine)).filter(|status| status.lacks_roster_proof);
+        unsure.min_by_key(|status| (Reverse(status.roster_edition), status.unheard.len()))
     }
 
     pub fn status(&self, machine: MachineId) -> Option<&MachineStatus> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_census::Fleet;
 use rightlink_census::fleet::for_each;
+use rightlink_client::Error;
 use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::{Applicant, Roster, Settings};
@@ -11,6 +12,9 @@ use rightlink_wire::Address;
 
 use crate::failure::{Exit, Result, unexpected};
 use crate::output::note;
+
+/// A draft takes many syncs, so a slow disk gets so many timeouts for it.
+const DRAFT_ATTEMPTS: u32 = 6;
 
 /// The tree's shape, which is fixed when the cluster is founded.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
@@ -34,6 +38,10 @@ pub async fn found(fleet: &Fleet, shape: Shape) -> Result<Roster> {
     let leaf_records = shape.leaf_records.unwrap_or(usual.leaf_records);
     let settings = Settings { leaf_records, fanout: shape.fanout.unwrap_or(usual.fanout), ..usual };
     let roster = Roster::found(ClusterId(rand::random()), settings, &applicants);
+
+    // No machine becomes a member until every one has a disk that would be believed after a power cut.
+    let drafts = for_each(&applicants, |applicant| draft(fleet, &applicant.address, &roster)).await;
+    drafts.into_iter().collect::<Result>()?;
 
     // Two operators who found at once both go to the same machine first, and it takes only one of them.
     let mut founders = applicants.iter().map(|applicant| &applicant.address);
@@ -117,6 +125,21 @@ async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result {
         waiting = named.into_iter().map(|(_, seed)| seed).collect();
     }
     Ok(())
+}
+
+async fn draft(fleet: &Fleet, address: &Address, roster: &Roster) -> Result {
+    let mut attempts = 1;
+    loop {
+        match fleet.ask(address, AdminRequest::Draft(Box::new(roster.clone()))).await {
+            Ok(_) => return Ok(()),
+            Err(Error::Unknown { .. }) if attempts < DRAFT_ATTEMPTS => attempts += 1,
+            Err(error) => {
+                return Err(Exit::Refused.because(format!(
+                    "{address} could not be made ready, so no cluster was founded. Run the command again.\n{error}"
+                )));
+            }
+        }
+    }
 }
 
 async fn enrol(fleet: &Fleet, address: &Address, roster: &Roster) -> Result {

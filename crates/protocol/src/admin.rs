@@ -73,6 +73,10 @@ pub enum AdminRequest {
     },
     /// The machines that a waiting machine was told to join.
     Seeds,
+    /// The operator's word that this machine has missed no recovery, and no more than that. The others then take its word.
+    VouchForRoster,
+    /// Has a waiting machine sync what it would begin with as a founder of this cluster. It stays free to enter another.
+    Draft(Box<Roster>),
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -236,6 +240,8 @@ pub struct MachineStatus {
     pub lacks_roster_proof: bool,
     pub file_trouble: FileTrouble,
     pub metadata: MetadataUse,
+    /// The machines that it waits for meanwhile: those that are silent, and those whose disks may have forgotten a recovery.
+    pub unheard: Vec<MachineId>,
 }
 
 /// The memory that a machine needs for its nodes of the tree even if none is cached, and the most that it can give them

@@ -7,13 +7,18 @@
 //! | Proof | Why it is enough |
 //! |---|---|
 //! | The word of a machine that has passed | That one answered the recovery, or has passed since |
-//! | The rosters of more than half of the machines | One of them answered any recovery that reached half |
-//! | The rosters of all the machines | Nobody is left to ask, even if some have lost their disks |
+//! | The rosters of all the machines, each of them a witness | One of them answered the recovery, and has not forgotten it |
 //! | Admission during this start, or an operator's word | |
 //!
-//! A recovery on fewer than half of the machines leaves a majority that knows nothing of it. To that majority, the rest
-//! look the same as a dead minority, which must not keep it from serving. So a machine also waits a moment for all that are
-//! running, and for the seeds that its roster does not list. That can only delay the end of the check.
+//! No smaller number of rosters will do, since one survivor and a spare are enough for a recovery. So a cluster that
+//! restarts as a whole waits for its last machine, or for an operator.
+//!
+//! A machine is a *witness* if its roster has every recovery that it ever answered. A disk that is empty or old may lack
+//! one, so the [mark](crate::storage::Mark) says how many there were. Without a mark, a machine is a witness only if it
+//! has a replica that is not known to have lost data.
+//!
+//! A machine that has proof still waits a moment for all that are running, and for the seeds that its roster does not
+//! list. That can only delay the end of the check.
 //!
 //! The check also protects a replica that takes itself for its group's only voter, and whose disk may be a copy from
 //! before the group grew (Rule 9). Only a newer roster can name the members that would know. The machines in the disk's
@@ -27,7 +32,8 @@ use serde::{Deserialize, Serialize};
 use crate::env::Env;
 use crate::gossip::Gossiper;
 use crate::message::Message;
-use crate::roster::Roster;
+use crate::persist::LogRecord;
+use crate::roster::{RecoveryNumber, Roster};
 use crate::{MachineId, Start, Time};
 
 /// How long silent machines are waited for, if there is proof without them.
@@ -37,6 +43,7 @@ const TIME_TO_HEAR: Duration = Duration::from_secs(2);
 /// These bound the connections that a check opens in a large cluster.
 const ROUND: Duration = Duration::from_millis(150);
 const ASKED_PER_ROUND: usize = 8;
+const MACHINES_NAMED: usize = 4;
 
 /// The answer to [`Message::CompareRosters`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,8 +67,10 @@ pub struct RosterCheck {
     newest_edition: u64,
     /// The machines that have answered. An answer stays here until this machine's roster is as new.
     answers: BTreeMap<MachineId, Option<Comparison>>,
-    /// The machines that started with their data, and are known to have found no newer roster than this one has.
+    /// The witnesses that are known to have found no newer roster than this one has.
     witnesses: BTreeSet<MachineId>,
+    /// This machine is a witness once its roster has this recovery. `None` if nothing shows what it has answered.
+    owed_recovery: Option<RecoveryNumber>,
     has_proof: bool,
     ask_at: Time,
     /// Holds until the timeout, even if the check ends sooner.
@@ -70,13 +79,13 @@ pub struct RosterCheck {
 }
 
 impl RosterCheck {
-    /// A machine whose disk holds no replicas has no old group to revive, so it waits for nobody in particular. But it may
-    /// have forgotten a recovery, so it is no witness.
+    /// A machine whose disk holds no replicas has no old group to revive, so it waits for nobody in particular.
     pub fn new(
         now: Time,
         (me, start): (MachineId, Start),
         roster: &Roster,
         has_replicas: bool,
+        owed_recovery: Option<RecoveryNumber>,
     ) -> RosterCheck {
         let others = roster.machines.keys().copied().filter(|&machine| has_replicas && machine != me);
         let mut awaited: VecDeque<_> = others.collect();
@@ -89,7 +98,8 @@ impl RosterCheck {
             awaits_seeds: false,
             newest_edition: 0,
             answers: BTreeMap::from([(me, None)]),
-            witnesses: has_replicas.then_some(me).into_iter().collect(),
+            witnesses: BTreeSet::new(),
+            owed_recovery,
             has_proof,
             ask_at: now,
             awaits_callers: true,
@@ -105,6 +115,29 @@ impl RosterCheck {
     /// Whether the check has outlasted its timeout, and so may need an operator.
     pub fn lacks_proof(&self) -> bool {
         self.is_pending && !self.awaits_callers
+    }
+
+    /// The machines whose rosters are lacking for a proof, once the check has outlasted its timeout.
+    pub fn unheard<'a>(&'a self, roster: &'a Roster) -> impl Iterator<Item = MachineId> + 'a {
+        let listed = self.lacks_proof().then(|| roster.machines.keys().copied());
+        listed.into_iter().flatten().filter(|machine| !self.witnesses.contains(machine))
+    }
+
+    /// Says which machines are waited for, in a refusal or a log.
+    pub fn describe_wait(&self, roster: &Roster) -> String {
+        let addresses = self.unheard(roster).filter_map(|machine| Some(&**roster.address_of(machine)?));
+        let mut addresses: Vec<&str> = addresses.take(MACHINES_NAMED + 1).collect();
+        addresses.iter_mut().skip(MACHINES_NAMED).for_each(|last| *last = "and more");
+        format!(
+            "after a restart, every machine must confirm that no loss was accepted meanwhile (waiting for: {})",
+            addresses.join(", ")
+        )
+    }
+
+    /// What the next mark says of recoveries. Until the check has passed, it repeats what this start was owed.
+    pub fn recovery_to_mark(&self, roster: &Roster) -> Option<RecoveryNumber> {
+        let owed = if self.is_pending { self.owed_recovery? } else { RecoveryNumber::default() };
+        Some(owed.max(roster.recoveries()))
     }
 
     /// While this holds, a replica that takes itself for its group's only voter cannot be proven.
@@ -130,11 +163,15 @@ impl RosterCheck {
         if !check.is_pending {
             return;
         }
-        check.weigh_answers(&env.roster);
+        check.weigh_answers(env.me, &env.roster);
         check.awaited.retain(|&machine| !has_timed_out && !env.peers.is_closed(machine));
         let has_heard_all =
             check.awaited.is_empty() && !check.awaits_seeds && check.newest_edition <= env.roster.edition;
         if check.has_proof && (has_heard_all || has_timed_out) {
+            if !check.witnesses.contains(&env.me) {
+                // The mark of this batch makes the machine a witness after its next restart.
+                env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
+            }
             (check.is_pending, check.awaited, check.answers, check.witnesses) = Default::default();
         } else if env.now >= check.ask_at {
             let mut asked: Vec<_> = check.awaited.iter().copied().take(ASKED_PER_ROUND).collect();
@@ -150,15 +187,16 @@ impl RosterCheck {
     }
 
     /// Counts the answers of the machines whose rosters are no newer than this one.
-    fn weigh_answers(&mut self, roster: &Roster) {
+    fn weigh_answers(&mut self, me: MachineId, roster: &Roster) {
+        if self.owed_recovery.is_some_and(|owed| owed <= roster.recoveries()) {
+            self.witnesses.insert(me);
+        }
         for answer in self.answers.values_mut() {
             let Some(answer) = answer.take_if(|answer| answer.edition <= roster.edition) else { continue };
             self.has_proof |= answer.witnesses.is_none();
             self.witnesses.extend(answer.witnesses.into_iter().flatten());
         }
-        let witnesses = self.witnesses.iter().filter(|witness| roster.machines.contains_key(witness));
-        self.has_proof |= 2 * witnesses.count() > roster.machines.len()
-            || roster.machines.keys().all(|machine| matches!(self.answers.get(machine), Some(None)));
+        self.has_proof |= roster.machines.keys().all(|machine| self.witnesses.contains(machine));
     }
 
     fn ask(machine: MachineId, env: &mut Env) {

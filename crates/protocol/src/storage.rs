@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Start;
 use crate::consensus::Position;
+use crate::roster::RecoveryNumber;
 
 /// The log is written in units of this size.
 pub const LOG_SECTOR_BYTES: u64 = 4096;
@@ -56,6 +57,9 @@ pub struct Mark {
     /// said before, if there was one. The disk may be standing in by mistake, as when a volume is not mounted, and
     /// then the real one must find its mark as it left it.
     pub untouched: Vec<(GroupId, Option<GroupMark>)>,
+    /// The latest recovery that the machine has logged on any of its disks, if that is known. It outlives the loss of the
+    /// disk, and shows whether the machine's roster may have forgotten one.
+    pub recovery: Option<RecoveryNumber>,
 }
 
 /// How far the last disk that may have promised anything in one group had got.

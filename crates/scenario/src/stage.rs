@@ -115,6 +115,14 @@ impl Stage {
                 let machines = self.cast.machines(&mut line, &mut self.world)?;
                 machines.into_iter().for_each(|id| self.world.tell(id, &AdminRequest::Vouch));
             }
+            "vouch-roster" if line.option_or("advised", false)? => {
+                self.world.vouch_for_roster_as_advised()?
+            }
+            "vouch-roster" => {
+                for machine in self.cast.machines(&mut line, &mut self.world)? {
+                    self.world.vouch_for_roster(machine)?;
+                }
+            }
             verb @ ("accept-loss" | "begin-accept-loss") => {
                 seen = self.accept_loss(&mut line, verb == "accept-loss")?
             }

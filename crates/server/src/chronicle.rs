@@ -58,6 +58,15 @@ impl Chronicle {
             (true, false) => info!(event = "expiry_resumed", "expiry is no longer stopped on this machine"),
             _ => {}
         }
+        if after.lacks_roster_proof && before.unheard != after.unheard {
+            let wait = machine.describe_roster_wait();
+            warn!(
+                event = "awaiting_machines",
+                "this machine votes in no group: {wait}. See `rightlink status`"
+            );
+        } else if before.lacks_roster_proof && !after.lacks_roster_proof {
+            info!(event = "machines_heard", "this machine has missed no recovery, and votes again");
+        }
         let name = |id: MachineId| machine.roster().address_of(id).map_or(id.to_string(), |a| a.to_string());
         let mut gone: BTreeMap<_, _> =
             before.replicas.iter().map(|replica| (replica.group, replica)).collect();

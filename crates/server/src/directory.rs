@@ -20,6 +20,8 @@ pub const IDENTITY_MIRROR: &str = "identity.mirror";
 const IDENTITY_DRAFT: &str = "identity.new";
 /// An empty file with the data folder's name and this ending says that an erasure has begun.
 const DRAINED: &str = ".drained";
+/// One with this ending says that the folder is only a [draft](crate::draft).
+const DRAFT: &str = ".draft";
 /// The last is there if the directory is the root of a file system.
 const EXPECTED_ENTRIES: [&str; 3] = [IDENTITY, IDENTITY_DRAFT, "lost+found"];
 
@@ -56,8 +58,10 @@ impl Directory {
         if let Some(owner) = self.entries()?.iter().find_map(drained_owner) {
             return Ok(Contents::Drained(owner));
         }
+        let bad = |cause| ServerError::BadDirectory { path: self.path.clone(), cause };
         let identity = match read_identity(self.path.join(IDENTITY)) {
             Ok(Some(identity)) => identity,
+            Ok(None) if !self.drafts().map_err(bad)?.is_empty() => return Ok(Contents::Empty),
             Ok(None) => match self.inspect_mirror()? {
                 Contents::Member(identity) => *identity,
                 contents => return Ok(contents),
@@ -155,6 +159,38 @@ impl Directory {
         self.locked.sync_all()?;
         OsFs.remove(&note)?;
         self.locked.sync_all()
+    }
+
+    /// Returns the folder for a draft. The note comes first, so that no start takes the folder for a member's.
+    pub fn begin_draft(&self, owner: Owner) -> io::Result<PathBuf> {
+        self.check_in_place()?;
+        self.drafts()?
+            .into_iter()
+            .filter(|&draft| draft != owner)
+            .try_for_each(|other| self.end_draft(other, false))?;
+        OsFs.open(&self.path.join(owner.folder_name() + DRAFT))?;
+        self.locked.sync_all()?;
+        self.data_folder(owner)
+    }
+
+    /// Makes this member's draft its data, and removes any other. Call it before the member promises anything.
+    pub fn end_drafts(&self, member: Owner) -> io::Result<()> {
+        self.drafts()?.into_iter().try_for_each(|draft| self.end_draft(draft, draft == member))
+    }
+
+    fn end_draft(&self, draft: Owner, is_kept: bool) -> io::Result<()> {
+        if !is_kept {
+            OsFs.remove(&self.path.join(draft.folder_name()))?;
+            self.locked.sync_all()?;
+        }
+        OsFs.remove(&self.path.join(draft.folder_name() + DRAFT))?;
+        self.locked.sync_all()
+    }
+
+    fn drafts(&self) -> io::Result<Vec<Owner>> {
+        let entries = fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>()?;
+        let owner = |entry: &fs::DirEntry| Owner::of_folder(entry.file_name().to_str()?.strip_suffix(DRAFT)?);
+        Ok(entries.iter().filter_map(owner).collect())
     }
 
     /// Creates the folder if there is none.

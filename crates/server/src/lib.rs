@@ -22,6 +22,7 @@ mod clients;
 mod default_watermark;
 mod directory;
 mod door;
+mod draft;
 mod driver;
 mod error;
 mod identity;

@@ -28,6 +28,8 @@ pub struct Waiting {
     /// The cluster that it has begun to enter, by applying to it or by founding it.
     chosen: Arc<OnceLock<ClusterId>>,
     seeds: Vec<Address>,
+    /// The cluster for which this process last wrote a draft.
+    drafted: Option<ClusterId>,
     applicants: BTreeMap<Address, (Applicant, Instant)>,
     /// Founders start moments apart. Keeping the calls of the early ones saves their first envelopes.
     callers: VecDeque<Caller>,
@@ -36,6 +38,8 @@ pub struct Waiting {
 
 pub enum Answer {
     Reply(Outcome),
+    /// Write a [draft](crate::draft) as this machine, and then reply that it is done.
+    Draft(Box<Identity>),
     /// Become this machine, and then reply that it is done.
     Found(Box<Identity>),
 }
@@ -58,6 +62,7 @@ impl Waiting {
             cluster: joiner.cluster.get().copied(),
             chosen: joiner.cluster.clone(),
             seeds: joiner.seeds.clone(),
+            drafted: None,
             applicants: BTreeMap::new(),
             callers: VecDeque::new(),
             joiner: joiner.spawn()?,
@@ -106,10 +111,13 @@ impl Waiting {
                 self.list(now)
             }
             // This machine cannot know that the caller is revoked, and its peers would take a later edition for news.
-            Ok(AdminRequest::Found(roster)) if !roster.is_first_edition() => failed(
-                FailureKind::Invalid,
-                "the roster is not that of a new cluster. Nothing was changed.".into(),
-            ),
+            Ok(AdminRequest::Found(roster) | AdminRequest::Draft(roster)) if !roster.is_first_edition() => {
+                failed(
+                    FailureKind::Invalid,
+                    "the roster is not that of a new cluster. Nothing was changed.".into(),
+                )
+            }
+            Ok(AdminRequest::Draft(roster)) => self.draft(*roster),
             Ok(AdminRequest::Found(roster)) => self.found(*roster),
             Ok(_) => self.not_yet(),
             Err(error) => failed(FailureKind::Invalid, format!("the admin request is malformed: {error}")),
@@ -130,6 +138,20 @@ impl Waiting {
         Answer::Reply(admin_outcome(&AdminReply::Waiting(all)))
     }
 
+    /// A draft binds the machine to nothing, so an `init` that is interrupted can be run again.
+    fn draft(&mut self, roster: Roster) -> Answer {
+        let cluster = roster.cluster;
+        match (self.chosen.get().copied(), Identity::within(roster, &self.me.address)) {
+            (Some(chosen), _) => self.is_joining(chosen),
+            (None, None) => self.is_unlisted(),
+            // The request was repeated, because the disk is slow.
+            (None, Some(_)) if self.drafted.replace(cluster) == Some(cluster) => {
+                Answer::Reply(admin_outcome(&AdminReply::Done))
+            }
+            (None, Some(identity)) => Answer::Draft(Box::new(identity)),
+        }
+    }
+
     fn found(&self, roster: Roster) -> Answer {
         let address = &self.me.address;
         let cluster = roster.cluster;
@@ -139,11 +161,14 @@ impl Waiting {
                 chosen if chosen == cluster => Answer::Found(Box::new(identity)),
                 chosen => self.is_joining(chosen),
             },
-            None => failed(
-                FailureKind::Invalid,
-                format!("the roster does not list this machine, {address}. Nothing was changed."),
-            ),
+            None => self.is_unlisted(),
         }
+    }
+
+    fn is_unlisted(&self) -> Answer {
+        let message =
+            format!("the roster does not list this machine, {}. Nothing was changed.", self.me.address);
+        failed(FailureKind::Invalid, message)
     }
 
     fn is_joining(&self, cluster: ClusterId) -> Answer {

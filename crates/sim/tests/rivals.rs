@@ -29,10 +29,10 @@ fn run_only(world: &mut World, chosen: &[MachineId]) -> Result {
     world.machines().into_iter().try_for_each(|machine| world.inject(Fault::Crash(machine, Crash::Kill)))?;
     chosen.iter().try_for_each(|&machine| world.inject(Fault::Restart(machine)))?;
     world.run_for(3 * SECOND)?;
-    // Fewer than half of the machines hold no election without an operator's word, which `status` asks for.
+    // They hold no election without the others, or else an operator's word, which `status` asks for if it would help.
     for advice in advice(&world.status(World::run_for)?) {
-        if let Advice::Vouch { machines } = advice {
-            machines.into_iter().for_each(|machine| world.tell(machine, &AdminRequest::Vouch));
+        if let Advice::VouchForRoster { machine } = advice {
+            world.vouch_for_roster(machine)?;
             world.run_for(SECOND)?;
         }
     }
@@ -93,6 +93,7 @@ fn the_claim_of_an_abandoned_run_makes_no_serving_machine_stand_aside() -> Resul
     world.inject(Fault::Isolate(claimant))?;
     world.inject(Fault::Pause(claimant))?;
     others.iter().try_for_each(|&machine| world.inject(Fault::Restart(machine)))?;
+    world.vouch_for_roster(others[0])?;
     world.run_for(3 * SECOND)?;
     recover(&mut world, others[0])?;
     assert!(roster_of(&world, others[0]).edition < roster_of(&world, claimant).edition);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rightlink_census::diagnosis::{Advice, advice};
+use rightlink_census::diagnosis::{Advice, advice, problems};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::roster::FIRST_GROUP;
@@ -68,27 +68,131 @@ fn silence_does_not_let_a_retired_majority_elect_a_leader() -> Result {
     Ok(())
 }
 
-/// It gets the old roster from the two, and would make them three machines of five.
+/// Retires the first group of a cluster of three, on its last member and a spare. Then those two stop.
+fn retire_on_one_survivor() -> Result<(World, Vec<MachineId>, MachineId)> {
+    let (mut world, pair, others) = cluster(3)?;
+    kill(&mut world, &pair)?;
+    world.inject(Fault::Join)?;
+    world.run_for(2 * SECOND)?;
+    let lost: Vec<_> = world.roster().groups.keys().copied().collect();
+    assert_eq!(world.accept_loss(&lost, &others)?, Ok(()));
+    let all = world.machines();
+    kill(&mut world, &all)?;
+    Ok((world, pair, others[0]))
+}
+
 #[test]
-fn a_machine_that_has_lost_its_disk_is_no_witness() -> Result {
-    let (mut world, pair, others) = cluster(5)?;
-    let wiped = *others.iter().find(|id| !world.roster().members_of(FIRST_GROUP).contains(id)).unwrap();
-    kill(&mut world, &[&pair[..], &others].concat())?;
-    world.inject(Fault::Injure(wiped, Injury::Wipe))?;
-    restart(&mut world, &[pair[0], pair[1], wiped])?;
+fn most_of_the_machines_do_not_let_a_retired_majority_elect_a_leader() -> Result {
+    let (mut world, pair, survivor) = retire_on_one_survivor()?;
+    restart(&mut world, &pair)?;
     assert!(!first_group_elects(&mut world)?);
+    restart(&mut world, &[survivor])?;
+    assert!(!first_group_elects(&mut world)?);
+    assert!(pair.iter().all(|&id| world.machine(id).unwrap().roster().has_removed_group(FIRST_GROUP)));
+    Ok(())
+}
+
+/// The survivor answers with the old roster, so every machine in it has been heard. A second start changes nothing.
+#[test]
+fn a_machine_whose_disk_has_forgotten_a_recovery_is_no_witness() -> Result {
+    for (crash, keeps_watermark) in [(Crash::Kill, true), (Crash::PowerCut, true), (Crash::PowerCut, false)] {
+        let (mut world, pair, survivor) = retire_on_one_survivor()?;
+        restart(&mut world, &[survivor])?;
+        world.inject(Fault::Crash(survivor, crash))?;
+        world.inject(Fault::Injure(survivor, Injury::DamageStore))?;
+        if !keeps_watermark {
+            world.inject(Fault::Injure(survivor, Injury::LoseWatermark))?;
+        }
+        for _ in 0..2 {
+            restart(&mut world, &[pair[0], pair[1], survivor])?;
+            assert!(!first_group_elects(&mut world)?, "after {crash:?}");
+            assert_eq!(world.machine(pair[0]).unwrap().status().unheard, [survivor]);
+            kill(&mut world, &[survivor])?;
+        }
+    }
     Ok(())
 }
 
 #[test]
-fn a_whole_cluster_comes_back_without_a_dead_minority() -> Result {
-    for machines in [3, 5, 40] {
+fn a_lost_disk_holds_nothing_up_if_its_watermark_knows_of_no_recovery() -> Result {
+    let (mut world, pair, others) = cluster(5)?;
+    let all = world.machines();
+    all.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::PowerCut)))?;
+    world.inject(Fault::Injure(others[0], Injury::Wipe))?;
+    restart(&mut world, &[pair, others].concat())?;
+    world.await_groups()
+}
+
+/// Once the new computer has passed, its watermark makes it a witness.
+#[test]
+fn a_machine_with_neither_data_nor_a_watermark_takes_one_word_and_no_second() -> Result {
+    let (mut world, _, others) = cluster(5)?;
+    let all = world.machines();
+    let cut_power =
+        |world: &mut World| all.iter().try_for_each(|&id| world.inject(Fault::Crash(id, Crash::PowerCut)));
+    cut_power(&mut world)?;
+    for injury in [Injury::Wipe, Injury::LoseWatermark] {
+        world.inject(Fault::Injure(others[0], injury))?;
+    }
+    restart(&mut world, &all)?;
+    world.vouch_for_roster_as_advised()?;
+    world.await_groups()?;
+    cut_power(&mut world)?;
+    world.inject(Fault::Injure(others[0], Injury::Wipe))?;
+    restart(&mut world, &all)?;
+    world.await_groups()
+}
+
+#[test]
+fn a_whole_cluster_waits_for_its_last_machine_and_no_longer() -> Result {
+    for (machines, crash) in [(3, Crash::Kill), (5, Crash::PowerCut), (40, Crash::PowerCut)] {
         let (mut world, pair, others) = cluster(machines)?;
-        kill(&mut world, &[&pair[..], &others].concat())?;
-        restart(&mut world, &[&pair[..], &others[..machines as usize / 2 - 1]].concat())?;
-        assert!(first_group_elects(&mut world)?, "with {machines} machines");
+        let all = [pair, others].concat();
+        let (last, rest) = all.split_last().unwrap();
+        all.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, crash)))?;
+        restart(&mut world, rest)?;
+        assert!(!first_group_elects(&mut world)?, "with {machines} machines");
+        let said = problems(&world.status(World::run_for)?).join("\n");
+        assert!(said.contains(&format!("They wait for {last}:")), "{said}");
+        restart(&mut world, &[*last])?;
+        world.await_groups()?;
     }
     Ok(())
+}
+
+/// After a power cut, the word for the disks that share a group with the dead machine is also the word for the roster.
+#[test]
+fn one_command_brings_back_a_cluster_that_has_restarted_without_a_dead_machine() -> Result {
+    for (machines, crash) in [3, 5, 40].into_iter().flat_map(|n| [(n, Crash::Kill), (n, Crash::PowerCut)]) {
+        let (mut world, ..) = cluster(machines)?;
+        let all = world.machines();
+        all.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, crash)))?;
+        restart(&mut world, &all[1..])?;
+        assert!(!first_group_elects(&mut world)?);
+        match (advice(&world.status(World::run_for)?).remove(0), crash) {
+            (Advice::VouchForRoster { machine }, Crash::Kill) => world.vouch_for_roster(machine)?,
+            (Advice::Vouch { machines }, Crash::PowerCut) => {
+                machines.into_iter().for_each(|machine| world.tell(machine, &AdminRequest::Vouch))
+            }
+            other => panic!("{other:?}"),
+        }
+        world.run_for(5 * SECOND)?;
+        assert!(world.status(World::run_for)?.is_serving(), "with {machines} machines, after {crash:?}");
+    }
+    Ok(())
+}
+
+/// The machine that left has erased its disk. No checkpoint has saved the roster since, but its own group has it in its log.
+#[test]
+fn a_machine_that_has_just_been_drained_is_not_waited_for() -> Result {
+    let (mut world, pair, others) = cluster(5)?;
+    world.tell(pair[0], &AdminRequest::Drain(others[0]));
+    assert!(world.run_until(60 * SECOND, |world| world.machine(others[0]).is_none())?);
+    world.run_for(SECOND / 10)?;
+    let rest = world.machines();
+    rest.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::PowerCut)))?;
+    restart(&mut world, &rest)?;
+    world.await_groups()
 }
 
 #[test]
@@ -106,9 +210,7 @@ fn a_minority_that_has_restarted_serves_on_the_word_that_status_asks_for() -> Re
     kill(&mut world, &[&pair[..], &others].concat())?;
     restart(&mut world, &pair)?;
     assert!(!first_group_elects(&mut world)?);
-    let advice = advice(&world.status(World::run_for)?);
-    let Some(Advice::Vouch { machines }) = advice.first() else { panic!("{advice:?}") };
-    machines.iter().for_each(|&machine| world.tell(machine, &AdminRequest::Vouch));
+    world.vouch_for_roster_as_advised()?;
     assert!(first_group_elects(&mut world)?);
     Ok(())
 }

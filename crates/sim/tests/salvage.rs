@@ -286,6 +286,7 @@ fn an_older_copy_does_not_stand_in_for_a_leaf_that_cannot_be_read() -> Result {
     world.inject(Fault::Restart(newest))?;
     world.inject(Fault::Crash(newest, Crash::PowerCut))?;
     [newest, SURVIVOR].into_iter().try_for_each(|machine| world.inject(Fault::Restart(machine)))?;
+    world.vouch_for_roster(newest)?;
     world.run_for(2 * SECOND)?;
     let groups = world.roster().groups.keys().copied().collect();
     let mut command = Command::new(groups, &MEMBERS[1..], Waivers::default(), &world);

@@ -248,6 +248,7 @@ fn a_recovery_on_a_forgotten_disk_leaves_the_machines_that_it_never_knew_their_c
     let all = world.machines();
     kill(&mut world, &all)?;
     restart(&mut world, &new)?;
+    world.vouch_for_roster_as_advised()?;
     world.run_for(5 * SECOND)?;
     let client = world.add_client(ClientKind::Smart(new.to_vec()));
     let read = world.call(client, Op::Get { key: "parcel".into() }, 5 * SECOND)?.result;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{ProofStatus, ReplicaStatus};
+use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_tree::GroupId;
 
@@ -32,6 +32,8 @@ pub enum Advice {
     Delete(LostLeaves),
     /// Start these machines again. If that can be done, it makes the other advice needless.
     Restart { machines: Vec<MachineId> },
+    /// Attest that no loss was accepted while this machine was down. The others take its word, and no disk is vouched for.
+    VouchForRoster { machine: MachineId },
 }
 
 /// All that an operator could do now, with the commands first. A cluster that is whole, or is healing by itself with
@@ -40,17 +42,26 @@ pub enum Advice {
 /// It depends only on the present state of the cluster. So after a command that was run only in part, it asks for the rest.
 pub fn advice(census: &Census) -> Vec<Advice> {
     let stopped = stopped_groups(census);
-    let (mut vouchable, mut lost) = (BTreeSet::new(), Vec::new());
+    let (mut vouchable, mut all_unsure, mut lost) = (BTreeSet::new(), Vec::new(), Vec::new());
     for group in &stopped {
         match Remedy::of(group, census) {
             Remedy::Wait => {}
-            Remedy::Vouch(machines) => vouchable.extend(machines),
+            Remedy::Vouch { disks, unsure } => {
+                vouchable.extend(disks);
+                all_unsure.extend(unsure);
+            }
             Remedy::AcceptLoss => lost.push(group),
         }
     }
     let down = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::Down));
     let down: Vec<_> = down.map(|(&machine, _)| machine).collect();
-    let vouch = (!vouchable.is_empty()).then(|| Advice::Vouch { machines: vouchable.into_iter().collect() });
+    // The word for a disk is also one for its machine's roster, and one machine's proof of that reaches all the others.
+    let vouch = if vouchable.is_empty() {
+        let best = census.best_informed(all_unsure.into_iter());
+        best.map(|status| Advice::VouchForRoster { machine: status.machine })
+    } else {
+        Some(Advice::Vouch { machines: vouchable.into_iter().collect() })
+    };
     let restart = (!down.is_empty()).then_some(Advice::Restart { machines: down });
     let loss = accept_loss(&lost, census);
     let is_alone = census.up().count() == 1 && census.machines.len() > 1;
@@ -72,7 +83,8 @@ pub fn stopped_groups(census: &Census) -> Vec<Group<'_>> {
 enum Remedy {
     /// Enough of its voters count already, or will without help.
     Wait,
-    Vouch(Vec<MachineId>),
+    /// These disks need an operator's word, or these machines proof that they have missed no recovery, or both.
+    Vouch { disks: Vec<MachineId>, unsure: Vec<MachineId> },
     /// Too few of its voters still have their data.
     AcceptLoss,
 }
@@ -83,7 +95,7 @@ impl Remedy {
     fn of(group: &Group, census: &Census) -> Remedy {
         let can_sync = |machine| census.is_up(machine) && !census.has_hung_disk(machine);
         match Remedy::among(group, census, &can_sync) {
-            remedy @ Remedy::Vouch(_) => remedy,
+            remedy @ Remedy::Vouch { .. } => remedy,
             Remedy::Wait | Remedy::AcceptLoss => {
                 Remedy::among(group, census, &|machine| census.is_up(machine))
             }
@@ -92,20 +104,22 @@ impl Remedy {
 
     /// The remedy if only the machines that pass `is_present` can help.
     fn among(group: &Group, census: &Census, is_present: &impl Fn(MachineId) -> bool) -> Remedy {
-        let (mut unaided, mut vouchable) = (0, Vec::new());
+        let (mut unaided, mut unsure, mut disks) = (0, Vec::new(), Vec::new());
         let voters = group.replicas.iter().filter(|(machine, _)| group.voters().contains(machine));
         for &(machine, replica) in voters.filter(|&&(machine, _)| is_present(machine)) {
             match is_stuck(&replica.proof, is_present) {
-                None if census.lacks_roster_proof(machine) => vouchable.push(machine),
+                None if census.lacks_roster_proof(machine) => unsure.push(machine),
                 None => unaided += 1,
-                Some(Disk::Intact) => vouchable.push(machine),
+                Some(Disk::Intact) => disks.push(machine),
                 Some(Disk::LostData) => {}
             }
         }
         if unaided >= group.majority() {
             Remedy::Wait
-        } else if unaided + vouchable.len() >= group.majority() {
-            Remedy::Vouch(vouchable)
+        } else if unaided + unsure.len() >= group.majority() {
+            Remedy::Vouch { disks: Vec::new(), unsure }
+        } else if unaided + unsure.len() + disks.len() >= group.majority() {
+            Remedy::Vouch { disks, unsure }
         } else {
             Remedy::AcceptLoss
         }
@@ -192,6 +206,15 @@ fn reason_to_accept_loss(groups: &[GroupId], waivers: &Waivers, census: &Census)
     }
 }
 
+/// Names the machines that one which lacks proof of its roster is waiting for.
+fn awaited_machines(unsure: Option<&MachineStatus>, census: &Census) -> Option<String> {
+    Some(format!(
+        "Machines have restarted, and hold no election until every other has confirmed that no loss was accepted while \
+         they were down. They wait for {}: each must be running on its own disk, and within reach. ",
+        addresses(census, unsure?.unheard.iter().copied())
+    ))
+}
+
 impl Advice {
     /// The advice in words. A command comes last, and runs as it stands.
     pub fn describe(&self, census: &Census) -> String {
@@ -199,24 +222,25 @@ impl Advice {
             machines.iter().map(|&machine| census.address(machine)).collect::<Vec<_>>().join(" ")
         };
         match self {
-            Advice::Vouch { machines }
-                if machines.iter().any(|&machine| census.lacks_roster_proof(machine)) =>
-            {
+            Advice::VouchForRoster { machine } => format!(
+                "{}If that cannot be done, and no loss was accepted elsewhere, give your word: \
+                 `rightlink vouch --roster-only {} --cluster-id {}`",
+                awaited_machines(census.status(*machine), census).unwrap_or_default(),
+                census.address(*machine),
+                census.roster.cluster
+            ),
+            Advice::Vouch { machines } => {
+                let awaited = awaited_machines(census.best_informed(machines.iter().copied()), census);
                 format!(
-                    "Some machines have restarted, and hear too few others to know that no loss was accepted while they were \
-                 down. Start more than half of the machines. If you cannot, and no loss was accepted elsewhere, and these \
-                 disks were not wiped or restored, and no other copy of them will ever be started, give your word: `rightlink vouch {} --cluster-id {}`",
+                    "{}Some machines cannot prove that their disks forgot nothing, because others are away or cannot sync, or \
+                     because their watermarks are missing. If that cannot be put right, {}these disks were not wiped or restored, and no \
+                     other copy of them will ever be started, give your word: `rightlink vouch {} --cluster-id {}`",
+                    awaited.as_deref().unwrap_or_default(),
+                    if awaited.is_some() { "no loss was accepted elsewhere, " } else { "" },
                     arguments(machines),
                     census.roster.cluster
                 )
             }
-            Advice::Vouch { machines } => format!(
-                "Some machines cannot prove that their disks forgot nothing, because others are away or cannot sync, or \
-                 because their watermarks are missing. If that cannot be put right, these disks were not wiped or restored, and no \
-                 other copy of them will ever be started, give your word: `rightlink vouch {} --cluster-id {}`",
-                arguments(machines),
-                census.roster.cluster
-            ),
             Advice::AcceptLoss { groups, machines, waivers } => format!(
                 "{}{}: `rightlink vouch --accept-loss {} {}{}{} --cluster-id {}`",
                 unreadable_leaves(census).unwrap_or_default(),

@@ -71,9 +71,9 @@ fn outage(census: &Census, group: &Group) -> String {
         format!("Group {} is not serving, so requests for its keys are refused", group.id)
     };
     let down: Vec<_> = group.voters().iter().copied().filter(|&member| !census.is_up(member)).collect();
-    let is_unsure = group.sound().any(|(machine, _)| census.lacks_roster_proof(machine));
-    let advice = if group.is_electing() && is_unsure {
-        "They hold no election until they have heard from more than half of the cluster's machines.".into()
+    let unsure = census.best_informed(group.sound().map(|(machine, _)| machine));
+    let advice = if let Some(status) = unsure.filter(|_| group.is_electing()) {
+        format!("They have restarted, and wait for {}.", addresses(census, status.unheard.iter().copied()))
     } else if group.is_electing() {
         "It is electing a leader. If this lasts, check that they can reach each other.".into()
     } else if down.is_empty() {

@@ -49,6 +49,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         recoveries: Default::default(),
         replicas: vec![replica],
         lacks_roster_proof: false,
+        unheard: Vec::new(),
         unsalvaged: Vec::new(),
         root_level: Level::LEAF,
         runs: 0,

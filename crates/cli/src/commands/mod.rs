@@ -116,7 +116,8 @@ pub enum Command {
     ///
     /// After a reboot, a replica serves only once the rest of its group has confirmed that its disk is current.
     /// If one of them will never return, your word can stand in. It also stands in for the machines that could show
-    /// that no loss was accepted while these were down. Vouching for a disk that was wiped or restored, or of which
+    /// that no loss was accepted while these were down, all of which a cluster waits for when it restarts as a whole.
+    /// With --roster-only it says no more than that. Vouching for a disk that was wiped or restored, or of which
     /// another copy is ever started, can lose acknowledged writes. So erase the original of a disk that you have
     /// moved, and vouch only when `rightlink status` gives you the command. It exits with 3
     /// if the disks need no word, and with 1 if groups need the word for other machines too.

@@ -3,9 +3,11 @@
 use std::fs;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
+use std::time::Instant;
 
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
-use rightlink_protocol::{ClusterId, MachineId};
+use rightlink_protocol::roster::{Applicant, Roster};
+use rightlink_protocol::{ClusterId, MachineId, Start};
 
 use crate::support::*;
 
@@ -87,6 +89,12 @@ async fn with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless
     cluster.local.kill(&[0, 1, 2]).unwrap();
     replace_with_copy(&cluster.local.data_dir(0), &copy);
     [0, 1].into_iter().for_each(&reboot);
+    // Their disks need no word, but they cannot know that no loss was accepted on the third.
+    let awaited = cluster.local.address(2);
+    let is_named = |said: String| said.contains(&format!("(waiting for: {awaited})"));
+    until("a refusal names the third", || is_named(cluster.run("get 1/1/later --timeout 2s").stderr)).await;
+    until("a log names the third", || is_named(cluster.local.end_of_log(0, 50))).await;
+    cluster.vouch_for_roster_as_advised().await;
     until_serving(&cluster).await;
     assert_holds_exactly(&cluster, &acknowledged).await;
 
@@ -96,9 +104,68 @@ async fn with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless
     replace_with_copy(&copy, &cluster.local.data_dir(0));
     [0, 2].into_iter().for_each(&reboot);
     until("status sees the loss", || cluster.run("status").stdout.contains("--accept-loss")).await;
+    cluster.vouch_for_roster(2).await;
     cluster.run("get 1/1/later --timeout 2s").fails(3, "refused");
     reboot(1);
     until("the write is back", || cluster.run("get 1/1/later").stdout.trim() == "x").await;
+}
+
+/// Kills every founder, and starts them again without the marks that they had for `cluster`.
+fn cut_power(founders: &Cluster, cluster: ClusterId) {
+    founders.local.kill(&[0, 1, 2]).unwrap();
+    let marks = (1..=3).filter_map(|machine| rightlink_disk::mark_path(cluster, MachineId(machine)));
+    marks.for_each(|mark| drop(fs::remove_file(mark)));
+    (0..3).for_each(|node| drop(founders.local.start(&[node]).unwrap()));
+}
+
+/// Returns the cluster for which a node has a data folder.
+fn cluster_on_disk(founders: &Cluster, node: usize) -> Option<ClusterId> {
+    let mut entries = fs::read_dir(founders.local.data_dir(node)).unwrap();
+    entries.find_map(|entry| {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        Some(ClusterId(u64::from_str_radix(name.strip_prefix("data-")?.split('-').next()?, 16).unwrap()))
+    })
+}
+
+#[tokio::test]
+async fn founders_that_lose_power_as_soon_as_one_is_a_member_need_no_operator() {
+    let founders = Cluster::waiting(3);
+    let init = Node(founders.command("init").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap());
+    let deadline = Instant::now() + PATIENCE;
+    let first = loop {
+        assert!(Instant::now() < deadline, "no machine became a member");
+        let is_member = |&node: &usize| founders.local.data_dir(node).join("identity").exists();
+        if let Some(cluster) = (0..3).filter(is_member).find_map(|node| cluster_on_disk(&founders, node)) {
+            break cluster;
+        }
+    };
+    drop(init);
+    cut_power(&founders, first);
+    until("a put is served", || founders.run("put parcel scanned --timeout 2s").code == Some(0)).await;
+    until("all is well", || founders.run("status").stdout.contains("All is well.")).await;
+}
+
+#[tokio::test]
+async fn founders_that_lose_power_before_any_is_a_member_can_found_another_cluster() {
+    let (founders, abandoned) = (Cluster::waiting(3), ClusterId(rand::random()));
+    let applicant =
+        |address: String| Applicant { address: address.into(), zone: String::new(), start: Start(1) };
+    let applicants: Vec<_> = founders.local.addresses().into_iter().map(applicant).collect();
+    let draft = AdminRequest::Draft(Box::new(Roster::found(abandoned, Default::default(), &applicants)));
+    for node in 0..3 {
+        rightlink_client::admin(&founders.local.address(node), draft.clone(), PATIENCE, None).await.unwrap();
+        assert_eq!(cluster_on_disk(&founders, node), Some(abandoned));
+    }
+    cut_power(&founders, abandoned);
+    until("it is founded", || founders.run("init").code == Some(0)).await;
+    for node in 0..3 {
+        assert_eq!(
+            fs::read_dir(founders.local.data_dir(node)).unwrap().count(),
+            2,
+            "an identity and a folder"
+        );
+        assert_ne!(cluster_on_disk(&founders, node), Some(abandoned));
+    }
 }
 
 /// Kills the node when the test ends.

@@ -101,10 +101,11 @@ async fn a_node_syncs_its_files_and_their_names_and_keeps_them_private() {
     let (trace, draft) = (Trace::read(&trace_path), dir.join("identity.new"));
     let (written, renamed) = (trace.find("write", &draft)[0], trace.find("rename", &draft)[0]);
     assert!(trace.syncs_between(&draft, written, renamed), "the identity was not synced");
-    let data_created = trace.find("mkdir", log.parent().unwrap())[0];
-    assert!(trace.syncs_between(&dir, renamed, data_created), "the identity's name was not synced");
-
+    // The founder's draft comes first, and then its identity. It uses the log again only as a member.
     let first_batch = trace.find("write", &log)[0];
+    assert!(trace.syncs_between(&log, first_batch, renamed), "the draft was not synced before the identity");
+    let first_as_member = trace.find("write", &log).into_iter().find(|&at| at > renamed).unwrap();
+
     for path in tree(&parent) {
         let mode = fs::metadata(&path).unwrap().permissions().mode() & 0o777;
         assert_eq!(mode, if path.is_dir() { 0o700 } else { 0o600 }, "the mode of {}", path.display());
@@ -113,7 +114,9 @@ async fn a_node_syncs_its_files_and_their_names_and_keeps_them_private() {
         }
         let named =
             ["mkdir", "rename", "open"].iter().find_map(|call| trace.find(call, &path).first().copied());
-        let is_durable = trace.syncs_between(path.parent().unwrap(), named.unwrap(), first_batch);
+        let is_identity = path.ends_with("identity") || path.ends_with("identity.mirror");
+        let used = if is_identity { first_as_member } else { first_batch };
+        let is_durable = trace.syncs_between(path.parent().unwrap(), named.unwrap(), used);
         assert!(is_durable, "the name of {} was not synced before the log was used", path.display());
         if let Some(&written) = trace.find("write", &path).last() {
             let is_synced =

@@ -96,6 +96,7 @@ fn run(
             watermarked: Vec::new(),
             committed: Vec::new(),
             untouched: Vec::new(),
+            recovery: None,
         };
         disk.submit(DiskRequest::Append(LogBatch { seq, bytes: bytes.clone(), mark }));
         if !storing {

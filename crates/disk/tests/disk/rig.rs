@@ -219,6 +219,7 @@ pub fn mark(seq: u64) -> Mark {
         watermarked: Vec::new(),
         committed: Vec::new(),
         untouched: Vec::new(),
+        recovery: None,
     }
 }
 

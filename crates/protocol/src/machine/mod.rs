@@ -118,6 +118,8 @@ impl Machine {
         let (watermark, guards_set_aside) = (recovered.watermark_place, recovered.has_set_aside);
         let Recovery { replicas, lineage, roster, clock, log, pages } =
             Recovery::new(recovered, roster, start);
+        let has_kept_data = replicas.values().any(|replica| !replica.forgetful);
+        let owed_recovery = log.found_recovery().or(has_kept_data.then(|| roster.recoveries()));
         let mut env = Env {
             me,
             address,
@@ -126,7 +128,7 @@ impl Machine {
             polls: 0,
             congested: Vec::new(),
             rng: fastrand::Rng::with_seed(start.0),
-            roster_check: RosterCheck::new(now, (me, start), &roster, !replicas.is_empty()),
+            roster_check: RosterCheck::new(now, (me, start), &roster, !replicas.is_empty(), owed_recovery),
             roster: Arc::new(roster),
             confirmed_edition: None,
             limits,

@@ -72,7 +72,7 @@ impl Machine {
             _ if self.stands_aside() => return Err(refusal_while_aside()),
             AdminRequest::Roster => own_roster(),
             AdminRequest::Found(founding) if founding.cluster == roster.cluster => done,
-            AdminRequest::Found(_) | AdminRequest::Seeds => {
+            AdminRequest::Found(_) | AdminRequest::Draft(_) | AdminRequest::Seeds => {
                 return Err(invalid(format!("this machine already belongs to cluster {}", roster.cluster)));
             }
             // A machine that lost its disk gets its old number back even while the roster group is down. That gives it
@@ -105,6 +105,10 @@ impl Machine {
             }
             AdminRequest::Vouch => {
                 self.replicas.vouch(self.env.now);
+                self.env.roster_check.vouch();
+                done
+            }
+            AdminRequest::VouchForRoster => {
                 self.env.roster_check.vouch();
                 done
             }
@@ -176,6 +180,7 @@ impl Machine {
             recoveries: self.env.roster.recoveries(),
             replicas: self.replicas.iter().map(|replica| replica.status(&self.env)).collect(),
             lacks_roster_proof: self.env.roster_check.lacks_proof(),
+            unheard: self.env.roster_check.unheard(&self.env.roster).collect(),
             unsalvaged: self.replicas.unsalvaged(&self.env).collect(),
             root_level: self.copies.root_level(),
             runs: self.copies.runs() as u64,

@@ -331,6 +331,7 @@ impl Replicas {
                 (group, replica.core().consensus.applied().max(earlier.unwrap_or_default().committed))
             });
             batch.mark.committed = committed.collect();
+            batch.mark.recovery = env.roster_check.recovery_to_mark(&env.roster);
             if env.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would
                 // be fenced and exit again, whereas one that asks first catches up.

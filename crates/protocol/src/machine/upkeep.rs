@@ -163,10 +163,15 @@ impl Machine {
         self.env.is_roster_confirmed()
     }
 
-    /// Whether the roster is as new as that of a machine which kept running, or as those of most machines. It takes no
+    /// Whether the roster is as new as that of a machine which kept running, or as those of all machines. It takes no
     /// particular group to find that out.
     pub fn has_compared_rosters(&self) -> bool {
         !self.env.roster_check.is_pending()
+    }
+
+    /// Says which machines are waited for, while [`MachineStatus::lacks_roster_proof`](crate::admin::MachineStatus) holds.
+    pub fn describe_roster_wait(&self) -> String {
+        self.env.roster_check.describe_wait(&self.env.roster)
     }
 
     pub(super) fn adopt_roster(&mut self, roster: Roster) {

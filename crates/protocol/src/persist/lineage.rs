@@ -25,9 +25,11 @@ struct Writer {
 }
 
 impl Lineage {
-    /// Notes that the batches from here on are this start's.
+    /// Notes that the batches from here on are this start's. A founder opens its disk twice in one start.
     pub fn push(&mut self, start: Start) {
-        self.0.push(Writer { start, last: LogSeq(0) });
+        if self.0.last().is_none_or(|newest| newest.start != start) {
+            self.0.push(Writer { start, last: LogSeq(0) });
+        }
     }
 
     /// Notes that the newest start wrote the batches up to this one.
@@ -57,5 +59,22 @@ impl Lineage {
     pub fn trim(&mut self, marked: &[Start]) {
         let old = self.0.len().saturating_sub(STARTS_KEPT);
         self.0.extract_if(..old, |writer| !marked.contains(&writer.start)).for_each(drop);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If it followed itself, any incarnation that it claimed would make its own mark count as stale.
+    #[test]
+    fn a_start_that_opens_the_disk_twice_is_one_writer() {
+        let mut lineage = Lineage::default();
+        for batch in [1, 5] {
+            lineage.push(Start(7));
+            lineage.advance(LogSeq(batch));
+        }
+        assert!(lineage.holds(Start(7), LogSeq(5)));
+        assert_eq!(lineage.starts_after(Start(7)), Some(Vec::new()));
     }
 }

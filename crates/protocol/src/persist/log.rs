@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::log_room::LogRoom;
 use crate::consensus::{Ballot, Entry, Membership, Position};
 use crate::replica::{IncarnationMap, Token};
-use crate::roster::Roster;
+use crate::roster::{RecoveryNumber, Roster};
 use crate::storage::{GroupMark, LogBatch, LogSeq, Mark};
 use crate::{Index, Start, Time, codec};
 
@@ -136,6 +136,11 @@ impl Log {
         self.found_marks.iter().find_map(|mark| mark.about(group))
     }
 
+    /// The latest recovery that the marks which were found at the start know of.
+    pub fn found_recovery(&self) -> Option<RecoveryNumber> {
+        self.found_marks.iter().filter_map(|mark| mark.recovery).max()
+    }
+
     /// Makes new marks repeat what those found at the start said of `group`.
     pub fn leave_untouched(&mut self, group: GroupId) {
         self.untouched.push((group, self.found_mark(group)));
@@ -205,6 +210,7 @@ impl Log {
             watermarked: Vec::new(),
             committed: Vec::new(),
             untouched: self.untouched.clone(),
+            recovery: None,
         };
         let room = Vec::with_capacity((2 * self.open.len()).min(LARGEST_GUESS_BYTES));
         Some(LogBatch { seq: self.sealed, bytes: std::mem::replace(&mut self.open, room).into(), mark })

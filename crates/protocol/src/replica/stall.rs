@@ -28,14 +28,20 @@ impl Stall {
     /// Returns the state after one more tick.
     pub fn after_tick(&self, outlook: Outlook, core: &Core, env: &Env) -> Stall {
         let (now, committed) = (env.running_time(), core.consensus.committed());
+        // No election is held without proof of the roster, and one that follows the proof has its full time.
+        let is_barred = outlook == Outlook::Electing && env.roster_check.lacks_proof();
         let is_waiting = match outlook {
-            Outlook::Electing => true,
+            Outlook::Electing => !is_barred,
             Outlook::Leading | Outlook::Following(_) => committed < core.consensus.last().index,
             Outlook::NoMajority => false,
         };
         let since = is_waiting.then(|| self.since.filter(|_| committed == self.committed).unwrap_or(now));
         let has_waited = since.is_some_and(|since| now - since >= PATIENCE + env.peers.lenience());
-        Stall { since, committed, is_lasting: has_waited || !core.mates.majority_can_sync(core, env) }
+        Stall {
+            since,
+            committed,
+            is_lasting: has_waited || is_barred || !core.mates.majority_can_sync(core, env),
+        }
     }
 
     /// Whether the group has stalled. A commit ends that at once, and not only at the next tick.

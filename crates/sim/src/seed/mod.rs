@@ -108,6 +108,7 @@ pub fn run_clearing_in_place(seed: u64, detail: Detail) -> Run {
 fn run_cluster(mut plan: Plan, detail: Detail, rng: &mut Rng) -> Run {
     plan.setup.detail = detail;
     let mut world = World::new(plan.setup.clone());
+    world.has_operator_for_bare_machines = true;
     world.remark(format_args!("{plan:?}"));
     let verdict = catch_panic(|| match play(&plan, &mut world, rng) {
         Err(stuck) if stuck.broken == Broken::Progress && world.refuses_for_double_injury() => {

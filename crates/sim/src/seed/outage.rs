@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{AdminRequest, Chore};
+use rightlink_protocol::admin::Chore;
 use rightlink_tree::{GroupId, Level};
 
 use super::probe::{GRACE, Probe, leaves};
@@ -30,10 +30,8 @@ pub fn stage(world: &mut World, workload: &mut Workload, rng: &mut Rng) -> Resul
             world.inject(Fault::Crash(machine, Crash::Kill))?;
             world.inject(Fault::Restart(machine))?;
         }
-        // So few cannot know that the others have accepted no loss. The word for one of them is enough.
-        if let Some(&first) = living.first().filter(|_| living.len() <= dead.len()) {
-            world.tell(first, &AdminRequest::Vouch);
-        }
+        // They cannot know that the dead have accepted no loss. The word for one of them is enough.
+        living.first().map_or(Ok(()), |&first| world.vouch_for_roster(first))?;
     }
     world.hold(Chore::Moves, Duration::from_secs(3600));
     workload.run_for(GRACE, world)?;

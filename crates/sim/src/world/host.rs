@@ -34,6 +34,8 @@ pub struct Host {
     pub unmounted: Option<Image>,
     /// Whether a process here has claimed an incarnation since the machine got a twin.
     pub has_claimed: bool,
+    /// Whether a process here, other than the one that was admitted, has found neither a mark nor a watermark.
+    pub has_started_bare: bool,
     /// With no process, it refuses connections. Otherwise it is silent.
     pub refuses: bool,
     /// In microseconds.
@@ -133,6 +135,7 @@ impl Host {
             backup: None,
             unmounted: None,
             has_claimed: false,
+            has_started_bare: false,
             refuses: true,
             wall_clock_error: 0,
             slowdown: 1,
@@ -168,6 +171,7 @@ impl World {
         disk.keeps_watermark = self.setup.watermarks;
         self.hosts.insert(id, Host::new(applicant.address.clone(), disk));
         self.boot(id, applicant.start);
+        self.host(id).has_started_bare = false;
     }
 
     pub(super) fn boot(&mut self, me: MachineId, start: Start) {
@@ -177,7 +181,9 @@ impl World {
         let trusts_watermark = self.setup.trusts_watermarks;
         let host = self.host(me);
         let config = Config { me, start, roster: host.disk.image.roster.clone(), cache_bytes, limits };
-        let mut machine = Machine::new(Time::ZERO, config, host.disk.recover(start));
+        let recovered = host.disk.recover(start);
+        host.has_started_bare |= recovered.mark.is_none() && recovered.watermark.is_none();
+        let mut machine = Machine::new(Time::ZERO, config, recovered);
         if trusts_watermark {
             machine.trust_watermark();
         }

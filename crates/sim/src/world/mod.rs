@@ -110,6 +110,8 @@ pub struct World {
     pub trace: Trace,
     /// The groups in which two disks were made to forget at once, although that was not intended.
     pub(crate) doubly_injured: Vec<GroupId>,
+    /// Whether waiting for progress includes [`World::vouch_for_bare_machines`].
+    pub(crate) has_operator_for_bare_machines: bool,
     setup: Setup,
     now: Time,
     rng: Rng,
@@ -133,6 +135,7 @@ impl World {
         let mut world = World {
             trace: Trace::new(setup.detail),
             doubly_injured: Vec::new(),
+            has_operator_for_bare_machines: false,
             now: Time::ZERO,
             rng: Rng::with_seed(setup.seed),
             agenda: Agenda::default(),

@@ -3,12 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_census::{Census, Presence, diagnosis};
+use rightlink_census::diagnosis::{self, Advice};
+use rightlink_census::{Census, Presence};
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::{Machine, MachineId};
 
 use super::{World, trace};
 use crate::{Broken, Violation};
+
+const PATIENCE: Duration = Duration::from_secs(4);
+/// Time for machines to ask each other again, and then to ask after the groups that they found down.
+const TIME_TO_SPREAD: Duration = Duration::from_millis(600);
 
 impl World {
     /// Takes a confirmed census, as `rightlink status` does. At least one machine must answer.
@@ -32,6 +37,63 @@ impl World {
     pub fn demand_all_is_well(&mut self) -> Result<(), Violation> {
         let problems = diagnosis::problems(&self.status(World::run_for)?);
         problems.first().map_or(Ok(()), |problem| Err(Broken::Status.by(format!("a false alarm: {problem}"))))
+    }
+
+    /// Demands that a cluster which has restarted without some of its machines elects nobody, and that `status` asks for the
+    /// word for one machine's roster. Then gives that word.
+    pub fn vouch_for_roster_as_advised(&mut self) -> Result<(), Violation> {
+        let running: Vec<_> = self.running().map(|(id, _)| id).collect();
+        running.into_iter().try_for_each(|machine| self.demand_lack_of_proof(machine))?;
+        // Replicas wait a while for a silent voter, and `status` asks for the word for their disks until then.
+        let deadline = self.now + PATIENCE;
+        loop {
+            let census = self.status(World::run_for)?;
+            match diagnosis::advice(&census).first() {
+                Some(&Advice::VouchForRoster { machine }) => return self.vouch_for_roster(machine),
+                _ if self.now < deadline => self.run_for(Census::PAUSE)?,
+                other => return Err(Broken::Status.by(format!("a restarted cluster is advised {other:?}"))),
+            }
+        }
+    }
+
+    /// Gives the word of `rightlink vouch --roster-only`, which must be needed, and lets it spread as that command does.
+    pub fn vouch_for_roster(&mut self, machine: MachineId) -> Result<(), Violation> {
+        self.demand_lack_of_proof(machine)?;
+        self.tell(machine, &AdminRequest::VouchForRoster);
+        self.run_for(TIME_TO_SPREAD)
+    }
+
+    /// Gives the word for a roster in the one case in which a cluster needs it with all its machines up: all have restarted,
+    /// and those that are waited for have lost their data, their marks and their watermarks.
+    pub(super) fn vouch_for_bare_machines(&mut self) {
+        let is_bare = |id: &MachineId| {
+            let has_no_data = |up: &Machine| up.status().replicas.iter().all(|replica| replica.is_forgetful);
+            self.hosts
+                .get(id)
+                .is_some_and(|host| host.has_started_bare && host.machine().is_some_and(has_no_data))
+        };
+        let waits_only_for_those = |machine: &Machine| {
+            let status = machine.status();
+            status.lacks_roster_proof && status.unheard.iter().all(is_bare)
+        };
+        let first = self.running().map(|(id, _)| id).next();
+        if let Some(first) =
+            first.filter(|_| self.running().all(|(_, machine)| waits_only_for_those(machine)))
+        {
+            self.tell(first, &AdminRequest::VouchForRoster);
+        }
+    }
+
+    fn demand_lack_of_proof(&mut self, id: MachineId) -> Result<(), Violation> {
+        let waits = |world: &World| {
+            world
+                .machine(id)
+                .is_some_and(|up| up.status().lacks_roster_proof && up.leaderships().next().is_none())
+        };
+        match waits(self) || self.run_until(PATIENCE, waits)? {
+            true => Ok(()),
+            false => Err(Broken::Status.by(format!("{id} does not wait for proof of its roster"))),
+        }
     }
 
     fn take_census(

@@ -170,7 +170,8 @@ async fn no_change_of_the_roster_is_taken_by_a_list_that_its_leader_has_not_conf
     let changes = [AdminRequest::Set(Setting::Reinstate("stolen".into())), AdminRequest::Drain(MachineId(1))];
     let hold = AdminRequest::Hold(Chore::Posts, Duration::ZERO);
     assert!(changes.iter().chain([&hold]).all(&mut lacks_list_for));
-    assert!(![AdminRequest::Status, AdminRequest::Vouch].iter().any(&mut lacks_list_for));
+    let remedies = [AdminRequest::Status, AdminRequest::VouchForRoster, AdminRequest::Vouch];
+    assert!(!remedies.iter().any(&mut lacks_list_for));
     until("it goes by its own list", || !lacks_list_for(&hold)).await;
     assert!(changes.iter().all(lacks_list_for));
 

@@ -107,6 +107,7 @@ async fn roles_hold_on_every_machine_whether_it_forwards_or_serves() {
         AdminRequest::Drain(MachineId(1)),
         AdminRequest::Hold(Chore::Posts, Duration::from_secs(1000)),
         AdminRequest::Vouch,
+        AdminRequest::VouchForRoster,
     ];
     let mut for_neither: Vec<Op> = changes.iter().map(admin).collect();
     for_neither.extend([

@@ -1,7 +1,7 @@
-"""All six machines crash, and the three that hold a key are started again. Its group is whole, and its disks are sound.
-They refuse the key until a fourth machine returns or an operator vouches, even if they trust their watermarks.
+"""All six machines crash, and five are started again, among them the three that hold a key. Its group is whole, and its disks
+are sound. They refuse the key until the sixth returns or an operator vouches, even if they trust their watermarks.
 
-In the control, a fourth machine is started too.
+In the control, the sixth is started too.
 """
 
 # fails always
@@ -25,7 +25,7 @@ with Cluster(PORT, 6, "--trust-watermarks") as c:
     for node in range(6):
         c.kill(node)
     time.sleep(0.5)
-    for node in [*members, *others[: "control" in sys.argv]]:
+    for node in [*members, *others[: 3 if "control" in sys.argv else 2]]:
         c.cli("local", "start", "--dir", c.dir + "/c", "--node", node)
     until = time.time() + 20
     while (got := c.cli("get", "17/1/p")).returncode and time.time() < until:
