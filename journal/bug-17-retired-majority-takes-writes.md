@@ -55,6 +55,10 @@ The tests below restart every living machine while another is down. Each now giv
   `-stale-mark-speaks-for-nothing`, `-token-holds-back-the-original`, `-token-outranks-the-mark`, `-vouch-after-power-cut`, `-watermark-missed-one-start` and `-watermark-shows-an-old-disk`; `rule11-survivor-is-damaged`;
   `rule12-replaced-machine-wakes`; `an_older_copy_does_not_stand_in_…` in `salvage.rs`; and the second half of `with_trusted_watermarks_…`.
 
+The `first-run` case of the outside review's script for [bug 15](bug-15-empty-disk-for-survivor.md) ends with two machines of three restarted and the third dead, and expects service. That is the very state in which the same review's
+script for this bug demands a refusal, so the first now meets bug 79. `tests/known-issues/fixed/15-member-returns-without-its-volume.py` carries it over, with the same faults and records. It demands the warning about the volume, then
+that `status` asks for the word for a roster and for nothing else, and after that word all 5,000 records.
+
 In the check of the promises, `stale-proofs`, `lost-files`, `whole-image` and `reboots` give that word too, so that they still try the rules about disks. `reboots` and the first turn of `cold-outage` report bug 79 before any word is given.
 
 A seed that waits for progress with every machine up gives that word in one case only: all have restarted, and each that is waited for has started with neither a mark nor a watermark, and has lost the data of all its replicas.

@@ -408,3 +408,9 @@ By reading, the cause is the size of the cluster. Edges move on only to a group 
 
 The replacement is as strict about what the two tests are for. Every later assertion and limit is the same, and each of the eight edges must now be seen in another group, where any eight handoffs used to do.
 It no longer shows that the balancer moves edges unasked. `balance::a_single_edge_goes_round_the_machines` still demands that. The reader read the changed tests, and did not run them.
+
+## Tests that restarted every living machine while another was down
+
+They now give the word for a roster, which covers no disk. [The journal of bug 17](bug-17-retired-majority-takes-writes.md#tests-that-changed) lists them, and [that of bug 82](bug-82-founders-lose-power.md#tests-that-changed) has one more change.
+A reader who did not write the changes read those in `crates/` and `tests/`. They are as strict about data. They are **weaker** about service wherever they used to demand it with no operator, and the old tests were not wrong: that
+demand is bug 79, and lives in its expected-to-fail test. The same reader wrote `fixed/15-member-returns-without-its-volume.py`, which nobody else has checked.

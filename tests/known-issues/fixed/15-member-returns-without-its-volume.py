@@ -1,0 +1,44 @@
+"""All three machines crash. One is dead, one has missed the last writes, and one comes back without its volume. `status` must
+point to that volume. Once it is mounted, `status` must advise no loss, and every record must be there.
+
+The two cannot know that no loss was accepted on the dead machine (bug 79). So they must refuse until they get the word for a
+roster, which `status` must ask for. No word is given for a disk.
+"""
+
+# passes
+
+import os
+import re
+import shutil
+import time
+
+from partitions import Site
+from verdict import judge
+
+RECORDS, LATE = 5000, 1000
+
+with Site() as site:
+    site.found(3)
+    site.fill(RECORDS - LATE)
+    site.kill(2)
+    late = "".join(f"20,{n},p,late\n" for n in range(LATE))
+    site.until(lambda: site.cli("import", input=late).returncode == 0, "the last writes were not acknowledged")
+    site.kill(0, 1)
+    site.start(2)
+    os.rename(site.data(1), site.dir + "/volume")
+    site.start(1, join=[2])
+    time.sleep(8)
+    if f"Running on an empty or an old disk: {site.address(1)}" not in (said := site.cli("status").stdout):
+        judge(True, "`status` does not point to the volume:\n" + said)
+
+    site.stop(1)
+    shutil.rmtree(site.data(1))
+    os.rename(site.dir + "/volume", site.data(1))
+    site.start(1, join=[2])
+    time.sleep(5)
+    commands = re.findall(r"`rightlink (vouch [^`]*)`", said := site.cli("status").stdout)
+    if len(commands) != 1 or "--roster-only" not in commands[0] or site.count(seconds=0) is not None:
+        judge(True, "they do not wait for the word for a roster, and for that alone:\n" + said)
+    site.cli(*commands[0].split())
+    left = site.count()
+    judge(left != RECORDS, f"a scan returns {left} of {RECORDS} records")
