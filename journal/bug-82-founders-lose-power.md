@@ -28,3 +28,13 @@ If the power fails before that, the directories count as empty, and `init` can b
 ## Cost
 
 Each founder opens its disk twice, and there is one more request for operators. An `init` that is abandoned leaves a mark and a watermark of no cluster behind.
+
+## A machine that joins
+
+A second reader found the same moment at every admission. Once a restarted cluster waited for every machine ([bug 79](bug-79-half-of-the-machines-wait.md)), a power cut between a machine's admission and its first sync stopped
+every group until an operator vouched. The newcomer had neither data nor a watermark, so it might have forgotten a recovery.
+
+A node now syncs its start to the file `applications` before it asks to join, and removes the file when its first batch is logged. The roster says which start was admitted. If the file has that one, the machine is new, and its roster counts.
+A machine that has lost its disk was admitted by a start that is not in the file, so it is still waited for. The file speaks for no replica. It costs three syncs, once.
+
+The cases `listed` and `identity` of `tests/known-issues/fixed/82-newcomer-loses-power.py` are refused without the file. The case `emptied` covers the lost disk.

@@ -1,8 +1,8 @@
-"""Two members of three run on behind a partition while their loss is accepted, so the operator's word is false. They then
-answer with a value that has been overwritten.
+"""Two members of three run on behind a partition while their loss is accepted, so the operator's word is false. They
+then answer with a value that has been overwritten.
 
-In the controls they were stopped, as the operator attested. They are started while the others are up, or together while the
-others are down.
+In the controls they were stopped, as the operator attested. They are started while the others are up, or together
+while the others are down.
 """
 
 # fails always: partition

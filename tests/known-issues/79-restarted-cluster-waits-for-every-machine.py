@@ -1,5 +1,6 @@
-"""All six machines crash, and five are started again, among them the three that hold a key. Its group is whole, and its disks
-are sound. They refuse the key until the sixth returns or an operator vouches, even if they trust their watermarks.
+"""All six machines crash, and five are started again, among them the three that hold a key. Its group is whole, and
+its disks are sound. They refuse the key until the sixth returns or an operator vouches, even if they trust their
+watermarks.
 
 In the control, the sixth is started too.
 """

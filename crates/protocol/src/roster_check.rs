@@ -15,7 +15,7 @@
 //!
 //! A machine is a *witness* if its roster has every recovery that it ever answered. A disk that is empty or old may lack
 //! one, so the [mark](crate::storage::Mark) says how many there were. Without a mark, a machine is a witness only if it
-//! has a replica that is not known to have lost data.
+//! has a replica that is not known to have lost data, or if its disk shows that it has logged nothing since it was admitted.
 //!
 //! A machine that has proof still waits a moment for all that are running, and for the seeds that its roster does not
 //! list. That can only delay the end of the check.
@@ -148,6 +148,11 @@ impl RosterCheck {
     /// Says whether the driver is still asking seeds for their rosters.
     pub fn await_seeds(&mut self, is_asking: bool) {
         self.awaits_seeds = is_asking;
+    }
+
+    /// Notes that the machine has answered no recovery, unless its mark knows better.
+    pub fn note_newcomer(&mut self) {
+        self.owed_recovery.get_or_insert_default();
     }
 
     /// Takes an operator's word in place of proof.

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Once, OnceLock};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -31,6 +31,8 @@ const MAX_SEEDS_ASKED: usize = 16;
 const RESTART_PATIENCE: Duration = Duration::from_millis(200);
 /// Once one seed has named its cluster, how long the others have to name a different one.
 const DISSENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long the driver has to note the application. It never does if it has stopped.
+const NOTE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Keeps asking to be admitted, on a thread of its own, until a [`Notice`] has the result.
 pub struct Joiner {
@@ -56,7 +58,7 @@ impl Joiner {
     }
 
     fn run(self, new_callers: Receiver<Address>) {
-        let mut callers = VecDeque::new();
+        let (mut callers, noting) = (VecDeque::new(), Once::new());
         let mut pause = FIRST_PAUSE;
         let mut last_complaint = Instant::now();
         loop {
@@ -67,7 +69,7 @@ impl Joiner {
                 }
             }
             for address in callers.iter().chain(&self.seeds) {
-                match self.apply_to(address) {
+                match self.apply_to(address, &noting) {
                     Ok(Some(notice)) => return self.driver.post(notice),
                     Err(error) if last_complaint.elapsed() > COMPLAIN_EVERY => {
                         tracing::warn!(event = "cannot_join", through = %address, %error, "cannot join, and will keep trying");
@@ -88,7 +90,7 @@ impl Joiner {
     }
 
     /// `None` if that machine cannot settle the matter, perhaps because it is waiting too.
-    fn apply_to(&self, address: &Address) -> io::Result<Option<Notice>> {
+    fn apply_to(&self, address: &Address, noting: &Once) -> io::Result<Option<Notice>> {
         let mut call = Call::open(address, self.guard.as_deref().map(Guard::credentials))?;
         call.require_machine(self.guard.as_deref())?;
         // Asking to join changes the roster, so first make sure that the data we hold would belong there.
@@ -127,6 +129,13 @@ impl Joiner {
         // The request may take effect though its answer is lost, so no other cluster is asked from now on.
         if call.cluster.is_some_and(|theirs| *self.cluster.get_or_init(|| theirs) != theirs) {
             return Ok(None);
+        }
+        if call.cluster.is_some() && self.owner.is_none() {
+            noting.call_once(|| {
+                let (noted, wait) = mpsc::sync_channel(0);
+                self.driver.post(Notice::Applying(noted));
+                let _ = wait.recv_timeout(NOTE_PATIENCE);
+            });
         }
         // A machine that has not heard from the roster's leader takes no application, but its roster may list this one already.
         let reply = call.ask(&AdminRequest::Join(self.applicant.clone())).or_else(|refusal| {

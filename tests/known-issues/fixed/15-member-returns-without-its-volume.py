@@ -1,8 +1,8 @@
-"""All three machines crash. One is dead, one has missed the last writes, and one comes back without its volume. `status` must
-point to that volume. Once it is mounted, `status` must advise no loss, and every record must be there.
+"""All three machines crash. One is dead, one has missed the last writes, and one comes back without its volume.
+`status` must point to that volume. Once it is mounted, `status` must advise no loss, and every record must be there.
 
-The two cannot know that no loss was accepted on the dead machine (bug 79). So they must refuse until they get the word for a
-roster, which `status` must ask for. No word is given for a disk.
+The two cannot know that no loss was accepted on the dead machine (bug 79). So they must refuse until they get the
+word for a roster, which `status` must ask for. No word is given for a disk.
 """
 
 # passes

@@ -279,6 +279,14 @@ impl Machine {
         self.env.health.trusts_watermark = true;
     }
 
+    /// Names the starts that asked to join from this disk, which has logged nothing since. If one of them was admitted, the
+    /// machine is new, and so has forgotten no recovery. That says nothing for its replicas.
+    pub fn declare_applications(&mut self, starts: &[Start]) {
+        if starts.iter().any(|&start| self.env.roster.has_admitted(self.env.me, start)) {
+            self.env.roster_check.note_newcomer();
+        }
+    }
+
     /// A machine that is never told is taken to have one.
     pub fn handle_cores(&mut self, cores: usize) {
         self.env.gauge.handle_cores(cores);
