@@ -54,6 +54,7 @@ The tests below restart every living machine while another is down. Each now giv
 - **They demand a refusal that must come from the rules about disks.** They passed unchanged, but the wait for the roster hid those rules, and four planted bugs went unnoticed: `rule9-old-disk`, `-empty-disk`, `-image-waits-for-every-voter`,
   `-stale-mark-speaks-for-nothing`, `-token-holds-back-the-original`, `-token-outranks-the-mark`, `-vouch-after-power-cut`, `-watermark-missed-one-start` and `-watermark-shows-an-old-disk`; `rule11-survivor-is-damaged`;
   `rule12-replaced-machine-wakes`; `an_older_copy_does_not_stand_in_…` in `salvage.rs`; and the second half of `with_trusted_watermarks_…`.
+- **They are expected to fail by another bug, which the wait hid:** the cases of bugs 5, 10 and 63 in `tests/known-issues`. Bug 10 now takes that word too, or a machine that has kept running.
 
 The `first-run` case of the outside review's script for [bug 15](bug-15-empty-disk-for-survivor.md) ends with two machines of three restarted and the third dead, and expects service. That is the very state in which the same review's
 script for this bug demands a refusal, so the first now meets bug 79. `tests/known-issues/fixed/15-member-returns-without-its-volume.py` carries it over, with the same faults and records. It demands the warning about the volume, then

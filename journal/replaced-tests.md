@@ -413,4 +413,4 @@ It no longer shows that the balancer moves edges unasked. `balance::a_single_edg
 
 They now give the word for a roster, which covers no disk. [The journal of bug 17](bug-17-retired-majority-takes-writes.md#tests-that-changed) lists them, and [that of bug 82](bug-82-founders-lose-power.md#tests-that-changed) has one more change.
 A reader who did not write the changes read those in `crates/` and `tests/`. They are as strict about data. They are **weaker** about service wherever they used to demand it with no operator, and the old tests were not wrong: that
-demand is bug 79, and lives in its expected-to-fail test. The same reader wrote `fixed/15-member-returns-without-its-volume.py`, which nobody else has checked.
+demand is bug 79, and lives in its expected-to-fail test. The same reader wrote `fixed/15-member-returns-without-its-volume.py` and added the word to the cases of bugs 5, 10 and 63, which nobody else has checked.

@@ -32,6 +32,7 @@ with Site(watermarks=True) as site:
     print("acknowledged, on the disks of b and the moved a: new")
     site.kill("a2"), site.pause("b")
     site.start("a"), site.start("c")
+    site.vouch_for_roster("c")
     print("get, with the first a back and b paused:", during := site.get(KEY, at="ac", seconds=10))
     site.resume("b")
     time.sleep(4)

@@ -22,5 +22,6 @@ with Site(watermarks=True) as site:
     site.kill("a") if CONTROL else site.stop("a")
     site.kill("b")
     site.start("a"), site.start("c")
+    site.vouch_for_roster("c")
     value = site.get(KEY, at="ac", seconds=10)
     judge(value != "saved", f"with two sound members up, the key read {value}")
