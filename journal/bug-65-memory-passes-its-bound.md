@@ -19,7 +19,7 @@ An outside review found four ways past `--cache-mb` and 256 MiB.
 2. Neither a repair nor the rewriting of the repaired leaves looked at how much was still unwritten.
 3. A start read the whole file of the log, and then held what it replayed three times: as batches, as entries and in leaves.
 4. The log could get 256 MiB ahead of the *latest* checkpoint, finished or not, whatever the machine's memory. A leader also kept 128 MiB of entries for a member that took a snapshot.
-   Nodes with a cache of 32 MiB or less did not measure their memory at all.
+   The writes that it refused waited in searches, of which there may be 4,096 whatever their size. Nodes with a cache of 32 MiB or less did not measure their memory at all.
 
 ## Fix
 
@@ -27,7 +27,8 @@ An outside review found four ways past `--cache-mb` and 256 MiB.
 2. A repair waits while 16 MiB of pages are unwritten, as a snapshot does. The tidier waits from 8 MiB on, and its pages count at once.
 3. The file is scanned in pieces, and frames that the checkpoint covers are not kept. Batches and entries are let go of as they are used.
 4. The limit counts all that no *durable* checkpoint covers, and 256 bytes more for each batch. It is at most a third of the cache's size and 200 MiB, and falls to 32 MiB once the cache
-   has given way as far as it can. A leader then also drops the entries that it kept for a snapshot. Every node measures its memory.
+   has given way as far as it can. A leader then also drops the entries that it kept for a snapshot, and its searches hold about 8 MiB of large values, of which one group gets at most seven eighths.
+   Every node measures its memory, and touches none ahead once it is near its bound.
 
 ## Test
 
@@ -39,6 +40,8 @@ Each was seen to fail without its fix.
 | `a_repair_waits_for_the_disk_and_ends_once_that_goes_on`, in `protocol/src/machine/races/memory.rs` | All 40 MiB waited in memory |
 | `stalled_checkpoints_stop_writes_before_half_of_the_memory_is_needed_to_replay_them`, there too | All 140 MiB were taken |
 | `a_machine_at_its_bound_lets_little_wait_for_the_disk`, there too | All 40 MiB were taken |
+| `a_machine_at_its_bound_holds_few_large_writes_for_a_leader_that_takes_none`, there too | It held all 40 MiB |
+| `a_machine_at_its_bound_forwards_large_writes_to_one_group_while_another_takes_none`, there too | With one limit for all groups, the healthy group's writes were refused |
 | `a_leader_at_its_bound_keeps_no_long_log_for_a_member_that_takes_a_snapshot`, there too | It kept the log |
 | `a_start_holds_only_what_no_checkpoint_covers`, in `disk/tests/disk/long_log.rs` | The start took more memory than the file's length |
 
@@ -56,3 +59,11 @@ The two expected failures on real processes are replaced by the tests above, whi
 ## Second reading
 
 An independent reader read the first of these changes, and ran nothing against it. Where a leaf has several entries, the count can be too high but not too low.
+- A machine at its bound answers `BUSY` to a value of over 2 KiB that it would have to search for, while that group's share of the 8 MiB is taken.
+
+## An independent reading
+
+The reader looked for lost writes and for waits that never end, in the scan of the log, the trimming of entries and the limit on the backlog, and found none. The first limit on searches was one sum for all groups.
+So a group that took no writes kept large values from every other group, against Rule 5. It is now shared out by group.
+
+The tests of the repair, of the backlog and of searches failed with their fixes taken out. The review's three scripts passed.

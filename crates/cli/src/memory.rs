@@ -51,18 +51,23 @@ pub fn keep_small() {
 }
 
 /// Costs about 30 MiB at once, so it is not for one of many small nodes.
-pub fn keep_warm() {
+///
+/// Memory is touched ahead only until the process holds `up_to_bytes`. In a heap that is full of gaps, the probe alone
+/// would make it grow.
+pub fn keep_warm(up_to_bytes: usize) {
     // SAFETY: the setting is an `ssize_t`, and -1 is never.
     let _ = unsafe { raw::write(b"arena.0.dirty_decay_ms\0", -1isize) };
     // The first requests come sooner than the thread below would be ready for them.
     warm_next();
     // A node works without this thread, only less evenly.
-    let _ = thread::Builder::new().name("memory".into()).spawn(|| {
+    let _ = thread::Builder::new().name("memory".into()).spawn(move || {
         let mut gauge = Gauge::default();
         loop {
             thread::sleep(LOOK_EVERY);
             gauge.measure();
-            warm_next();
+            if gauge.peak + PROBE_BYTES <= up_to_bytes {
+                warm_next();
+            }
         }
     });
 }

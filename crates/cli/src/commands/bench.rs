@@ -9,7 +9,7 @@ use crate::target::Target;
 
 pub fn run(target: &Target, args: Args) -> Result {
     // A generator that waits for new memory sends late, and the cluster would get the blame.
-    crate::memory::keep_warm();
+    crate::memory::keep_warm(usize::MAX);
     let addresses = if args.large.merge.is_empty() { target.addresses()? } else { Vec::new() };
     let cluster: Vec<String> = addresses.iter().map(ToString::to_string).collect();
     let json = args.json;

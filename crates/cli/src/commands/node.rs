@@ -9,6 +9,9 @@ use rightlink_server::{LogFormat, Options, Web};
 use crate::failure::{Exit, Result, at_start};
 use crate::target::Target;
 
+/// Beyond this the cache gives way, so the node will need no more memory.
+const WARM_BEYOND_CACHE_MB: usize = 200;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The data directory, which is made if it does not exist
@@ -93,7 +96,9 @@ pub fn run(
     if options.is_small() {
         crate::memory::keep_small();
     } else {
-        crate::memory::keep_warm();
+        crate::memory::keep_warm(
+            options.cache_mb.saturating_add(WARM_BEYOND_CACHE_MB).saturating_mul(1 << 20),
+        );
     }
     rightlink_server::run(options, if log_json { LogFormat::Json } else { LogFormat::Text })
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))

@@ -79,7 +79,7 @@ pub fn run(
     let web = Some(Web::new(move |caller| gateway.serve(caller)));
     let (advertise, cluster) = (Some(address), binding.cluster());
     let options = ProxyOptions { listen, advertise, machines, cluster, gather, tls, insecure, web, monitor };
-    crate::memory::keep_warm();
+    crate::memory::keep_warm(usize::MAX);
     rightlink_server::run_proxy(options, if log_json { LogFormat::Json } else { LogFormat::Text })
         .map_err(|error| if error.is_bad_input() { Exit::BadInput } else { Exit::Negative }.because(error))
 }

@@ -24,6 +24,10 @@ const MAX_SEARCHES: usize = 4096;
 /// A party gets another search only while it has fewer than this many for each that is still free. So one alone can have
 /// seven eighths, and some are always left for the next.
 const HELD_PER_FREE: usize = 7;
+/// A machine that is short of memory holds about this much of values in its searches. Values up to `PETTY_VALUE_BYTES` are
+/// always taken, since all the searches that it may have could hold only as much of those.
+const VALUE_BYTES_WHEN_SHORT: usize = 8 << 20;
+const PETTY_VALUE_BYTES: usize = VALUE_BYTES_WHEN_SHORT / MAX_SEARCHES;
 /// So many of a group's oldest searches are looked at, to find one that has no query out.
 const CANDIDATES: usize = 16;
 /// How often a search that waits for a leader looks whether the group has gone down.
@@ -88,6 +92,9 @@ impl Searches {
             refusal = stamp.is_none().then_some("this machine has heard from no other yet");
         }
         let mut search = Search::new(owner, ask, guide.env.now, deadline);
+        if !self.has_memory_for(&search, guide) {
+            refusal = Some("this machine has no memory for more writes that wait for their groups");
+        }
         if refusal.is_none()
             && let Owner::Client(client, _) = owner
             && !self.make_room(client.party(), &search, guide)
@@ -108,6 +115,21 @@ impl Searches {
         let next = search.advance(id, guide);
         self.active.insert(id, search);
         self.proceed(id, next, guide.env);
+    }
+
+    /// A write stays in its search while its leader says that its disk is behind, so a swamped disk fills searches too.
+    /// Groups share the memory as parties share the places, and one for which nothing waits always gets a write. So a
+    /// group that serves nobody cannot keep writes from the others (Rule 5).
+    fn has_memory_for(&self, newcomer: &Search, guide: &mut Guide<'_>) -> bool {
+        if !guide.env.cache.is_squeezed() || newcomer.value_bytes() <= PETTY_VALUE_BYTES {
+            return true;
+        }
+        let (group, mut own, mut free) = (newcomer.first_group(guide), 0, VALUE_BYTES_WHEN_SHORT);
+        for search in self.active.values() {
+            own += if search.last_group == group { search.value_bytes() } else { 0 };
+            free = free.saturating_sub(search.value_bytes());
+        }
+        own == 0 || own / HELD_PER_FREE < free
     }
 
     /// Returns whether there is a place for a client's search. If its party has none left, the party's searches for one

@@ -1,10 +1,13 @@
 //! A machine's memory: what waits there for a disk that does not keep up, and what its leaves always need.
 
 use bytes::Bytes;
+use rightlink_tree::{GroupId, Key, Level};
 use rightlink_wire::{FailureKind, Op, Outcome, Write};
 
-use super::trio::{GROUP, Trio, found};
+use super::trio::{GROUP, Trio, found, put};
 use crate::MachineId;
+use crate::admin::{AdminRequest, Move};
+use crate::message::Message;
 use crate::replica::ReplicaMessage;
 use crate::roster::Settings;
 use crate::state::{Leaf, Node};
@@ -81,6 +84,51 @@ fn a_machine_at_its_bound_lets_little_wait_for_the_disk() {
     trio.roles().into_iter().for_each(|id| trio.machine_mut(id).handle_memory(BOUND_BYTES));
     let taken = fill(&mut trio, leader, 0, 40);
     assert!((16..=32).contains(&taken), "{taken} MiB were taken");
+}
+
+#[test]
+fn a_machine_at_its_bound_holds_few_large_writes_for_a_leader_that_takes_none() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, forwarder, _] = trio.roles();
+    trio.machine_mut(forwarder).handle_memory(BOUND_BYTES);
+    assert_eq!(fill(&mut trio, forwarder, 0, 2), 2);
+
+    trio.hold(move |packet| packet.to == leader && matches!(packet.message(), Message::Query { .. }));
+    let large = || Op::Write { id: None, write: Write::Put { key: "key".into(), value: VALUE[..].into() } };
+    let requests: Vec<_> = (0..40 * 16).map(|_| trio.submit(forwarder, large())).collect();
+    let small = trio.submit(forwarder, put("small"));
+    trio.run_ms(2);
+    assert_eq!(requests.into_iter().filter(|&request| !trio.is_answered(request)).count(), 7 * 16);
+    assert!(!trio.is_answered(small));
+}
+
+/// Rule 5.
+#[test]
+fn a_machine_at_its_bound_forwards_large_writes_to_one_group_while_another_takes_none() {
+    let mut trio = Trio::new();
+    let [leader, ..] = trio.roles();
+    let large = |key: &'static str| Op::Write {
+        id: None,
+        write: Write::Put { key: key.into(), value: VALUE[..].into() },
+    };
+    for key in ["a", "b", "c", "d", "e", "f", "g", "h", "z"] {
+        assert_eq!(trio.call(leader, large(key)), Outcome::Written);
+    }
+    let to = GroupId(GROUP.0 + 1);
+    let wish = AdminRequest::Move(Move { level: Level::LEAF, key: Key::first(), neighbours: 0, to });
+    for _ in 0..2 {
+        trio.submit(leader, Op::from(&wish));
+        trio.run_ms(500);
+    }
+    assert!(trio.machine(leader).replicas.get(to).unwrap().core().state.nodes.total().records > 0);
+    let [_, forwarder, _] = trio.roles();
+    trio.machine_mut(forwarder).handle_memory(BOUND_BYTES);
+
+    trio.hold(|packet| matches!(packet.message(), Message::Query { group: GROUP, .. }));
+    let stuck: Vec<_> = (0..40 * 16).map(|_| trio.submit(forwarder, large("z"))).collect();
+    let healthy: Vec<_> = (0..8).map(|_| trio.submit(forwarder, large("a"))).collect();
+    healthy.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
+    assert!(!trio.is_answered(stuck[0]) && trio.is_answered(stuck[8 * 16]));
 }
 
 #[test]
