@@ -38,3 +38,12 @@ These replace the expected failure on real processes. That one judged the mean, 
 
 A flood of inserts among old keys now goes no faster than the leader's disk can read, and one that has waited for a second is answered with `BUSY`. Writes at an edge never wait, since its leaf is in memory.
 No format or protocol changed.
+
+## An independent reading
+
+Waiting writes could take all 4,096 places that a leader has for requests which wait for a page. A flood of writes, even to one leaf, then had every cold read of the group refused. Writes now get at most half of the places,
+and are answered with `BUSY` beyond that. `writes_that_wait_for_their_leaves_leave_room_for_a_cold_read` failed without this.
+
+The reader found no lost write, and added `no_write_is_lost_when_machines_are_killed_while_they_tidy`. That test fails if a tidied leaf is left out of the next checkpoint.
+
+The review's script measured 3.1 pages a lookup on four cores, and no insert failed. In an earlier run, which shared those cores with a compiler and other tests, `bench` failed during the inserts and nothing was measured.

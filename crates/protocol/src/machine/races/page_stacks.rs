@@ -1,10 +1,12 @@
 //! Each write to a leaf that is not in memory adds a page to it, and a read must need no more than five.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_wire::{Op, Outcome, Write};
+use bytes::Bytes;
+use rightlink_wire::{Op, Outcome, SessionId, Stamp, Write, WriteId};
 
-use super::trio::{GROUP, RequestId, Trio};
+use super::trio::{GROUP, RequestId, Trio, found};
 use crate::MachineId;
 use crate::persist::Cache;
 use crate::roster::Settings;
@@ -16,17 +18,19 @@ const CHECKPOINT_MS: u32 = 100;
 /// A cluster that caches nothing and takes frequent checkpoints, with about so many leaves.
 fn cluster_with(leaves: usize) -> Trio {
     let mut trio = Trio::with(Settings { leaf_records: 32, ..Settings::default() });
-    for id in trio.roles() {
-        let env = &mut trio.machine_mut(id).env;
-        env.cache = Cache::new(0);
-        env.limits.checkpoint_interval = Duration::from_millis(CHECKPOINT_MS.into());
-    }
+    trio.roles().into_iter().for_each(|id| cache_nothing(&mut trio, id));
     for leaf in 0..leaves {
         let requests: Vec<_> = (0..32).map(|n| put(&mut trio, leaf, n)).collect();
         requests.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
     }
     trio.run_ms(10 * CHECKPOINT_MS);
     trio
+}
+
+fn cache_nothing(trio: &mut Trio, id: MachineId) {
+    let env = &mut trio.machine_mut(id).env;
+    env.cache = Cache::new(0);
+    env.limits.checkpoint_interval = Duration::from_millis(CHECKPOINT_MS.into());
 }
 
 fn put(trio: &mut Trio, leaf: usize, n: usize) -> RequestId {
@@ -65,6 +69,63 @@ fn a_write_waits_rather_than_add_a_sixth_page() {
 
     trio.roles().into_iter().for_each(|id| trio.disk(id).holds_reads = false);
     requests.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
+}
+
+#[test]
+fn writes_that_wait_for_their_leaves_leave_room_for_a_cold_read() {
+    let mut trio = cluster_with(4);
+    let [leader, ..] = trio.roles();
+    trio.roles().into_iter().for_each(|id| trio.disk(id).holds_reads = true);
+    (0..4).for_each(|_| drop(scatter(&mut trio, 1)));
+    assert_eq!(most_pages(&trio, leader), MOST_PAGES);
+    for number in 1..=5000 {
+        let id = Some(WriteId { session: SessionId(7), number, stamp: Stamp(1), settled_below: 1 });
+        trio.submit(leader, Op::Write { id, write: Write::Delete { key: "0000/16".into() } });
+    }
+    let read = trio.submit(leader, Op::Get { key: "0002/16".into() });
+    trio.run_ms(10);
+
+    trio.roles().into_iter().for_each(|id| trio.disk(id).holds_reads = false);
+    assert_eq!(trio.wait(read), found("value"));
+}
+
+/// The tidier frees pages that the last checkpoint still names, and the leader's waiting writes tidy too.
+#[test]
+fn no_write_is_lost_when_machines_are_killed_while_they_tidy() {
+    const LEAVES: usize = 20;
+    let key = |leaf: usize, round: usize| format!("{leaf:04}/{:02}", round % 32);
+    let (mut trio, mut rng) = (cluster_with(LEAVES), fastrand::Rng::with_seed(1));
+    let mut expected = BTreeMap::new();
+    for round in 0..100 {
+        let [leader, ..] = trio.roles();
+        let requests = (0..LEAVES).map(|leaf| {
+            let (key, value) = (key(leaf, round), rng.bool().then(|| Bytes::from(round.to_string())));
+            expected.insert(key.clone(), value.clone());
+            let write = match value {
+                Some(value) => Write::Put { key: key.into(), value },
+                None => Write::Delete { key: key.into() },
+            };
+            trio.submit(leader, Op::Write { id: None, write })
+        });
+        let requests: Vec<_> = requests.collect();
+        requests.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
+        let victim = trio.roles()[rng.usize(..3)];
+        trio.disk(victim).holds_writes = true;
+        trio.run_ms(rng.u32(..2 * CHECKPOINT_MS));
+        let is_killed = round % 7 == 6;
+        if is_killed {
+            trio.restart(victim);
+            cache_nothing(&mut trio, victim);
+        }
+        trio.disk(victim).holds_writes = false;
+        trio.run_ms(if is_killed { 2000 } else { CHECKPOINT_MS });
+    }
+    for id in trio.roles() {
+        for (key, value) in &expected {
+            assert_eq!(trio.call(id, Op::Get { key: key.clone().into() }), Outcome::Value(value.clone()));
+        }
+        assert_eq!(trio.machine(id).env.counters.pages_damaged, 0);
+    }
 }
 
 #[test]
