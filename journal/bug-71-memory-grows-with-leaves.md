@@ -40,3 +40,8 @@ The earlier expected failure needed its load of three million records to be take
 
 A cluster whose machines have more memory than `--cache-mb` says is now refused puts where it used to grow. One machine with too small a cache stops the puts of all its groups, until it is restarted with a larger one, drained or stopped.
 A pulse and a machine's status have one more field.
+
+## An independent reading
+
+The reader filled three real nodes to their limit, and tried the ways out. Puts were taken again within eight seconds of deleting a range, of adding one machine, and of adding three. No put was seen to be refused below the limit.
+Only a leaf that has become empty is merged away, so deleting scattered records wins back nothing. The operations guide now says so.

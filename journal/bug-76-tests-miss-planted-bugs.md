@@ -68,3 +68,7 @@ The helper of `forgotten_is_passed_on_only_if_no_other_attempt_can_have_applied`
 ## Cost
 
 About two seconds of CI. The product is unchanged.
+
+## An independent reading
+
+The reader read every new test, and found none that cannot fail. Mutants 68, 70, 73 and 111 were planted again, and each failed its test. The tests under `strace` passed eight times in eight on crowded cores.

@@ -52,3 +52,7 @@ The models still lack the newer rules of identity, and CI leaves out their two l
 ## Cost
 
 The two tortures run at the same time, so CI takes no longer on a computer with cores to spare. The product is unchanged.
+
+## An independent reading
+
+The two tortures were run together once, on four cores, and both passed. The verdicts on the changed tests are in [the record](replaced-tests.md#the-tests-of-bugs-65-71-72-and-77).

@@ -414,3 +414,16 @@ It no longer shows that the balancer moves edges unasked. `balance::a_single_edg
 They now give the word for a roster, which covers no disk. [The journal of bug 17](bug-17-retired-majority-takes-writes.md#tests-that-changed) lists them, and [that of bug 82](bug-82-founders-lose-power.md#tests-that-changed) has one more change.
 A reader who did not write the changes read those in `crates/` and `tests/`. They are as strict about data. They are **weaker** about service wherever they used to demand it with no operator, and the old tests were not wrong: that
 demand is bug 79, and lives in its expected-to-fail test. The same reader wrote `fixed/15-member-returns-without-its-volume.py` and added the word to the cases of bugs 5, 10 and 63, which nobody else has checked.
+
+## The tests of bugs 65, 71, 72 and 77
+
+These are the verdicts of a reader who wrote none of the changes.
+
+| Change | Verdict |
+|---|---|
+| Two expected failures of bug 65 became tests in `races/memory.rs` and `long_log.rs` | They are stricter about what waits for the disk. They are **weaker** about the promise itself, since they do not measure a real node's memory. The old cases were run by hand, and passed |
+| The expected failure of bug 72 became `races/page_stacks.rs` | It is stricter, since it judges every leaf and not the mean. It no longer has a real disk set the pace |
+| The expected failure of bug 71 loads its records with a large cache, and restarts with a small one | It is as strict. The old load is now refused, and a test on a real process holds that load to the same bound |
+| Torture's excuse for late expiry | It is stricter. Whatever it excuses now was excused before |
+| `rule12-abandoned-claim` no longer demands that a process is fenced | That demand was for a fault. Its other demands are unchanged |
+| The simulator's operator drains a departed machine again | It is as strict. The judge is unchanged, and a drain that is refused fails the seed |
