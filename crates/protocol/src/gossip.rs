@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::env::Env;
 use crate::load::Load;
 use crate::message::Message;
+use crate::roster::{Ancestry, Roster};
 use crate::{MachineId, Time};
 
 /// A little under four ticks, or two idle ones.
@@ -27,9 +28,23 @@ pub struct Gossip {
     /// Of the copies that every machine holds, unless relays are suspended.
     pub digest: Option<u64>,
     loads: Vec<Load>,
+    /// Only as much as signs this edition.
+    ancestry: Ancestry,
 }
 
 impl Gossip {
+    /// Says which roster this machine has, and nothing else.
+    fn of_roster(env: &Env) -> Gossip {
+        let (roster_edition, address) = (env.roster.edition, env.address.clone());
+        let ancestry = env.roster.ancestry().since(roster_edition);
+        Gossip { roster_edition, address, digest: None, loads: Vec::new(), ancestry }
+    }
+
+    /// Whether the sender's roster is known to be of another history. Of a much newer one, only its amendment shows that.
+    pub fn has_forked_from(&self, roster: &Roster) -> bool {
+        roster.has_forked_from(self.roster_edition, &self.ancestry)
+    }
+
     /// Makes it possible to answer a sender that the roster does not list.
     pub fn keep_address(&self, from: MachineId, env: &mut Env) {
         if let Some(address) = self.address.clone().filter(|_| env.roster.address_of(from).is_none()) {
@@ -64,8 +79,7 @@ impl Gossiper {
             let anyone = is_forsaken.then(|| env.rng.choice(env.roster.machines.keys().copied())).flatten();
             let neighbour = anyone.filter(|&machine| machine != env.me).unwrap_or(neighbour);
             let loads = env.loads.sample(env.me, &mut env.rng);
-            let (roster_edition, address) = (env.roster.edition, env.address.clone());
-            env.send(neighbour, Message::Gossip(Gossip { roster_edition, address, digest, loads }));
+            env.send(neighbour, Message::Gossip(Gossip { digest, loads, ..Gossip::of_roster(env) }));
             if self.rumours.is_multiple_of(RUMOURS_PER_CALL) {
                 Gossiper::call_missing_machine(env);
             }
@@ -97,8 +111,7 @@ impl Gossiper {
     }
 
     pub fn tell_edition(to: MachineId, env: &mut Env) {
-        let (roster_edition, address) = (env.roster.edition, env.address.clone());
-        env.send(to, Message::Gossip(Gossip { roster_edition, address, digest: None, loads: Vec::new() }));
+        env.send(to, Message::Gossip(Gossip::of_roster(env)));
     }
 
     pub fn send_roster(to: MachineId, since: u64, env: &mut Env) {

@@ -129,8 +129,8 @@ fn forked_replicas(census: &Census) -> impl Iterator<Item = String> {
         let groups: Vec<_> = status.replicas.iter().filter(is_kept).map(|replica| replica.group).collect();
         (!groups.is_empty()).then(|| {
             format!(
-                "{} has another history than the leader of {} ({}), and takes no part there. Either it or the others \
-                 ran on an old disk, and each may hold writes that the other lacks. To keep the history that is \
+                "{} has another history than the leader of {} ({}), or one too old to compare, and takes no part there. \
+                 If it or the others ran on an old disk, each may hold writes that the other lacks. To keep the history that is \
                  serving, stop that machine, move its directory away, and start it with --join.",
                 census.address(status.machine),
                 count(groups.len(), "group"),

@@ -16,7 +16,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::Entry;
 use crate::{Index, codec};
 
-/// A replica that has missed more terms than this cannot be compared, and is sent a whole snapshot.
+/// How many terms are remembered from before the entries that every member has. A former member that has missed more
+/// cannot be compared.
 const TERMS_KEPT: usize = 512;
 
 /// Names the entries of a log up to an index. The default is the empty prefix, with which every log begins.
@@ -26,7 +27,15 @@ pub struct Prefix {
     hash: u64,
 }
 
+/// Stands for all the prefixes of one history that end in one term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Signature(u64);
+
 impl Prefix {
+    pub fn signature(self) -> Signature {
+        Signature(self.hash)
+    }
+
     /// Returns the prefix that ends with the next entry.
     pub(super) fn followed_by(self, entry: &Entry) -> Prefix {
         let index = self.index.next();
@@ -71,8 +80,13 @@ impl History {
         if entry.leader.is_some() {
             let before = self.up_to(Index(index.0 - 1)).expect("the latest term is remembered");
             self.0.push_back(before.followed_by(entry));
-            self.0.drain(..self.0.len().saturating_sub(TERMS_KEPT));
         }
+    }
+
+    /// Forgets the oldest terms, given that every member has the log up to `index`.
+    pub(super) fn trim(&mut self, index: Index) {
+        let begun = self.0.partition_point(|first| first.index <= index);
+        self.0.drain(..begun.saturating_sub(TERMS_KEPT));
     }
 
     /// Returns the prefix that ends at `index`, which must have been applied, unless its term is forgotten.

@@ -376,6 +376,9 @@ impl Machine {
         self.replicas.poll(&mut self.env, |fact| self.relays.learn(&fact, &mut self.copies));
         self.replicas.report_sought_leaders(&mut self.env);
         self.inquirers.poll(|group, env| self.replicas.outlook_for_searches(group, env), &mut self.env);
+        if let Some(home) = self.replicas.get_mut(self.env.roster.home()) {
+            home.check_roster(&mut self.env);
+        }
         if let Some(roster) = self.replicas.newer_roster(&self.env) {
             self.adopt_roster(roster);
         }

@@ -45,6 +45,9 @@ impl Machine {
                 "this machine descends from another recovery, of which this one has not heard",
             ));
         }
+        if self.env.roster.has_forked_from(roster.edition, roster.ancestry()) {
+            return Err(invalid("this machine has another history of the roster"));
+        }
         if roster.has_overlooked_machine(self.env.me) {
             return Err(invalid(
                 "this machine was admitted by a roster of which this recovery has not heard",
@@ -118,7 +121,7 @@ fn replica_to_read<'a>(group: GroupId, replicas: &'a Replicas, env: &Env) -> Res
     let replica = replicas
         .get(group)
         .ok_or_else(|| invalid(format!("this machine has no replica of group {group}")))?;
-    if !replica.is_halted() && replica.has_forked_from_leader(env) {
+    if replica.is_kept() || (!replica.is_halted() && replica.has_other_history(env)) {
         return Err(invalid(format!(
             "this machine has another history of group {group}, and no older copy. To go on without it, stop it, and \
              ask `rightlink status` again"

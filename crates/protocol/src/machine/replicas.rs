@@ -311,9 +311,12 @@ impl Replicas {
     }
 
     pub fn poll(&mut self, env: &mut Env, mut announce: impl FnMut(Fact)) {
+        let uptime = env.now - self.started_at;
         for replica in self.iter_mut() {
             replica.poll(env);
-            replica.state_mut().nodes.take_news().into_iter().for_each(&mut announce);
+            if replica.core().state.nodes.has_news() && replica.may_announce(uptime, env) {
+                replica.state_mut().nodes.take_news().into_iter().for_each(&mut announce);
+            }
         }
     }
 

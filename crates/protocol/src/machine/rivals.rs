@@ -14,6 +14,8 @@
 //!
 //! A disk that was copied while its machine was the whole cluster has a history of its own too (Rule 9). It knows of
 //! nobody who could show that it is old, and commits by itself. It stands aside when a machine that joined later calls.
+//!
+//! Machines whose rosters have [forked](crate::roster::Ancestry) are rivals as well, and the same rule decides between them.
 
 use std::time::Duration;
 
@@ -23,12 +25,13 @@ use serde::{Deserialize, Serialize};
 use super::Machine;
 use crate::consensus::Payload;
 use crate::message::{Envelope, Message};
-use crate::roster::Lineage;
+use crate::roster::{Ancestry, Lineage};
 use crate::{MachineId, Start, Time};
 
 /// Why a machine has stood aside, and what an operator can do. Its log, its refusals and `status` all say this.
 pub const RIVAL_HISTORIES: &str = "A loss was accepted twice, on machines that knew nothing of each other, or on \
-    disks from before some machines joined, or a machine runs on a copy of its disk from when it was alone. So the \
+    disks from before some machines joined, or a machine runs on a copy of its disk from when it was alone, or \
+    most machines were restored from images and some were not. So the \
     cluster has two histories, and each may hold writes that the other lacks. Where they meet, the machine that has \
     returned stops serving, and keeps its data. To keep the \
     history that is serving, stop each machine that has stood aside, move its directory away, and start it with --join. \
@@ -44,6 +47,7 @@ pub struct Descent {
     edition: u64,
     lineage: Lineage,
     uptime: Duration,
+    ancestry: Ancestry,
 }
 
 /// A machine's state in these meetings.
@@ -116,12 +120,29 @@ impl Machine {
         if env.roster.shares_numbers_with(lineage_head) {
             // The envelope brought the roster. The clock leapt with the recovery, and new writes need stamps from after that.
             env.clock.hear(env.now, clock);
-        } else if env.now >= self.rivals.may_compare_at {
-            self.rivals.may_compare_at = env.now + COMPARE_EVERY;
-            let (edition, lineage) = (env.roster.edition, env.roster.lineage().clone());
-            let descent = Descent { edition, lineage, uptime: env.now - self.rivals.started_at };
-            env.peers.send_to_start(from, from_start, Message::Descent(Box::new(descent)));
+        } else if let Some(descent) = self.descent_if_due() {
+            self.env.peers.send_to_start(from, from_start, descent);
         }
+    }
+
+    /// Has a machine whose roster has forked from this one decide which of the two stands aside.
+    pub(super) fn compare_descent(&mut self, with: MachineId) {
+        if let Some(descent) = self.descent_if_due() {
+            self.env.send(with, descent);
+        }
+    }
+
+    fn descent_if_due(&mut self) -> Option<Message> {
+        let (now, roster) = (self.env.now, &self.env.roster);
+        (now >= self.rivals.may_compare_at).then(|| {
+            self.rivals.may_compare_at = now + COMPARE_EVERY;
+            Message::Descent(Box::new(Descent {
+                edition: roster.edition,
+                lineage: roster.lineage().clone(),
+                uptime: now - self.rivals.started_at,
+                ancestry: roster.ancestry().clone(),
+            }))
+        })
     }
 
     /// Brings the sender up to date, or if it is a rival, sees to it that one of the two stands aside.
@@ -130,7 +151,8 @@ impl Machine {
     /// elder gives an order: both then stand aside, and never neither.
     pub(super) fn handle_descent(&mut self, from: MachineId, start: Start, theirs: &Descent) {
         let env = &mut self.env;
-        if !env.roster.is_rival_of(theirs.edition, &theirs.lineage) {
+        let has_forked = env.roster.has_forked_from(theirs.edition, &theirs.ancestry);
+        if !has_forked && !env.roster.is_rival_of(theirs.edition, &theirs.lineage) {
             if env.roster.edition > theirs.edition {
                 env.peers.send_to_start(from, start, Message::Roster(Box::new((*env.roster).clone())));
             }
@@ -138,8 +160,8 @@ impl Machine {
         }
         let own = env.roster.lineage();
         let prevails = match (own.descends_from(&theirs.lineage), theirs.lineage.descends_from(own)) {
-            (true, _) => true,
-            (_, true) => false,
+            (true, false) => true,
+            (false, true) => false,
             _ => env.now - self.rivals.started_at > theirs.uptime,
         };
         if prevails {

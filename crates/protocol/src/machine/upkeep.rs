@@ -42,6 +42,7 @@ impl Upkeep {
             self.describe_machine(replicas, env);
             self.abandon_stillborn(replicas, env);
             abandon_unfounded(replicas, env);
+            report_incarnations(replicas, env);
             self.herald.tick(replicas, env);
             self.departure.tick(replicas, env);
             let is_wanted = self.wants_confirmation || env.roster.settings.retention.is_some();
@@ -127,6 +128,15 @@ fn abandon_unfounded(replicas: &Replicas, env: &mut Env) {
     }
 }
 
+/// Has the roster's leader make an edition after a member's disk may have gone back. See [`crate::roster::Ancestry`].
+fn report_incarnations(replicas: &Replicas, env: &mut Env) {
+    let home = replicas.get(env.roster.home()).filter(|home| home.core().is_current());
+    if let Some(digest) = home.map(Replica::incarnation_digest).filter(|&now| now != env.roster.incarnations)
+    {
+        env.hand_in(Change::Incarnations(digest));
+    }
+}
+
 impl Machine {
     /// Finds out whether the roster changed while this machine was down.
     pub fn confirm_roster(&mut self) {
@@ -176,7 +186,10 @@ impl Machine {
 
     pub(super) fn adopt_roster(&mut self, roster: Roster) {
         let own = &self.env.roster;
-        if roster.edition <= own.edition || own.is_rival_of(roster.edition, roster.lineage()) {
+        if roster.edition <= own.edition
+            || own.is_rival_of(roster.edition, roster.lineage())
+            || own.has_forked_from(roster.edition, roster.ancestry())
+        {
             return;
         }
         if roster.has_overlooked_machine(self.env.me) {

@@ -14,7 +14,7 @@ use rightlink_wire::Stamp;
 use serde::{Deserialize, Serialize};
 
 use super::Lineage;
-use crate::consensus::Saved;
+use crate::consensus::{Position, Saved};
 use crate::env::Env;
 use crate::replica::{IncarnationMap, Token};
 use crate::roster::Roster;
@@ -60,6 +60,7 @@ pub enum Row<'a> {
         token: Option<Token>,
         incarnations: IncarnationMap,
         ledger: Cow<'a, Ledger>,
+        kept_at: Option<Position>,
     },
     Node {
         group: GroupId,

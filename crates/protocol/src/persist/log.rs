@@ -75,6 +75,11 @@ pub enum LogRecord<'a> {
         group: GroupId,
         last: Position,
     },
+    /// The replica, whose log ends here, has another history than its leader.
+    Kept {
+        group: GroupId,
+        last: Position,
+    },
 }
 
 /// With syncs this slow, a handoff or a change of leader would stop its keys for half a second.

@@ -7,7 +7,7 @@ use rightlink_wire::Stamp;
 
 use super::checkpoint::Row;
 use super::{Lineage, Log, LogRecord, Page, Pages};
-use crate::consensus::{Membership, Saved};
+use crate::consensus::{Membership, Position, Saved};
 use crate::planted::planted;
 use crate::replica::{Evidence, IncarnationMap, Token};
 use crate::roster::{Roster, Settings};
@@ -38,6 +38,8 @@ pub struct RecoveredReplica {
     pub incarnations: IncarnationMap,
     /// The mark shows that this process follows the one that held the machine's incarnation (Rule 12).
     pub inherits: bool,
+    /// Where its log ended when it was found to have another history than its leader.
+    pub kept_at: Option<Position>,
 }
 
 impl RecoveredReplica {
@@ -53,6 +55,7 @@ impl RecoveredReplica {
             token: None,
             incarnations: IncarnationMap::default(),
             inherits: false,
+            kept_at: None,
         }
     }
 
@@ -65,7 +68,7 @@ impl RecoveredReplica {
     /// Empties a replica that was dropped, in such a way that the next checkpoint removes its rows.
     fn reset(&mut self) {
         self.state.nodes.retain(|_| false);
-        self.token = None;
+        (self.token, self.kept_at) = (None, None);
         (self.saved, self.forgetful, self.state.ledger) = (Saved::default(), true, Default::default());
     }
 }
@@ -116,9 +119,9 @@ impl Recovery {
                     self.roster = roster.into_owned()
                 }
                 Row::Roster(_) => {}
-                Row::Group { group, saved, forgetful, token, incarnations, ledger } => {
+                Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at } => {
                     let replica = self.replica(group);
-                    (replica.token, replica.incarnations) = (token, incarnations);
+                    (replica.token, replica.incarnations, replica.kept_at) = (token, incarnations, kept_at);
                     (replica.saved, replica.forgetful, replica.state.ledger) =
                         (saved, forgetful, ledger.into_owned());
                 }
@@ -163,6 +166,7 @@ impl Recovery {
                     misfits.extend((!self.replica(group).saved.replay_commit(position)).then_some(group));
                 }
                 LogRecord::Incarnations { group, map } => drop(self.replica(group).incarnations.merge(&map)),
+                LogRecord::Kept { group, last } => self.replica(group).kept_at = Some(last),
                 LogRecord::Dropped { group } => self.replica(group).reset(),
                 LogRecord::Roster(roster) if roster.edition > self.roster.edition => self.roster = *roster,
                 LogRecord::Roster(_) => {}
@@ -211,7 +215,7 @@ mod tests {
     use bytes::Bytes;
 
     use super::*;
-    use crate::consensus::{Entry, Payload, Position};
+    use crate::consensus::{Entry, Payload};
     use crate::roster::{Applicant, FIRST_GROUP};
     use crate::{ClusterId, Index, Term};
 

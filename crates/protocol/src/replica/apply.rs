@@ -36,6 +36,7 @@ pub fn all_committed(core: &mut Core, mut leader: Option<&mut Leader>, env: &mut
 /// The leader that proposed the entry has a waiter for each command, and answers it with the state just after that one.
 fn entry(index: Index, mut encoded: &[u8], core: &mut Core, mut leader: Option<&mut Leader>, env: &mut Env) {
     let mut waiters = leader.as_mut().map_or_else(Vec::new, |leader| leader.take_waiters(index)).into_iter();
+    core.state.draft.signature = core.consensus.applied_prefix().signature();
     let mut commands = Vec::with_capacity(VISITS);
     while !encoded.is_empty() {
         decode_some(&mut encoded, &mut commands);

@@ -5,11 +5,25 @@
 //!
 //! One of the two has a history that is not the group's. If it is known to have lost data, and the other leads, it
 //! is emptied and rebuilt as a wiped disk is. Otherwise it may hold the last copy of acknowledged writes, as when
-//! a majority has gone back together. It is then kept as it is, even once it has lost its seat, takes no part, and tells
-//! operators so.
+//! a majority has gone back together. It is then *kept*: it stays as it is, even once it has lost its seat or its group is
+//! removed, takes no part, and tells operators so. It has nothing of the group's history to bear witness to, so it reports
+//! as an empty disk does. The finding is logged, and holds until the replica follows a leader of its own history, which takes an
+//! operator who chooses that.
+
+use std::time::Duration;
 
 use super::{Core, Replica, Standing};
+use crate::consensus::Comparison;
 use crate::env::Env;
+use crate::persist::LogRecord;
+
+const TIME_TO_COMPARE: Duration = Duration::from_secs(1);
+
+impl Core {
+    pub(super) fn is_kept(&self) -> bool {
+        self.kept_at.is_some_and(|last| last == self.consensus.last())
+    }
+}
 
 impl Standing {
     /// Whether the sender's history and this replica's are known to differ.
@@ -21,9 +35,48 @@ impl Standing {
 
 impl Replica {
     /// Whether the group is led by a replica with another history, on a membership no older than this one's.
-    pub fn has_forked_from_leader(&self, env: &Env) -> bool {
+    fn has_forked_from_leader(&self, env: &Env) -> bool {
         let generation = self.core.consensus.membership().generation;
         self.core.mates.live_leaders(generation, env).any(|leader| leader.shows_fork(&self.core))
+    }
+
+    /// Whether it has another history than its leader, or was found to have earlier.
+    pub fn has_other_history(&self, env: &Env) -> bool {
+        self.is_kept() || self.has_forked_from_leader(env)
+    }
+
+    pub fn is_kept(&self) -> bool {
+        self.core.is_kept() && !self.is_forgetful()
+    }
+
+    /// Records the finding, or withdraws it, by the pulse of a leader. A replica that has a leader of its own is not kept.
+    pub(super) fn compare_with_leader(&mut self, leader: &Standing, env: &mut Env) {
+        let (group, consensus) = (self.core.state.group(), &self.core.consensus);
+        let is_leaderless = consensus.leader().is_none() && !self.is_forgetful();
+        self.has_agreed_with_leader |= consensus.compare(leader.applied) == Comparison::Shared;
+        if leader.applied == consensus.applied_prefix() {
+            self.core.kept_at = None;
+        } else if is_leaderless && !self.core.is_kept() && self.has_forked_from_leader(env) {
+            self.core.kept_at = Some(consensus.last());
+            env.log.append(&LogRecord::Kept { group, last: consensus.last() });
+        }
+    }
+
+    /// Whether the copies may be told what this replica knows of the tree. The facts of another history could outrank the
+    /// true ones. So after a start, a follower waits until it agrees with a leader, or has had time to differ from one.
+    pub fn may_announce(&self, uptime: Duration, env: &Env) -> bool {
+        let is_compared = self.has_agreed_with_leader || uptime >= TIME_TO_COMPARE;
+        self.leads() || (is_compared && !self.has_other_history(env))
+    }
+
+    /// A replica of the roster's group has lost data if it has made an edition of which its machine has heard otherwise.
+    pub fn check_roster(&mut self, env: &mut Env) {
+        let made = self.core.state.ledger.roster.as_ref();
+        if made.is_some_and(|made| env.roster.has_forked_from(made.edition, made.ancestry()))
+            && !self.is_forgetful()
+        {
+            self.admit_loss(env);
+        }
     }
 
     /// Whether any replica that is in touch has another history, even if nobody leads.

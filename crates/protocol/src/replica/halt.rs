@@ -33,14 +33,14 @@ impl Replica {
         !is_roster_group(state.group()) && (has_leaf || consensus.last().index > consensus.applied().index)
     }
 
-    /// Whether its group is gone, and it may hold writes that a recovery did not read.
+    /// Whether its group is gone, and it may hold writes that a recovery did not read, or that the group never had.
     pub fn is_unsalvaged(&self, env: &Env) -> bool {
         let group = self.core.state.group();
         let goes_further =
             || env.roster.salvaged_up_to(group).is_some_and(|read| self.core.consensus.last() > read);
         self.is_halted
             && !env.roster.is_salvaging(group)
-            && (goes_further() || self.may_hold_unfound_leaf(env))
+            && (goes_further() || self.is_kept() || self.may_hold_unfound_leaf(env))
             && self.may_hold_records()
     }
 

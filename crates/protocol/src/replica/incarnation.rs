@@ -257,15 +257,20 @@ impl Replica {
         if planted!(TokenUsedTwice) {
             return;
         }
-        self.proof = Proof::new(false, true, Trust::new(Evidence::Nothing, self.proof.token()), env);
-        let consensus = &mut self.core.consensus;
-        consensus.follow(consensus.term(), None);
-        let batch = consensus.record(&LogRecord::Forgetful { group, forgetful: true }, &mut env.log);
+        let batch = self.admit_loss(env);
         if took_part {
             env.twins.evict(Eviction::Replaced { group, witness }, batch);
             env.send(witness, Message::Evicted);
             env.moments |= Moment::ProcessFenced;
         }
+    }
+
+    /// Makes this a replica that is known to have lost data, and returns the batch that records it.
+    pub(super) fn admit_loss(&mut self, env: &mut Env) -> LogSeq {
+        self.proof = Proof::new(false, true, Trust::new(Evidence::Nothing, self.proof.token()), env);
+        let (group, consensus) = (self.core.state.group(), &mut self.core.consensus);
+        consensus.follow(consensus.term(), None);
+        consensus.record(&LogRecord::Forgetful { group, forgetful: true }, &mut env.log)
     }
 
     /// Sends the map to every other replica, ahead of the messages that will carry its new digest.

@@ -119,6 +119,11 @@ impl Report {
         }
     }
 
+    /// A replica with [another history](super::fork) can say no more of the group than an empty disk.
+    fn of_kept(core: &Core, env: &Env) -> Report {
+        Report { may_have_forgotten: true, successors: holders(core.state.group(), env), ..Report::default() }
+    }
+
     /// The report that a stopping replica leaves with its token.
     pub(super) fn last(core: &Core, env: &Env) -> Report {
         Report { is_last: true, ..Report::of(core, false, env) }
@@ -231,8 +236,10 @@ impl Proof {
             (RejoinMessage::Ask { number, .. }, _) => {
                 let confirms = self.deposits.reserved_for(from);
                 let may_have_forgotten = self.inquiry.as_ref().is_some_and(Inquiry::may_have_forgotten);
-                let report =
-                    Box::new(Report { proven, confirms, ..Report::of(core, may_have_forgotten, env) });
+                let report = Box::new(match core.is_kept() {
+                    true => Report::of_kept(core, env),
+                    false => Report { proven, confirms, ..Report::of(core, may_have_forgotten, env) },
+                });
                 core.send(from, ReplicaMessage::Rejoin(RejoinMessage::Report(number, report)), env);
                 for (owner, report) in self.deposits.last_reports() {
                     core.send(
@@ -318,7 +325,7 @@ impl Proof {
         if inquiry.newest.is_none_or(|newest| core.consensus.last_synced() < newest) {
             return;
         }
-        if !inquiry.has_what_witnesses_applied(core, env) {
+        if !inquiry.unmatched_witnesses(core, env).is_empty() {
             return;
         }
         let record = LogRecord::Forgetful { group: core.state.group(), forgetful: false };
@@ -410,14 +417,17 @@ impl Inquiry {
         Witnesses { is_voter: voters.remove(&env.me), voters, nominees, tolerated }
     }
 
-    /// Whether the log has all that the sound voters had applied. One with another history may look new enough without.
-    fn has_what_witnesses_applied(&self, core: &Core, env: &Env) -> bool {
-        let voters = self.witnesses(core, env).voters;
-        let mut sound = voters
-            .iter()
-            .filter_map(|voter| self.reports.get(voter))
-            .filter(|report| !report.may_have_forgotten);
-        sound.all(|report| core.consensus.compare(report.applied).is_covered())
+    /// The sound voters that had applied what this log lacks. One with another history may look new enough without it.
+    /// An operator who vouches for this disk has chosen its history over that of a voter which cannot lead it.
+    fn unmatched_witnesses(&self, core: &Core, env: &Env) -> Vec<MachineId> {
+        let is_unmatched = |report: &Report| {
+            !report.may_have_forgotten && !core.consensus.compare(report.applied).is_covered()
+        };
+        let voters = self.witnesses(core, env).voters.into_iter();
+        voters
+            .filter(|voter| self.reports.get(voter).is_some_and(is_unmatched))
+            .filter(|&voter| !self.trust.is_vouched() || self.trust.waits_for(voter, core, env))
+            .collect()
     }
 
     /// Why the reports do not suffice yet.
@@ -559,6 +569,11 @@ impl Inquiry {
 
     /// Names the witnesses whose log this replica waits for, if they are all silent and there is no leader.
     fn catch_up_status(&self, core: &Core, env: &Env) -> ProofStatus {
+        let unmatched = self.unmatched_witnesses(core, env);
+        if Some(core.consensus.last()) >= self.newest && unmatched.iter().any(|&witness| !env.hears(witness))
+        {
+            return ProofStatus::AwaitingWord { from: unmatched, forgetful: self.forgetful };
+        }
         let holders = self.reports.iter().filter(|(_, report)| Some(report.last) >= self.newest);
         let holders: Vec<MachineId> = holders.map(|(&witness, _)| witness).collect();
         // The only witness with that log may have returned without it. Then waiting will not help either.

@@ -30,7 +30,7 @@ impl Replica {
             leader: consensus.leader(),
             hears_leader: matches!(self.outlook(env), Outlook::Leading | Outlook::Following(_)),
             serving: leads && self.core.is_current(),
-            proof: match self.has_forked_from_leader(env) {
+            proof: match self.has_other_history(env) {
                 true => ProofStatus::Forked,
                 false => self.proof.status(&self.core, env),
             },

@@ -59,15 +59,21 @@ pub struct Trust {
     majority_heard_at: Option<Time>,
     /// Why the disk is trusted, and since when. Trust is never withdrawn.
     granted: Option<(Ground, Time)>,
+    is_vouched: bool,
 }
 
 impl Trust {
     pub fn new(evidence: Evidence, token: Option<Token>) -> Trust {
-        Trust { evidence, token, majority_heard_at: None, granted: None }
+        Trust { evidence, token, majority_heard_at: None, granted: None, is_vouched: false }
     }
 
     pub fn vouch(&mut self, now: Time) {
         self.granted.get_or_insert((Ground::Operator, now));
+        self.is_vouched = true;
+    }
+
+    pub fn is_vouched(&self) -> bool {
+        self.is_vouched
     }
 
     /// Looks for a ground in the reports so far. The replica must not be known to have lost data.

@@ -7,7 +7,9 @@ use rightlink_wire::Address;
 use serde::{Deserialize, Serialize};
 
 use super::loss::Recoveries;
-use super::{GroupEntry, MachineEntry, Roster, Settings};
+use super::{Ancestry, GroupEntry, MachineEntry, Roster, Settings};
+use crate::consensus::Signature;
+use crate::replica::IncarnationDigest;
 use crate::{MachineId, Start};
 
 /// A machine that is further behind than this many changed entries gets the whole roster.
@@ -43,6 +45,14 @@ pub struct Amendment {
     machines: Vec<(MachineId, Option<MachineEntry>)>,
     groups: Vec<(GroupId, Option<GroupEntry>)>,
     untold: Vec<(MachineId, Option<Address>)>,
+    ancestry: Ancestry,
+    incarnations: IncarnationDigest,
+}
+
+impl Amendment {
+    pub(crate) fn has_forked_from(&self, roster: &Roster) -> bool {
+        roster.has_forked_from(self.edition, &self.ancestry)
+    }
 }
 
 impl History {
@@ -62,8 +72,9 @@ impl History {
 
 impl Roster {
     /// Makes a new edition of the changes since `before`.
-    pub(super) fn publish(&mut self, before: &Roster) {
+    pub(super) fn publish(&mut self, before: &Roster, signature: Signature) {
         self.edition += 1;
+        self.ancestry.note(self.edition, signature);
         self.bind_if_successor_is_open();
         let machines = differences(&before.machines, &self.machines).map(Subject::Machine);
         let groups = differences(&before.groups, &self.groups).map(Subject::Group);
@@ -99,6 +110,8 @@ impl Roster {
             machines,
             groups,
             untold,
+            ancestry: self.ancestry.since(since),
+            incarnations: self.incarnations,
         })
     }
 
@@ -116,10 +129,14 @@ impl Roster {
             machines,
             groups,
             untold,
+            ancestry,
+            incarnations,
         } = amendment;
-        if !(since..edition).contains(&self.edition) {
+        if !(since..edition).contains(&self.edition) || self.has_forked_from(edition, &ancestry) {
             return false;
         }
+        self.ancestry.extend(ancestry);
+        self.incarnations = incarnations;
         self.history.extend(changes.into_iter().filter(|&(edition, _)| edition > self.edition));
         (self.departed, self.in_outage, self.recoveries) = (departed, in_outage, recoveries);
         overwrite(&mut self.machines, machines);

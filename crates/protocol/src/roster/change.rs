@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::planner::{self, Move};
 use super::{Applicant, Finding, Loss, Roster, RunId, Stage, drain, findings, growth, loss, repair};
 use crate::admin::{AdminReply, Setting};
-use crate::consensus::Position;
+use crate::consensus::{Position, Signature};
+use crate::replica::IncarnationDigest;
 use crate::{MachineId, Start};
 
 /// Every amendment carries them all.
@@ -58,6 +59,8 @@ pub enum Change {
     Keeps(MachineId, Address),
     /// From that operator, in between.
     NoteRecovery(RunId, Finding),
+    /// From the roster's leader: a member of its group has claimed an incarnation. See [`super::ancestry`].
+    Incarnations(IncarnationDigest),
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -72,6 +75,8 @@ pub struct Description {
 #[derive(Default)]
 pub struct Draft {
     before: Option<Roster>,
+    /// That of the entry which is being applied.
+    pub signature: Signature,
 }
 
 impl Draft {
@@ -91,7 +96,7 @@ impl Draft {
     pub fn publish(&mut self, roster: &mut Roster) {
         if let Some(before) = self.before.take().filter(|before| before != roster) {
             roster.plan();
-            roster.publish(&before);
+            roster.publish(&before, self.signature);
         }
     }
 }
@@ -138,6 +143,7 @@ impl Roster {
             Change::BeginRecovery(loss) => loss::begin(self, loss)?,
             Change::ConcludeRecovery(run) => loss::conclude(self, run),
             Change::NoteRecovery(run, finding) => findings::note(self, run, finding),
+            Change::Incarnations(digest) => self.incarnations = digest,
         }
         Ok(())
     }

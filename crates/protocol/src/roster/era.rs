@@ -17,10 +17,10 @@ use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
 use super::amendment::History;
-use super::{FIRST_EDITION, Roster, RunId, Stage, growth};
+use super::{Ancestry, FIRST_EDITION, Roster, RunId, Stage, growth};
 use crate::{MachineId, Start};
 
-const EDITIONS_PER_ERA: u64 = 1 << 40;
+pub(super) const EDITIONS_PER_ERA: u64 = 1 << 40;
 /// How many machines, and how many groups, one era can number.
 const NUMBERS_PER_ERA: u32 = 1_000_000;
 /// How many whole blocks of that size there are.
@@ -149,6 +149,7 @@ impl Roster {
             .push(EraEnd { next_machine: self.next_machine, next_group: self.next_group });
         (next.next_group, next.next_machine) = (next.home(), MachineId(next.home().0 + 1));
         next.history = History::beginning_at(next.edition);
+        next.ancestry = Ancestry::beginning_at(next.edition);
         // A lost edition may have lifted retention, and a record that has expired cannot be brought back.
         next.settings.retention = None;
         next.open_recovery(run);

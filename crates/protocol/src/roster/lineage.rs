@@ -156,7 +156,7 @@ mod tests {
         assert!(!are_rivals(&kept, &refounded));
         let (before, successor) = (kept.clone(), kept.recovery().unwrap().successors[0]);
         kept.groups.get_mut(&successor).unwrap().stage = Stage::Open;
-        kept.publish(&before);
+        kept.publish(&before, Default::default());
         assert!(are_rivals(&kept, &refounded));
     }
 }

@@ -17,8 +17,10 @@
 //! | `findings` | what is remembered of the survivors, and of the keys that may have lost writes |
 //! | `era` | how numbers stay unique when the roster's own group is one of them |
 //! | `lineage` | whether two rosters come from recoveries that knew nothing of each other |
+//! | `ancestry` | whether two rosters come from histories of its group that have forked |
 
 mod amendment;
+mod ancestry;
 mod change;
 mod drain;
 mod era;
@@ -41,6 +43,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
+pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::change::{Change, Description, Draft};
 pub use self::era::{SpentGroups, is_roster_group};
 pub use self::findings::{Finding, Ranges, Survivors};
@@ -48,6 +51,7 @@ pub use self::lineage::Lineage;
 use self::loss::Recoveries;
 pub use self::loss::{Loss, Recovery, RecoveryNumber, RunId};
 pub use self::repair::Outage;
+use crate::replica::IncarnationDigest;
 use crate::{ClusterId, MachineId, Retention, Start};
 
 /// The home of the tree's first leaf.
@@ -77,6 +81,9 @@ pub struct Roster {
     in_outage: bool,
     recoveries: Recoveries,
     history: History,
+    ancestry: Ancestry,
+    /// The incarnations in the roster's own group, as its leader last reported them.
+    pub(crate) incarnations: IncarnationDigest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -221,6 +228,8 @@ impl Roster {
             recoveries: Recoveries::default(),
             in_outage: false,
             history: History::default(),
+            ancestry: Ancestry::beginning_at(FIRST_EDITION),
+            incarnations: IncarnationDigest::default(),
         };
         // No replica exists yet, so the planner's corrections cost nothing.
         roster.finish_moves();

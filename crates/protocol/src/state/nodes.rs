@@ -384,6 +384,10 @@ impl Nodes {
         std::mem::take(&mut self.moments)
     }
 
+    pub fn has_news(&self) -> bool {
+        !self.news.is_empty()
+    }
+
     /// Takes some of the announced runs. The order does not matter to copies.
     pub fn take_news(&mut self) -> Vec<Fact> {
         let taken = self.news.split_off(self.news.len().saturating_sub(NEWS_PER_POLL));

@@ -14,6 +14,8 @@ pub struct Disk {
     synced: Vec<LogBatch>,
     unsynced: VecDeque<LogBatch>,
     watermark: Option<Mark>,
+    /// The next start finds the mark only as a watermark.
+    has_rebooted: bool,
     /// While this is set, batches wait for [`Disk::sync_one`].
     pub is_stalled: bool,
     /// While these are set, writes to the store, or reads of it, wait for [`Disk::resume_one`].
@@ -77,7 +79,7 @@ impl Disk {
     pub fn sync_one(&mut self) -> Option<DiskEvent> {
         let batch = self.unsynced.pop_front()?;
         let event = DiskEvent::Logged(batch.seq);
-        self.watermark = Some(batch.mark.clone());
+        (self.watermark, self.has_rebooted) = (Some(batch.mark.clone()), false);
         self.synced.push(batch);
         Some(event)
     }
@@ -106,6 +108,11 @@ impl Disk {
         self.pages.clear();
     }
 
+    /// Loses the mark and keeps the watermark.
+    pub fn reboot(&mut self) {
+        self.has_rebooted = true;
+    }
+
     /// Loses the mark, as a reboot does.
     pub fn lose_mark(&mut self) {
         self.watermark = None;
@@ -121,7 +128,8 @@ impl Disk {
             pages: self.pages.keys().copied().collect(),
             covered: self.covered,
             log: log.map(|batch| batch.bytes.clone()).collect(),
-            mark: self.watermark.clone(),
+            mark: self.watermark.clone().filter(|_| !self.has_rebooted),
+            watermark: self.watermark.clone().filter(|_| self.has_rebooted),
             has_set_aside: self.has_set_aside,
             ..Recovered::default()
         }

@@ -7,10 +7,10 @@ use rightlink_wire::{Address, Op, Outcome, Write};
 
 use super::disk::Disk;
 use super::trio::{GROUP, Packet, Trio, found, get};
-use crate::admin::{AdminRequest, ProofStatus};
+use crate::admin::{AdminRequest, ProofStatus, Setting};
 use crate::consensus::Kind;
 use crate::recovery::{Action, Failure, Procedure, Progress, RecoveryRequest, Waivers};
-use crate::roster::RunId;
+use crate::roster::{RunId, Settings};
 use crate::{Limits, MachineId, Time};
 
 const ALL: [MachineId; 3] = [MachineId(1), MachineId(2), MachineId(3)];
@@ -143,6 +143,172 @@ fn a_kept_replica_is_not_dropped_when_another_takes_its_seat() {
     assert!(!trio.machine(FORKED).roster().members_of(GROUP).contains(&FORKED));
     assert!(trio.machine(FORKED).status().replicas.iter().any(|replica| replica.group == GROUP));
     assert_eq!((trio.proof(FORKED), trio.nodes(FORKED)), (ProofStatus::Forked, kept));
+}
+
+#[test]
+fn a_kept_replica_does_not_hold_up_a_mate_that_reboots() {
+    let (mut trio, [other, rebooted]) = (with_kept_replica(), OTHERS);
+    trio.disk(rebooted).reboot();
+    trio.restart(rebooted);
+    trio.run_until(|trio| trio.proof(rebooted) == ProofStatus::Proven);
+    let leader = await_leader(&mut trio);
+    trio.write(leader, "later");
+    assert_eq!((trio.call(other, get()), trio.proof(FORKED)), (found("later"), ProofStatus::Forked));
+}
+
+/// With no leader, nobody can say which history is the group's. The operator stops one, and vouches for the other.
+#[test]
+fn an_operator_can_choose_a_history_after_a_witness_has_reported_the_other() {
+    let ((mut trio, forked), [other, rebooted]) = (fork(4, 40), OTHERS);
+    *trio.disk(FORKED) = forked;
+    trio.disk(rebooted).reboot();
+    ALL.into_iter().for_each(|id| trio.restart(id));
+    trio.run_ms(3000);
+    assert!(ALL.iter().all(|&id| trio.led_term(id).is_none()));
+    trio.suspend(FORKED);
+    trio.run_ms(3000);
+    assert_eq!(trio.proof(rebooted), ProofStatus::AwaitingWord { from: vec![FORKED], forgetful: false });
+    trio.ask(rebooted, &AdminRequest::Vouch).unwrap();
+    trio.run_until(|trio| trio.proof(rebooted) == ProofStatus::Proven);
+    await_leader(&mut trio);
+    assert_eq!(trio.call(other, get()), found("right"));
+}
+
+#[test]
+fn a_kept_replica_outlives_a_restart_and_the_removal_of_its_group() {
+    for checkpoint_ms in [0, 30_000] {
+        let mut trio = with_kept_replica();
+        trio.run_ms(checkpoint_ms);
+        let kept = trio.nodes(FORKED);
+        trio.restart(FORKED);
+        let mut roster = trio.machine(OTHERS[0]).roster().clone();
+        roster.edition += 1;
+        roster.groups.remove(&GROUP);
+        trio.machine_mut(FORKED).adopt_roster(roster);
+        trio.run_ms(5000);
+        assert_eq!(trio.machine(FORKED).status().unsalvaged, [GROUP]);
+        assert_eq!(trio.nodes(FORKED), kept);
+    }
+}
+
+/// Holds more elections than a replica remembers terms, while [`FORKED`] is away.
+fn hold_many_elections(trio: &mut Trio) {
+    trio.suspend(FORKED);
+    for _ in 0..520 {
+        let restarted = OTHERS.into_iter().max_by_key(|&id| trio.led_term(id)).unwrap();
+        trio.restart(restarted);
+        trio.run_until(|trio| OTHERS.iter().any(|&id| trio.led_term(id).is_some()));
+        trio.run_ms(20);
+    }
+}
+
+#[test]
+fn a_member_that_missed_many_terms_is_kept_if_it_has_another_history_and_catches_up_if_not() {
+    let (mut trio, forked) = fork(1, 5);
+    let sound = trio.disk(FORKED).clone();
+    hold_many_elections(&mut trio);
+    *trio.disk(FORKED) = forked;
+    trio.restart(FORKED);
+    trio.run_ms(1);
+    let kept = trio.nodes(FORKED);
+    trio.run_ms(5000);
+    assert_eq!((trio.proof(FORKED), trio.nodes(FORKED)), (ProofStatus::Forked, kept));
+
+    *trio.disk(FORKED) = sound;
+    trio.restart(FORKED);
+    demand_true_copy(&mut trio, FORKED);
+}
+
+#[test]
+fn a_former_member_that_is_too_old_to_compare_is_kept() {
+    let (mut trio, forked) = fork(1, 5);
+    let leader = trio.roles()[0];
+    trio.add_spare(leader);
+    trio.ask(leader, &AdminRequest::Drain(FORKED)).unwrap();
+    trio.run_ms(20_000);
+    trio.suspend(MachineId(4));
+    hold_many_elections(&mut trio);
+    trio.resume(MachineId(4));
+    trio.run_ms(5000);
+    *trio.disk(FORKED) = forked;
+    trio.restart(FORKED);
+    trio.run_ms(5000);
+    assert_eq!(trio.proof(FORKED), ProofStatus::Forked);
+}
+
+/// The other history has split its leaves further, and made the tree taller.
+#[test]
+fn what_a_kept_replica_knows_of_the_tree_reaches_no_copy() {
+    let mut trio = Trio::with(Settings { leaf_records: 4, fanout: 4, ..Settings::default() });
+    let (backups, leader) = (ALL.map(|id| trio.disk(id).clone()), trio.roles()[0]);
+    (0..60).for_each(|n| assert_eq!(trio.call(leader, put_at(&format!("z{n}"))), Outcome::Written));
+    trio.run_ms(SETTLE_MS);
+    let (forked, tall) = (trio.disk(FORKED).clone(), trio.copies(FORKED).root_level());
+    ALL.into_iter().zip(backups).for_each(|(id, backup)| *trio.disk(id) = backup);
+    ALL.into_iter().for_each(|id| trio.restart(id));
+    await_leader(&mut trio);
+    *trio.disk(FORKED) = forked;
+    trio.restart(FORKED);
+    trio.run_ms(5000);
+    assert!(OTHERS.iter().all(|&id| trio.copies(id).root_level() < tall));
+}
+
+fn set_repair_after(trio: &mut Trio, via: MachineId, minutes: u64) {
+    trio.ask(via, &AdminRequest::Set(Setting::RepairAfter(Duration::from_secs(60 * minutes)))).unwrap();
+}
+
+fn repair_after(trio: &Trio, id: MachineId) -> u64 {
+    trio.machine(id).roster().settings.repair_after.as_secs() / 60
+}
+
+/// Makes so many editions, which set `repair-after` to 60 minutes, and then puts images in place of all disks. Returns
+/// the disk that [`FORKED`] had.
+fn with_roster_gone_back(editions: u64) -> (Trio, Disk) {
+    let mut trio = Trio::new();
+    let backups = ALL.map(|id| trio.disk(id).clone());
+    (61 - editions..=60).for_each(|minutes| set_repair_after(&mut trio, FORKED, minutes));
+    trio.run_ms(SETTLE_MS);
+    let later = trio.disk(FORKED).clone();
+    for (id, mut backup) in ALL.into_iter().zip(backups) {
+        backup.reboot();
+        *trio.disk(id) = backup;
+        trio.restart(id);
+    }
+    (trio, later)
+}
+
+/// The other roster has fewer editions or more. The cluster's has been changed since, or has not.
+#[test]
+fn a_roster_of_another_history_neither_spreads_nor_is_replaced() {
+    for (editions, changes) in [(1, 5), (40, 5), (40, 0)] {
+        let (mut trio, later) = with_roster_gone_back(editions);
+        trio.run_ms(3000);
+        (1..=changes).for_each(|_| set_repair_after(&mut trio, OTHERS[0], 5));
+        *trio.disk(FORKED) = later;
+        trio.restart(FORKED);
+        trio.run_ms(3000);
+        assert_eq!(ALL.map(|id| repair_after(&trio, id)), [60, 5, 5]);
+        assert_eq!(ALL.map(|id| trio.machine(id).stands_aside()), [true, false, false]);
+        set_repair_after(&mut trio, OTHERS[0], 7);
+        trio.run_ms(1000);
+        assert_eq!(OTHERS.map(|id| repair_after(&trio, id)), [7, 7]);
+    }
+}
+
+/// The machines hear of the later roster before their group has made an edition. It must not go on making editions that
+/// nobody heeds.
+#[test]
+fn a_rosters_group_that_is_behind_the_roster_of_its_machines_has_lost_data() {
+    let (mut trio, later) = with_roster_gone_back(40);
+    let image = std::mem::replace(trio.disk(FORKED), later);
+    trio.restart(FORKED);
+    let roster = trio.machine(FORKED).roster().clone();
+    *trio.disk(FORKED) = image;
+    trio.restart(FORKED);
+    ALL.into_iter().for_each(|id| trio.machine_mut(id).adopt_roster(roster.clone()));
+    trio.run_ms(5000);
+    let change = AdminRequest::Set(Setting::RepairAfter(Duration::from_secs(420)));
+    assert!(trio.ask(FORKED, &change).is_err(), "a change was confirmed, and has no effect");
 }
 
 #[test]
