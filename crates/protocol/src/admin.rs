@@ -379,6 +379,9 @@ pub enum ProofStatus {
     CatchingUp,
     /// It has applied other entries than its group's leader. Unless it is known to have lost data, it is kept as it is.
     Forked,
+    /// Only its watermark speaks for it, and another voter has lost the data that could show whether the two were restored
+    /// together. It needs that voter's real disk, or an operator's word.
+    MayBeImage,
 }
 
 /// What has happened on one machine since it started. Changes to the tree are counted by their leader.

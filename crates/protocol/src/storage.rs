@@ -15,7 +15,6 @@ use rightlink_tree::{GroupId, Records};
 use serde::{Deserialize, Serialize};
 
 use crate::Start;
-use crate::consensus::Position;
 use crate::roster::RecoveryNumber;
 
 /// The log is written in units of this size.
@@ -50,9 +49,6 @@ pub struct Mark {
     /// The groups for which only a watermark says so. That may have been restored together with the disk, so their
     /// replicas must hear every voter.
     pub watermarked: Vec<GroupId>,
-    /// The last entry that each replica knew to be committed. It outlives the loss of the disk, and shows when
-    /// the other voters have gone back too.
-    pub committed: Vec<(GroupId, Position)>,
     /// The groups in which this disk may have lost data and has promised nothing since, each with what the mark
     /// said before, if there was one. The disk may be standing in by mistake, as when a volume is not mounted, and
     /// then the real one must find its mark as it left it.
@@ -63,14 +59,12 @@ pub struct Mark {
 }
 
 /// How far the last disk that may have promised anything in one group had got.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupMark {
-    /// `None` if no mark had spoken of that disk, and this one exists only to say that it has missed a replacement.
-    pub reached: Option<(Start, LogSeq)>,
+    pub reached: (Start, LogSeq),
     pub proven: bool,
     pub provisional: bool,
     pub watermarked: bool,
-    pub committed: Position,
 }
 
 impl GroupMark {
@@ -91,23 +85,17 @@ impl Mark {
         match self.untouched.iter().find(|(untouched, _)| *untouched == group) {
             Some(&(_, earlier)) => earlier,
             None => Some(GroupMark {
-                reached: Some((self.start, self.synced)),
+                reached: (self.start, self.synced),
                 proven: self.proven.contains(&group),
                 provisional: self.provisional.contains(&group),
                 watermarked: self.watermarked.contains(&group),
-                committed: self
-                    .committed
-                    .iter()
-                    .find(|(of, _)| *of == group)
-                    .map(|&(_, at)| at)
-                    .unwrap_or_default(),
             }),
         }
     }
 
     /// Every start that the mark names. A disk must remember these to be recognised.
     pub fn starts(&self) -> impl Iterator<Item = Start> {
-        let earlier = self.untouched.iter().filter_map(|(_, earlier)| Some(earlier.as_ref()?.reached?.0));
+        let earlier = self.untouched.iter().filter_map(|(_, earlier)| Some(earlier.as_ref()?.reached.0));
         earlier.chain([self.start])
     }
 

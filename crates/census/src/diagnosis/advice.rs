@@ -141,6 +141,7 @@ fn is_stuck(proof: &ProofStatus, is_present: impl Fn(MachineId) -> bool) -> Opti
             from.iter().any(|&witness| !is_present(witness)).then(|| disk(forgetful))
         }
         ProofStatus::MajorityForgot { forgetful } => Some(disk(forgetful)),
+        ProofStatus::MayBeImage => Some(Disk::Intact),
         ProofStatus::Proven | ProofStatus::CatchingUp | ProofStatus::Forked => None,
     }
 }
@@ -232,8 +233,8 @@ impl Advice {
             Advice::Vouch { machines } => {
                 let awaited = awaited_machines(census.best_informed(machines.iter().copied()), census);
                 format!(
-                    "{}Some machines cannot prove that their disks forgot nothing, because others are away or cannot sync, or \
-                     because their watermarks are missing. If that cannot be put right, {}these disks were not wiped or restored, and no \
+                    "{}Some machines cannot prove that their disks forgot nothing, because others are away, cannot sync or \
+                     have started without their data, or because their watermarks are missing. If that cannot be put right, {}these disks were not wiped or restored, and no \
                      other copy of them will ever be started, give your word: `rightlink vouch {} --cluster-id {}`",
                     awaited.as_deref().unwrap_or_default(),
                     if awaited.is_some() { "no loss was accepted elsewhere, " } else { "" },

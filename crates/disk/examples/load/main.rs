@@ -94,7 +94,6 @@ fn run(
             proven: Vec::new(),
             provisional: Vec::new(),
             watermarked: Vec::new(),
-            committed: Vec::new(),
             untouched: Vec::new(),
             recovery: None,
         };

@@ -217,7 +217,6 @@ pub fn mark(seq: u64) -> Mark {
         proven: Vec::new(),
         provisional: Vec::new(),
         watermarked: Vec::new(),
-        committed: Vec::new(),
         untouched: Vec::new(),
         recovery: None,
     }

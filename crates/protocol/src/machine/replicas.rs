@@ -328,12 +328,6 @@ impl Replicas {
         if let Some(mut batch) = env.log.seal(env.now, env.start, || groups(Replica::is_proven)) {
             batch.mark.provisional = groups(|replica| replica.evidence() == Evidence::Mark);
             batch.mark.watermarked = groups(|replica| replica.evidence() == Evidence::Watermark);
-            let committed = self.by_group.iter().map(|(&group, replica)| {
-                // Until it is proven, a replica may not have applied again all that its last start had.
-                let earlier = env.log.found_mark(group).filter(|_| !replica.is_proven());
-                (group, replica.core().consensus.applied().max(earlier.unwrap_or_default().committed))
-            });
-            batch.mark.committed = committed.collect();
             batch.mark.recovery = env.roster_check.recovery_to_mark(&env.roster);
             if env.twins.is_replaced() {
                 // It has probably been replaced in its other groups too. A next start that took part in those would

@@ -158,25 +158,7 @@ impl Log {
 
     /// Whether new marks speak of another disk for `group`.
     pub fn is_standing_in(&self, group: GroupId) -> bool {
-        self.untouched.iter().any(|(untouched, earlier)| {
-            *untouched == group && earlier.is_some_and(|mark| mark.reached.is_some())
-        })
-    }
-
-    /// The last entry of `group` that was known to be committed by the disk for which this one stands in.
-    pub fn committed_on_lost_disk(&self, group: GroupId) -> Position {
-        let entry = self.untouched.iter().find(|(untouched, _)| *untouched == group);
-        entry.and_then(|&(_, earlier)| earlier).unwrap_or_default().committed
-    }
-
-    /// Makes new marks say that the disk for which this one may be standing in needs every voter's word, without
-    /// making it seem to have lost data. Returns whether that is news.
-    pub fn withdraw_proof(&mut self, group: GroupId) -> bool {
-        let entry = self.untouched.iter_mut().find(|(untouched, _)| *untouched == group);
-        let Some((_, earlier)) = entry else { return false };
-        // Where there was no mark, one is made, because that disk could otherwise return on a token.
-        let withdrawn = earlier.unwrap_or_default().without_proof();
-        earlier.replace(withdrawn) != Some(withdrawn)
+        self.untouched.iter().any(|(untouched, earlier)| *untouched == group && earlier.is_some())
     }
 
     /// Makes the mark of the open batch, and all later ones, speak of this disk for `group`.
@@ -213,7 +195,6 @@ impl Log {
             proven: proven(),
             provisional: Vec::new(),
             watermarked: Vec::new(),
-            committed: Vec::new(),
             untouched: self.untouched.clone(),
             recovery: None,
         };

@@ -183,12 +183,12 @@ impl Recovery {
         for (&group, replica) in &mut self.replicas {
             let marks = || marks.iter().filter_map(|mark| mark.about(group));
             let went_back =
-                marks().filter_map(|mark| mark.reached).any(|(start, seq)| !self.lineage.holds(start, seq));
+                marks().map(|mark| mark.reached).any(|(start, seq)| !self.lineage.holds(start, seq));
             // A disk that has claimed an incarnation since did so on another computer, and may have gone further there
             // than this copy shows. Such a mark says nothing in its favour.
             let has_not_claimed_since = |mark: &GroupMark| {
-                mark.reached
-                    .and_then(|(start, _)| self.lineage.starts_after(start))
+                self.lineage
+                    .starts_after(mark.reached.0)
                     .is_some_and(|starts| !replica.incarnations.has_claim_by(&starts))
             };
             let current = || marks().filter(has_not_claimed_since);

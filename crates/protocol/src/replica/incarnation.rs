@@ -19,7 +19,8 @@
 //! replacement that its disk has not heard of, and cannot hide that from it.
 //!
 //! A process claims only when nothing else stands between it and its proof. One that starts on an empty disk while
-//! the group has no sound majority therefore changes nothing, and the real disk can still return.
+//! the group has no sound majority therefore changes nothing, and the real disk can still return. Nor does its
+//! report help another claimant, which the real disk would not know of: the two would be more than a group of three tolerates.
 
 use std::collections::BTreeMap;
 
@@ -198,16 +199,6 @@ impl Incarnations {
         env.moments |= Moment::IncarnationClaimed;
     }
 
-    /// Call this before reporting to `asker`. If that is replacing another process, the report promises that this
-    /// machine will never count on the old one. A disk for which this one stands in has not recorded that, so it must
-    /// not return on its mark or its token.
-    pub fn prepare_report(&mut self, asker: MachineId, group: GroupId, env: &mut Env) {
-        let replacer = self.map.of(asker).replacement.map(|claim| claim.start);
-        if replacer.is_some() && replacer == env.peers.start_of(asker) && env.log.withdraw_proof(group) {
-            self.unsynced = Some(env.log.append(&LogRecord::Incarnations { group, map: self.map.clone() }));
-        }
-    }
-
     /// Merges `other` into the map, and returns the machines that turn out to have a later incarnation. The replica's
     /// votes and acknowledgments wait until the change is synced.
     fn learn(
@@ -326,7 +317,7 @@ impl Replica {
     /// incarnation or, having inherited one, begins to catch up.
     pub fn spare_mark(&self, env: &mut Env) {
         let group = self.core.state.group();
-        let is_marked = env.log.found_mark(group).is_some_and(|mark| mark.reached.is_some());
+        let is_marked = env.log.found_mark(group).is_some();
         if self.is_forgetful() || (!self.is_proven() && !is_marked) {
             env.log.leave_untouched(group);
         }

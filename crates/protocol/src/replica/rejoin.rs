@@ -12,6 +12,7 @@
 //!    campaign or confirm reads, its acknowledgments commit nothing, and it votes only for a log that is that new.
 //!
 //! That is sound only while few enough voters have forgotten. A disk that nothing speaks for counts as one that has.
+//! Such a voter no longer knows what it acknowledged, so a watermark excuses it no more than it excuses a silent one.
 //!
 //! While a voter is silent, [`super::trust`] may let the replica go on with the reports that it has.
 
@@ -70,8 +71,10 @@ pub struct Report {
     pub(super) confirms: Option<Token>,
     /// The reporter left this report with the holder of its token, and then stopped.
     is_last: bool,
-    /// From a machine that has lost data: what its mark or its watermark still shows to be committed.
-    committed: Position,
+    /// Only a watermark speaks for the reporter's disk, so the two may have been restored together.
+    may_be_image: bool,
+    /// From a reporter that may have forgotten, if it knows: a log that is this new has all that it ever acknowledged.
+    goal: Option<Position>,
 }
 
 /// Whether a replica may take part in its group.
@@ -114,14 +117,15 @@ impl Report {
             coming,
             may_have_forgotten,
             successors: successors(core, env),
-            committed: env.log.committed_on_lost_disk(core.state.group()),
             ..Report::default()
         }
     }
 
-    /// A replica with [another history](super::fork) can say no more of the group than an empty disk.
-    fn of_kept(core: &Core, env: &Env) -> Report {
-        Report { may_have_forgotten: true, successors: holders(core.state.group(), env), ..Report::default() }
+    /// A replica with [another history](super::fork) can say no more of the group than an empty disk. But if its own disk
+    /// is sound, then it has acknowledged nothing since the histories parted.
+    fn of_kept(self, core: &Core, env: &Env) -> Report {
+        let goal = (!self.may_have_forgotten).then(Position::default);
+        Report { goal, ..Report::blank(core.state.group(), env) }
     }
 
     /// The report that a stopping replica leaves with its token.
@@ -220,9 +224,9 @@ impl Proof {
     pub fn handle(&mut self, from: MachineId, message: RejoinMessage, core: &mut Core, env: &mut Env) {
         let proven = self.ability() == Ability::Proven;
         let group = core.state.group();
+        self.deposits.note_time(env.now);
         if let RejoinMessage::Ask { has_token, .. } = message {
             self.deposits.handle_question(from, has_token);
-            core.incarnations.prepare_report(from, group, env);
         }
         let may_return_alone = core.incarnations.is_held()
             || self.inquiry.as_ref().is_some_and(|inquiry| inquiry.trust.may_excuse_silence(env))
@@ -235,11 +239,10 @@ impl Proof {
             (RejoinMessage::Ask { .. }, _) if may_return_alone && !core.incarnations.is_synced() => {}
             (RejoinMessage::Ask { number, .. }, _) => {
                 let confirms = self.deposits.reserved_for(from);
-                let may_have_forgotten = self.inquiry.as_ref().is_some_and(Inquiry::may_have_forgotten);
-                let report = Box::new(match core.is_kept() {
-                    true => Report::of_kept(core, env),
-                    false => Report { proven, confirms, ..Report::of(core, may_have_forgotten, env) },
-                });
+                let own = self.inquiry.as_ref().map(|inquiry| inquiry.own_report(core, env));
+                let own = own.unwrap_or_else(|| Report::of(core, false, env));
+                let report = Report { proven, confirms, ..own };
+                let report = Box::new(if core.is_kept() { report.of_kept(core, env) } else { report });
                 core.send(from, ReplicaMessage::Rejoin(RejoinMessage::Report(number, report)), env);
                 for (owner, report) in self.deposits.last_reports() {
                     core.send(
@@ -308,6 +311,7 @@ impl Proof {
     }
 
     pub fn tick(&mut self, core: &mut Core, env: &mut Env) {
+        self.deposits.note_time(env.now);
         if let Some(departure) = &self.departure {
             departure.tick(core, env);
         }
@@ -398,6 +402,12 @@ impl Inquiry {
         self.forgetful || self.trust.is_lacking(&self.reports)
     }
 
+    fn own_report(&self, core: &Core, env: &Env) -> Report {
+        let may_have_forgotten = self.may_have_forgotten();
+        let may_be_image = !may_have_forgotten && self.trust.may_be_image(env);
+        Report { may_be_image, goal: self.newest, ..Report::of(core, may_have_forgotten, env) }
+    }
+
     /// The voters of the newest membership that anyone has applied, and of any that may have followed it.
     fn witnesses(&self, core: &Core, env: &Env) -> Witnesses {
         let own = Report::of(core, self.may_have_forgotten(), env);
@@ -453,17 +463,21 @@ impl Inquiry {
         if !is_voter && !newest.is_some_and(|(_, leads)| leads) {
             return Some(ProofStatus::CatchingUp);
         }
-        // If a committed entry is in no log, some disk has gone back together with its watermark. It may be any unproven one.
-        let own = Report::of(core, self.may_have_forgotten(), env);
+        let own = self.own_report(core, env);
         let reports = || heard().chain(is_voter.then_some(&own));
-        let is_entry_missing = reports().map(|report| report.committed).max()
-            > reports().map(|report| report.last).max()
-            && !planted!(LostDiskShowsNoCommit);
-        let is_suspect = |report: &&Report| {
-            report.may_have_forgotten || (is_entry_missing && !report.proven && !report.is_last)
-        };
-        (reports().filter(is_suspect).count() > tolerated)
-            .then_some(ProofStatus::MajorityForgot { forgetful })
+        let forgotten = || reports().filter(|report| report.may_have_forgotten);
+        // An entry that a lost disk acknowledged may have had its only other copy on a disk that is now an image.
+        let newest_log = reports().map(|report| report.last).max();
+        let may_hide_image = forgotten().any(|report| report.goal.is_none() || report.goal > newest_log)
+            && reports().any(|report| report.may_be_image)
+            && !planted!(WatermarkExcusesLostDisk);
+        if forgotten().count() + usize::from(may_hide_image) <= tolerated {
+            None
+        } else if own.may_be_image && forgotten().count() <= tolerated {
+            Some(ProofStatus::MayBeImage)
+        } else {
+            Some(ProofStatus::MajorityForgot { forgetful })
+        }
     }
 
     /// The machines whose word matters, and that have not given it.

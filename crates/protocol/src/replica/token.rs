@@ -35,6 +35,9 @@ use crate::{MachineId, Moment, Time};
 /// How long a replica that is stopping waits to hear from a voter, before it takes that one to be away.
 const ROLL_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
+/// A holder that has not run for this long may have been replaced, and its successor may have let the owner return.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+
 /// What a clean stop writes to the disk, for one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
@@ -161,7 +164,10 @@ impl Departure {
 
 /// The tokens that a replica holds for other members of its group, at most one for each.
 #[derive(Default)]
-pub struct Deposits(BTreeMap<MachineId, Deposit>);
+pub struct Deposits {
+    by_owner: BTreeMap<MachineId, Deposit>,
+    last_ran_at: Time,
+}
 
 struct Deposit {
     token: Token,
@@ -172,8 +178,17 @@ struct Deposit {
 }
 
 impl Deposits {
+    /// Forgets every token after a long pause, as a restart would. Call this on each tick, and before any other method.
+    pub fn note_time(&mut self, now: Time) {
+        if now - std::mem::replace(&mut self.last_ran_at, now) >= LONGEST_PAUSE
+            && !planted!(PausedHolderKeepsToken)
+        {
+            self.by_owner.clear();
+        }
+    }
+
     pub fn accept(&mut self, owner: MachineId, token: Token, report: Box<Report>) {
-        self.0.insert(owner, Deposit { token, report: Some(report), was_shown: false });
+        self.by_owner.insert(owner, Deposit { token, report: Some(report), was_shown: false });
     }
 
     /// Reserves the token for the first new process of its owner, and forgets it at the second.
@@ -181,27 +196,27 @@ impl Deposits {
     /// If the owner keeps a watermark, a process that had no token does not count, as when it started before its volume was
     /// mounted. Whatever such a stand-in promises, the watermark records, and the token is of no use without that.
     pub fn handle_restart(&mut self, owner: MachineId) {
-        let Some(deposit) = self.0.get_mut(&owner) else { return };
+        let Some(deposit) = self.by_owner.get_mut(&owner) else { return };
         let is_first = deposit.report.take().is_some();
         let outlasts_stand_in = deposit.token.needs_watermark && !planted!(StandInSpendsToken);
         if (deposit.was_shown || !(is_first || outlasts_stand_in)) && !planted!(TokenUsedTwice) {
-            self.0.remove(&owner);
+            self.by_owner.remove(&owner);
         }
     }
 
     /// Call this before reporting to `asker`.
     pub fn handle_question(&mut self, asker: MachineId, has_token: bool) {
-        self.0.entry(asker).and_modify(|deposit| deposit.was_shown |= has_token);
+        self.by_owner.entry(asker).and_modify(|deposit| deposit.was_shown |= has_token);
     }
 
     /// The token that the present incarnation of `owner` may use.
     pub fn reserved_for(&self, owner: MachineId) -> Option<Token> {
-        self.0.get(&owner).filter(|deposit| deposit.report.is_none()).map(|deposit| deposit.token)
+        self.by_owner.get(&owner).filter(|deposit| deposit.report.is_none()).map(|deposit| deposit.token)
     }
 
     /// The last reports of the members that are still stopped.
     pub fn last_reports(&self) -> impl Iterator<Item = (MachineId, Box<Report>)> {
-        self.0.iter().filter_map(|(&owner, deposit)| Some((owner, deposit.report.clone()?)))
+        self.by_owner.iter().filter_map(|(&owner, deposit)| Some((owner, deposit.report.clone()?)))
     }
 }
 

@@ -103,7 +103,7 @@ impl Trust {
 
     /// Whether the disk has a token that it may use, and these reports confirm it.
     pub fn has_confirmed_token(&self, reports: &BTreeMap<MachineId, Report>, core: &Core, env: &Env) -> bool {
-        // A stand-in withdraws the mark's proof when it witnesses a replacement, which may be that of the holder.
+        // A mark that speaks for no disk leaves open that another has run in this one's place.
         let mark = env.log.found_mark(core.state.group());
         // A copy would replace its original with the holder as the only witness, whose disk may then be lost.
         let may_be_copy = self.evidence == Evidence::Nothing && !planted!(TokenProvesACopy);
@@ -128,6 +128,11 @@ impl Trust {
             Evidence::Watermark => env.health.trusts_watermark || planted!(WatermarkExcusesSilence),
             Evidence::Mark => true,
         }
+    }
+
+    /// Whether only a watermark speaks for the disk, and no operator for the watermark.
+    pub fn may_be_image(&self, env: &Env) -> bool {
+        self.evidence == Evidence::Watermark && !self.may_excuse_silence(env) && self.granted.is_none()
     }
 
     /// Whether nothing speaks for the disk: no mark, no watermark, no token and no operator. A mark says nothing of a copy

@@ -123,6 +123,11 @@ impl World {
     pub fn inject(&mut self, fault: Fault) -> Result<(), Violation> {
         trace!(self, Story, "fault: {fault:?}");
         self.coverage.faults += 1;
+        if let Fault::Injure(machine, _) | Fault::Twin(machine, _) | Fault::KeepWatermark(machine, false) =
+            fault
+        {
+            self.ever_injured.insert(machine);
+        }
         match fault {
             Fault::Crash(machine, crash) => return self.crash(machine, crash),
             Fault::Restart(machine) => self.restart(machine),

@@ -28,7 +28,7 @@ mod trace;
 mod twin;
 mod watch;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -112,6 +112,8 @@ pub struct World {
     pub(crate) doubly_injured: Vec<GroupId>,
     /// Whether waiting for progress includes [`World::vouch_for_bare_machines`].
     pub(crate) has_operator_for_bare_machines: bool,
+    /// The machines that have had a disk or a watermark harmed, or have run on another.
+    ever_injured: BTreeSet<MachineId>,
     setup: Setup,
     now: Time,
     rng: Rng,
@@ -136,6 +138,7 @@ impl World {
             trace: Trace::new(setup.detail),
             doubly_injured: Vec::new(),
             has_operator_for_bare_machines: false,
+            ever_injured: BTreeSet::new(),
             now: Time::ZERO,
             rng: Rng::with_seed(setup.seed),
             agenda: Agenda::default(),

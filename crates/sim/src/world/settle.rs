@@ -1,13 +1,13 @@
 //! What must come true once nothing is broken.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_check::{Copies, Evidence, Page, Replica, Report, verify};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ProofStatus, ReplicaStatus};
-use rightlink_protocol::roster::Stage;
+use rightlink_protocol::roster::{GroupEntry, Stage};
 use rightlink_tree::{Fences, GroupId, Key, Level};
 use rightlink_wire::{Op, Outcome, Scan};
 
@@ -16,6 +16,7 @@ use crate::{Broken, Violation};
 
 /// Far more than a recovery takes, so that missing it means being stuck.
 const PATIENCE: Duration = Duration::from_secs(30);
+const BEFORE_VOUCHING: Duration = Duration::from_secs(3);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -57,8 +58,12 @@ impl World {
         &mut self,
         mut look: impl FnMut(&mut World) -> Result<Result<T, Unsettled>, Violation>,
     ) -> Result<T, Violation> {
-        let deadline = self.now + PATIENCE;
+        let (deadline, mut vouch_at) = (self.now + PATIENCE, self.now + BEFORE_VOUCHING);
         loop {
+            if self.now >= vouch_at {
+                vouch_at = self.now + BEFORE_VOUCHING;
+                self.vouch_beside_injured_disks();
+            }
             match look(self)? {
                 Ok(found) => return Ok(found),
                 Err(unsettled) if self.now >= deadline => {
@@ -75,6 +80,21 @@ impl World {
             }
             self.run_for(LOOK_EVERY)?;
         }
+    }
+
+    /// Gives the word that a machine needs if it has rebooted while another's disk was lost. Where no other disk of the
+    /// group has ever been harmed, it gets none.
+    fn vouch_beside_injured_disks(&mut self) {
+        let needs_word = |(id, status): &(MachineId, ReplicaStatus)| {
+            let listed = self.roster().groups.get(&status.group).into_iter().flat_map(GroupEntry::holders);
+            let mut holders = listed.chain(status.voters.iter().copied());
+            status.proof == ProofStatus::MayBeImage
+                && !self.doubly_injured.contains(&status.group)
+                && holders.any(|holder| holder != *id && self.ever_injured.contains(&holder))
+        };
+        let machines: BTreeSet<_> =
+            self.statuses().into_iter().filter(needs_word).map(|(id, _)| id).collect();
+        machines.into_iter().for_each(|machine| self.tell(machine, &AdminRequest::Vouch));
     }
 
     fn statuses(&self) -> Vec<(MachineId, ReplicaStatus)> {

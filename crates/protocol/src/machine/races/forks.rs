@@ -311,6 +311,25 @@ fn a_rosters_group_that_is_behind_the_roster_of_its_machines_has_lost_data() {
     assert!(trio.ask(FORKED, &change).is_err(), "a change was confirmed, and has no effect");
 }
 
+/// The image lacks a write whose only other copy was on a disk that is gone. That machine has not even an empty replica.
+#[test]
+fn an_image_is_not_believed_beside_a_machine_that_has_no_replica() {
+    let (mut trio, [imaged, emptied, behind]) = (with_leaves(), ALL);
+    let mut image = trio.disk(imaged).clone();
+    trio.suspend(behind);
+    trio.run_ms(3000);
+    trio.write(imaged, "right");
+    image.reboot();
+    *trio.disk(imaged) = image;
+    trio.disk(emptied).restore(Disk::default());
+    ALL.into_iter().for_each(|id| trio.restart(id));
+    let machine = trio.machine_mut(emptied);
+    machine.replicas.drop_replica(GROUP, &mut machine.env);
+    trio.run_ms(3000);
+    demand_no_wrong_answer(&mut trio, behind);
+    assert_eq!(trio.proof(imaged), ProofStatus::MayBeImage);
+}
+
 #[test]
 fn a_kept_replica_is_not_read_as_an_older_copy() {
     let request = AdminRequest::Recover(RecoveryRequest::OlderCopy(GROUP, Fences::all()));
