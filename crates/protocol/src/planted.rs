@@ -57,6 +57,7 @@ mod switch {
         UnmarkedDiskIsSound,
         WatermarkExcusesLostDisk,
         PausedHolderKeepsToken,
+        IdleDiskIsSound,
         ForgetfulHolderFreesToken,
         WatermarkExcusesSilence,
         RelayedReportServesAnyDisk,

@@ -64,6 +64,7 @@ mod hunt {
             Bug::StaleMarkCounts => "rule9-stale-mark-speaks-for-nothing",
             Bug::UnmarkedDiskIsSound => "rule9-old-disk-and-late-mount",
             Bug::WatermarkExcusesLostDisk => "rule9-image-and-lost-disk",
+            Bug::IdleDiskIsSound => "rule9-token-beside-an-idle-disk-that-hangs",
             Bug::PausedHolderKeepsToken => "rule9-image-and-holder-that-wakes",
             Bug::ForgetfulHolderFreesToken => "rule12-holder-of-a-used-token-forgets",
             Bug::WatermarkExcusesSilence => "rule9-image-waits-for-every-voter",

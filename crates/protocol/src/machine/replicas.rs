@@ -14,7 +14,7 @@ use crate::persist::LogRecord;
 use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::RecoveredReplica;
 use crate::query::Outlook;
-use crate::replica::{Evidence, Replica, Standing};
+use crate::replica::{Evidence, Replica, Standing, TIME_TO_COMPARE};
 use crate::roster::{Roster, Stage, is_roster_group};
 use crate::state::GroupState;
 use crate::storage::DiskRequest;
@@ -288,11 +288,16 @@ impl Replicas {
     pub fn tick(&mut self, env: &mut Env) {
         // Only the roster says that such a replica's records went elsewhere, and that may have been long ago.
         let needs_roll_call = |replica: &Replica| replica.is_halted() && replica.may_hold_records();
+        // It has nobody left to be compared with, so the machine's other replicas must show whose history it has.
+        if self.active().any(Replica::is_kept) {
+            self.iter_mut().filter(|replica| needs_roll_call(replica)).for_each(|replica| replica.keep(env));
+        }
+        let is_compared = env.now - self.started_at >= TIME_TO_COMPARE;
         let is_wanted = self.iter().any(|replica| needs_roll_call(replica) && replica.is_dismissed(env));
         let all_are_led = self.roll_call.tick(is_wanted, env);
         let dismissed = self
             .iter()
-            .filter(|replica| all_are_led || !needs_roll_call(replica))
+            .filter(|replica| (all_are_led && is_compared) || !needs_roll_call(replica))
             .filter(|replica| replica.is_dismissed(env) || replica.needs_rebuilding(env))
             .map(|replica| replica.core().state.group());
         for group in dismissed.collect::<Vec<_>>() {

@@ -17,7 +17,8 @@ use crate::consensus::Comparison;
 use crate::env::Env;
 use crate::persist::LogRecord;
 
-const TIME_TO_COMPARE: Duration = Duration::from_secs(1);
+/// By this time after a start, a replica has been compared with any leader that it can reach.
+pub const TIME_TO_COMPARE: Duration = Duration::from_secs(1);
 
 impl Core {
     pub(super) fn is_kept(&self) -> bool {
@@ -51,14 +52,21 @@ impl Replica {
 
     /// Records the finding, or withdraws it, by the pulse of a leader. A replica that has a leader of its own is not kept.
     pub(super) fn compare_with_leader(&mut self, leader: &Standing, env: &mut Env) {
-        let (group, consensus) = (self.core.state.group(), &self.core.consensus);
+        let consensus = &self.core.consensus;
         let is_leaderless = consensus.leader().is_none() && !self.is_forgetful();
         self.has_agreed_with_leader |= consensus.compare(leader.applied) == Comparison::Shared;
         if leader.applied == consensus.applied_prefix() {
             self.core.kept_at = None;
-        } else if is_leaderless && !self.core.is_kept() && self.has_forked_from_leader(env) {
-            self.core.kept_at = Some(consensus.last());
-            env.log.append(&LogRecord::Kept { group, last: consensus.last() });
+        } else if is_leaderless && self.has_forked_from_leader(env) {
+            self.keep(env);
+        }
+    }
+
+    /// Records that the replica may have another history than its group.
+    pub fn keep(&mut self, env: &mut Env) {
+        let (group, last) = (self.core.state.group(), self.core.consensus.last());
+        if self.core.kept_at.replace(last) != Some(last) {
+            env.log.append(&LogRecord::Kept { group, last });
         }
     }
 

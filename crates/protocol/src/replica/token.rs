@@ -94,10 +94,13 @@ pub struct RollCall {
 }
 
 impl RollCall {
-    /// Whether every other voter has been heard or is out of touch, or the time is up.
+    /// Whether every other voter has been heard and has tried its disk, or is out of touch, or the time is up.
     pub fn is_over(self, core: &Core, env: &Env) -> bool {
         let is_awaited = |&voter: &MachineId| {
-            core.mates.live(voter, env).is_some() && !core.mates.was_heard_after(voter, self.began_at)
+            core.mates.live(voter, env).is_some_and(|mate| {
+                !core.mates.was_heard_after(voter, self.began_at)
+                    || (mate.keeps_up() && !has_working_disk(mate))
+            })
         };
         env.now - self.began_at >= ROLL_CALL_TIMEOUT + env.peers.lenience()
             || !core.consensus.membership().voters.iter().any(is_awaited)
@@ -108,6 +111,10 @@ impl RollCall {
         let heard = core.mates.live(voter, env).filter(|_| core.mates.was_heard_after(voter, self.began_at));
         heard.filter(|mate| mate.condition != Condition::Stopping)
     }
+}
+
+fn has_working_disk(mate: &Standing) -> bool {
+    !mate.disk_slow && (mate.has_tried_disk || planted!(IdleDiskIsSound) || planted!(NoRollCall))
 }
 
 /// The state of a replica that has ceased to take part, and is handing its token to the holder.
@@ -126,7 +133,7 @@ impl Departure {
         let others = || membership.voters.iter().copied().filter(|&voter| voter != env.me);
         let staying = |voter| roll_call.staying(voter, core, env);
         // A voter reports to a new incarnation only once its disk has recorded that.
-        let can_report = |voter| staying(voter).is_some_and(|mate| !mate.disk_slow);
+        let can_report = |voter| staying(voter).is_some_and(has_working_disk);
         // A token makes the next start depend on its holder, so none is left where the reports should suffice.
         let is_needed = membership.voters.contains(&env.me) && !others().all(can_report);
         if !is_needed || core.consensus.coming_memberships().next().is_some() {

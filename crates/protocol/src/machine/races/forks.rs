@@ -191,6 +191,20 @@ fn a_kept_replica_outlives_a_restart_and_the_removal_of_its_group() {
     }
 }
 
+/// Its replica of the roster's group shows that the machine has another history.
+#[test]
+fn a_replica_whose_group_was_removed_before_they_could_be_compared_is_kept_too() {
+    let (mut trio, forked) = fork(1, 5);
+    *trio.disk(FORKED) = forked;
+    trio.restart(FORKED);
+    let mut roster = trio.machine(OTHERS[0]).roster().clone();
+    roster.edition += 1;
+    roster.groups.remove(&GROUP);
+    trio.machine_mut(FORKED).adopt_roster(roster);
+    trio.run_ms(5000);
+    assert_eq!(trio.machine(FORKED).status().unsalvaged, [GROUP]);
+}
+
 /// Holds more elections than a replica remembers terms, while [`FORKED`] is away.
 fn hold_many_elections(trio: &mut Trio) {
     trio.suspend(FORKED);

@@ -1,21 +1,15 @@
 """All three machines are restored from images that include their watermarks, and run on. Then one returns to the disk
-that it had before, whose roster has more editions. Its replicas are kept out, but its roster is not: the others
-adopt it, and pass over the changes that their own group commits.
-
-In the control, that machine keeps the restored disk.
+that it had before, whose roster has more editions. The others must not adopt it.
 """
 
-# fails always
-# passes: control
+# passes
 
 import json
-import sys
 import time
 
 from computers import Site
 from verdict import judge
 
-CONTROL = "control" in sys.argv
 with Site(watermarks=True) as site:
 
     def save(machine, name):
@@ -39,8 +33,7 @@ with Site(watermarks=True) as site:
         restore(machine, f"image-{machine}"), site.start(machine)
     set_delay(7), site.until_well()
     site.kill("c")
-    if not CONTROL:
-        restore("c", "later")
+    restore("c", "later")
     site.start("c")
     time.sleep(5)
     minutes = json.loads(site.cli("status", "--json", at="a").stdout)["repair_after_ms"] // 60_000

@@ -1,19 +1,13 @@
 """a and b are restored from images, vouched for, and run on. Then c returns with the history that they gave up, and
-its replicas are kept out. When b reboots, it waits for entries that only c has applied, so the group stops.
-
-In the control, c returns with an empty disk.
+its replicas are kept out. When b reboots, it must not wait for entries that only c has applied.
 """
 
-# fails always
-# passes: control
-
-import shutil
-import sys
+# passes
 
 from computers import Site
 from verdict import judge
 
-CONTROL, KEY = "control" in sys.argv, "7/1798761600000000/p"
+KEY = "7/1798761600000000/p"
 with Site(watermarks=True) as site:
     site.found()
     site.kill(*"abc")
@@ -29,11 +23,8 @@ with Site(watermarks=True) as site:
     for machine in "ab":
         site.until(lambda m=machine: site.cli("vouch", site.address[m], at=m).returncode in (0, 1), "vouch failed")
     site.put(KEY, "saved", at="ab")
-    if CONTROL:
-        shutil.rmtree(f"{site.dir}/c")
     site.start("c")
-    ending = "All is well" if CONTROL else "history"
-    site.until(lambda: ending in site.cli("status", at="a").stdout, f"status never said {ending}")
+    site.until(lambda: "history" in site.cli("status", at="a").stdout, "status never spoke of another history")
     site.kill("b"), site.reboot("b"), site.start("b")
     value = site.get(KEY, at="ab", seconds=15)
     judge(value != "saved", f"with all three machines up and two of them serving before, the key read {value}")

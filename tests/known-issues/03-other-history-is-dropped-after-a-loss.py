@@ -1,0 +1,46 @@
+"""a and b are restored from images, vouched for, and run on without a write that only c still has. Then b is lost, and the
+loss of every group is accepted. When c returns, no group is left to compare its replicas with. Their logs go no further than
+those that were salvaged, so it drops them.
+
+In the control, c is compared first, and so keeps them.
+"""
+
+# fails always
+# passes: control
+
+import re
+import sys
+import time
+
+from computers import Site
+from verdict import judge
+
+CONTROL, KEY = "control" in sys.argv, "7/1798761600000000/p"
+with Site("abcd", watermarks=True) as site:
+
+    def advised(pattern):
+        return re.search(f"`rightlink (vouch {pattern}[^`]*)`", site.cli("status", at="a").stdout)
+
+    site.all = ",".join(site.address[m] for m in "abc")
+    site.found("abc")
+    for machine in "ab":
+        site.copy(machine, f"image-{machine}"), site.copy(f"computer-{machine}/second-disk", f"watermark-{machine}")
+    site.put(KEY, "last copy")
+    time.sleep(2)
+    site.kill(*"abc"), site.reboot("a", "b")
+    for machine in "ab":
+        site.copy(f"image-{machine}", machine), site.copy(f"watermark-{machine}", f"computer-{machine}/second-disk")
+        site.start(machine)
+    site.until(lambda: site.cli("vouch", site.address["a"], site.address["b"], at="a").returncode == 0, "vouch failed")
+    site.put(KEY, "other", at="ab")
+    if CONTROL:
+        site.start("c")
+        site.until(lambda: "another history" in site.cli("status", at="a").stdout, "c was not found out")
+        time.sleep(1), site.kill("c")
+    site.kill("b"), site.start("d")
+    site.until(lambda: advised("--accept-loss"), "status never advised accepting the loss")
+    site.until(lambda: site.cli(*advised("--accept-loss")[1].split(), at="a").returncode == 0, "the recovery failed")
+    site.start("c")
+    time.sleep(8)
+    status = site.cli("status", at="a").stdout
+    judge("rightlink remains" not in status, f"after c had returned with the last copy of a write, status said:\n{status}")
