@@ -5,49 +5,47 @@ Status: partly fixed
 ## How it showed
 
 An outside review let a copy from a cluster of one take writes, and then rejoin. Ten acknowledged records vanished, under "All is well".
+Later, on real processes, a disk that had been left out of a restore gave the cluster its own `repair-after`, and stopped a group when one of its mates rebooted.
 
 ## Cause
 
-A snapshot sent only the nodes that had changed since the replica's index. Acknowledgments, votes, the proof of a disk, page repair and
-followers' reads also went by index, or by index and term. But a disk that has gone back can have other entries at the same index and term.
+Snapshots, acknowledgments, votes, the proof of a disk, page repair and followers' reads went by index and term, and rosters by edition. But a disk that has gone back
+can have other entries under the same numbers.
 
 ## Fix
 
-A leader signs the first entry of its term with its process's random number, and each replica keeps a running hash of those entries. All of the
-paths above now compare that hash. A replica that differs from its leader and is known to have lost data is emptied and rebuilt. Any other may be
-the last true copy, so it is kept, takes no part, and is named by `status`.
+A leader signs the first entry of its term with its process's random number, and each replica keeps a running hash of those entries. All of the paths above compare that hash.
+A replica that differs from its leader and is known to have lost data is emptied and rebuilt. Any other may be the last true copy, so it is *kept* (`replica/fork.rs`): the finding is logged, and the replica takes no part,
+reports as an empty disk, tells the copies nothing, and is never dropped or overwritten. What is too old to compare is kept too.
+
+Each edition of the roster is signed with the same hash (`roster/ancestry.rs`). Rosters that have forked never replace each other, and the machine that started later stands aside.
 
 ## Test
 
-`races::forks` runs two histories from one backup. Without the fix, `an_old_disk_with_another_history_is_rebuilt_whole`,
-`a_sound_disk_with_another_history_is_kept_and_takes_no_part` and `a_page_is_not_mended_from_a_replica_with_another_history` each read the
-other history's value.
+`races::forks` runs two histories from one backup. Each test was seen to fail without its part of the fix. Independent readers found the faults of the second to the fifth row.
+
+| Without the fix | Test |
+|---|---|
+| The other history's value was read | `an_old_disk_with_another_history_is_rebuilt_whole`, `a_sound_disk_with_another_history_is_kept_and_takes_no_part`, `a_page_is_not_mended_from_a_replica_with_another_history` |
+| A recovery, or the repair of an unreadable leaf, used the kept replica | `no_loss_is_accepted_while_the_survivors_have_two_histories`, `a_kept_replica_is_not_read_as_an_older_copy` |
+| The replica was dropped or overwritten | `a_kept_replica_is_not_dropped_when_another_takes_its_seat`, `a_kept_replica_outlives_a_restart_and_the_removal_of_its_group`, `a_replica_whose_group_was_removed_before_they_could_be_compared_is_kept_too`, `a_member_that_missed_many_terms_is_kept_if_it_has_another_history_and_catches_up_if_not`, `a_former_member_that_is_too_old_to_compare_is_kept` |
+| The other roster spread, or a confirmed change had no effect | `a_roster_of_another_history_neither_spreads_nor_is_replaced`, `a_rosters_group_that_is_behind_the_roster_of_its_machines_has_lost_data` |
+| A mate that rebooted was never proven, even by `vouch` | `a_kept_replica_does_not_hold_up_a_mate_that_reboots`, `an_operator_can_choose_a_history_after_a_witness_has_reported_the_other` |
+| The copies took in the other history's tree | `what_a_kept_replica_knows_of_the_tree_reaches_no_copy` |
+
+`tests/known-issues/fixed/03-*` show the roster and the reboot on real processes. A reader found no way for the hashes of two honest replicas to differ, and nor did seeds 50000 to 50499 with a panic on any difference.
+
+## Still open
+
+A machine that first returns when every group in which it differs has been removed has nobody to be compared with. Unless its roster differs too, it drops those replicas (`tests/known-issues/03-*`).
+To close that, the roster would have to keep the hashes of every removed group for good, or every machine that was down during a drain would need an operator. We did not build either.
+
+A machine that ran on through the restore also has the other history's facts in its copies, and passes them on. Those are hints (Rule 1), so they cost hops and no wrong answer.
 
 ## Cost
 
-Format and protocol: about 12 bytes more in each Raft message and each line of a pulse, and up to 7 KiB in a group's row and in a snapshot.
-Availability: a replica that has missed more than 512 terms gets a whole snapshot, and supplies no page until then. A kept replica needs an operator.
-While it runs, a mate that reboots cannot prove its disk, since it lacks what that witness has applied.
+Format and protocol: about 12 bytes more in each Raft message, each line of a pulse and each rumour; 7 KiB or more in a group's row and in a snapshot; up to 3 KiB in the roster; one more kind of log record.
+The roster gets an edition after each reboot of a member of its group.
 
-## Second reading
-
-An independent reader looked for other ways to lose the kept replica, or to use it. Three were real, and each has a test in `races::forks` that failed first.
-
-| Hole | Now | Test |
-|---|---|---|
-| A kept replica that had been replaced while it was down was dropped on its return | It stays | `a_kept_replica_is_not_dropped_when_another_takes_its_seat` |
-| `vouch --accept-loss` went ahead with survivors of two histories, of which it reads the log that looks newest | It refuses while two that are in touch differ | `no_loss_is_accepted_while_the_survivors_have_two_histories` |
-| It was read as the older copy of an unreadable leaf | It refuses | `a_kept_replica_is_not_read_as_an_older_copy` |
-
-A replica's status has one more field for this. A paused leader of the other history, in the same term as the group's, served no read.
-Reading found no way for the hashes of two honest replicas to differ, and nor did seeds 50000 to 50499 with a panic on any difference. Without the leader's signature, every test of `races::forks` fails.
-While a kept replica runs, a newcomer cannot prove its disk either, so that replica must be stopped before it can be replaced.
-
-**Still open:** rosters are compared by edition alone. On real processes, a disk of another history gave the cluster its own `repair-after` (`tests/known-issues/03-*`).
-It takes a majority that went back together with its watermarks, which is bug 5. No fix was tried: it needs a hash of history in the roster, and a rule for which history wins.
-By reading, such a roster could also retire groups, and a kept replica is still dropped if its group is retired, or overwritten if it has missed more than 512 terms.
-
-A kept replica also holds up a mate that reboots, and so stops a group that was serving (`tests/known-issues/03-other-history-holds-up-a-reboot.py`). Starting the kept machine on an empty directory ended that.
-Stopping it and vouching for the mate, as `status` then advised, had not ended it after ten seconds. We did not look for the cause of that.
-
-A further reader found no hole in these three fixes by reading. The test rig now drops packets to machines that it does not have, where it used to panic. The tests still demand what they did.
+Availability: a kept replica, and a machine that has stood aside, need an operator. So does a machine that was replaced, and returns after 512 further elections. A machine that stands aside counts as down,
+so a mate that loses power meanwhile needs `vouch` (bug 64). After a start, a follower's facts reach the copies up to a second later.

@@ -26,7 +26,7 @@ The script `rule9-old-disk-and-late-mount`. With the planted bug `UnmarkedDiskIs
 
 - Every batch of writes waits for a second sync. [We had measured](two-of-three.md#what-it-costs) 0.1 to 1.6 ms more at the median, and up to a fifth more CPU. We did not measure again.
 - Two members that lose their watermarks at once need `vouch`, and so does the machine of a cluster of one. A container needs a lasting volume for its watermark.
-- A disk whose stand-in witnessed a replacement now counts as one that may have forgotten. So do founders that lose power before their first sync.
+- Founders that lose power before their first sync count as disks that may have forgotten.
 
 ## Tests that changed
 
@@ -46,7 +46,7 @@ of one machine and of all; and repeated clean reboots while a member was down, p
 
 A fourth kind crashed all the founders in the first 300 ms. Of 400 seeds, 127 needed an operator, because founders had not synced their first batch. Such a cluster has acknowledged no write. That is [bug 82](bug-82-founders-lose-power.md).
 
-The fix held for a copy of the data directory. With an image in its place, [it did not](bug-05-restored-image.md#second-reading).
+The fix held for a copy of the data directory. With an image in its place, [it did not](bug-05-restored-image.md).
 
 The reader also checked the tests that changed for this bug and for bug 5. Every check of an answer or a lost write is as strict as before, and the seeds' disks are harmed in more ways. The added `vouch` commands come where the new rule demands one.
 Two things had lost cover. The only test of the note "No watermark" had been turned round, so `machines_that_keep_no_watermark_are_noted` now holds it. And no seed runs a whole cluster without watermarks any more: only scripts do, and we left it so.

@@ -5,49 +5,46 @@ Status: partly fixed
 ## How it showed
 
 An outside review restored an image of a whole machine while the only other holder of a write was paused. Two seconds later the image and the third member served without that write.
+Independent readers then found the same loss with the other holder's disk lost or unmounted, and with a replaced process that woke holding the image's token.
 
 ## Cause
 
-A watermark stood in for the report of a silent voter, although it may have gone back with the disk.
+A watermark stood in for the word of a voter that was silent or had forgotten, although it may have gone back with the disk.
 
 ## Fix
 
-A watermark makes a disk a sound witness, and excuses no silent voter (`replica/trust.rs`). The mark lists such groups apart, so that a crash does not turn the watermark's word into the mark's.
-An operator whose machines are never restored from images can have the old rule with `--trust-watermark`.
+A watermark makes a disk a sound witness, and excuses no other voter (`replica/trust.rs`, `replica/rejoin.rs`). Beside a voter that may have forgotten, one of the disks for which only a watermark speaks counts as
+forgetful too, unless that voter is catching up and some log is as new as its goal. An operator whose machines are never restored from images can have the old rule with `--trust-watermark`.
+The holder of a token forgets it after a pause of five seconds.
 
-One image in a group is now harmless. No fix is possible for a majority that goes back at once with its watermarks, or for one image beside a disk that was lost with its watermark. Those leave the same bits as a power cut, with or without a lost disk.
-So "never a wrong answer" conflicts with "after a power cut every group serves once all its machines are back" (D24), and only `vouch` after every power cut would keep the first.
-`tests/known-issues/05-two-images-are-believed.py` shows it.
+A first fix had marks record what was committed, so that a lost disk's watermark gave the image away. Readers broke it three times: by a clean stop, by a start that waited in vain, and by a machine with no replica.
+It also missed the last write, and a watermark that was lost too. The present rule needs no such record, which was taken out. So was the rule by which a start on an empty directory spoiled the real disk's proof when it witnessed
+a replacement: no replacement can now succeed on its word. The models have neither the new rule nor the pause.
+
+No fix is possible for two images, or for an image beside a replaced holder that noticed no pause. [The arguments](../docs/correctness.md#what-no-proof-covers) set B17 against D24 and B7.
+`tests/known-issues/05-two-images-are-believed.py` and the script `known-05-image-beside-a-process-that-wakes` show them.
 
 ## Test
 
-The script `rule9-image-waits-for-every-voter`. With the planted bug `WatermarkExcusesSilence`, which is the old rule, an entry that was applied is replaced by another. Seeds now restore images, and start twins from them.
+| Test | Without the fix |
+|---|---|
+| `rule9-image-waits-for-every-voter` | With the planted bug `WatermarkExcusesSilence`, an entry that was applied is replaced by another |
+| `rule9-image-and-lost-disk`, and the three `rule9-image-and-late-mount` | With `WatermarkExcusesLostDisk`, the group goes on without the write |
+| `an_image_is_not_believed_beside_a_machine_that_has_no_replica` | The old value is read |
+| `rule9-image-and-holder-that-wakes` | With `PausedHolderKeepsToken`, the two go on without the write |
+
+Seeds restore images, and start twins from them.
 
 ## Cost
 
-Bug 64 stays open by default: a machine that loses power while another member is down waits for that one, or for `vouch`. D22 holds only with `--trust-watermark`.
+Bug 64 stays open by default, and is wider: a machine that loses power waits for `vouch` while another member is down, or is back on a disk that nothing speaks for (`rule9-power-cut-and-lost-disk`). D22 holds only with `--trust-watermark`.
+A clean reboot needs `vouch` if the holder of its token is paused for five seconds. Reports have two more fields, and a replica's status has one more state.
 
 ## Tests that changed
 
-Those that had watermarks in order to serve without a silent voter now trust them: the scripts with `trust-watermarks=true`, `hung_witness.rs`, the seeds of `reboots.rs`, `reboots.rs` of the processes, torture's flag,
-and the five stories of `tools/audit` that hold D22.
-
-## Second reading
-
-An independent reader found the argument too wide. It holds for two images. But one image beside a lost or unmounted disk does *not* leave the same bits as a power cut, if that disk's watermark survives and says what was committed.
-It said nothing of that, so an image and a late mount overruled the intact disk, with all three machines up.
-
-Marks now hold each proven replica's last committed entry, and a machine that has lost its data reports it. If no voter's log has that entry, every unproven voter counts as one that may have forgotten. This refuses only when an entry
-is known to be missing. The test is `rule9-image-and-late-mount`, which fails with the planted bug `LostDiskShowsNoCommit`. Marks and reports have a further field, of a few bytes for each group. The models do not have this rule.
-
-What is left of that case is a true conflict between B17 and B7 (two sound disks serve, here after a power cut in which the third was lost): the watermark is lost too, or the image lacks only entries that were committed after the
-lost disk's last sync. Those look like the uncommitted end of a log.
-
-The reader also saw in the simulator that an image is believed beside a replaced process that wakes with the image's token in its memory. To those two it is a clean reboot while a member is down, so the conflict is the same.
-The script `known-05-image-beside-a-process-that-wakes` shows it: a lookup gives the old value, or a term gets two leaders.
-
-A further reader broke the rule about the committed entry. Only proven replicas wrote their committed entry, so a clean stop with a token, or a start that waited in vain for the others, took it out of the watermark, and the image was believed again.
-Every replica now writes it, and one that is not proven repeats the entry of the mark that it found, if that is later. `rule9-image-and-late-mount-after-a-stop` and `rule9-image-and-late-mount-after-a-wait` failed without that,
-with two leaders in one term. By reading only: a machine that has no replica of the group at all reports no such entry.
-
-The last reader read that change and ran nothing against it. A replica that is not proven never writes an earlier entry than the mark that it found. The remainder is real by reading: `Report::blank` does not look at the watermark. The README now lists it.
+- Those that had watermarks in order to serve without a silent voter now trust them: the scripts with `trust-watermarks=true`, `hung_witness.rs`, the seeds of `reboots.rs`, `reboots.rs` of the processes, torture's flag,
+  and the five stories of `tools/audit` that hold D22.
+- While the simulator waits for a healed cluster to settle, it vouches for a machine whose replica has waited for that very reason, and only if another disk of that group was harmed in the run.
+- In the three scripts `rule12-stand-in-*`, and in `rule9-stand-in-spends-the-token`, an image replaced a machine beside an empty directory, and the old pair then had to refuse. They now demand that the image is never proven and that no write is taken.
+- `rule9-token-outlasts-a-late-mount` vouches for the third machine at its end, since that has rebooted beside a disk that went back.
+- `known-05-image-beside-a-process-that-wakes` stops the holder's clock too.

@@ -5,40 +5,43 @@ Status: partly fixed
 ## How it showed
 
 An outside review froze one member, and at once stopped and rebooted a second. The group refused until the first woke, although the table of reboots says that it serves.
+The simulator also met a refusal once in 700 seeds, after two members had started on bare mount points just as the third came back from a reboot.
 
 ## Cause
 
 The frozen member still seemed to be in touch, so the stop left no token. Nor did it leave one if a voter's disk had hung, although that voter can give no report.
+A start before the volume was mounted spent the token, and spoiled the real disk's proof if it witnessed another member's claim.
 
 ## Fix
 
-A replica that is stopping waits for a fresh pulse from every voter, for half a second at most (`RollCall` in `replica/token.rs`). It leaves a token if one stays silent or says that its disk is slow, and chooses a holder that has answered.
+A replica that is stopping waits for a fresh pulse from every voter, for half a second at most (`RollCall` in `replica/token.rs`). Each voter first syncs a record, so that an idle disk shows whether it has hung.
+The replica leaves a token if one stays silent, has not synced or says that its disk is slow, and chooses a holder that has answered.
 
-A start before the volume was mounted also spent the token. It no longer does if the machine keeps a watermark, since that records whatever the stand-in promises. Without one it must (`rule9-stand-in-spends-the-token`).
+A start on a bare mount point no longer spends the token if the machine keeps a watermark, since that records whatever the stand-in promises. Without one it must (`rule9-stand-in-spends-the-token`).
+It no longer spoils the real disk's proof either, because the fix of [bug 5](bug-05-restored-image.md) lets no replacement succeed on its word.
 
 Two cases remain. Both end with the third member's return, and the first also with `vouch`:
 
-- The holder goes down before the owner returns. If the owner could return without it, the unspent token would later prove a copy ([the argument](two-of-three.md#a-token-for-a-clean-stop)).
-  `tests/known-issues/63-holder-of-the-token-goes-down.py` shows it.
-- An abandoned claim fences a sound process. We did not try to change that. The script `known-63-abandoned-claim` shows it.
-
-A disk that has hung with nothing to write is not known to be slow, and so still causes no token (`known-63-idle-disk-hangs`).
+- The holder goes down before the owner returns, or is paused for five seconds (`tests/known-issues/63-holder-of-the-token-goes-down.py`). If the owner could return without it, the unspent token would later prove an image
+  ([the argument](two-of-three.md#a-token-for-a-clean-stop)). So B7 conflicts with B17, as an independent reader confirmed.
+- An abandoned claim fences a sound disk (`known-63-abandoned-claim`). The two that run cannot tell whether the claimant went on to acknowledge writes with the silent third, so they must refuse.
+  `vouch` could be made to cover this, but `status` would then also advise it for a disk that really was replaced. We did not try that.
 
 ## Test
 
-The script `rule9-token-just-after-a-freeze`. With the planted bug `NoRollCall`, which is the old rule, a put is refused after the reboot.
-`rule9-token-outlasts-a-late-mount` and `StandInSpendsToken` do the same for the late mount.
+| Script | Without the fix |
+|---|---|
+| `rule9-token-just-after-a-freeze` | With the planted bug `NoRollCall`, a put is refused after the reboot |
+| `rule9-token-beside-an-idle-disk-that-hangs` | Likewise, with `IdleDiskIsSound` |
+| `rule9-token-outlasts-a-late-mount` | With `StandInSpendsToken`, a lookup is refused |
+| `rule9-two-late-mounts` | A lookup was refused after both volumes had been mounted |
+
+An independent reader ran 400 seeds of eight clean reboots each, with a member down, paused or cut off, and none needed an operator. That was before the rules about idle disks and paused holders.
 
 ## Cost
 
-A clean stop takes about 50 ms longer, or up to half a second if a voter has just fallen silent. The request for a report says whether its sender has a token.
+A clean stop takes about 50 ms longer, or up to half a second if a voter has just fallen silent, and costs each mate one sync. The request for a report says whether its sender has a token, and a pulse whether the disk was tried.
 
-## Second reading
+## Tests that changed
 
-An independent reader ran 400 seeds of eight clean reboots each, with a member down, paused or cut off, and none needed an operator.
-
-The argument about the holder holds, though with a watermark it is an image, and no longer a mere copy, that the unspent token would prove. The owner returns with the third member and acknowledges a write, and an image from the time
-of the stop returns with the holder, which was only cut off. So B7 conflicts with B17, as long as a clean reboot may go on with one member. The abandoned claim has no such argument, and is simply open.
-
-One more case is open. If two members start on bare mount points at once, and both report to a third that has just claimed its incarnation after a reboot, both real disks lose their proofs, and the group needs `vouch`. Nothing is lost.
-The simulator met it once in 700 seeds. It takes a race, since a machine that has heard both claims nothing. The script `known-63-two-late-mounts` forces that race.
+`rule9-two-late-mounts` was expected to fail, and reached its race through a claim that the fix of bug 5 forbids. It now pauses the claimant instead.

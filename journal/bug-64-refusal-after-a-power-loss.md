@@ -29,4 +29,4 @@ An independent reader checked the argument, and it holds. The third member is si
 and the lagging member may have been cut off before the image was taken. Only a counter that cannot be restored would help.
 
 The same reader checked the other cases that no proof covers. Two images are a power cut (B17 against D24), and a process that is cloned with its memory is a pause (B17 against B7). A false word cannot be checked where it is needed, since it is needed
-only when nothing else tells the runs apart. One image beside a lost disk could be [narrowed](bug-05-restored-image.md#second-reading).
+only when nothing else tells the runs apart. One image beside a lost disk is [now refused](bug-05-restored-image.md#fix), so a third member that returns without its data is waited for too.
