@@ -40,6 +40,8 @@ Each edition of the roster is signed with the same hash (`roster/ancestry.rs`). 
 A machine that first returns when every group in which it differs has been removed has nobody to be compared with. Unless its roster differs too, it drops those replicas (`tests/known-issues/03-*`).
 To close that, the roster would have to keep the hashes of every removed group for good, or every machine that was down during a drain would need an operator. We did not build either.
 
+Entries that the disk does not know to be committed, which are its last few, are overwritten like any uncommitted end of a log. Nothing can tell the two apart.
+
 A machine that ran on through the restore also has the other history's facts in its copies, and passes them on. Those are hints (Rule 1), so they cost hops and no wrong answer.
 
 ## Cost

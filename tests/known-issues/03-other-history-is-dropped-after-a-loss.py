@@ -25,8 +25,9 @@ with Site("abcd", watermarks=True) as site:
     site.found("abc")
     for machine in "ab":
         site.copy(machine, f"image-{machine}"), site.copy(f"computer-{machine}/second-disk", f"watermark-{machine}")
-    site.put(KEY, "last copy")
-    time.sleep(2)
+    # The second write tells the log of c that the first is committed.
+    site.put(KEY, "last copy"), time.sleep(1), site.put(KEY + "2", "later")
+    time.sleep(1)
     site.kill(*"abc"), site.reboot("a", "b")
     for machine in "ab":
         site.copy(f"image-{machine}", machine), site.copy(f"watermark-{machine}", f"computer-{machine}/second-disk")
@@ -42,5 +43,5 @@ with Site("abcd", watermarks=True) as site:
     site.until(lambda: site.cli(*advised("--accept-loss")[1].split(), at="a").returncode == 0, "the recovery failed")
     site.start("c")
     time.sleep(8)
-    status = site.cli("status", at="a").stdout
-    judge("rightlink remains" not in status, f"after c had returned with the last copy of a write, status said:\n{status}")
+    is_kept = "rightlink remains" in site.cli("status", at="a").stdout
+    judge(not is_kept, f"c returned with the last copy of a write, and {'kept' if is_kept else 'dropped'} it")
