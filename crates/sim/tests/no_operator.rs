@@ -1,0 +1,149 @@
+//! With default settings, the restarts that harm no disk need no operator. `RESTART_SEEDS=0..1000` runs other seeds.
+
+use std::time::Duration;
+
+use fastrand::Rng;
+use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::{MachineId, Moment};
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, Crash, Fault, Setup, World};
+use rightlink_wire::{Op, Write};
+
+type Result<T = ()> = std::result::Result<T, Violation>;
+
+const SECOND: Duration = Duration::from_secs(1);
+const ROUNDS: u32 = 3;
+
+fn put(rng: &mut Rng) -> Op {
+    let write = Write::Put { key: format!("{}", rng.u8(..)).into(), value: format!("{}", rng.u64(..)).into() };
+    Op::Write { id: None, write }
+}
+
+/// Runs for a while, and leaves a write under way.
+fn linger(world: &mut World, rng: &mut Rng) -> Result {
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    world.run_for(Duration::from_millis(rng.choice([0, 2, 20, 200, 1500]).unwrap()))?;
+    world.submit(client, put(rng), SECOND);
+    world.run_for(Duration::from_micros(rng.u64(..5000)))
+}
+
+fn demand_service(world: &mut World, rng: &mut Rng) -> Result {
+    world.run_for(5 * SECOND)?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    world.call(client, put(rng), 5 * SECOND)?.result.expect("the put is served");
+    Ok(())
+}
+
+fn shuffled(world: &World, rng: &mut Rng) -> Vec<MachineId> {
+    let mut machines = world.machines();
+    rng.shuffle(&mut machines);
+    machines
+}
+
+/// Sometimes begins to add or drain a machine, so that groups are being founded and changed.
+fn begin_change(world: &mut World, rng: &mut Rng) -> Result {
+    let machines = shuffled(world, rng);
+    match rng.u8(..3) {
+        0 => world.inject(Fault::Join)?,
+        1 if machines.len() > 3 => world.tell(machines[0], &AdminRequest::Drain(machines[1])),
+        _ => {}
+    }
+    linger(world, rng)
+}
+
+fn play(story: fn(&mut World, &mut Rng) -> Result) {
+    let range = std::env::var("RESTART_SEEDS").unwrap_or("0..12".into());
+    let (from, to) = range.split_once("..").unwrap();
+    for seed in from.parse().unwrap()..to.parse().unwrap() {
+        let mut rng = Rng::with_seed(seed);
+        let sync_time = Duration::from_millis(rng.choice([1, 1, 10, 50]).unwrap());
+        let mut world = World::new(Setup { seed, machines: rng.u32(3..=5), sync_time, ..Setup::default() });
+        let mut run = || {
+            world.await_groups()?;
+            for _ in 0..ROUNDS {
+                story(&mut world, &mut rng)?;
+                world.heal();
+                world.await_drains()?;
+                demand_service(&mut world, &mut rng)?;
+            }
+            world.check_history()
+        };
+        run().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        assert!(!world.coverage().reached.contains_key(&Moment::Vouched), "seed {seed}");
+    }
+}
+
+#[test]
+fn processes_crash_and_restart_in_any_order() {
+    play(|world, rng| {
+        begin_change(world, rng)?;
+        for _ in 0..12 {
+            let machine = shuffled(world, rng)[0];
+            world.inject(if rng.bool() { Fault::Restart(machine) } else { Fault::Crash(machine, Crash::Kill) })?;
+            linger(world, rng)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn one_machine_loses_power() {
+    play(|world, rng| {
+        begin_change(world, rng)?;
+        world.inject(Fault::Crash(shuffled(world, rng)[0], Crash::PowerCut))?;
+        linger(world, rng)
+    });
+}
+
+fn reboot_cleanly(machine: MachineId, world: &mut World, rng: &mut Rng) -> Result {
+    world.stop(&[machine])?;
+    world.inject(Fault::Crash(machine, Crash::PowerCut))?;
+    linger(world, rng)?;
+    world.inject(Fault::Restart(machine))
+}
+
+/// The next machine is stopped whether or not the last has proven its disk.
+#[test]
+fn machines_reboot_one_after_another() {
+    play(|world, rng| {
+        for machine in shuffled(world, rng) {
+            reboot_cleanly(machine, world, rng)?;
+            linger(world, rng)?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn machines_reboot_cleanly_while_another_is_down() {
+    play(|world, rng| {
+        let machines = shuffled(world, rng);
+        world.inject(Fault::Crash(machines[0], rng.choice([Crash::Kill, Crash::PowerCut]).unwrap()))?;
+        linger(world, rng)?;
+        for &machine in &machines[1..3] {
+            world.stop(&[machine])?;
+            world.inject(Fault::Crash(machine, Crash::PowerCut))?;
+            world.run_for(rng.choice([0, 1, 20]).unwrap() * SECOND)?;
+            world.inject(Fault::Restart(machine))?;
+            demand_service(world, rng)?;
+        }
+        Ok(())
+    });
+}
+
+/// The power may fail again while they return.
+#[test]
+fn all_machines_lose_power_and_return() {
+    play(|world, rng| {
+        begin_change(world, rng)?;
+        for _ in 0..rng.u8(1..=3) {
+            let machines = shuffled(world, rng);
+            machines.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::PowerCut)))?;
+            for machine in machines {
+                world.inject(Fault::Restart(machine))?;
+                linger(world, rng)?;
+            }
+        }
+        Ok(())
+    });
+}
