@@ -22,7 +22,7 @@ It also missed the last write, and a watermark that was lost too. The present ru
 a replacement: no replacement can now succeed on its word. The models have neither the new rule nor the pause.
 
 No fix is possible for two images, or for an image beside a replaced holder that noticed no pause. [The arguments](../docs/correctness.md#what-no-proof-covers) set B17 against D24 and B7.
-`tests/known-issues/05-two-images-are-believed.py` and the script `known-05-image-beside-a-process-that-wakes` show them.
+`tests/known-issues/05-two-images-are-believed.py` and the two scripts `known-05-*` show them.
 
 ## Test
 
@@ -39,6 +39,14 @@ Seeds restore images, and start twins from them.
 
 Bug 64 stays open by default, and is wider: a machine that loses power waits for `vouch` while another member is down, or is back on a disk that nothing speaks for (`rule9-power-cut-and-lost-disk`). D22 holds only with `--trust-watermark`.
 A clean reboot needs `vouch` if the holder of its token is paused for five seconds. Reports have two more fields, and a replica's status has one more state.
+
+## Last reading
+
+An independent reader found a deadlock that the rule about lost disks had caused, in seed 1000149. Two machines had every voter's word after a power cut, and waited for the third's longer log. The third then lost data,
+and took the two for possible images, so nobody could go on and `status` gave no advice. A disk that has had the word now counts as an image only while no log meets its goal. `rule9-word-outlasts-a-witness` was refused without that.
+
+The reader found no way for a replacement to succeed on a stand-in's word. The arguments for the two remaining cases hold: each harmful run leaves the same bits as a run in which D24 or B7 demands service.
+`crates/sim/tests/no_operator.rs` now demands that crashes, reboots and power cuts which harm no disk need no `vouch`, also while machines join and leave.
 
 ## Tests that changed
 

@@ -20,7 +20,7 @@ An independent reader found the need for that: the seeds were asked only once, s
 
 No fix is possible for an image that includes the watermark, while it hears nobody. It has the same bits as a cluster of one after a power cut, so B17 conflicts with D24 ([the argument](../docs/correctness.md#what-no-proof-covers)).
 Waiting for silent seeds would narrow it further, but a real cluster of one that names its future machines would then need an operator after every reboot.
-`tests/known-issues/07-image-of-a-lone-machine-serves.py` shows it.
+`tests/known-issues/07-*` show it, while the others are paused and after a drain. A last reader checked the argument, and it holds: the image's disk names no other machine, and no message reaches it.
 
 ## Test
 

@@ -37,6 +37,7 @@ Two cases remain. Both end with the third member's return, and the first also wi
 | `rule9-two-late-mounts` | A lookup was refused after both volumes had been mounted |
 
 An independent reader ran 400 seeds of eight clean reboots each, with a member down, paused or cut off, and none needed an operator. That was before the rules about idle disks and paused holders.
+A later reader wrote `crates/sim/tests/no_operator.rs`, which holds the present rules to the same demand, with syncs of up to 50 ms and reboots of up to 20 s.
 
 ## Cost
 

@@ -427,3 +427,16 @@ These are the verdicts of a reader who wrote none of the changes.
 | Torture's excuse for late expiry | It is stricter. Whatever it excuses now was excused before |
 | `rule12-abandoned-claim` no longer demands that a process is fenced | That demand was for a fault. Its other demands are unchanged |
 | The simulator's operator drains a departed machine again | It is as strict. The judge is unchanged, and a drain that is refused fails the seed |
+
+## Images beside lost disks, and tokens (bugs 3, 5 and 63)
+
+An independent reader checked these changes, which [bug 5](bug-05-restored-image.md#tests-that-changed) and [bug 63](bug-63-refusal-after-a-clean-stop.md#tests-that-changed) describe.
+
+| Change | Verdict |
+|---|---|
+| The three `rule12-stand-in-*` and `rule9-stand-in-spends-the-token` demand that the image takes no part | They are as strict. They used to let the image take a write and then demand a refusal. They now forbid that write, and demand the true value at the end with no `vouch` |
+| `rule9-token-outlasts-a-late-mount` vouches at its end | It is as strict about data and about the token. It is **weaker** about service in its last step, which is the wider bug 64 |
+| The simulator vouches for a replica that reports `MayBeImage`, if another disk of its group was ever harmed | It is as strict about data, since a false word would show as a lost write. It is **weaker** about service in those seeds, by the same price. Seeds with no harmed disk get no word, and `no_operator.rs` forbids one |
+| `known-05-image-beside-a-process-that-wakes` stops the holder's clock | It is as strict. The old story, with a pause of five seconds, now passes as `rule9-image-and-holder-that-wakes`, and a shorter pause has an expected-to-fail script |
+| `rule9-two-late-mounts` pauses the claimant | It is as strict. Both stand-ins still witness the claim, which the old order of events can no longer bring about, and it also forbids a `vouch` |
+| `03-other-history-holds-up-a-reboot.py` and `03-roster-of-another-history.py` are now expected to pass | They demand what they did. Their controls are gone, since those only showed that the scripts could pass |

@@ -15,7 +15,8 @@ const SECOND: Duration = Duration::from_secs(1);
 const ROUNDS: u32 = 3;
 
 fn put(rng: &mut Rng) -> Op {
-    let write = Write::Put { key: format!("{}", rng.u8(..)).into(), value: format!("{}", rng.u64(..)).into() };
+    let write =
+        Write::Put { key: format!("{}", rng.u8(..)).into(), value: format!("{}", rng.u64(..)).into() };
     Op::Write { id: None, write }
 }
 
@@ -79,7 +80,11 @@ fn processes_crash_and_restart_in_any_order() {
         begin_change(world, rng)?;
         for _ in 0..12 {
             let machine = shuffled(world, rng)[0];
-            world.inject(if rng.bool() { Fault::Restart(machine) } else { Fault::Crash(machine, Crash::Kill) })?;
+            world.inject(if rng.bool() {
+                Fault::Restart(machine)
+            } else {
+                Fault::Crash(machine, Crash::Kill)
+            })?;
             linger(world, rng)?;
         }
         Ok(())

@@ -73,7 +73,7 @@ pub struct Report {
     is_last: bool,
     /// Only a watermark speaks for the reporter's disk, so the two may have been restored together.
     may_be_image: bool,
-    /// From a reporter that may have forgotten, if it knows: a log that is this new has all that it ever acknowledged.
+    /// From a reporter that is not proven, if it knows: a log that is this new has all that it ever acknowledged.
     goal: Option<Position>,
 }
 
@@ -466,10 +466,12 @@ impl Inquiry {
         let own = self.own_report(core, env);
         let reports = || heard().chain(is_voter.then_some(&own));
         let forgotten = || reports().filter(|report| report.may_have_forgotten);
-        // An entry that a lost disk acknowledged may have had its only other copy on a disk that is now an image.
+        // An entry that a lost disk acknowledged may have had its only other copy on a disk that is now an image. If either
+        // of the two has a goal that some log meets, then that log has every such entry.
         let newest_log = reports().map(|report| report.last).max();
-        let may_hide_image = forgotten().any(|report| report.goal.is_none() || report.goal > newest_log)
-            && reports().any(|report| report.may_be_image)
+        let may_miss_entry = |report: &Report| report.goal.is_none() || report.goal > newest_log;
+        let may_hide_image = forgotten().any(may_miss_entry)
+            && reports().any(|report| report.may_be_image && may_miss_entry(report))
             && !planted!(WatermarkExcusesLostDisk);
         if forgotten().count() + usize::from(may_hide_image) <= tolerated {
             None
