@@ -704,3 +704,37 @@ fn the_log_of_a_damaged_older_copy_is_kept() -> Result {
     assert_eq!(stage.value_of(key("b", 0))?, Some("new".into()));
     Ok(())
 }
+
+/// The laggard led the group when it was cut off. Its log ends with entries that the group has replaced, and their indices
+/// are higher than those of the sound page.
+#[test]
+fn entries_that_only_a_deposed_leader_logged_do_not_undo_a_sound_write() -> Result {
+    let mut stage = Stage::with_leaves_of(8, Setup::default().latency)?;
+    stage.fill("a", 3, 1000)?;
+    let deposed = stage.world.leader_of(FIRST_GROUP).expect("it is led");
+    let others: Vec<_> = stage.world.machines().into_iter().filter(|&id| id != deposed).collect();
+    let stray = stage.world.add_client(ClientKind::Local(deposed));
+    stage.world.inject(Fault::Isolate(deposed))?;
+    // A leader sends only full entries while earlier ones are in flight.
+    for number in 1..=40 {
+        let id = Some(WriteId { session: SessionId(7), number, stamp: Stamp(1), settled_below: 1 });
+        let write = Write::Put { key: key("a", 2), value: vec![0; MAX_VALUE_BYTES].into() };
+        stage.world.submit(stray, Op::Write { id, write }, SECOND);
+    }
+    stage.world.run_for(SECOND / 5)?;
+    stage.world.inject(Fault::Crash(deposed, Crash::Kill))?;
+    stage.world.run_for(3 * SECOND)?;
+    stage.write(Write::Put { key: key("a", 1), value: "new".into() })?;
+    stage.world.run_for(3 * SECOND)?;
+    damage_a_later_page(&mut stage, &others)?;
+    stage.restart_all()?;
+
+    let keys = assert_asks_about_doubtful_records(&mut stage, &[deposed])?;
+    stage.world.revert_leaves(FIRST_GROUP, keys, &[deposed])?.expect("the leaves are reverted");
+    assert!(stage.value_of(key("a", 1))? == Some("new".into()), "a write in a sound page was undone");
+    assert!(
+        stage.value_of(key("a", 2))? == Some(vec![7; 1000].into()),
+        "a write that was never committed shows"
+    );
+    Ok(())
+}

@@ -65,7 +65,7 @@ impl Comparison {
 }
 
 /// The prefixes that end with the first entry of each of the latest applied terms, oldest first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct History(VecDeque<Prefix>);
 
 impl Default for History {
@@ -87,6 +87,11 @@ impl History {
     pub(super) fn trim(&mut self, index: Index) {
         let begun = self.0.partition_point(|first| first.index <= index);
         self.0.drain(..begun.saturating_sub(TERMS_KEPT));
+    }
+
+    /// The first entry of the latest term that has been applied.
+    pub fn term_began_at(&self) -> Option<Index> {
+        self.0.back().map(|first| first.index)
     }
 
     /// Returns the prefix that ends at `index`, which must have been applied, unless its term is forgotten.

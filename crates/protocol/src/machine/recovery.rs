@@ -7,6 +7,7 @@ use super::Machine;
 use super::operator::{Sequel, invalid};
 use super::replicas::Replicas;
 use crate::admin::{AdminReply, Position};
+use crate::consensus::History;
 use crate::env::Env;
 use crate::ops::recover;
 use crate::persist::{LogRecord, Unread};
@@ -27,10 +28,16 @@ impl Machine {
                 Sequel::Search(Ask::Roster(Change::NoteRecovery(run, finding)))
             }
             RecoveryRequest::Remains(group, keys, seen) => self.read_remains(group, keys, seen)?,
-            RecoveryRequest::OlderCopy(group, keys) => self.read_older_copy(group, keys)?,
+            RecoveryRequest::OlderCopy(group, keys, history) => {
+                self.read_older_copy(group, &keys, &history)?
+            }
             RecoveryRequest::NoteSalvage(read) => Sequel::Search(Ask::Roster(Change::NoteSalvage(read))),
             RecoveryRequest::Discard(group) => self.discard(group)?,
             RecoveryRequest::SoundPart(group, keys) => self.read_sound_part(group, &keys)?,
+            RecoveryRequest::History(group) => {
+                let history = replica_to_read(group, &self.replicas, &self.env)?.core().consensus.history();
+                Sequel::Reply(AdminReply::Recovery(RecoveryReply::History(history.clone())))
+            }
         })
     }
 
@@ -79,8 +86,14 @@ impl Machine {
         Ok(Sequel::Reply(AdminReply::Done))
     }
 
-    fn read_older_copy(&mut self, group: GroupId, keys: Fences) -> Result<Sequel, Outcome> {
-        let part = replica_to_read(group, &self.replicas, &self.env)?.read_older_copy(&keys, &mut self.env);
+    fn read_older_copy(
+        &mut self,
+        group: GroupId,
+        keys: &Fences,
+        history: &History,
+    ) -> Result<Sequel, Outcome> {
+        let part =
+            replica_to_read(group, &self.replicas, &self.env)?.read_older_copy(keys, history, &mut self.env);
         self.reply_with_sound_part(part)
     }
 

@@ -11,7 +11,7 @@ use rightlink_wire::{FailureKind, Outcome};
 
 use super::{Applied, Command, Proposals, handoff, preview, split};
 use crate::admin::AdminReply;
-use crate::consensus::Consensus;
+use crate::consensus::{Consensus, History};
 use crate::dated::TimeOfDay;
 use crate::env::Env;
 use crate::persist::{Pages, Unread};
@@ -196,8 +196,12 @@ pub fn list(listing: &Listing, nodes: &mut Nodes, env: &mut Env) -> Result<Outco
 
 /// Does as [`read_sound_part`] for a replica that is behind, with the leaf as it would be after the
 /// [rest of its log](preview). For keys of which it has no leaf, the part has no delta.
+///
+/// Entries that the group's `history` has replaced are left out. They were never committed, and their indices would make
+/// the copy seem newer than pages with writes that it lacks.
 pub fn read_older_copy(
     keys: &Fences,
+    history: &History,
     consensus: &Consensus,
     state: &GroupState,
     env: &mut Env,
@@ -207,7 +211,7 @@ pub fn read_older_copy(
         keys.high = keys.high.min(first.fences().high.clone());
     }
     let applied = consensus.applied().index;
-    let unapplied: Vec<_> = consensus.entries_after(applied).collect();
+    let unapplied: Vec<_> = consensus.unapplied_entries_of(history).collect();
     let nodes = preview::leaves_after(&keys, applied, &unapplied, state, &env.roster.settings, &env.limits);
     match nodes.overlapping(Level::LEAF, &keys).next().map(|first| &first.fences().low) {
         Some(low) if *low <= keys.low => return read_sound_part(&keys, &nodes, &mut env.pages),

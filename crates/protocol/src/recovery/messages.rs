@@ -7,7 +7,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, Records, V
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
-use crate::consensus::Position;
+use crate::consensus::{History, Position};
 use crate::roster::{Finding, Loss, RecoveryNumber, Roster, RunId, SpentGroups};
 use crate::state::SoundPart;
 
@@ -25,8 +25,9 @@ pub enum RecoveryRequest {
     /// Reads a page of the leaves in this machine's own replica of a lost group. It fails unless the replica's log
     /// reaches this position, since the machine may have restarted on another disk.
     Remains(GroupId, Fences, Position),
-    /// The same as `SoundPart`, for a replica that is behind. It includes what that has logged and not applied.
-    OlderCopy(GroupId, Fences),
+    /// The same as `SoundPart`, for a replica that is behind. It includes what that has logged and not applied, except
+    /// for entries that the group's history has replaced.
+    OlderCopy(GroupId, Fences, History),
     /// Tells the roster that the salvage reads no more of these lost groups' logs than this.
     NoteSalvage(BTreeMap<GroupId, Position>),
     /// The operator's word that this machine's unsalvaged replica of a lost group may be destroyed.
@@ -35,6 +36,8 @@ pub enum RecoveryRequest {
     Note(RunId, Finding),
     /// Reads what is sound of the leaf at the start of these keys, in this machine's own replica of a group.
     SoundPart(GroupId, Fences),
+    /// Asks which terms this machine's own replica of a group has applied.
+    History(GroupId),
 }
 
 /// A request of a recovery to a live group.
@@ -167,6 +170,7 @@ pub enum RecoveryReply {
     Outdated,
     /// The leaf is in a handoff, and is not reverted until the rest of its records have come.
     Incomplete,
+    History(History),
 }
 
 /// Roughly how many bytes it takes to encode something that has these fences, apart from its records.

@@ -21,6 +21,7 @@ use super::sound_parts::SoundParts;
 use super::{GroupRequest, Listing, Progress, RecoveryReply, RecoveryRequest, Reversion};
 use crate::Time;
 use crate::admin::AdminReply;
+use crate::consensus::History;
 use crate::ops::recover::{SOUND_PART_BYTES, end_of_part};
 
 /// What the operator allows beyond giving up the damaged pages. A leaf that needs more is left as it is.
@@ -47,7 +48,8 @@ pub async fn run(
     laggards: Vec<Address>,
     consent: Consent,
 ) -> Attempt<()> {
-    let mut run = Run { link, group, holders, laggards, consent, reread_until: None, kept: 0 };
+    let history = latest_history(&link, group, &holders).await?;
+    let mut run = Run { link, group, holders, laggards, history, consent, reread_until: None, kept: 0 };
     let (mut cursor, mut obstacle) = (Some(keys.low.clone()), None);
     while let Some(low) = cursor {
         let list = GroupRequest::List(Listing::Leaves(Fences { low, high: keys.high.clone() }));
@@ -76,6 +78,17 @@ pub async fn run(
     }
 }
 
+/// Returns the history of the holder that has applied the latest term.
+async fn latest_history(link: &Link, group: GroupId, holders: &[Address]) -> Attempt<History> {
+    let ask = |holder| Call::new(slice::from_ref(holder), RecoveryRequest::History(group));
+    let mut latest = History::default();
+    for reply in link.insist(&holders.iter().map(ask).collect::<Vec<_>>()).await? {
+        let AdminReply::Recovery(RecoveryReply::History(history)) = reply else { return unexpected() };
+        latest = std::cmp::max_by_key(latest, history, History::term_began_at);
+    }
+    Ok(latest)
+}
+
 /// Why a leaf was left as it is.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Obstacle {
@@ -88,6 +101,8 @@ struct Run {
     group: GroupId,
     holders: Vec<Address>,
     laggards: Vec<Address>,
+    /// It tells the laggards how much of their logs is the group's.
+    history: History,
     consent: Consent,
     /// Until when a laggard's damaged page is read again. It is set once for each page of the listing.
     reread_until: Option<Time>,
@@ -171,7 +186,7 @@ impl Run {
     async fn read_laggards(&mut self, keys: &mut Fences, parts: &mut SoundParts) -> Attempt<bool> {
         let mut is_whole = true;
         for laggard in self.laggards.clone() {
-            let request = RecoveryRequest::OlderCopy(self.group, keys.clone());
+            let request = RecoveryRequest::OlderCopy(self.group, keys.clone(), self.history.clone());
             loop {
                 match self.link.call(Call::new(slice::from_ref(&laggard), request.clone())).await {
                     Ok(AdminReply::Recovery(RecoveryReply::SoundPart { keys: read, part, .. })) => {

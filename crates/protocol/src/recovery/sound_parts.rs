@@ -36,7 +36,7 @@ impl SoundParts {
         Some(SoundParts { changed_at, certain, doubtful })
     }
 
-    /// A laggard's copy proves nothing, since its group may have replaced the end of its log.
+    /// A laggard's copy proves nothing, since the end of its log may never have been committed.
     pub fn add_older_copy(&mut self, part: SoundPart) {
         self.doubtful.extend(part.deltas);
     }

@@ -6,6 +6,7 @@ use super::mates::NoHorizon;
 use super::{Core, Replica};
 use crate::admin::{Coverage, OpenHandoff, ProofStatus, RepairStatus, ReplicaStatus};
 use crate::codec;
+use crate::consensus::History;
 use crate::env::Env;
 use crate::ops::recover;
 use crate::persist::Unread;
@@ -68,8 +69,13 @@ impl Replica {
     }
 
     /// Reads what is sound of this replica's own leaf at the start of `keys`, however far behind it is.
-    pub fn read_older_copy(&self, keys: &Fences, env: &mut Env) -> Result<RecoveryReply, Unread> {
-        recover::read_older_copy(keys, &self.core.consensus, &self.core.state, env)
+    pub fn read_older_copy(
+        &self,
+        keys: &Fences,
+        history: &History,
+        env: &mut Env,
+    ) -> Result<RecoveryReply, Unread> {
+        recover::read_older_copy(keys, history, &self.core.consensus, &self.core.state, env)
     }
 
     fn repair_status(&self, env: &Env) -> RepairStatus {

@@ -346,7 +346,7 @@ fn an_image_is_not_believed_beside_a_machine_that_has_no_replica() {
 
 #[test]
 fn a_kept_replica_is_not_read_as_an_older_copy() {
-    let request = AdminRequest::Recover(RecoveryRequest::OlderCopy(GROUP, Fences::all()));
+    let request = AdminRequest::Recover(RecoveryRequest::OlderCopy(GROUP, Fences::all(), Default::default()));
     assert!(with_kept_replica().ask(FORKED, &request).is_err_and(|why| why.contains("another history")));
 }
 
