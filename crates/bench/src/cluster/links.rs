@@ -131,10 +131,8 @@ impl Links {
             self.sockets.close(socket);
         }
         // No machine of the cluster greeted us there, so the name may lead elsewhere by now.
-        if link.awaits_hello
-            && self.resolved.get(&link.address).is_some_and(|&(_, at)| at + LOOKUP_PAUSE <= now)
-        {
-            self.resolved.remove(&link.address);
+        if link.awaits_hello {
+            resolve_again(now, &link.address, &mut self.resolved);
         }
     }
 
@@ -193,8 +191,34 @@ fn resolve(
     if let Some(&(resolved, _)) = known.get(address) {
         return Ok(resolved);
     }
-    let resolved = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
-    let resolved = resolved.ok_or_else(|| io::Error::other(format!("{address} has no address")))?;
+    let resolved = look_up(address)?;
     known.insert(address.clone(), (resolved, now));
     Ok(resolved)
+}
+
+/// If the name now leads nowhere, its old address stays. Otherwise every dial would wait for another lookup.
+fn resolve_again(now: Time, address: &Address, known: &mut HashMap<Address, (SocketAddr, Time)>) {
+    if let Some((resolved, at)) = known.get_mut(address).filter(|(_, at)| *at + LOOKUP_PAUSE <= now) {
+        (*resolved, *at) = (look_up(address).unwrap_or(*resolved), now);
+    }
+}
+
+fn look_up(address: &Address) -> io::Result<SocketAddr> {
+    let resolved = address.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6);
+    resolved.ok_or_else(|| io::Error::other(format!("{address} has no address")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_that_no_longer_resolves_is_not_looked_up_by_every_dial() {
+        // Without a port its lookup fails, and asks no name server.
+        let (name, old) = (Address::from("gone"), SocketAddr::from(([127, 0, 0, 1], 1)));
+        let (mut known, now) =
+            (HashMap::from([(name.clone(), (old, Time::ZERO))]), Time::ZERO + LOOKUP_PAUSE);
+        resolve_again(now, &name, &mut known);
+        assert_eq!(known.get(&name), Some(&(old, now)));
+    }
 }
