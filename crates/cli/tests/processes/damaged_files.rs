@@ -1,6 +1,7 @@
 //! Damage to the files that no peer can repair: what is kept, and what `status` says.
 
 use std::fs;
+use std::ops::Range;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{Child, Command, Stdio};
@@ -11,30 +12,45 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use crate::recovery::advised_command;
 use crate::support::*;
 
+const STAMP: [&str; 2] = ["stamp", "stamp.mirror"];
+
 fn file_of(cluster: &Cluster, machine: usize, name: &str) -> PathBuf {
     let folders = fs::read_dir(cluster.local.data_dir(machine)).unwrap();
     folders.map(|folder| folder.unwrap().path().join(name)).find(|path| path.exists()).unwrap()
 }
 
-/// Returns a cluster whose first two machines have a write that the third lacks, and have had these files zeroed.
-async fn after_zeroing(names: [&str; 2]) -> Cluster {
+/// Returns a stopped cluster whose first two machines have a write that the third lacks.
+async fn with_write_on_two() -> Cluster {
     let cluster = Cluster::up(3, "");
     cluster.at_rest(3).await;
     cluster.local.kill(&[2]).unwrap();
     until("the put is acknowledged", || cluster.run("put parcel saved").code == Some(0)).await;
     cluster.local.stop(&[0, 1]).unwrap();
+    cluster
+}
+
+fn start(cluster: &Cluster, machines: Range<usize>) {
+    machines.for_each(|machine| _ = cluster.local_command(&format!("start --node {machine}")).succeeds());
+}
+
+/// Returns such a cluster, running, once those two machines have had these files zeroed.
+async fn after_zeroing(names: [&str; 2]) -> Cluster {
+    let cluster = with_write_on_two().await;
     for path in (0..2).flat_map(|machine| names.map(|name| file_of(&cluster, machine, name))) {
         fs::write(&path, vec![0; fs::metadata(&path).unwrap().len() as usize]).unwrap();
     }
-    (0..3).for_each(|machine| _ = cluster.local_command(&format!("start --node {machine}")).succeeds());
+    start(&cluster, 0..3);
     cluster
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_write_outlives_the_stamps_of_both_machines_that_have_it() {
-    let cluster = after_zeroing(["stamp", "stamp.mirror"]).await;
+    assert_advice_keeps_the_write(&after_zeroing(STAMP).await).await;
+}
+
+async fn assert_advice_keeps_the_write(cluster: &Cluster) {
     until("the advice has been followed", || {
-        advised_command(&cluster).inspect(|words| _ = cluster.run(words));
+        advised_command(cluster).inspect(|words| _ = cluster.run(words));
         cluster.run("status").stdout.contains("All is well")
     })
     .await;
@@ -55,6 +71,32 @@ async fn status_names_the_stores_that_were_set_aside_before_it_advises_accepting
         (0..3).all(|machine| warning.contains(&cluster.local.address(machine)) == (machine < 2)),
         "{status}"
     );
+}
+
+/// This is what the documents tell an operator to do. By then the machines have run on empty stores.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_is_kept_if_the_stores_that_were_set_aside_are_put_back() {
+    let cluster = with_write_on_two().await;
+    for (machine, name) in (0..2).flat_map(|machine| STAMP.map(|name| (machine, name))) {
+        fs::copy(file_of(&cluster, 2, name), file_of(&cluster, machine, name)).unwrap();
+    }
+    start(&cluster, 0..3);
+    until("status advises accepting the loss", || {
+        let status = cluster.run("status").stdout;
+        status.contains("damaged/") && status.contains("--accept-loss")
+    })
+    .await;
+
+    cluster.local.stop(&[0, 1]).unwrap();
+    for machine in 0..2 {
+        let aside = file_of(&cluster, machine, "damaged");
+        for file in fs::read_dir(&aside).unwrap().map(Result::unwrap) {
+            fs::copy(file.path(), aside.with_file_name(file.file_name())).unwrap();
+        }
+        STAMP.iter().for_each(|name| fs::remove_file(aside.with_file_name(name)).unwrap());
+    }
+    start(&cluster, 0..2);
+    assert_advice_keeps_the_write(&cluster).await;
 }
 
 /// Kills a process and its children when the test ends.

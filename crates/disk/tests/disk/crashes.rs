@@ -69,11 +69,14 @@ fn held(rounds: u64) -> std::ops::Range<u64> {
 }
 
 fn assert_keeps_its_word(files: &Backup, logged: u64, stored: u64) {
+    assert_recovers(files, logged, stored, false);
+}
+
+fn assert_recovers(files: &Backup, logged: u64, stored: u64, is_damaged: bool) {
     let rig = Rig::in_memory();
     rig.restore(files);
     let (open, recovered) = rig.open();
-    let has_lost_stamp = logged > 0 && !STAMP.iter().any(|name| files.0.contains_key(*name));
-    assert_eq!(recovered.damaged, has_lost_stamp, "after {logged} batches and {stored} checkpoints");
+    assert_eq!(recovered.damaged, is_damaged, "after {logged} batches and {stored} checkpoints");
     let rounds = recovered.covered.0.div_ceil(3);
     let last = recovered.covered.0 + recovered.log.len() as u64;
     assert!(rounds >= stored && last >= logged);
@@ -108,7 +111,7 @@ fn a_power_cut_at_any_moment_loses_nothing_that_was_confirmed() {
         if *logged > 0 {
             let mut rest = files.clone();
             rest.0.retain(|name, _| !STAMP.contains(&name.as_str()));
-            assert_keeps_its_word(&rest, *logged, *stored);
+            assert_recovers(&rest, *logged, *stored, true);
         }
         if i % 13 == 0 {
             let again = cuts_during(files, |rig, _| drop(rig.open()));
