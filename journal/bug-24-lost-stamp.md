@@ -45,3 +45,9 @@ and `damaged_log::either_file_of_the_head_is_enough_and_restores_the_other`, eac
 - Speed: two more small syncs for each checkpoint, each start and each change of the log's length. A start without a stamp reads both copies of the index whole.
 - Availability: a start that must set a store aside fails on a disk with no room at all, until an operator makes some.
 - Format: two more files, and new fields in the manifest, the log's head and a machine's status.
+
+## A reading of the search for the last commit
+
+An independent reader went through crashes at each step of a start without a stamp, a torn last commit, and an index or a log that is older than the other, by reading, and found no loss. With the search turned off, its tests fail.
+The steps for putting a store back had been tested only on the disk's files. `damaged_files::a_write_is_kept_if_the_stores_that_were_set_aside_are_put_back` now follows them on real processes that have run on empty stores meanwhile, and the write is kept.
+The change to `crashes.rs` had loosened it, and it is [strict again](replaced-tests.md#tests-of-damaged-pages-and-stamps).

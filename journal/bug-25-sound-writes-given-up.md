@@ -44,3 +44,14 @@ The tests of `sound_parts.rs` compare 5,000 random stacks of pages with the log 
   reported as readable (`concede_reversion`). A reader noted that this takes the replicas' word for what they can read. `unreadable_leaves_in_a_handoff_can_be_emptied_whole` covers `--in-handoff` alone.
 - `older_copy.rs`, on real processes, expected the command that `status` gives to go back to the older copy. It now demands that the command asks first, and then that the same record is kept.
 - `follow_advice` in `damage.rs` gives no choice, so its tests now also show that their records are not doubtful.
+
+## A reading of this fix
+
+An independent reader broke `--doubtful keep`. A laggard's copy was dated by the last entry of its log that touched the leaf, even if the group had replaced that entry. A leader that was cut off under heavy writes has many such entries.
+Its copy then seemed newer than a sound page of the current replicas, so an acknowledged write in that page was undone.
+
+The command now fetches the group's history of terms from the current replicas, and a laggard leaves out its entries from the first that differs. `entries_that_only_a_deposed_leader_logged_do_not_undo_a_sound_write` lost the write without this.
+It costs one more round trip for each run, `RecoveryRequest::History`, and a field in `OlderCopy`.
+
+By reading, the same reader followed the dates of pages through splits, merges, range deletes, expiry, snapshots, handoffs and repairs, and found no way for an old record to count as the latest. One imprecision is left, and was not run.
+A repaired page keeps the date of the page that it replaces, although it may hold later writes. If the page above it and the peers' copies all go bad before the leaf is next rewritten, `keep` may prefer an older doubtful record to the one in that page.

@@ -64,3 +64,8 @@ Now a group that applies a write from after a recovery refuses every write from 
 runs a real recovery. Without the rule the key went back to its first line, and `a_write_from_after_a_recovery_shuts_out_every_write_from_before_it_even_after_a_move` failed too.
 
 The cost is that a write whose answer is lost just as a recovery ends may be reported as unknown, even in a spared group, and that an import which runs across a recovery must be repeated.
+
+## Fifth reading
+
+An independent reader looked for a write that the new floor gets applied twice, since a client that is told `FORGOTTEN` after a recovery takes a new id. By reading there is none: a machine or a proxy that has an earlier attempt in doubt answers `UNKNOWN` instead.
+Nor can a caller raise the floor with an invented stamp, which a leader refuses if it is over a minute ahead. Both tests fail without the rule.

@@ -38,3 +38,6 @@ One more setting. Where it is set, tools such as `grpcurl` need the header too.
 ## Second reading
 
 An independent reader agrees that no machine can both serve a caller that names no cluster and keep it from straying. But that is not "no fix is possible": to refuse all such callers is a fix, at the price of D50. The status stays as it is.
+
+A further reader checked the argument as it now stands, and agrees. D48 and D50 do conflict for a caller of the last release, whose stray call cannot be told from a rightful one. For any other caller the bare command's default is a choice, as the text says.
+Both files of `deploy/` have the setting.

@@ -40,3 +40,5 @@ sends it elsewhere. It found no fault. With the bound on a poll lifted, the thre
 
 The fix did break a test of floods, once, on a busy computer. An I/O thread's 32 MiB were shared by all parties, so while one party's pages kept the thread behind, another's scan was refused. Beside that test's flood, 10 of
 31,425 scans were. Each party is now given 1 MiB more until the thread has caught up. `a_thread_that_is_behind_refuses_only_the_party_that_has_been_given_much` fails without that.
+
+A further reader read that change, and found no fault. What a thread holds beyond its 32 MiB grows with the number of parties, by 1 MiB and one reply for each.

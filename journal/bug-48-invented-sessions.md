@@ -50,3 +50,5 @@ budget no other depot of the group could begin a session. Known sessions now gro
 left another depot no session without this. A flood can now get the flooded depot's known clients refused too.
 
 The refusal comes before anything is proposed, and forgets nothing, so by reading it can neither apply a write twice nor drop one that is acknowledged. The changed test is as strict as before.
+
+A further reader read the bound on known sessions, found no fault, and saw its test fail without it.

@@ -31,3 +31,10 @@ So D43 (no zone holds a majority, whatever the sizes) conflicts here with D40 (a
 ## Cost
 
 The machines of a small zone may get twice the seats that they had.
+
+## A reading of this fix, and of the argument
+
+An independent reader had the planner found 1,500 random clusters of four to six zones, and lose the smallest zone, at once or a machine at a time. No zone was left with a majority, and no machine had more than 2.2 times its former seats.
+
+The argument does not show that no fix is possible. D43 and D40 conflict only where the small zone has no room for a copy of everything, and in the expected-to-fail test it has room. What it shows is that one real attempt failed.
+The bug is rightly open, and a planner that knows the groups' sizes is a fix that is left to try.

@@ -26,3 +26,7 @@ waited in vain for the report. `startup::an_unreadable_identity_stops_a_start_on
 ## Cost
 
 Protocol: one more field in a machine's status.
+
+## Second reading
+
+An independent reader found no fault. Both tests of the index fail if the disk does not report it. By reading, an idle node reports the error and its end too, since it commits every 20 s.

@@ -12,7 +12,7 @@ A lookup blocks the generator's thread, so `bench/src/cluster/links.rs` kept the
 
 ## Fix
 
-When a connection ends before a machine of the cluster has greeted it, the name's address is forgotten, and the next dial looks it up again.
+When a connection ends before a machine of the cluster has greeted it, the name is looked up again, at most once a second.
 
 ## Test
 
@@ -21,3 +21,8 @@ When a connection ends before a machine of the cluster has greeted it, the name'
 ## Cost
 
 While a machine that is known by name is down, each thread of the generator blocks for one lookup a second.
+
+## Second reading
+
+An independent reader found that the first fix forgot the old address before it had a new one. If the name no longer resolved, as that of a dead container may not, every dial then blocked the thread on another lookup.
+The old address now stays until a lookup succeeds. `a_name_that_no_longer_resolves_is_not_looked_up_by_every_dial` fails if it is forgotten.

@@ -440,3 +440,14 @@ An independent reader checked these changes, which [bug 5](bug-05-restored-image
 | `known-05-image-beside-a-process-that-wakes` stops the holder's clock | It is as strict. The old story, with a pause of five seconds, now passes as `rule9-image-and-holder-that-wakes`, and a shorter pause has an expected-to-fail script |
 | `rule9-two-late-mounts` pauses the claimant | It is as strict. Both stand-ins still witness the claim, which the old order of events can no longer bring about, and it also forbids a `vouch` |
 | `03-other-history-holds-up-a-reboot.py` and `03-roster-of-another-history.py` are now expected to pass | They demand what they did. Their controls are gone, since those only showed that the scripts could pass |
+
+## Tests of damaged pages and stamps
+
+An independent reader checked these changes for bugs 24 and 25.
+
+| Change | Verdict |
+|---|---|
+| `older_copy.rs` runs the command a second time, with `--doubtful keep` | It is as strict. The same two records are demanded, and so is the question before the leaf goes back |
+| `a_missing_index_or_stamp_is_damage` is two tests | It is stricter. The half about the index is the same. The other still demands the report of damage, and now the whole store and log too |
+| `crashes.rs` expected damage whenever an image had neither file of the stamp | It was **weaker**: a power cut that itself lost both files would have been excused. Damage is now expected only where the test has removed them, and it passes |
+| The simulator's operator gives up leaves with `--doubtful keep` | It is as strict as with the first fix, which always kept such records: the same keys are excused. Those are all the keys beneath a damaged page, so the seeds cannot see a wrong choice among doubtful records, and they never run `drop`. Only the tests of `damage.rs` and `sound_parts.rs` judge that |
