@@ -32,3 +32,13 @@ An independent reader closed the shared connection in another way, with a scanne
 until the proxy held 1.2 GB and closed the connection at 256 MiB. The second paragraph of the fix is the result. The same attack then closed nothing, and the proxy held 227 MiB.
 
 Keys, bounds and values of up to a frame's size, padded requests, reversed ranges, extreme write ids and floods of the largest scans closed no connection. A flood still makes the proxy's other clients much slower.
+
+A further reader broke that fix with a link of 10 MB/s between the proxy and its machine. Requests that had been given up outlasted their two seconds in the buffer, and keys were not counted at all.
+A connection's buffer now takes 256 KiB. Other requests wait in a queue, from which they are dropped once nobody waits for them, so the proxy no longer closes a connection for what is unsent.
+`requests_that_were_given_up_do_not_pile_up_before_a_slow_link` sent all of 5,000 such requests without this. It costs a step through that queue for each request, which was not measured.
+
+| One client's flood, for 25 s | Before | Now |
+|---|---|---|
+| Scans with long bounds and a deadline of 5 ms | The connection was closed five times, and the proxy held 1,065 MiB | It was not closed, and the proxy held 64 MiB |
+| Puts of 64 KiB with a deadline of 1 ms | 286 of another client's 289 gets failed | None of 263 failed |
+| The same with no deadline | 12 of 17 failed | 11 of 20 were refused, since a backlog that is shed does not tell clients apart |

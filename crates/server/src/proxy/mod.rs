@@ -185,7 +185,7 @@ impl ProxyServer {
         for effect in self.effects.drain(..) {
             match effect {
                 Effect::Connect(connection, address) => self.upstream.connect(connection, address),
-                Effect::Send(connection, request) => self.upstream.send(connection, &request),
+                Effect::Send(connection, request) => self.upstream.send(now, connection, request),
                 Effect::Close(connection) => self.upstream.close(connection),
                 Effect::Reply(client, response) => self.clients.reply(client, response),
                 Effect::Revoked(names) => {

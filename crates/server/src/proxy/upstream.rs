@@ -2,6 +2,9 @@
 //!
 //! Requests are gathered as in Nagle's algorithm, but for a bounded time. A request leaves at once if its machine owes
 //! no answer, so a lone caller never waits. Otherwise the connection is written to once in each `gather` period.
+//!
+//! Clients may ask faster than a link carries. So a connection's buffer is kept short, and the other requests wait in a queue
+//! from which those that have been given up are dropped.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
@@ -23,9 +26,8 @@ use crate::stream::{Input, Stream};
 const READ_BYTES: usize = 256 * 1024;
 /// This much fills a TLS record and a dozen packets, so waiting for more would save nothing.
 const FULL_BATCH_BYTES: usize = 16 * 1024;
-/// A machine that leaves this much unread loses its connection. It is well above what the proxy has in flight, so
-/// only requests that have long been given up can add up to it.
-const MAX_UNSENT_BYTES: usize = 256 << 20;
+/// A request joins a connection's buffer only while that holds less than this, since it cannot be taken out again.
+const MAX_UNSENT_BYTES: usize = 256 * 1024;
 /// Failed dials are logged at most this often.
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
 
@@ -63,6 +65,8 @@ struct Link {
     id: ConnectionId,
     /// `None` while it is being dialled.
     stream: Option<Stream>,
+    /// Requests for which the stream's buffer has no room yet, each with the time when it came.
+    queue: VecDeque<(Instant, Request)>,
     /// Requests that are in the stream's buffer, and have not been written yet.
     gathered: usize,
     /// Requests that have been written, and have no answer yet.
@@ -129,8 +133,7 @@ impl Upstream {
             self.links.resize_with(id.index() + 1, || None);
         }
         self.remove(id.index());
-        let link = Link { id, stream: None, gathered: 0, unanswered: 0, gather_until: Instant::now() };
-        self.links[id.index()] = Some(link);
+        self.links[id.index()] = Some(Link::new(id));
         let (dialled, cluster, guard) = (self.dialled.clone(), self.cluster.clone(), self.guard.clone());
         let dial = move || {
             let result = dial(&address, &cluster, guard.as_deref());
@@ -142,14 +145,14 @@ impl Upstream {
     }
 
     /// Only buffers the request. [`Upstream::flush`] decides when it leaves.
-    pub fn send(&mut self, id: ConnectionId, request: &Request) {
+    pub fn send(&mut self, now: Instant, id: ConnectionId, request: Request) {
         let Some(link) = self.links[id.index()].as_mut().filter(|link| link.id == id) else { return };
         let stream = link.stream.as_mut().expect("the router sends only on a connection that was made");
         if stream.unsent_bytes() == 0 {
             self.to_write.push(id.index());
         }
-        request.encode_frame(stream.output());
-        link.gathered += 1;
+        link.queue.push_back((now, request));
+        link.fill_buffer(now);
     }
 
     pub fn close(&mut self, id: ConnectionId) {
@@ -185,15 +188,16 @@ impl Upstream {
                 self.to_write.push(index);
                 continue;
             }
+            let unsent = link.write(now);
             self.counts.batches += u64::from(link.gathered > 0);
             self.counts.requests += link.gathered as u64;
             link.unanswered += mem::take(&mut link.gathered);
             link.gather_until = now + self.gather;
-            match stream.flush().map(|()| stream.unsent_bytes()) {
+            match unsent {
                 Ok(0) => {}
                 // The socket is full, and an event will begin the turn in which it has room again.
-                Ok(..=MAX_UNSENT_BYTES) => self.to_write.push(index),
-                _ => self.fail(index),
+                Ok(_) => self.to_write.push(index),
+                Err(_) => self.fail(index),
             }
         }
         due
@@ -239,6 +243,42 @@ impl Upstream {
 }
 
 impl Link {
+    fn new(id: ConnectionId) -> Link {
+        let queue = VecDeque::new();
+        Link { id, stream: None, queue, gathered: 0, unanswered: 0, gather_until: Instant::now() }
+    }
+
+    /// Moves requests from the queue to the stream's buffer while that has room, and drops those that nobody waits for.
+    fn fill_buffer(&mut self, now: Instant) {
+        let Some(stream) = &mut self.stream else { return };
+        while let Some((came, request)) = self.queue.front_mut() {
+            let waited = now.saturating_duration_since(*came);
+            // The router waits a ninth longer than it tells the machine, and would take a missing answer for silence.
+            if request.time_left.is_none_or(|left| waited <= left + left / 8) {
+                if stream.unsent_bytes() >= MAX_UNSENT_BYTES {
+                    return;
+                }
+                request.time_left = request.time_left.map(|left| left.saturating_sub(waited));
+                request.encode_frame(stream.output());
+                self.gathered += 1;
+            }
+            self.queue.pop_front();
+        }
+    }
+
+    /// Writes until the socket is full or nothing is left, and returns how many bytes remain in the buffer.
+    fn write(&mut self, now: Instant) -> io::Result<usize> {
+        while let Some(stream) = &mut self.stream {
+            stream.flush()?;
+            let (unsent, is_last) = (stream.unsent_bytes(), self.queue.is_empty());
+            self.fill_buffer(now);
+            if unsent > 0 || is_last {
+                return Ok(unsent);
+            }
+        }
+        Ok(0)
+    }
+
     /// Reads once, and hands the responses to the proxy. Returns whether the socket may hold more.
     fn read(&mut self, now: Time, scratch: &mut [u8], proxy: &mut Proxy) -> io::Result<bool> {
         let Some(stream) = &mut self.stream else { return Ok(false) };
@@ -265,4 +305,76 @@ fn dial(address: &str, cluster: &OnceLock<ClusterId>, guard: Option<&Guard>) -> 
         return Err(io::Error::other(format!("it is in cluster {theirs}, not {ours}")));
     }
     call.into_stream(guard)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::{TcpListener, TcpStream};
+
+    use rightlink_protocol::proxy::Effect;
+    use rightlink_tree::MAX_VALUE_BYTES;
+    use rightlink_wire::{Op, Write};
+
+    use super::*;
+
+    /// Returns connections of which one is open, with its id and the machine's end of it.
+    fn connected(events: &EventLoop) -> (Upstream, ConnectionId, TcpStream) {
+        let mut effects = Vec::new();
+        Proxy::new(1, &["a".into()]).poll(Time::ZERO, &mut effects);
+        let Some(Effect::Connect(id, _)) = effects.pop() else { panic!("a new proxy dials") };
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        let mut upstream = Upstream::new(events, Arc::default(), None, Duration::ZERO).unwrap();
+        let mut stream = Stream::new(mio::net::TcpStream::from_std(socket));
+        stream.watch(&upstream.registry, Token(id.index())).unwrap();
+        upstream.links = vec![Some(Link { stream: Some(stream), ..Link::new(id) })];
+        upstream.counts.connections = 1;
+        (upstream, id, listener.accept().unwrap().0)
+    }
+
+    /// They would hold up the requests of all the proxy's clients, and fill its memory.
+    #[test]
+    fn requests_that_were_given_up_do_not_pile_up_before_a_slow_link() {
+        const LIVE: u64 = 200;
+        let mut events = EventLoop::new().unwrap();
+        let (mut upstream, connection, mut machine) = connected(&events);
+        let write = Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() };
+        let put = |id, millis| Request {
+            id,
+            group: None,
+            any_replica: false,
+            time_left: Some(Duration::from_millis(millis)),
+            op: Op::Write { id: None, write: write.clone() },
+        };
+        let mut now = Instant::now();
+        for (id, millis) in [(0, 5); 5000].into_iter().chain((1..=LIVE).map(|id| (id, 2000))) {
+            now += Duration::from_millis(1);
+            upstream.send(now, connection, put(id, millis));
+            upstream.flush(now);
+        }
+        assert!(upstream.failed.is_empty(), "the connection was closed");
+
+        let reader = thread::spawn(move || {
+            machine.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+            let mut ids = Vec::new();
+            while ids.last() != Some(&LIVE) {
+                let mut length = [0; 4];
+                machine.read_exact(&mut length).unwrap();
+                let mut frame = vec![0; u32::from_be_bytes(length) as usize];
+                machine.read_exact(&mut frame).unwrap();
+                ids.push(Request::decode(frame.into()).unwrap().id);
+            }
+            ids
+        });
+        while !reader.is_finished() {
+            events.wait(Some(Duration::from_millis(10))).for_each(|event| upstream.handle_event(event));
+            upstream.flush(now);
+        }
+        let ids = reader.join().unwrap();
+        let given_up = ids.iter().take_while(|&&id| id == 0).count();
+        assert!(given_up < 1000, "{given_up} were sent, which is more than the sockets hold");
+        assert_eq!(ids[given_up..], Vec::from_iter(1..=LIVE));
+    }
 }
