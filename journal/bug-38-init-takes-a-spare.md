@@ -1,6 +1,6 @@
 # Bug 38: `init` founded a second cluster on a spare of a live one
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -15,8 +15,13 @@ The thread that applies to the seeds had learnt their cluster, but the code that
 
 Both share one cell, which is set once: by a seed's answer, by an application, or by a founding. A machine that has chosen a cluster refuses `init` for any other, already at its first question.
 
-Before it founds anything, `init` asks each founder for its seeds. Each seed must be a founder, or must say then that it is in no cluster. Its own seeds are asked in turn, since it may be a member that has lost its disk.
+Before it founds anything, `init` asks each founder for its seeds. Each seed must be a founder too. One that is merely waiting may be a member that has lost its disk.
 A machine with neither `--join` nor `--cluster-id` is nobody's spare, and `init` takes it.
+
+## What is left
+
+`init` takes members that have lost their disks if it is run on them, and if all their seeds are among them. They have the same bits as machines that were emptied for a new cluster, and the old cluster calls both alike.
+D49 promises that such calls do not decide an empty machine's cluster, so only `--cluster-id` can tell the two apart. `tests/known-issues/38-init-takes-seeds-that-lost-their-disks.py` shows it.
 
 ## Test
 
@@ -24,17 +29,21 @@ A machine with neither `--join` nor `--cluster-id` is nobody's spare, and `init`
 |---|---|
 | `a_spare_that_is_asking_to_join_a_cluster_founds_no_other` | The spare went on offering itself as a founder |
 | `init_founds_no_cluster_on_a_spare_of_one_that_is_down` | `init` succeeded |
+| `init_founds_no_cluster_on_a_spare_whose_only_seed_has_lost_its_disk` | `init` succeeded |
 
 ## Cost
 
-A cluster cannot be founded while one of its seeds is down, or has an address that the operator's computer cannot reach. To found it on one machine and add the others later, start that one without `--join`.
+A cluster cannot be founded while one of its seeds is down, is left out of the founders, or has an address that the operator's computer cannot reach. To found it on one machine and add the others later, start that one without `--join`.
 Operators' requests gain `Seeds`.
 
 ## Tests that changed
 
-Two rigs founded a cluster on a machine whose seeds did not answer, which is now refused. `Successor` in `other_clusters.rs` has a waiting machine for its seed, in place of a closed port.
+Two rigs founded a cluster on a machine whose seeds did not answer, which is now refused. `Successor` in `other_clusters.rs` has itself under another name for its seed, in place of a closed port.
 `Site.found` in `tests/known-issues/support` gives the founders only each other as seeds at their first start. No assertion changed.
 
 ## Second reading
 
 An independent reader read the shared cell and found no fault, but ran no cases of its own. The check of the seeds came later.
+
+A further reader broke that check on real processes. The cluster was down, and a spare's only seed was its first machine, which had no `--join` and had lost its disk. `init` took the spare, which then called a saved key absent.
+A seed used to pass if it was waiting, and must now be a founder. The same reader found what is left, and founded clusters with TLS as the README says and with `deploy/node.toml`.

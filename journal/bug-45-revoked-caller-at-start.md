@@ -81,3 +81,7 @@ Such a node now takes no request for records, and gives no proxy its list, until
 busy, with no word of which group is down.
 
 The same reader proposed believing only the peers that the node has dialled. Dialling back, and the narrower rights of operators, came of that, and have had no second reading.
+
+A further reader read those two, and found no way past them. Each test failed without its rule. With TLS, a survivor of three that restarted alone still gave the right `status`, admitted a spare, and was recovered.
+The argument for what is left holds: in each case the node has seen the same as an honest caller's node, which D53 or D21 obliges it to serve, or which must be able to found a cluster. Only an empty node's metrics and health checks are a choice.
+Dialling back shows that the name answers at its host, and not that the caller is there. So a stolen key works from anywhere while the machine that it was stolen from still runs.

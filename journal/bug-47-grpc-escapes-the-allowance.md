@@ -50,3 +50,5 @@ An independent reader with one scanner's certificate broke the first fix, by mem
 | Sent one request in frames of 256 bytes on each of 500 connections, and left them idle | 357 | 20, and then closed the connection |
 
 Batches of large values that were never read, and trailers of many small fields, stayed within the allowance. With unread scans the process grew by 335 to 371 MiB, which includes its cache of 64, before it closed the connection. h2 itself closes a connection that sends very many empty or one-byte frames.
+
+A further reader read the second paragraph of the fix and found no fault, but made no new attack. Its three tests failed without it.

@@ -451,3 +451,16 @@ An independent reader checked these changes for bugs 24 and 25.
 | `a_missing_index_or_stamp_is_damage` is two tests | It is stricter. The half about the index is the same. The other still demands the report of damage, and now the whole store and log too |
 | `crashes.rs` expected damage whenever an image had neither file of the stamp | It was **weaker**: a power cut that itself lost both files would have been excused. Damage is now expected only where the test has removed them, and it passes |
 | The simulator's operator gives up leaves with `--doubtful keep` | It is as strict as with the first fix, which always kept such records: the same keys are excused. Those are all the keys beneath a damaged page, so the seeds cannot see a wrong choice among doubtful records, and they never run `drop`. Only the tests of `damage.rs` and `sound_parts.rs` judge that |
+
+## Rigs that founded a cluster on a machine whose seeds did not answer
+
+`init` refuses that since the fix of bug 38. An independent reader checked the two rigs that changed with it.
+
+| Change | Verdict |
+|---|---|
+| `Site.found` gives the founders only each other as seeds | It is as strict. Every later start still names all the machines |
+| `Successor` had a waiting machine for its seed | It was as strict. The reader then made its seed its own address under another name, since a seed must now be a founder. No assertion changed, and nobody else has read that |
+| The expected-to-fail test of bug 38 became `init_founds_no_cluster_on_a_spare_of_one_that_is_down` | It is stricter, since it demands the refusal itself |
+
+Two scripts of an outside review, for bugs 3 and 7, founded their clusters in that way too, and no test ran their cases on real processes. They are now `03-copy-that-ran-alone-rejoins.py` and `07-copy-of-a-lone-machine.py`
+in `tests/known-issues/fixed`, with the same faults, waits and demands. All three cases fail on `61b4a9f`.

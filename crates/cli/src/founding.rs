@@ -93,13 +93,15 @@ async fn applicants(fleet: &Fleet) -> Result<Vec<Applicant>> {
     Ok(applicants.into_values().collect())
 }
 
-/// Fails unless every machine to which the founders' `--join` leads says that it is in no cluster.
+/// Fails unless every machine to which the founders' `--join` leads is a founder too.
 ///
 /// A seed that is silent may belong to a cluster that is down, of which the founder is a spare. One that is waiting may
-/// have lost its disk, so its own seeds are asked in turn.
+/// have lost its disk. Its own seeds are asked in turn, since they may give the better reason.
 async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result {
     let mut waiting: Vec<_> = founders.iter().map(|founder| founder.address.clone()).collect();
     let mut asked: BTreeSet<_> = waiting.iter().cloned().collect();
+    let is_founder = |machine: &Applicant| founders.iter().any(|founder| founder.address == machine.address);
+    let mut left_out = None;
     while !waiting.is_empty() {
         let replies = for_each(&waiting, |address| fleet.ask(address, AdminRequest::Seeds)).await;
         let mut named = Vec::new();
@@ -111,7 +113,12 @@ async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result {
         let replies = for_each(&named, |(_, seed)| fleet.ask(seed, AdminRequest::Roster)).await;
         for ((address, seed), reply) in named.iter().zip(replies) {
             let problem = match reply {
-                Ok(AdminReply::Waiting(_)) => continue,
+                // A seed may be a founder under another name.
+                Ok(AdminReply::Waiting(listed)) if listed.first().is_some_and(is_founder) => continue,
+                Ok(AdminReply::Waiting(_)) => {
+                    left_out.get_or_insert(format!("the --join of {address} names {seed}"));
+                    continue;
+                }
                 Ok(AdminReply::Roster(roster)) => format!("is in cluster {}.", roster.cluster),
                 Ok(_) => return Err(unexpected(seed)),
                 Err(error) => format!("has not said that it is in no cluster:\n{error}"),
@@ -124,7 +131,12 @@ async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result {
         }
         waiting = named.into_iter().map(|(_, seed)| seed).collect();
     }
-    Ok(())
+    left_out.map_or(Ok(()), |naming| {
+        Err(Exit::Refused.because(format!(
+            "{naming}, which is waiting too, but is not among the founders.\nNo cluster was founded, since it may be \
+             a member of one that exists, and have lost its disk. If this is a new cluster, add it to --cluster."
+        )))
+    })
 }
 
 async fn draft(fleet: &Fleet, address: &Address, roster: &Roster) -> Result {

@@ -13,17 +13,14 @@ use crate::support::{BINARY, Cluster, fetch_with, key, rightlink, until};
 struct Successor {
     address: String,
     process: Child,
-    _seed: Option<Box<Successor>>,
 }
 
 impl Successor {
     async fn of(cluster: &Cluster, node: usize) -> Successor {
-        // With a seed, though one that is in no cluster, it does not follow the calls of the old cluster.
-        let spare = cluster.local.nodes().len();
-        let seed = Successor::joining(cluster, spare, &cluster.local.address(spare)).await;
-        let mut successor = Successor::joining(cluster, node, &seed.address).await;
-        successor._seed = Some(Box::new(seed));
-        successor
+        // With a seed, though only itself under another name, it does not follow the calls of the old cluster.
+        let address = cluster.local.address(node);
+        let (_, port) = address.rsplit_once(':').unwrap();
+        Successor::joining(cluster, node, &format!("localhost:{port}")).await
     }
 
     async fn joining(cluster: &Cluster, node: usize, seed: &str) -> Successor {
@@ -33,7 +30,7 @@ impl Successor {
         let mut command = Command::new(BINARY);
         command.args(["node", "--listen", &address, "--join", seed, "--cache-mb", "8", "--dir"]);
         let process = command.arg(dir).stderr(Stdio::null()).spawn().unwrap();
-        let successor = Successor { process, address, _seed: None };
+        let successor = Successor { process, address };
         until("it waits", || successor.run("status").stderr.contains("in no cluster yet")).await;
         successor
     }
@@ -67,6 +64,16 @@ async fn init_founds_no_cluster_on_a_spare_of_one_that_is_down() {
 
     old.local.start(&[0]).unwrap();
     until("the spare has joined", || spare.run("init").stderr.contains("is already in cluster")).await;
+}
+
+#[tokio::test]
+async fn init_founds_no_cluster_on_a_spare_whose_only_seed_has_lost_its_disk() {
+    let old = Cluster::up(3, "");
+    old.local.kill(&[0, 1, 2]).unwrap();
+    let seed = Successor::joining(&old, 0, &old.local.address(0)).await;
+    let spare = Successor::joining(&old, 1, &seed.address).await;
+    spare.run("init").fails(3, "is not among the founders");
+    spare.run("status").fails(3, "in no cluster yet");
 }
 
 #[tokio::test]
