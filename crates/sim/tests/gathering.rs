@@ -1,9 +1,10 @@
 //! Right edges gather on few leaders, spread as the load grows, and move on without their clients paying for it.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rightlink_protocol::roster::Settings;
-use rightlink_protocol::{Limits, MachineId};
+use rightlink_protocol::{Limits, MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
 use rightlink_sim::world::{Crash, Fault, Setup, World};
@@ -31,48 +32,83 @@ fn leaders(world: &mut World, load: &mut Load, rate: u32) -> Result<Vec<MachineI
     Ok(served.into_iter().filter(|(_, writes)| 50 * writes > total).map(|(id, _)| id).collect())
 }
 
-#[test]
-fn edges_spread_within_seconds_of_a_flood_and_gather_again_when_it_has_passed() -> Result<(), Violation> {
-    let mut world = cluster(18, 10 * SECOND)?;
+/// Offers a light load, a flood and a light load again. Demands that `gathered` machines serve the light ones and `spread`
+/// the flood, and that the edges then come to rest, but for `steady_handoffs` in 20 s.
+fn flood(
+    machines: u32,
+    gathered: RangeInclusive<usize>,
+    spread: RangeInclusive<usize>,
+    steady_handoffs: u64,
+) -> Result<(), Violation> {
+    let mut world = cluster(machines, 10 * SECOND)?;
     let (mut load, light, heavy) =
         (Load::new(&mut world, 4).with_depots(20), 4 * BATCH_RATE / 5, 6 * BATCH_RATE);
-    load.offer(&mut world, light, 8 * SECOND)?;
-    assert_eq!(leaders(&mut world, &mut load, light)?.len(), 1);
-
-    load.offer(&mut world, heavy, 4 * SECOND)?;
-    let spread = leaders(&mut world, &mut load, heavy)?;
-    assert!((4..=8).contains(&spread.len()), "{spread:?}");
-
+    let mut demand = |rate, seconds: u32, expected: &RangeInclusive<usize>| {
+        load.offer(&mut world, rate, seconds * SECOND)?;
+        let leaders = leaders(&mut world, &mut load, rate)?;
+        assert!(expected.contains(&leaders.len()), "{leaders:?} after {seconds} s of {rate}");
+        Ok(())
+    };
+    demand(light, 8, &gathered)?;
+    demand(heavy, 4, &spread)?;
     // A short lull changes nothing, since the load may return.
-    load.offer(&mut world, light, 12 * SECOND)?;
-    assert!(leaders(&mut world, &mut load, light)?.len() >= 4);
-    load.offer(&mut world, light, 32 * SECOND)?;
-    assert_eq!(leaders(&mut world, &mut load, light)?.len(), 1);
+    demand(light, 12, &spread)?;
+    demand(light, 32, &gathered)?;
+
     load.offer(&mut world, light, 5 * SECOND)?;
+    let spreads = |world: &World| world.coverage().reached.get(&Moment::SpotOffered).copied();
+    let spreads_before = spreads(&world);
     let steady = load.offer(&mut world, light, 20 * SECOND)?;
-    assert!(steady.handoffs <= 2 && steady.elections == 0, "{steady:?}");
+    assert!(steady.handoffs <= steady_handoffs && steady.elections == 0, "{steady:?}");
+    assert_eq!(spreads(&world), spreads_before, "edges are gathered and spread by turns");
     world.check_history()
 }
 
+/// No leader gathers more than a third of the requests, and whole edges seldom make three equal parts. Each of those
+/// leaders' edges move on for the disks' sake.
+#[test]
+fn edges_spread_within_seconds_of_a_flood_and_gather_again_when_it_has_passed() -> Result<(), Violation> {
+    flood(18, 3..=4, 5..=8, 4 * 2)
+}
+
+/// All groups have the same machines, so several leaders would be no safer than one.
+#[test]
+fn edges_gather_on_one_leader_among_three_machines() -> Result<(), Violation> {
+    flood(3, 1..=1, 3..=3, 2)
+}
+
+/// Eighteen machines make six sets of three, so some set is always free to take the edges that move on.
 #[test]
 fn edges_move_on_to_fill_every_disk_and_clients_hear_of_it_first() -> Result<(), Violation> {
-    let mut world = cluster(9, SECOND / 4)?;
+    let mut world = cluster(18, SECOND / 4)?;
     let mut load = Load::new(&mut world, 8).with_depots(4);
     load.offer(&mut world, BATCH_RATE, 10 * SECOND)?;
-    let report = load.offer(&mut world, BATCH_RATE, 40 * SECOND)?;
+    let report = load.offer(&mut world, BATCH_RATE, 80 * SECOND)?;
     // Unless they are told, each of the eight clients is forwarded once for each edge that moves.
-    let forwards = (report.hops - 1.0) * report.goodput * 40.0;
+    let forwards = (report.hops - 1.0) * report.goodput * 80.0;
     assert!(
         report.handoffs > 20 && forwards < 2.0 * report.handoffs as f64,
         "{forwards} forwards: {report:?}"
     );
+    assert_disks_are_even(&mut world)
+}
 
+/// Each set of three machines has its share of the edges, so these have nowhere to move on to.
+#[test]
+fn every_disk_fills_where_the_edges_are_already_everywhere() -> Result<(), Violation> {
+    let mut world = cluster(9, SECOND / 4)?;
+    Load::new(&mut world, 8).with_depots(4).offer(&mut world, BATCH_RATE, 50 * SECOND)?;
+    assert_disks_are_even(&mut world)
+}
+
+/// Demands that every machine holds about the mean, and that little was copied to bring that about.
+fn assert_disks_are_even(world: &mut World) -> Result<(), Violation> {
     let statuses: Vec<_> =
         world.machines().into_iter().map(|id| world.machine(id).unwrap().status()).collect();
     let bytes: Vec<u64> =
         statuses.iter().map(|status| status.replicas.iter().map(|replica| replica.bytes).sum()).collect();
     let copied: u64 = statuses.iter().map(|status| status.counters.handoff_bytes).sum();
-    let mean = bytes.iter().sum::<u64>() / 9;
+    let mean = bytes.iter().sum::<u64>() / bytes.len() as u64;
     assert!(copied < mean, "{copied} bytes were copied");
     assert!(bytes.iter().all(|&bytes| 2 * bytes > mean && 2 * bytes < 3 * mean), "{bytes:?}");
     world.check_history()
@@ -83,9 +119,7 @@ fn edges_leave_a_group_that_has_lost_a_member() -> Result<(), Violation> {
     let mut world = cluster(9, 10 * SECOND)?;
     let mut load = Load::new(&mut world, 4).with_depots(20);
     load.offer(&mut world, BATCH_RATE, 5 * SECOND)?;
-    let [victim] = leaders(&mut world, &mut load, BATCH_RATE)?[..] else {
-        panic!("the edges are not gathered")
-    };
+    let victim = leaders(&mut world, &mut load, BATCH_RATE)?[0];
     let roster = world.machine(victim).unwrap().roster().clone();
     let led = roster.groups.values().filter(|group| group.members.len() == 3 && group.members[0] == victim);
     let mates: Vec<MachineId> = led.flat_map(|group| group.members.clone()).collect();

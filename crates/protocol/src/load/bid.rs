@@ -46,6 +46,8 @@ pub enum Reason {
     Following,
     /// The run is empty, and a bulk load is about to fill it.
     Scatter,
+    /// The run is an edge, and too many edges depend on two of the giver's machines.
+    Disperse,
 }
 
 /// Why a giver offers a run, and what would go with it.
@@ -61,7 +63,8 @@ pub struct Bid {
 impl Bid {
     /// Returns whether an edge or a few hot leaves are offered, which bring requests and next to no data.
     pub fn is_for_spot(&self) -> bool {
-        matches!(self.reason, Reason::Gather | Reason::Spread | Reason::MoveOn) && self.bytes == 0.0
+        matches!(self.reason, Reason::Gather | Reason::Spread | Reason::MoveOn | Reason::Disperse)
+            && self.bytes == 0.0
     }
 }
 
@@ -118,6 +121,7 @@ impl Scale {
                 bid.bytes == 0.0 && is_clear_gain(giver.rate, LOPSIDED * (receiver.rate + bid.rate))
             }
             Reason::Spread => receiver.takes_edges && is_clear_gain(giver.strain(), strain_after),
+            Reason::Disperse => receiver.takes_edges && strain_after <= self.batch_rate,
             Reason::MoveOn => {
                 receiver.takes_edges
                     && receiver.leader != giver.leader

@@ -39,6 +39,8 @@ pub struct Load {
     pub leader: MachineId,
     /// Requests a second.
     pub rate: f32,
+    /// Those of them that read leaves in which nothing has lately been written. Only a group with edges counts them.
+    pub old_reads: f32,
     /// Whether its writes arrive at right edges, or it has agreed to take some.
     pub has_edges: bool,
     /// Of the leader's machine.
@@ -160,6 +162,11 @@ impl Load {
         self.burden.strain_with(0.0)
     }
 
+    /// Returns the requests a second that arrive at the group's edges, if it has any.
+    pub fn edge_rate(&self) -> f32 {
+        (self.rate - self.old_reads).max(0.0)
+    }
+
     /// As it would be with so many more requests a second and bytes, or fewer.
     pub fn shifted(mut self, rate: f32, bytes: f32) -> Load {
         self.rate = (self.rate + rate).max(0.0);
@@ -198,6 +205,7 @@ pub mod tests {
             group,
             leader,
             rate,
+            old_reads: 0.0,
             has_edges,
             burden,
             fullness,

@@ -7,13 +7,17 @@
 //!   rest below [`Limits::batch_rate`], keep their edges, and the rest give theirs to those.
 //! - **Spread.** A leader under more than [`Limits::most_strain`] gives edges to active leaders that have room, and
 //!   then to idle ones.
+//! - **Disperse.** However light the load, a leader gives edges to groups of other machines while the loss of two of its
+//!   own group's would stop too many ([`Exposure`]). Neither gathering nor moving on may bring that about again.
 //! - **Move on.** A leader gives all its edges to an idle group, for one of the causes in [`Departure`].
 //!
-//! Under a steady load the first two come to rest. Gathering moves an edge only to a busier leader, and stops well short
-//! of the strain at which spreading begins. Spreading only lowers the greater of two strains.
+//! Under a steady load the first three come to rest. Gathering moves an edge only to a busier leader, and stops well short
+//! of the strain at which spreading begins. Spreading only lowers the greater of two strains, and dispersing the greater
+//! of two exposures.
 //!
 //! Everything here is a function of the reports that gossip has brought, and changes nothing.
 
+mod exposure;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +26,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_tree::GroupId;
 
+use self::exposure::Exposure;
 use super::{Bid, Load, Loads, Reason, SPREAD_ABOVE, Scale};
 use crate::roster::{REPLICAS, Roster};
 use crate::{Limits, MachineId};
@@ -54,17 +59,24 @@ pub struct Placement<'a> {
     scale: &'a Scale,
     /// The groups that have edges. They are in descending order of their machines' rates.
     active: Vec<Load>,
+    exposure: Exposure<'a>,
 }
 
 impl<'a> Placement<'a> {
     pub fn new(loads: &'a Loads, roster: &'a Roster, scale: &'a Scale) -> Placement<'a> {
         let mut active: Vec<Load> = loads.iter().filter(|load| load.has_edges).collect();
         active.sort_by(|a, b| b.burden.rate.total_cmp(&a.burden.rate));
-        Placement { loads, roster, scale, active }
+        let exposure = Exposure::new(&active, roster);
+        Placement { loads, roster, scale, active, exposure }
     }
 
-    /// Returns one group for each active leader that should keep its edges.
-    fn keepers(&self) -> Vec<Load> {
+    /// Returns whether `receiver` should take what `bid` offers, by its load and by what two failures would then stop.
+    pub fn favours(&self, bid: &Bid, receiver: &Load) -> bool {
+        self.scale.favours(bid, receiver) && self.exposure.allows(bid, receiver.group)
+    }
+
+    /// Returns one group for each active leader that should keep its edges, if each has `room_in` it for others'.
+    fn keepers(&self, room_in: impl Fn(&Load) -> f32) -> Vec<Load> {
         let mut rate_left: f32 = self.active.iter().map(|load| load.rate).sum();
         let (mut keepers, mut room) = (Vec::<Load>::new(), 0.0);
         for load in &self.active {
@@ -76,7 +88,7 @@ impl<'a> Placement<'a> {
                 let siblings = self.active.iter().filter(|sibling| sibling.leader == load.leader);
                 let keeper =
                     siblings.min_by_key(|sibling| (!sibling.takes_edges, sibling.group)).unwrap_or(load);
-                room += self.room(keeper);
+                room += room_in(keeper);
                 keepers.push(*keeper);
             }
             rate_left -= load.rate;
@@ -93,13 +105,15 @@ impl<'a> Placement<'a> {
     /// Chooses where an edge goes if the giver is not among those that keep theirs. Many leaders choose at once, so each
     /// draws in proportion to the room.
     pub fn gatherer(&self, bid: &Bid, rng: &mut Rng) -> Option<Load> {
-        let mut keepers = self.keepers();
+        let safe_room = |load: &Load| self.exposure.room(bid.giver.group, load.group).max(0.0);
+        let room_in = |load: &Load| self.room(load).min(safe_room(load));
+        let mut keepers = self.keepers(room_in);
         if keepers.iter().any(|keeper| keeper.leader == bid.giver.leader) {
             keepers.retain(|keeper| keeper.leader == bid.giver.leader);
         }
-        let willing = keepers.into_iter().filter(|keeper| self.scale.favours(bid, keeper));
+        let willing = keepers.into_iter().filter(|keeper| self.favours(bid, keeper));
         // The least of exponential variates falls to each in proportion to its rate.
-        let drawn = willing.map(|keeper| (-rng.f32().ln() / self.room(&keeper), keeper));
+        let drawn = willing.map(|keeper| (-rng.f32().ln() / room_in(&keeper), keeper));
         drawn.min_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, keeper)| keeper)
     }
 
@@ -117,10 +131,29 @@ impl<'a> Placement<'a> {
         let roomy =
             active.iter().filter(|load| load.has_edges && strain_after(load) <= self.scale.batch_rate);
         let least_strained = |a: &&Load, b: &&Load| (a.strain() + a.rate).total_cmp(&(b.strain() + b.rate));
-        let may_add_leader = !self.loads.is_mostly_congested() || self.keepers().len() < REPLICAS;
+        let may_add_leader =
+            !self.loads.is_mostly_congested() || self.keepers(|load| self.room(load)).len() < REPLICAS;
         (roomy.min_by(least_strained).copied())
             .or_else(|| self.best_idle(idle.into_iter().filter(|_| may_add_leader), None, rng))
             .or_else(|| active.iter().min_by(least_strained).copied())
+    }
+
+    /// Returns whether too many edges depend on two of the machines of `own`, and some other group would be safer.
+    pub fn should_disperse(&self, own: &Load) -> bool {
+        let bid = Bid { reason: Reason::Disperse, giver: *own, rate: 0.0, bytes: 0.0 };
+        self.exposure.is_excessive(own.group) && self.loads.iter().any(|load| self.favours(&bid, &load))
+    }
+
+    /// Chooses where an edge is dispersed to: an active group whose machines have room for it, or else an idle one, or
+    /// else the group whose machines are least exposed.
+    pub fn refuge(&self, bid: &Bid, rng: &mut Rng) -> Option<Load> {
+        let room_in = |load: &Load| self.exposure.room(bid.giver.group, load.group);
+        let safest = |a: &Load, b: &Load| room_in(a).total_cmp(&room_in(b)).then(a.rate.total_cmp(&b.rate));
+        let willing: Vec<Load> = self.loads.iter().filter(|load| self.favours(bid, load)).collect();
+        let roomy = || willing.iter().copied().filter(|load| bid.rate <= room_in(load));
+        (roomy().filter(|load| load.has_edges).max_by(safest))
+            .or_else(|| self.best_idle(roomy(), None, rng))
+            .or_else(|| willing.iter().copied().max_by(safest))
     }
 
     /// Chooses the group to which all the edges of `own` go, if `cause` holds and some group would cure it.
@@ -159,7 +192,7 @@ impl<'a> Placement<'a> {
                 || load.burden.cores >= own.burden.cores
         };
         let bid = Bid { reason: Reason::MoveOn, giver: *own, rate: own.rate, bytes: 0.0 };
-        let willing = self.loads.iter().filter(|load| self.scale.favours(&bid, load));
+        let willing = self.loads.iter().filter(|load| self.favours(&bid, load));
         let best = self.best_idle(willing.filter(is_large_enough).filter(is_cure), Some(own.group), rng);
         best.map(|load| load.group)
     }

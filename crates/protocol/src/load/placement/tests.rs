@@ -89,6 +89,7 @@ impl Cluster {
                 group,
                 leader,
                 rate: edges.map_or(0.0, |(rates, _)| rates.iter().sum()),
+                old_reads: 0.0,
                 has_edges: edges.is_some(),
                 burden: Burden {
                     rate: machine_rates.get(&leader).copied().unwrap_or(0.0),

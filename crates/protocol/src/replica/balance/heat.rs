@@ -111,7 +111,7 @@ impl Heat {
     /// Shares out the group's requests over the places that it still serves.
     pub fn map(&self, load: &Load, window: Duration, in_a_hurry: bool, nodes: &Nodes) -> HeatMap {
         let long_ago = if in_a_hurry { LONG_AGO_IN_A_HURRY } else { LONG_AGO };
-        let remembered = window * self.samples.first().map_or(1, |oldest| oldest.age.max(1));
+        let remembered = self.remembered(window);
         let edges = self.edges();
         let mut places = self.places(&edges);
         places.retain(|(fences, _)| nodes.serves(Level::LEAF, fences.top()));
@@ -144,6 +144,25 @@ impl Heat {
         let writes = self.samples.iter().filter(|sample| sample.is_write && sample.age <= LATELY);
         let at_edges = writes.clone().filter(|write| edges.binary_search(&&write.leaf.high).is_ok());
         at_edges.count() as f32 > EDGE_SHARE * writes.count() as f32
+    }
+
+    /// Returns the reads a second of keys that were in no leaf that has been written lately.
+    pub fn old_reads(&self, window: Duration) -> f32 {
+        // An edge keeps its high key, and its oldest sample has the lowest low key.
+        let mut written: BTreeMap<&High, &Key> = BTreeMap::new();
+        for write in self.samples.iter().filter(|sample| sample.is_write) {
+            written.entry(&write.leaf.high).or_insert(&write.leaf.low);
+        }
+        let is_old = |sample: &&Sample| {
+            written.range::<&High, _>(&sample.leaf.high..).next().is_none_or(|(_, &low)| sample.key < *low)
+        };
+        let reads: f32 = self.samples.iter().filter(is_old).map(|read| read.weight).sum();
+        reads / self.remembered(window).as_secs_f32()
+    }
+
+    /// Returns how far back the samples go.
+    fn remembered(&self, window: Duration) -> Duration {
+        window * self.samples.first().map_or(1, |oldest| oldest.age.max(1))
     }
 
     /// The high keys, ascending, of the leaves in which writes go on arriving. A leaf that an edge has left

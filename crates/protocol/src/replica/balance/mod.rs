@@ -32,7 +32,7 @@ use crate::Time;
 use crate::admin::Chore;
 use crate::env::Env;
 use crate::health::Condition;
-use crate::load::{Bid, Departure, Load, NEGLIGIBLE, Reason, Scale};
+use crate::load::{Bid, Departure, Load, NEGLIGIBLE, Placement, Reason, Scale};
 use crate::ops::handoff::{Giver, Run};
 use crate::ops::{Command, Proposals};
 use crate::roster::is_roster_group;
@@ -152,7 +152,8 @@ impl Balancer {
         let scale = Scale::new(&env.loads, &env.roster, &env.limits);
         let has_room = bid.bytes == 0.0 || self.intake_bytes + bid.bytes <= INTAKE_BYTES;
         let own = Load { takes_edges: own.takes_edges && self.tenure.takes_edges(env), ..own };
-        if !has_room || !(scale.favours(bid, &own) || self.tenure.continues_move(bid)) {
+        let is_favoured = Placement::new(&env.loads, &env.roster, &scale).favours(bid, &own);
+        if !has_room || !(is_favoured || self.tenure.continues_move(bid)) {
             return false;
         }
         if bid.is_for_spot() {
@@ -258,6 +259,7 @@ impl Balancer {
             mate => mate.is_some_and(|mate| mate.condition < Condition::Faulty),
         };
         let has_edges = !self.arriving.is_empty() || self.heat.has_edges(&core.state.nodes);
+        let old_reads = if has_edges { self.heat.old_reads(env.limits.balance_window) } else { 0.0 };
         let is_sound = members.iter().all(is_fit);
         if !self.bulk_ranges.is_empty() {
             self.tenure.forget_peak(env);
@@ -275,6 +277,7 @@ impl Balancer {
             group,
             leader,
             rate,
+            old_reads,
             has_edges,
             burden,
             fullness,
@@ -311,6 +314,9 @@ impl Balancer {
         } else if is_settled && !is_overloaded && own.strain() > planner.scale.most_strain() {
             // It bears its load with ease, but has too great a share of the cluster's edges.
             planner.spread_spots(&self.heat_map(false, &planner), self.arriving.busiest_rate());
+        }
+        if is_settled && planner.offers.is_empty() && planner.should_disperse() {
+            planner.disperse_edges(&self.heat_map(false, &planner));
         }
         if is_settled && planner.offers.is_empty() {
             let is_surplus = self.tenure.may_gather(planner.env) && planner.has_cause(Reason::Gather);

@@ -11,6 +11,8 @@ use crate::ops::handoff::Run;
 use crate::state::GroupState;
 
 const SPOTS_PER_WINDOW: usize = 32;
+/// An edge with more than this share of its group's is not dispersed, since it would be as great a risk elsewhere.
+const INDIVISIBLE: f32 = 2.0 / 3.0;
 /// A run is worth so many times as much if it joins the receiver's extent, and if it at least leaves the giver's in one piece.
 const JOINS_EXTENT: f32 = 8.0;
 const KEEPS_EXTENT: f32 = 3.0;
@@ -58,6 +60,27 @@ impl Planner<'_> {
         for edge in heat.edges() {
             let bid = self.bid(Reason::Gather, edge.rate, 0);
             if let Some(receiver) = self.receiver(&bid) {
+                self.give_spot(edge, receiver.group, bid);
+            }
+        }
+    }
+
+    /// Returns whether too many edges depend on two of this group's machines, and some other group would be safer.
+    pub fn should_disperse(&self) -> bool {
+        Placement::new(&self.env.loads, &self.env.roster, &self.scale).should_disperse(&self.own())
+    }
+
+    /// Gives edges to groups of other machines, for as long as too many depend on two of this group's. They are taken at
+    /// random, so that the busy depots do not all leave and the many quiet ones stay.
+    pub fn disperse_edges(&mut self, heat: &HeatMap) {
+        let greatest_rate = INDIVISIBLE * self.own().edge_rate();
+        let mut edges: Vec<&Spot> = heat.edges().filter(|edge| edge.rate <= greatest_rate).collect();
+        self.env.rng.shuffle(&mut edges);
+        for edge in edges {
+            let bid = self.bid(Reason::Disperse, edge.rate, 0);
+            if self.should_disperse()
+                && let Some(receiver) = self.receiver(&bid)
+            {
                 self.give_spot(edge, receiver.group, bid);
             }
         }
@@ -158,6 +181,7 @@ impl Planner<'_> {
         self.env.moments |= match bid.reason {
             Reason::Gather => Moment::EdgeOfferedToGather,
             Reason::MoveOn => Moment::EdgeOfferedToSuccessor,
+            Reason::Disperse => Moment::SpotOffered,
             Reason::Spread if spot.is_some() => Moment::SpotOffered,
             Reason::Spread => Moment::WarmRunOffered,
             Reason::Fuller | Reason::Following | Reason::Scatter => Moment::ColdRunOffered,
@@ -167,12 +191,13 @@ impl Planner<'_> {
         self.offers.push(Offer { run: Run { level: Level::LEAF, fences }, receiver, bid, spot });
     }
 
-    /// Chooses the receiver of an edge that is to be gathered, of requests that are to be spread, or of cold data.
+    /// Chooses the receiver of an edge that is to be gathered or dispersed, of requests that are to be spread, or of cold data.
     fn receiver(&mut self, bid: &Bid) -> Option<Load> {
         let placement = || Placement::new(&self.env.loads, &self.env.roster, &self.scale);
         match bid.reason {
             Reason::Gather => placement().gatherer(bid, &mut self.env.rng),
             Reason::Spread => placement().reliever(bid, &mut self.env.rng),
+            Reason::Disperse => placement().refuge(bid, &mut self.env.rng),
             _ => {
                 let willing = self.env.loads.iter().filter(|load| self.scale.favours(bid, load));
                 willing

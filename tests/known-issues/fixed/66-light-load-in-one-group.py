@@ -1,11 +1,10 @@
-"""Under a light load, the right edges of all 200 depots sit in one group of twelve machines' 24. When two of those
-machines die, every depot's new scans are refused, although ten machines are up. Exits with 1 if more than half of
-the depots are refused.
+"""Twelve machines carry a light load of 200 depots, and two of the three that hold the most right edges die. At least
+half of the depots must still be able to store a new scan.
 
 In the control, two machines of another group die.
 """
 
-# fails sometimes
+# passes
 # passes: control
 
 import collections

@@ -1,0 +1,114 @@
+//! However light the load, the loss of two machines does not stop every depot (bug 66).
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use fastrand::Rng;
+use rightlink_protocol::MachineId;
+use rightlink_protocol::roster::Settings;
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, World};
+use rightlink_tree::Level;
+use rightlink_wire::{Op, Write};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A new cluster with the real limits, and depots that are equally busy. Their keys hold the time.
+struct Depots {
+    world: World,
+    client: ClientNo,
+    rng: Rng,
+    count: usize,
+    /// How many times the first key of the first depot is read for each insert.
+    old_reads: u32,
+}
+
+impl Depots {
+    fn new(machines: u32, count: usize) -> Result<Depots, Violation> {
+        let settings = Settings { leaf_records: 32, ..Settings::default() };
+        let mut world = World::new(Setup { machines, settings, ..Setup::default() });
+        world.await_groups()?;
+        let client = world.add_client(ClientKind::Smart(world.machines()));
+        Ok(Depots { world, client, rng: Rng::with_seed(1), count, old_reads: 0 })
+    }
+
+    fn next_key(&self, depot: usize) -> Bytes {
+        let micros = (self.world.now() - rightlink_protocol::Time::ZERO).as_micros() as u64;
+        [&(depot as u32).to_be_bytes()[..], &micros.to_be_bytes()].concat().into()
+    }
+
+    fn insert(&mut self, depot: usize) {
+        let write = Write::Put { key: self.next_key(depot), value: Bytes::from_static(&[7; 16]) };
+        self.world.submit(self.client, Op::Write { id: None, write }, 5 * SECOND);
+    }
+
+    /// Inserts `rate` records a second, none of which may fail.
+    fn work(&mut self, rate: u32, seconds: u32) -> Result<(), Violation> {
+        for _ in 0..rate * seconds {
+            let depot = self.rng.usize(..self.count);
+            self.insert(depot);
+            for _ in 0..self.old_reads {
+                self.world.submit(self.client, Op::Get { key: Bytes::from_static(&[0]) }, 5 * SECOND);
+            }
+            self.world.run_for(SECOND / rate)?;
+        }
+        assert!(self.world.take_all_ended().iter().all(|ended| ended.result.is_ok()));
+        Ok(())
+    }
+
+    /// Returns the two machines whose loss would stop the most depots, and how many those are.
+    fn worst_pair(&mut self) -> Result<([MachineId; 2], usize), Violation> {
+        let mut stopped = BTreeMap::<_, usize>::new();
+        for depot in 0..self.count {
+            let key = self.next_key(depot);
+            let Some(edge) = self.world.node_at(Level::LEAF, &key)? else { continue };
+            let members = self.world.roster().members_of(edge.fact.group);
+            for pair in members.iter().flat_map(|&one| members.iter().map(move |&other| [one, other])) {
+                *stopped.entry(pair).or_default() += usize::from(pair[0] < pair[1]);
+            }
+        }
+        Ok(stopped.into_iter().max_by_key(|&(_, depots)| depots).expect("some group has an edge"))
+    }
+
+    /// Works until the edges have been found, and then demands for a minute that no two machines hold more than `most`.
+    fn demand_at_most(&mut self, most: usize, rate: u32) -> Result<(), Violation> {
+        self.work(rate, 20)?;
+        for _ in 0..20 {
+            self.work(rate, 3)?;
+            let (pair, stopped) = self.worst_pair()?;
+            assert!(stopped <= most, "the loss of {pair:?} would stop {stopped} of {} depots", self.count);
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn most_depots_insert_after_the_worst_loss_of_two_machines_in_twelve() -> Result<(), Violation> {
+    let mut depots = Depots::new(12, 40)?;
+    depots.demand_at_most(20, 200)?;
+    for machine in depots.worst_pair()?.0 {
+        depots.world.inject(Fault::Crash(machine, Crash::Kill))?;
+    }
+    depots.world.run_for(2 * SECOND)?;
+    (0..40).for_each(|depot| depots.insert(depot));
+    depots.world.run_for(6 * SECOND)?;
+    let served = depots.world.take_all_ended().iter().filter(|ended| ended.result.is_ok()).count();
+    assert!(served >= 20, "{served} of 40 depots could insert");
+    Ok(())
+}
+
+/// Six machines form two sets of three, so a half is the least that two of them can hold. Among four or five, every two
+/// groups share a machine.
+#[test]
+fn a_third_of_the_depots_outlive_any_two_machines_of_a_few() -> Result<(), Violation> {
+    (4..=6).try_for_each(|machines| Depots::new(machines, 30)?.demand_at_most(20, 200))
+}
+
+/// The group that serves the old reads has most of the requests, wherever the edges are.
+#[test]
+fn reads_of_old_keys_do_not_hide_where_the_edges_are() -> Result<(), Violation> {
+    let mut depots = Depots::new(12, 16)?;
+    depots.old_reads = 5;
+    depots.demand_at_most(10, 100)
+}

@@ -1,0 +1,48 @@
+# Bug 66: every depot's edge could sit in one group
+
+Status: fixed
+
+## How it showed
+
+An outside review ran 3,000 operations a second for 200 depots on twelve machines, and killed two of them. No depot could store a new scan, although ten machines were up.
+
+## Cause
+
+A leader [gathered](gathering-edges.md) edges until it had 24,000 requests a second, and only a cluster of 100 machines or more kept several leaders active. Taking the gathering out would not have been enough.
+A new cluster begins with every key in one group, and nothing but overload divided its edges. Nor would several leaders have been enough, since six groups share the same three machines.
+
+## Fix
+
+Balancing now counts what the loss of each *pair* of machines would stop: the requests at the edges of all the groups that have both (`load/placement/exposure.rs`).
+
+- While a pair has clearly more than a third of them, its groups give edges to groups of other machines, for as long as that is a clear gain.
+- No edge is gathered beyond that third, and edges do not move on to machines that would be clearly more exposed than both that and the giver's.
+- Reads of old keys are left out of the count. One much-read old leaf would otherwise make all the edges look like a small share.
+
+Edges still leave a group that has lacked a member for five seconds, whatever that does to the shares, since any sound group is safer.
+
+In the simulator, with equally busy depots, the worst pair came to hold this share of the edges:
+
+| Machines | 4 | 5 | 6 | 7 | 9 | 12 | 30 |
+|---|---|---|---|---|---|---|---|
+| Share, in percent | 57 to 62 | 45 to 47 | 50 to 52 | 40 to 42 | 35 | 35 to 41 | 32 to 35 |
+
+## What it does not do
+
+- It divides requests, and not depots. Where depots differ greatly, many quiet ones can share a group.
+- An edge that is written less than about once a second seldom shows in the samples, and moves only with the cold data around it. A new cluster with only such depots stays in one group until it has a few dozen leaves.
+  With 60 depots and leaves of 32 records, the worst pair held 51% after 36 s of 20 inserts a second, and 66% after 102 s of 5 a second.
+- The margin for noise grows as the load falls. With 16 depots and 40 inserts a second, the worst pair kept a half.
+- Two groups can choose the same machines at the same moment. The excess is dispersed again some seconds later.
+
+## Tests
+
+`sim/tests/dispersal.rs` has three tests, which all fail without the fix. `tests/known-issues/fixed/66-light-load-in-one-group.py` is the case that first showed the bug.
+Three tests that demanded a single leader were [replaced](replaced-tests.md#edges-are-dispersed-bug-66).
+
+## Cost
+
+- **Speed.** From four machines up, a load below about 72,000 operations a second has up to four active leaders where it had one to three, so its batches are smaller. Placement among three machines is unchanged. We have not measured what that costs in processor time or latency.
+- **Handoffs.** Each active group's edges move on by themselves, so a light load makes more of them: 6 in 20 s in one test, where there were at most 2.
+- **Disks.** Where every set of three machines has edges, they seldom move on, and unequal depots are evened out by copying cold data. In the test of nine machines the fullest disk had 1.38 times the mean.
+- **Protocol.** A group's report has a new field, `old_reads`, and an offer has a new reason, `Disperse`. Neither is stored, and the format's number stays, but this build cannot run in one cluster with an earlier one.
