@@ -1,0 +1,37 @@
+# Bug 73: what large clusters refused, and their restarts from the root
+
+Status: partly fixed
+
+## How it showed
+
+Our own large runs showed four things, and nobody had reproduced any of them.
+
+1. Under overload, searches restarted from the root: 427 in one run on [300 nodes](three-hundred-nodes.md), and 52 among 300 million requests on sixty machines.
+2. Once, 203 of 600 first lookups through emptied machines failed on [1,000 nodes](many-light-nodes.md).
+3. 300 nodes refused 0.012% of a full load, and far more after a busy host failed.
+4. Once, `local up` failed at once for no known reason.
+
+## Restarts from the root
+
+**Cause.** The simulator shows them as soon as edges move while syncs take 300 ms, or while 60 machines share one core. A leaf is then between two groups for more than half a second. A search that had its forwarding fact asked the
+receiver only during the first half second of its own life, which queues alone could use up. After that it forgot all that it had tried, and asked the leaf's ancestors again, which knew less than it did.
+
+**Fix.** A search that has followed a forwarding fact keeps its trail, and asks the receiver again (`routing/search.rs`). It still turns to a survey after three fruitless rounds, in case the giver is down.
+With 18 machines on those disks and 24,000 requests from clients that keep no routes, the restarts fell from 3,010 to none, and the most hops of one request from 93 to 56. About as many requests ran out of time as before, since the leaf arrives no sooner.
+We cannot say that this was the only cause in the large runs, which we have not repeated. A search still begins again if it has no lead at all, as just after a whole cluster has restarted.
+
+**Tests.** The script `rule4-search-outwaits-a-slower-handoff` and `sim/tests/slow_handoffs.rs`. Without the fix they count 3 and 32 restarts.
+
+**Cost.** None that we know of. No format or message changed.
+
+## What is left
+
+We tried to show the second and third in the simulator, and **could not**.
+
+- **First lookups.** A sixth of the machines were emptied, and 3 s later 600 old keys were looked up through them. None failed on 60, 120 or 300 machines: after a light load, on too few cores, or with syncs of a second.
+  But a simulated machine that is emptied still has a roster, so this does not try the joining of a real one. `tests/known-issues/73-cold-lookups-fail.py` does, on 60 nodes, and has never failed either.
+- **A host that fails at full load.** Eighteen machines, whose peak was about 20,000 requests a second, lost the power of their busiest at 6,000, 12,000 and 18,000. No request failed, then or when it returned.
+  At 22,000 and 26,000 they refused requests before the failure too, and at 26,000 what they served fell to 12,700 a second after the machine's return, which we have not explained.
+  The simulator has no limit on a host's network, and its clients are pipelined. The real scanners sent one request at a time, and refused what they could not send in time.
+
+We did not look into the fourth.
