@@ -430,6 +430,9 @@ These are the verdicts of a reader who wrote none of the changes.
 
 ## Images beside lost disks, and tokens (bugs 3, 5 and 63)
 
+Two tests of `roster_proof.rs` lose a disk in a power cut, and demand that its mates need no word, or only that for a roster. They now run with trusted watermarks, since by default the mates need the word for their disks, which covers both.
+They are as strict about the roster. They are **weaker** about service with default settings, which is the wider bug 64. Only their editor has checked that.
+
 An independent reader checked these changes, which [bug 5](bug-05-restored-image.md#tests-that-changed) and [bug 63](bug-63-refusal-after-a-clean-stop.md#tests-that-changed) describe.
 
 | Change | Verdict |

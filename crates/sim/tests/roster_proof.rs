@@ -15,7 +15,16 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// Returns the cluster, a majority of its first group, and all the other machines.
 fn cluster(machines: u32) -> Result<(World, Vec<MachineId>, Vec<MachineId>)> {
-    let mut world = World::new(Setup { machines, ..Setup::default() });
+    cluster_with(Setup { machines, ..Setup::default() })
+}
+
+/// By default, machines that reboot beside a lost disk need the word for their disks, which would cover their rosters too.
+fn with_trusted_watermarks() -> Setup {
+    Setup { machines: 5, trusts_watermarks: true, ..Setup::default() }
+}
+
+fn cluster_with(setup: Setup) -> Result<(World, Vec<MachineId>, Vec<MachineId>)> {
+    let mut world = World::new(setup);
     world.await_groups()?;
     let pair = world.roster().members_of(FIRST_GROUP)[..2].to_vec();
     let others = world.machines().into_iter().filter(|id| !pair.contains(id)).collect();
@@ -115,7 +124,7 @@ fn a_machine_whose_disk_has_forgotten_a_recovery_is_no_witness() -> Result {
 
 #[test]
 fn a_lost_disk_holds_nothing_up_if_its_watermark_knows_of_no_recovery() -> Result {
-    let (mut world, pair, others) = cluster(5)?;
+    let (mut world, pair, others) = cluster_with(with_trusted_watermarks())?;
     let all = world.machines();
     all.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::PowerCut)))?;
     world.inject(Fault::Injure(others[0], Injury::Wipe))?;
@@ -126,7 +135,7 @@ fn a_lost_disk_holds_nothing_up_if_its_watermark_knows_of_no_recovery() -> Resul
 /// Once the new computer has passed, its watermark makes it a witness.
 #[test]
 fn a_machine_with_neither_data_nor_a_watermark_takes_one_word_and_no_second() -> Result {
-    let (mut world, _, others) = cluster(5)?;
+    let (mut world, _, others) = cluster_with(with_trusted_watermarks())?;
     let all = world.machines();
     let cut_power =
         |world: &mut World| all.iter().try_for_each(|&id| world.inject(Fault::Crash(id, Crash::PowerCut)));
