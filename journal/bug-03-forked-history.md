@@ -1,6 +1,6 @@
 # Bug 3: a replica with another history kept its wrong leaves, and led
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -20,6 +20,9 @@ reports as an empty disk, tells the copies nothing, and is never dropped or over
 
 Each edition of the roster is signed with the same hash (`roster/ancestry.rs`). Rosters that have forked never replace each other, and the machine that started later stands aside.
 
+A machine that first returns after its groups were removed has no mate to be compared with. So the roster keeps the hashes of the last terms of each log that was handed over or salvaged (`roster/endings.rs`), and a replica
+with records is dropped only if those cover all that it knows to be committed.
+
 ## Test
 
 `races::forks` runs two histories from one backup. Each test was seen to fail without its part of the fix. Independent readers found the faults of the second to the fifth row.
@@ -31,23 +34,23 @@ Each edition of the roster is signed with the same hash (`roster/ancestry.rs`). 
 | The replica was dropped or overwritten | `a_kept_replica_is_not_dropped_when_another_takes_its_seat`, `a_kept_replica_outlives_a_restart_and_the_removal_of_its_group`, `a_replica_whose_group_was_removed_before_they_could_be_compared_is_kept_too`, `a_member_that_missed_many_terms_is_kept_if_it_has_another_history_and_catches_up_if_not`, `a_former_member_that_is_too_old_to_compare_is_kept` |
 | The other roster spread, or a confirmed change had no effect | `a_roster_of_another_history_neither_spreads_nor_is_replaced`, `a_rosters_group_that_is_behind_the_roster_of_its_machines_has_lost_data` |
 | A mate that rebooted was never proven, even by `vouch` | `a_kept_replica_does_not_hold_up_a_mate_that_reboots`, `an_operator_can_choose_a_history_after_a_witness_has_reported_the_other` |
+| A replica that returned after a drain or an accepted loss was dropped | `a_disk_that_returns_after_a_drain_keeps_a_retired_group_if_it_has_another_history`, `tests/known-issues/fixed/03-other-history-outlives-a-loss.py` |
 | The copies took in the other history's tree | `what_a_kept_replica_knows_of_the_tree_reaches_no_copy` |
 
 `tests/known-issues/fixed/03-*` show the roster and the reboot on real processes. A reader found no way for the hashes of two honest replicas to differ, and nor did seeds 50000 to 50499 with a panic on any difference.
 
-## Still open
+An independent reader took out eleven parts of the fix, one at a time, and a test failed for ten. No test fails without the log record of a kept replica. That reader added the roster's endings, which nobody else has checked.
 
-A machine that first returns when every group in which it differs has been removed has nobody to be compared with. Unless its roster differs too, it drops those replicas (`tests/known-issues/03-*`).
-To close that, the roster would have to keep the hashes of every removed group for good, or every machine that was down during a drain would need an operator. We did not build either.
+## Limits
 
-Entries that the disk does not know to be committed, which are its last few, are overwritten like any uncommitted end of a log. Nothing can tell the two apart.
+Entries that the disk does not know to be committed, which are its last few, are overwritten or dropped like any uncommitted end of a log. Nothing can tell the two apart, and their loss is that of bug 5.
 
 A machine that ran on through the restore also has the other history's facts in its copies, and passes them on. Those are hints (Rule 1), so they cost hops and no wrong answer.
 
 ## Cost
 
-Format and protocol: about 12 bytes more in each Raft message, each line of a pulse and each rumour; 7 KiB or more in a group's row and in a snapshot; up to 3 KiB in the roster; one more kind of log record.
+Format and protocol: about 12 bytes more in each Raft message, each line of a pulse and each rumour; 7 KiB or more in a group's row and in a snapshot; up to 3 KiB in the roster; one more kind of log record; up to 500 bytes in the roster for each group that was removed lately.
 The roster gets an edition after each reboot of a member of its group.
 
-Availability: a kept replica, and a machine that has stood aside, need an operator. So does a machine that was replaced, and returns after 512 further elections. A machine that stands aside counts as down,
+Availability: a kept replica, and a machine that has stood aside, need an operator. So does a machine that was replaced, and returns after 512 further elections, or after 32 if its group has been removed. A machine that stands aside counts as down,
 so a mate that loses power meanwhile needs `vouch` (bug 64). After a start, a follower's facts reach the copies up to a second later.

@@ -444,6 +444,8 @@ An independent reader checked these changes, which [bug 5](bug-05-restored-image
 | `rule9-two-late-mounts` pauses the claimant | It is as strict. Both stand-ins still witness the claim, which the old order of events can no longer bring about, and it also forbids a `vouch` |
 | `03-other-history-holds-up-a-reboot.py` and `03-roster-of-another-history.py` are now expected to pass | They demand what they did. Their controls are gone, since those only showed that the scripts could pass |
 
+That reader then changed two tests of `races::forks` that remove a group by hand. They now give the roster the replica's own ending, or they would pass for the lack of one. Their assertions are the same. Nobody else has checked that.
+
 ## Tests of damaged pages and stamps
 
 An independent reader checked these changes for bugs 24 and 25.

@@ -10,7 +10,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Key, Level, Link};
 use rightlink_wire::{Address, MAX_PEER_FRAME, Op, Outcome, Stamp};
 use serde::{Deserialize, Serialize};
 
-pub use crate::consensus::Position;
+pub use crate::consensus::{Ending, Position};
 use crate::recovery::{GroupRequest, Listing, RecoveryReply, RecoveryRequest};
 use crate::roster::{Applicant, RecoveryNumber, Roster, is_roster_group};
 pub use crate::state::Coverage;
@@ -283,6 +283,8 @@ pub struct ReplicaStatus {
     pub applied: Index,
     /// The last entry of its log.
     pub last_logged: Position,
+    /// How its log ends, if its group has been removed.
+    pub ending: Option<Ending>,
     /// How many nodes it holds on each level, from the leaves up.
     pub nodes: Vec<u64>,
     /// An estimate where a leaf was written without being read.

@@ -33,10 +33,10 @@ pub(super) fn problems(census: &Census) -> impl Iterator<Item = String> {
         let (address, groups) = (census.address(status.machine), &status.unsalvaged);
         let replicas = status.replicas.iter().filter(|replica| groups.contains(&replica.group));
         format!(
-            "{address} keeps what is left of {} ({}), with about {}. The recovery did not read all of that, so it may \
+            "{address} keeps what is left of {} ({}), with about {}. No live group is known to have all of that, so it may \
              hold acknowledged writes that the cluster lacks. Save it for `restore`, or give it up with --discard in \
              place of --save DIR: `rightlink remains {address} --groups {} --save DIR --cluster-id {}`",
-            count(groups.len(), "lost group"),
+            count(groups.len(), "removed group"),
             list(groups),
             count(replicas.map(|replica| replica.records).sum::<u64>(), "record"),
             groups.iter().map(GroupId::to_string).collect::<Vec<_>>().join(","),

@@ -25,6 +25,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         learners: vec![],
         applied: Index(1),
         last_logged: Default::default(),
+        ending: None,
         nodes: vec![1],
         records: 0,
         bytes: 0,

@@ -19,6 +19,8 @@ use crate::{Index, codec};
 /// How many terms are remembered from before the entries that every member has. A former member that has missed more
 /// cannot be compared.
 const TERMS_KEPT: usize = 512;
+/// How many terms an [`Ending`] has. Every roster carries those of the groups that were removed last.
+const TERMS_IN_ENDING: usize = 32;
 
 /// Names the entries of a log up to an index. The default is the empty prefix, with which every log begins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,5 +99,31 @@ impl History {
     /// Returns the prefix that ends at `index`, which must have been applied, unless its term is forgotten.
     pub(super) fn up_to(&self, index: Index) -> Option<Prefix> {
         self.0.iter().rfind(|first| first.index <= index).map(|first| Prefix { index, ..*first })
+    }
+}
+
+/// The latest terms of a log. It stands in for a group that is gone, when a replica returns to be compared with it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ending {
+    last: Index,
+    terms: History,
+}
+
+impl Ending {
+    /// The ending of a log that has applied `history` up to `applied`, and goes on with these entries.
+    pub(super) fn of(history: &History, applied: Index, unapplied: impl Iterator<Item = Entry>) -> Ending {
+        let (mut last, mut terms) = (applied, history.clone());
+        for entry in unapplied {
+            last = last.next();
+            terms.apply(last, &entry);
+        }
+        terms.0.drain(..terms.0.len().saturating_sub(TERMS_IN_ENDING));
+        Ending { last, terms }
+    }
+
+    /// Whether the log is known to have begun with these entries.
+    pub fn covers(&self, prefix: Prefix) -> bool {
+        prefix.index <= Index::FOUNDING
+            || (prefix.index <= self.last && self.terms.up_to(prefix.index) == Some(prefix))
     }
 }

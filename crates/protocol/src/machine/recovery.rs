@@ -31,7 +31,9 @@ impl Machine {
             RecoveryRequest::OlderCopy(group, keys, history) => {
                 self.read_older_copy(group, &keys, &history)?
             }
-            RecoveryRequest::NoteSalvage(read) => Sequel::Search(Ask::Roster(Change::NoteSalvage(read))),
+            RecoveryRequest::NoteSalvage(read, endings) => {
+                Sequel::Search(Ask::Roster(Change::NoteSalvage(read, endings)))
+            }
             RecoveryRequest::Discard(group) => self.discard(group)?,
             RecoveryRequest::SoundPart(group, keys) => self.read_sound_part(group, &keys)?,
             RecoveryRequest::History(group) => {

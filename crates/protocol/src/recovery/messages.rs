@@ -7,7 +7,7 @@ use rightlink_tree::{Fact, Fences, GroupId, Header, High, Key, Level, Records, V
 use serde::{Deserialize, Serialize};
 
 use crate::Index;
-use crate::consensus::{History, Position};
+use crate::consensus::{Ending, History, Position};
 use crate::roster::{Finding, Loss, RecoveryNumber, Roster, RunId, SpentGroups};
 use crate::state::SoundPart;
 
@@ -29,7 +29,7 @@ pub enum RecoveryRequest {
     /// for entries that the group's history has replaced.
     OlderCopy(GroupId, Fences, History),
     /// Tells the roster that the salvage reads no more of these lost groups' logs than this.
-    NoteSalvage(BTreeMap<GroupId, Position>),
+    NoteSalvage(BTreeMap<GroupId, Position>, BTreeMap<GroupId, Ending>),
     /// The operator's word that this machine's unsalvaged replica of a lost group may be destroyed.
     Discard(GroupId),
     /// Asks the roster to remember what this run has found out.

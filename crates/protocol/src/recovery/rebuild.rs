@@ -182,7 +182,9 @@ impl Rebuild<'_> {
         if is_waived {
             // No replica of those groups may be dropped now, since any of them may yet be able to read the leaf.
             let read = groups.into_iter().map(|group| (group, Position::default())).collect();
-            self.link.call(Call::new(self.machines, RecoveryRequest::NoteSalvage(read))).await?;
+            self.link
+                .call(Call::new(self.machines, RecoveryRequest::NoteSalvage(read, Default::default())))
+                .await?;
         }
         Ok(is_waived)
     }

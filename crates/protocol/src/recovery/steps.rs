@@ -14,6 +14,7 @@ use super::rebuild::Rebuild;
 use super::salvage::Source;
 use super::{Failure, Fence, Fenced, GroupRequest, Progress, RecoveryReply, RecoveryRequest, Waivers};
 use crate::admin::{AdminReply, AdminRequest, ReplicaStatus};
+use crate::consensus::Ending;
 use crate::roster::{Finding, Loss, Recovery, Roster, RunId, Stage, Survivors};
 
 const SUPERSEDED: &str = "another run of the recovery has taken over from this one";
@@ -60,8 +61,8 @@ impl Run {
         self.keep_everywhere(&roster).await?;
         let groups = self.fence(&recovery, &roster).await?;
 
-        let mut sources = self.survivors(&recovery, &roster).await?;
-        self.note_salvage(&recovery, &sources).await?;
+        let (mut sources, endings) = self.survivors(&recovery, &roster).await?;
+        self.note_salvage(&recovery, &sources, endings).await?;
         let stranded = groups.iter().filter(|(_, fenced)| fenced.stranded > 0);
         sources.extend(stranded.map(|(&group, _)| Source::Giver(group)));
         let rebuild = Rebuild {
@@ -164,11 +165,16 @@ impl Run {
         }
     }
 
-    /// The replicas of the lost groups on all machines that are up by now, those with the newest logs first.
+    /// The replicas of the lost groups on all machines that are up by now, those with the newest logs first, and how the
+    /// newest log of each group ends.
     ///
     /// A member may have returned since the plan was made. Each holder is halted before it is asked how far its logs go,
     /// because they may grow until then.
-    async fn survivors(&self, recovery: &Recovery, roster: &Roster) -> Attempt<Vec<Source>> {
+    async fn survivors(
+        &self,
+        recovery: &Recovery,
+        roster: &Roster,
+    ) -> Attempt<(Vec<Source>, BTreeMap<GroupId, Ending>)> {
         let is_lost = |group| recovery.lost.contains(&group);
         let mut view = View::of(roster.clone(), &self.link).await;
         view.answering.retain(|_, status| status.replicas.iter().any(|replica| is_lost(replica.group)));
@@ -188,12 +194,21 @@ impl Run {
         let source = |(machine, replica): (_, &ReplicaStatus)| {
             Source::Survivor(view.address(machine), replica.group, replica.last_logged)
         };
-        Ok(replicas.into_iter().map(source).collect())
+        let mut endings = BTreeMap::new();
+        for (_, replica) in &replicas {
+            endings.entry(replica.group).or_insert_with(|| replica.ending.clone().unwrap_or_default());
+        }
+        Ok((replicas.into_iter().map(source).collect(), endings))
     }
 
     /// Records how far each lost group's log is about to be read. Replicas that go further will be kept. That must
     /// outlive this run, since the next one does not read again what this one adopts.
-    async fn note_salvage(&self, recovery: &Recovery, survivors: &[Source]) -> Attempt<()> {
+    async fn note_salvage(
+        &self,
+        recovery: &Recovery,
+        survivors: &[Source],
+        endings: BTreeMap<GroupId, Ending>,
+    ) -> Attempt<()> {
         let newest = |group| {
             let logs = survivors.iter().filter_map(|source| match *source {
                 Source::Survivor(_, lost, last_logged) if lost == group => Some(last_logged),
@@ -202,7 +217,9 @@ impl Run {
             (group, logs.max().unwrap_or_default())
         };
         let read: BTreeMap<_, _> = recovery.lost.iter().copied().map(newest).collect();
-        self.link.call(Call::new(&self.machines, RecoveryRequest::NoteSalvage(read.clone()))).await?;
+        self.link
+            .call(Call::new(&self.machines, RecoveryRequest::NoteSalvage(read.clone(), endings)))
+            .await?;
         let is_noted = |roster: &Roster| roster.has_noted_salvage(&read);
         self.keep_everywhere(&self.await_roster("the roster does not show the salvage", is_noted).await?)
             .await

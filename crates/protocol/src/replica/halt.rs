@@ -16,6 +16,7 @@ impl Replica {
     /// Makes the replica step down, and from now on neither send nor hear anything.
     pub fn halt(&mut self, env: &mut Env) {
         self.is_halted = true;
+        self.committed_at_halt.get_or_insert_with(|| self.core.consensus.committed_prefix());
         // This disk may stand in for one that was not mounted. The mark must no longer prove that one for this group.
         env.log.touch(self.core.state.group());
         self.core.consensus.follow(self.core.consensus.term(), None);
@@ -38,9 +39,11 @@ impl Replica {
         let group = self.core.state.group();
         let goes_further =
             || env.roster.salvaged_up_to(group).is_some_and(|read| self.core.consensus.last() > read);
+        let may_have_forked =
+            || self.committed_at_halt.is_some_and(|committed| !env.roster.accounts_for(group, committed));
         self.is_halted
             && !env.roster.is_salvaging(group)
-            && (goes_further() || self.is_kept() || self.may_hold_unfound_leaf(env))
+            && (goes_further() || may_have_forked() || self.is_kept() || self.may_hold_unfound_leaf(env))
             && self.may_hold_records()
     }
 

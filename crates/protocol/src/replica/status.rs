@@ -41,6 +41,7 @@ impl Replica {
             learners: consensus.membership().learners.clone(),
             applied: consensus.applied().index,
             last_logged: consensus.last(),
+            ending: self.is_halted().then(|| consensus.ending()),
             nodes: state.nodes.count_by_level(),
             records: state.nodes.total().records as u64,
             bytes: state.nodes.total().bytes as u64,

@@ -73,7 +73,8 @@ impl Watch {
         let settled =
             membership::newly_settled(core, env).filter(|_| core.mates.have_kept_membership(core, env));
         news.extend(settled.map(|edition| Change::Settled { group, edition }));
-        news.extend(core.state.ledger.handoffs.is_sealed().then_some(Change::Retired(group)));
+        let is_sealed = core.state.ledger.handoffs.is_sealed();
+        news.extend(is_sealed.then(|| Change::Retired(group, core.consensus.ending())));
         news
     }
 }

@@ -6,6 +6,7 @@ use rightlink_tree::GroupId;
 use rightlink_wire::Address;
 use serde::{Deserialize, Serialize};
 
+use super::endings::NewEndings;
 use super::loss::Recoveries;
 use super::{Ancestry, GroupEntry, MachineEntry, Roster, Settings};
 use crate::consensus::Signature;
@@ -47,6 +48,7 @@ pub struct Amendment {
     untold: Vec<(MachineId, Option<Address>)>,
     ancestry: Ancestry,
     incarnations: IncarnationDigest,
+    endings: NewEndings,
 }
 
 impl Amendment {
@@ -112,6 +114,7 @@ impl Roster {
             untold,
             ancestry: self.ancestry.since(since),
             incarnations: self.incarnations,
+            endings: self.endings.since(since),
         })
     }
 
@@ -131,12 +134,14 @@ impl Roster {
             untold,
             ancestry,
             incarnations,
+            endings,
         } = amendment;
         if !(since..edition).contains(&self.edition) || self.has_forked_from(edition, &ancestry) {
             return false;
         }
         self.ancestry.extend(ancestry);
         self.incarnations = incarnations;
+        self.endings.amend(self.edition, endings);
         self.history.extend(changes.into_iter().filter(|&(edition, _)| edition > self.edition));
         (self.departed, self.in_outage, self.recoveries) = (departed, in_outage, recoveries);
         overwrite(&mut self.machines, machines);

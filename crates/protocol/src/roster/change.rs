@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::planner::{self, Move};
 use super::{Applicant, Finding, Loss, Roster, RunId, Stage, drain, findings, growth, loss, repair};
 use crate::admin::{AdminReply, Setting};
-use crate::consensus::{Position, Signature};
+use crate::consensus::{Ending, Position, Signature};
 use crate::replica::IncarnationDigest;
 use crate::{MachineId, Start};
 
@@ -46,7 +46,7 @@ pub enum Change {
     /// From the roster's leader: the group has been unborn for too long.
     Abandon(GroupId),
     /// From the group's leader: it holds nothing, and will take nothing again.
-    Retired(GroupId),
+    Retired(GroupId, Ending),
     /// From a neighbour of a removed machine, which has said farewell.
     Told(MachineId),
     /// From an operator, who gives up groups that have lost their majority.
@@ -54,7 +54,7 @@ pub enum Change {
     /// From that operator: every key has an owner again.
     ConcludeRecovery(RunId),
     /// From that operator, before it takes leaves from the survivors: the logs of the lost groups are read up to here.
-    NoteSalvage(BTreeMap<GroupId, Position>),
+    NoteSalvage(BTreeMap<GroupId, Position>, BTreeMap<GroupId, Ending>),
     /// From a machine that is not in the cluster and keeps its data, or from one that it has called.
     Keeps(MachineId, Address),
     /// From that operator, in between.
@@ -130,15 +130,22 @@ impl Roster {
             Change::Settled { group, edition } => self.settle(group, edition),
             // A roster that was itself lost may call a group unborn that has taken records since. The next run salvages them.
             Change::Abandon(_) if self.recovery().is_some() => {}
-            Change::Abandon(group) => self.remove_group(group, Stage::Unborn),
+            Change::Abandon(group) => _ = self.remove_group(group, Stage::Unborn),
             // The group says so again after the recovery, which has to hear from it first.
-            Change::Retired(_) if self.recovery().is_some() => {}
-            Change::Retired(group) => self.remove_group(group, Stage::Retiring),
+            Change::Retired(..) if self.recovery().is_some() => {}
+            Change::Retired(group, ending) => {
+                if self.remove_group(group, Stage::Retiring) {
+                    self.note_ending(group, ending);
+                }
+            }
             Change::Told(machine) => {
                 self.untold.remove(&machine);
                 self.recoveries.remains.forget_keepers(|keeper, _| keeper == machine);
             }
-            Change::NoteSalvage(read) => self.recoveries.remains.note_salvage(read),
+            Change::NoteSalvage(read, endings) => {
+                self.recoveries.remains.note_salvage(read);
+                endings.into_iter().for_each(|(group, ending)| self.note_ending(group, ending));
+            }
             Change::Keeps(machine, address) => self.note_keeper(machine, address),
             Change::BeginRecovery(loss) => loss::begin(self, loss)?,
             Change::ConcludeRecovery(run) => loss::conclude(self, run),
@@ -182,7 +189,7 @@ impl Roster {
                 let edition = entry.reseating.as_ref().map(|reseating| reseating.edition);
                 reports.extend(edition.map(|edition| Change::Settled { group, edition }));
                 let may_retire = entry.stage == Stage::Retiring && self.recovery().is_none();
-                reports.extend(may_retire.then_some(Change::Retired(group)));
+                reports.extend(may_retire.then(|| Change::Retired(group, Ending::default())));
             }
             if reports.is_empty() {
                 return;
@@ -213,10 +220,9 @@ impl Roster {
         }
     }
 
-    fn remove_group(&mut self, group: GroupId, only_if: Stage) {
-        if self.stage_of(group) == Some(only_if) {
-            self.groups.remove(&group);
-        }
+    /// Returns whether it did.
+    fn remove_group(&mut self, group: GroupId, only_if: Stage) -> bool {
+        self.stage_of(group) == Some(only_if) && self.groups.remove(&group).is_some()
     }
 
     /// Begins a move.

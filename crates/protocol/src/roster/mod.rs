@@ -18,11 +18,13 @@
 //! | `era` | how numbers stay unique when the roster's own group is one of them |
 //! | `lineage` | whether two rosters come from recoveries that knew nothing of each other |
 //! | `ancestry` | whether two rosters come from histories of its group that have forked |
+//! | `endings` | whether a replica of a removed group had that group's history |
 
 mod amendment;
 mod ancestry;
 mod change;
 mod drain;
+mod endings;
 mod era;
 mod findings;
 mod growth;
@@ -45,6 +47,7 @@ pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
 pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::change::{Change, Description, Draft};
+use self::endings::Endings;
 pub use self::era::{SpentGroups, is_roster_group};
 pub use self::findings::{Finding, Ranges, Survivors};
 pub use self::lineage::Lineage;
@@ -82,6 +85,7 @@ pub struct Roster {
     recoveries: Recoveries,
     history: History,
     ancestry: Ancestry,
+    endings: Endings,
     /// The incarnations in the roster's own group, as its leader last reported them.
     pub(crate) incarnations: IncarnationDigest,
 }
@@ -229,6 +233,7 @@ impl Roster {
             in_outage: false,
             history: History::default(),
             ancestry: Ancestry::beginning_at(FIRST_EDITION),
+            endings: Endings::default(),
             incarnations: IncarnationDigest::default(),
         };
         // No replica exists yet, so the planner's corrections cost nothing.

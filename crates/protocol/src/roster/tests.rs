@@ -47,7 +47,7 @@ fn settle(roster: &mut Roster) -> usize {
         most = most.max(roster.moves_in_flight());
         let report = roster.groups.iter().find_map(|(&group, entry)| match entry {
             GroupEntry { reseating: Some(_), .. } => Some(Change::Settled { group, edition: roster.edition }),
-            GroupEntry { stage: Stage::Retiring, .. } => Some(Change::Retired(group)),
+            GroupEntry { stage: Stage::Retiring, .. } => Some(Change::Retired(group, Default::default())),
             _ => None,
         });
         let Some(report) = report else { return most };

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use rightlink_tree::Fences;
+use rightlink_tree::{Fences, GroupId, Level};
 use rightlink_wire::{Address, Op, Outcome, Write};
 
 use super::disk::Disk;
 use super::trio::{GROUP, Packet, Trio, found, get};
-use crate::admin::{AdminRequest, ProofStatus, Setting};
+use crate::admin::{AdminRequest, Chore, Move, ProofStatus, Setting};
 use crate::consensus::Kind;
 use crate::recovery::{Action, Failure, Procedure, Progress, RecoveryRequest, Waivers};
 use crate::roster::{RunId, Settings};
@@ -174,6 +174,67 @@ fn an_operator_can_choose_a_history_after_a_witness_has_reported_the_other() {
     assert_eq!(trio.call(other, get()), found("right"));
 }
 
+/// Tells [`FORKED`] that the group is gone. The roster has the ending of that very replica, so that gives nothing away.
+fn remove_group(trio: &mut Trio) {
+    let mut roster = trio.machine(OTHERS[0]).roster().clone();
+    roster.note_ending(GROUP, trio.machine(FORKED).replicas.get(GROUP).unwrap().core().consensus.ending());
+    roster.edition += 1;
+    roster.groups.remove(&GROUP);
+    trio.machine_mut(FORKED).adopt_roster(roster);
+}
+
+/// Returns a cluster of four whose key is in a group that a drain of the fourth machine retires, and that group.
+fn with_key_on_a_spare(spare: MachineId) -> (Trio, GroupId) {
+    let mut trio = with_leaves();
+    trio.add_spare(ALL[0]);
+    trio.ask(spare, &AdminRequest::Hold(Chore::Balance, Duration::from_secs(3600))).unwrap();
+    trio.run_ms(SETTLE_MS);
+    let roster = trio.machine(spare).roster();
+    let after = roster.after_draining([spare]);
+    let to = *roster.groups.keys().rfind(|group| !after.groups.contains_key(group)).unwrap();
+    let wish = AdminRequest::Move(Move { level: Level::LEAF, key: b"key"[..].into(), neighbours: 0, to });
+    for _ in 0..2 {
+        trio.ask(ALL[0], &wish).unwrap();
+        trio.run_ms(SETTLE_MS / 2);
+    }
+    assert!(
+        trio.machine(spare)
+            .status()
+            .replicas
+            .iter()
+            .any(|replica| replica.group == to && replica.records > 0)
+    );
+    (trio, to)
+}
+
+/// Only the retired group ever differed. A disk that has merely been away has nothing to report.
+#[test]
+fn a_disk_that_returns_after_a_drain_keeps_a_retired_group_if_it_has_another_history() {
+    let spare = MachineId(4);
+    for is_forked in [true, false] {
+        let ((mut trio, retired), four) = (with_key_on_a_spare(spare), [ALL[0], ALL[1], ALL[2], spare]);
+        let images = four.map(|id| trio.disk(id).clone());
+        trio.write(spare, "last copy");
+        trio.run_ms(SETTLE_MS);
+        let left_out = trio.disk(spare).clone();
+        if is_forked {
+            four.into_iter().zip(images).for_each(|(id, image)| *trio.disk(id) = image);
+        }
+        four.into_iter().for_each(|id| trio.restart(id));
+        trio.run_ms(3000);
+        trio.suspend(spare);
+        trio.ask(ALL[0], &AdminRequest::Drain(spare)).unwrap();
+        trio.run_ms(30_000);
+        assert!(trio.machine(ALL[0]).roster().has_removed_group(retired));
+
+        *trio.disk(spare) = left_out;
+        trio.restart(spare);
+        trio.run_ms(10_000);
+        let unsalvaged = trio.machine(spare).status().unsalvaged;
+        assert_eq!((unsalvaged.contains(&retired), unsalvaged.is_empty()), (is_forked, !is_forked));
+    }
+}
+
 #[test]
 fn a_kept_replica_outlives_a_restart_and_the_removal_of_its_group() {
     for checkpoint_ms in [0, 30_000] {
@@ -181,10 +242,7 @@ fn a_kept_replica_outlives_a_restart_and_the_removal_of_its_group() {
         trio.run_ms(checkpoint_ms);
         let kept = trio.nodes(FORKED);
         trio.restart(FORKED);
-        let mut roster = trio.machine(OTHERS[0]).roster().clone();
-        roster.edition += 1;
-        roster.groups.remove(&GROUP);
-        trio.machine_mut(FORKED).adopt_roster(roster);
+        remove_group(&mut trio);
         trio.run_ms(5000);
         assert_eq!(trio.machine(FORKED).status().unsalvaged, [GROUP]);
         assert_eq!(trio.nodes(FORKED), kept);
@@ -197,10 +255,7 @@ fn a_replica_whose_group_was_removed_before_they_could_be_compared_is_kept_too()
     let (mut trio, forked) = fork(1, 5);
     *trio.disk(FORKED) = forked;
     trio.restart(FORKED);
-    let mut roster = trio.machine(OTHERS[0]).roster().clone();
-    roster.edition += 1;
-    roster.groups.remove(&GROUP);
-    trio.machine_mut(FORKED).adopt_roster(roster);
+    remove_group(&mut trio);
     trio.run_ms(5000);
     assert_eq!(trio.machine(FORKED).status().unsalvaged, [GROUP]);
 }

@@ -1,12 +1,12 @@
 """a and b are restored from images, vouched for, and run on without a write that only c still has. Then b is lost, and the
 loss of every group is accepted. When c returns, no group is left to compare its replicas with. Their logs go no further than
-those that were salvaged, so it drops them.
+those that were salvaged, and yet it must keep them.
 
-In the control, c is compared first, and so keeps them.
+With the argument `compared`, c has met its groups before the loss.
 """
 
-# fails always
-# passes: control
+# passes
+# passes: compared
 
 import re
 import sys
@@ -15,7 +15,7 @@ import time
 from computers import Site
 from verdict import judge
 
-CONTROL, KEY = "control" in sys.argv, "7/1798761600000000/p"
+IS_COMPARED, KEY = "compared" in sys.argv, "7/1798761600000000/p"
 with Site("abcd", watermarks=True) as site:
 
     def advised(pattern):
@@ -34,7 +34,7 @@ with Site("abcd", watermarks=True) as site:
         site.start(machine)
     site.until(lambda: site.cli("vouch", site.address["a"], site.address["b"], at="a").returncode == 0, "vouch failed")
     site.put(KEY, "other", at="ab")
-    if CONTROL:
+    if IS_COMPARED:
         site.start("c")
         site.until(lambda: "another history" in site.cli("status", at="a").stdout, "c was not found out")
         time.sleep(1), site.kill("c")
