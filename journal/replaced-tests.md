@@ -479,3 +479,16 @@ Three tests of `sim/tests/gathering.rs` depended on all edges being in one group
 | `edges_spread_within_seconds_of_a_flood_and_gather_again_when_it_has_passed` | On 18 machines a light load has one leader, a flood has 4 to 8, and 20 steady seconds have at most 2 handoffs | A light load has 3 or 4 leaders, and a flood 5 to 8. The steady seconds may have 2 handoffs for each of four leaders, which is **weaker** (there are 6), and no edge may be spread or dispersed in them, which is new. `edges_gather_on_one_leader_among_three_machines` keeps the demands of one leader and 2 handoffs |
 | `edges_move_on_to_fill_every_disk_and_clients_hear_of_it_first` | Nine machines make over 20 handoffs in 40 s, with under 2 forwards for each, and fill evenly | Among nine machines every set of three now has edges, and they made 17 handoffs. The test has 18 machines and 80 s, with the same limits, so it demands **half the pace** of moves. `every_disk_fills_where_the_edges_are_already_everywhere` keeps the old cluster, load and demands on the disks |
 | `edges_leave_a_group_that_has_lost_a_member` | The only leader is killed | The first of the leaders is killed. The demands are the same |
+
+## Tests that the fix of bug 62 changed
+
+A reader who did not write the fix judged the first three rows, and made the other changes. Those have had no second reader.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `nothing_is_copied_when_every_disk_is_full` | It demanded that the roster not change. It now demands one change for each machine, which says that it has no room | As strict: any other change would raise the edition further |
+| `writes_wait_for_room_while_reads_go_on` | Its batch must exceed the reserves. The ballast grew by 1 MiB, and so did the batch | As strict |
+| The case `follower` of bug 62 | It crashed whenever its lookup succeeded, since it decoded a random value as text | As strict |
+| The case `restarts` of bug 62 | It waited for a delete to be refused, which no longer happens while checkpoints go on. It now sends the same deletes, and goes on to the restarts whether or not one is refused | |
+| Two tests of `disk/tests/disk/healthy.rs` | They bounded all the files together, with a ballast of 1 MiB. They now bound the other files by 1 MiB less, and the larger ballast by itself | |
+| `a_repair_ends_whatever_becomes_of_a_full_successor` | The roster no longer picks a machine that it knows to be full. The disks now fill just after the choice, and a new test covers those that filled before it | |

@@ -10,7 +10,7 @@ use rightlink_protocol::storage::{DiskEvent, FileTrouble, LogSeq};
 
 use crate::SyncHook;
 use crate::error::{DiskError, Doing, Result, contain, is_out_of_room};
-use crate::fs::FileSystem;
+use crate::fs::{FileSystem, SECTOR_BYTES};
 use crate::opened::Opened;
 use crate::room::{self, Room};
 
@@ -111,19 +111,39 @@ impl Context {
         self.room.check(|full| self.announce(full));
     }
 
-    /// Repeats `write` for as long as it fails for want of room. While the disk is opening or closing, it
-    /// tries only once more, without the ballast.
-    pub fn with_room<T>(&self, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    /// Takes back or enlarges the ballast, unless its name may be another disk's.
+    pub fn keep_ballast(&self) {
+        if self.opened.is_in_place() {
+            self.room.keep_ballast();
+        }
+    }
+
+    /// Gives up so much of the ballast, and returns whether there was any.
+    pub fn spend_ballast(&self, bytes: u64) -> bool {
+        self.opened.is_in_place() && self.room.ballast.spend(bytes)
+    }
+
+    /// Does as [`Context::with_room_for`], for a change that needs a block or two.
+    pub fn with_room<T>(&self, write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+        self.with_room_for(SECTOR_BYTES, write)
+    }
+
+    /// Repeats `write` for as long as it fails for want of room, each time with `bytes` more of the ballast. While the
+    /// disk is opening or closing, it gives up once that is spent.
+    pub fn with_room_for<T>(&self, bytes: usize, mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
         let mut wait = None;
         loop {
-            match write() {
-                Err(error) if is_out_of_room(&error) && (wait.is_none() || self.is_running()) => {
-                    if wait.is_some() {
-                        thread::sleep(room::POLL);
-                    }
-                    wait.get_or_insert_with(|| self.room.run_out(|full| self.announce(full)));
-                }
+            let error = match write() {
+                Err(error) if is_out_of_room(&error) => error,
                 result => return result,
+            };
+            let is_first = wait.is_none();
+            wait.get_or_insert_with(|| self.room.run_out(|full| self.announce(full)));
+            if !self.spend_ballast(bytes as u64) && !is_first {
+                if !self.is_running() {
+                    return Err(error);
+                }
+                thread::sleep(room::POLL);
             }
         }
     }

@@ -17,6 +17,7 @@
 //! One thread writes the log, one writes the store, one the watermark if there is one, and a few read pages.
 //! None wakes without work to do. There is no clean shutdown: every start recovers as if from a crash.
 
+mod ballast;
 mod context;
 mod ecc;
 mod error;

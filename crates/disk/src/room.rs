@@ -1,7 +1,7 @@
 //! Noticing early that the disk is filling up.
 //!
 //! A full machine must still write, to vote and to delete. It has two reserves for that: it calls itself
-//! full while there is still room, and it holds a ballast file in case another program takes that room. The log has a
+//! full while there is still room, and it holds a [`Ballast`] in case another program takes that room. The log has a
 //! third, of its own.
 
 use std::path::{Path, PathBuf};
@@ -9,6 +9,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use rightlink_protocol::storage::STORE_RESERVE_BYTES;
+
+use crate::ballast::Ballast;
 use crate::fs::{Capacity, FileSystem};
 
 /// How often a full disk is looked at again.
@@ -16,11 +19,12 @@ pub(crate) const POLL: Duration = Duration::from_millis(100);
 
 /// The folder in which a start keeps the files that it could not use.
 pub(crate) const SET_ASIDE: &str = "damaged";
-const BALLAST: &str = "ballast";
 
 const MIB: u64 = 1 << 20;
+const LARGEST_RESERVE_BYTES: u64 = 512 * MIB;
 
 pub(crate) struct Room {
+    pub ballast: Ballast,
     fs: Arc<dyn FileSystem>,
     dir: PathBuf,
     /// Changes are announced under this lock, so that they arrive in order.
@@ -28,6 +32,13 @@ pub(crate) struct Room {
     waiting_writes: AtomicUsize,
     /// As of the last check, or `u64::MAX` before the first.
     free_bytes: AtomicU64,
+    /// The free space below which the disk is full, as of the last check.
+    reserve_bytes: AtomicU64,
+    /// The size of the pages, and the length of the log's file.
+    page_bytes: AtomicU64,
+    log_bytes: AtomicU64,
+    /// Free space in the file of pages that the file system would not take back.
+    kept_bytes: AtomicU64,
     is_set_aside_released: AtomicBool,
 }
 
@@ -38,11 +49,16 @@ pub(crate) struct Waiting<'a>(&'a Room);
 impl Room {
     pub fn new(fs: Arc<dyn FileSystem>, dir: &Path) -> Room {
         Room {
+            ballast: Ballast::new(fs.clone(), dir),
             fs,
             dir: dir.to_owned(),
             full: Mutex::new(false),
             waiting_writes: AtomicUsize::new(0),
             free_bytes: AtomicU64::new(u64::MAX),
+            reserve_bytes: AtomicU64::new(LARGEST_RESERVE_BYTES),
+            page_bytes: AtomicU64::new(0),
+            log_bytes: AtomicU64::new(0),
+            kept_bytes: AtomicU64::new(0),
             is_set_aside_released: AtomicBool::new(false),
         }
     }
@@ -55,13 +71,48 @@ impl Room {
         Some(self.free_bytes.load(Ordering::Relaxed)).filter(|&bytes| bytes != u64::MAX)
     }
 
+    /// Whether a checkpoint of so many bytes would have to draw on the ballast, or one already has.
+    pub fn is_exhausted(&self, unsaved_bytes: u64) -> bool {
+        self.ballast.is_short() || (self.unreserved_bytes() < unsaved_bytes && self.is_full())
+    }
+
+    /// Returns all the room that the store can get.
+    pub fn store_bytes(&self) -> u64 {
+        self.index_bytes().saturating_add(self.kept_bytes.load(Ordering::Relaxed))
+    }
+
+    /// Returns the room that the index can get.
+    pub fn index_bytes(&self) -> u64 {
+        // Under a quota, the file system reports room that the ballast could not get.
+        let free = if self.ballast.is_short() { 0 } else { self.free_bytes.load(Ordering::Relaxed) };
+        free.saturating_add(self.ballast.held_bytes())
+    }
+
+    fn unreserved_bytes(&self) -> u64 {
+        self.free_bytes.load(Ordering::Relaxed).saturating_add(self.kept_bytes.load(Ordering::Relaxed))
+    }
+
+    /// Notes the size of the pages, and how much of their file is free but cannot be given back.
+    pub fn note_pages(&self, page_bytes: u64, kept_bytes: u64) {
+        self.page_bytes.store(page_bytes, Ordering::Relaxed);
+        self.kept_bytes.store(kept_bytes, Ordering::Relaxed);
+    }
+
+    /// Notes the length of the log's file, and returns whether that calls for more ballast.
+    pub fn note_log(&self, log_bytes: u64) -> bool {
+        self.log_bytes.swap(log_bytes, Ordering::Relaxed) / MIB < log_bytes / MIB
+    }
+
     pub fn check(&self, announce: impl FnOnce(bool)) {
         let mut full = self.full.lock().unwrap();
         let low = self.fs.capacity(&self.dir).is_ok_and(|Capacity { total_bytes, free_bytes }| {
             self.free_bytes.store(free_bytes, Ordering::Relaxed);
-            is_low(free_bytes, total_bytes, *full)
+            let reserve = (total_bytes / 8).min(LARGEST_RESERVE_BYTES);
+            self.reserve_bytes.store(reserve, Ordering::Relaxed);
+            // Only pages can use the space that their file keeps. The log and the index need some of their own.
+            is_low(self.unreserved_bytes(), reserve, *full) || is_low(free_bytes, reserve / 8, *full)
         });
-        if *full != (low || self.waiting_writes.load(Ordering::Relaxed) > 0) {
+        if *full != (low || self.ballast.is_short() || self.waiting_writes.load(Ordering::Relaxed) > 0) {
             *full = !*full;
             announce(*full);
         }
@@ -69,7 +120,7 @@ impl Room {
 
     pub fn run_out(&self, announce: impl FnOnce(bool)) -> Waiting<'_> {
         self.waiting_writes.fetch_add(1, Ordering::Relaxed);
-        self.drop_ballast();
+        self.drop_set_aside();
         self.check(announce);
         Waiting(self)
     }
@@ -87,20 +138,14 @@ impl Room {
         }
     }
 
-    /// Gives up the ballast, and anything that was set aside and released.
-    pub fn drop_ballast(&self) {
-        self.drop_set_aside();
-        let _ = self.fs.remove(&self.dir.join(BALLAST));
-    }
-
-    /// Keeps the ballast in proportion to the data.
-    pub fn take_ballast(&self, data_bytes: u64) {
-        let wanted = (1 + data_bytes / (64 * MIB)).min(64) * MIB;
-        if let Ok(file) = self.fs.open(&self.dir.join(BALLAST))
-            && file.size().is_ok_and(|held| held < wanted)
-        {
-            let _ = file.reserve(0, wanted).and_then(|()| file.set_size(wanted));
-        }
+    /// Keeps the ballast large enough for a checkpoint. That has pages for what the log holds, and if it frees every
+    /// page, an entry in the index for each.
+    pub fn keep_ballast(&self) {
+        let [pages, log, reserve] = [&self.page_bytes, &self.log_bytes, &self.reserve_bytes]
+            .map(|bytes| bytes.load(Ordering::Relaxed));
+        let wanted = (2 * STORE_RESERVE_BYTES + (pages / 32 + log) / MIB * MIB).min(reserve / 2);
+        // A start opens the store before it knows the log's length, and another program would take what it gave back.
+        self.ballast.keep(wanted, log > 0);
     }
 }
 
@@ -111,7 +156,6 @@ impl Drop for Waiting<'_> {
 }
 
 /// A full disk needs half as much again to count as having room, so that it does not flap.
-fn is_low(free_bytes: u64, total_bytes: u64, was_full: bool) -> bool {
-    let reserve = (total_bytes / 8).min(512 * MIB);
+fn is_low(free_bytes: u64, reserve: u64, was_full: bool) -> bool {
     free_bytes < if was_full { reserve + reserve / 2 } else { reserve }
 }

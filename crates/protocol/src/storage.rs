@@ -21,6 +21,8 @@ use crate::roster::RecoveryNumber;
 pub const LOG_SECTOR_BYTES: u64 = 4096;
 /// A disk keeps this much room for the log, even when it is otherwise full. With less, clients' writes are refused.
 pub const LOG_RESERVE_BYTES: u64 = 1 << 20;
+/// A disk keeps at least twice this much room for the store. The last of it is for checkpoints that free pages.
+pub const STORE_RESERVE_BYTES: u64 = 1 << 20;
 
 /// The number of a log batch. The first is 1, and there are no gaps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -201,9 +203,10 @@ pub enum DiskEvent {
     Read(PageId, Option<Records>),
     /// The disk is nearly full, or has room again. While it is full, writes may wait, but they do not fail.
     Full(bool),
-    /// The log cannot get more blocks, and had room for only so many bytes when it had written the batch `after`. This
-    /// is reported before any later batch is. Each batch takes at most [`LOG_SECTOR_BYTES`] more than its length.
-    LogRoom { after: LogSeq, bytes: u64 },
+    /// The disk is down to the blocks that it holds in reserve, and the log had room for only so many `bytes` when it had
+    /// written the batch `after`. This is reported before any later batch is. Each batch takes at most [`LOG_SECTOR_BYTES`]
+    /// more than its length. The store has room for about `store_bytes`, besides what the log holds.
+    LogRoom { after: LogSeq, bytes: u64, store_bytes: u64 },
     /// The log can grow again.
     LogUnlimited,
 }

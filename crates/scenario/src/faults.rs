@@ -98,6 +98,7 @@ fn disk_health(word: &str) -> Result<DiskHealth> {
         "store-hung" => DiskHealth::StoreHung,
         "full" => DiskHealth::NearlyFull,
         "log-full" => DiskHealth::LogFull,
+        "exhausted" => DiskHealth::Exhausted,
         _ => return Err(malformed(format!("a disk cannot be `{word}`"))),
     })
 }

@@ -7,7 +7,7 @@ use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_protocol::roster::Settings;
 use rightlink_protocol::{Limits, MachineId};
-use rightlink_sim::world::{Detail, Fault, Setup, Ticket, World};
+use rightlink_sim::world::{Crash, Detail, Fault, Setup, Ticket, World};
 use rightlink_tree::GroupId;
 
 use crate::cast::{self, Cast};
@@ -110,6 +110,14 @@ impl Stage {
             "stop" => {
                 let machines = self.cast.machines(&mut line, &mut self.world)?;
                 self.world.stop(&machines)?;
+            }
+            "crash-loop" => {
+                let machines = self.cast.machines(&mut line, &mut self.world)?;
+                for _ in 0..line.option_or("times", 1)? {
+                    machines.iter().try_for_each(|&id| self.world.inject(Fault::Crash(id, Crash::Kill)))?;
+                    machines.iter().try_for_each(|&id| self.world.inject(Fault::Restart(id)))?;
+                    (0..1000).try_for_each(|_| self.step())?;
+                }
             }
             "vouch" => {
                 let machines = self.cast.machines(&mut line, &mut self.world)?;

@@ -123,11 +123,14 @@ fn a_disk_that_recovers_in_time_keeps_its_replicas() -> Result {
 fn nothing_is_copied_when_every_disk_is_full() -> Result {
     let mut cluster = Cluster::new(SECOND)?;
     let edition = cluster.world.roster().edition;
-    for machine in cluster.world.machines() {
+    let machines = cluster.world.machines();
+    for &machine in &machines {
         cluster.world.inject(Fault::Disk(machine, DiskHealth::NearlyFull))?;
     }
     cluster.world.run_for(5 * SECOND)?;
-    assert_eq!(cluster.world.roster().edition, edition);
+    // Each machine has said that it has no room, and nothing else has changed.
+    assert!(cluster.world.roster().machines.values().all(|entry| !entry.has_room));
+    assert_eq!(cluster.world.roster().edition, edition + machines.len() as u64);
     Ok(())
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A machine on a full disk must still log: deletes for as long as it can, and votes after that, or a restart would
 //! leave its groups with no leader even for reads. So blocks are held beyond the end of the log's file.
-//! When no more can be had, the machine is told how many are left, and it rations them.
+//! When no more can be had, or the store is down to its ballast, the machine is told how many are left, and it rations them.
 
 use rightlink_protocol::storage::LOG_RESERVE_BYTES;
 
@@ -11,6 +11,8 @@ use crate::error::is_out_of_room;
 use crate::file::DataFile;
 
 const STEP_BYTES: u64 = 256 << 10;
+/// With less than this, which leaves room for deletes between two checkpoints, the log draws on the ballast.
+const LEAST_BYTES: u64 = LOG_RESERVE_BYTES + 2 * STEP_BYTES;
 /// Puts go on for a moment after the disk has filled, so a busier log holds more.
 const MOST_BYTES: u64 = 16 << 20;
 
@@ -35,17 +37,19 @@ impl Headroom {
         self.held = len;
     }
 
-    /// Tops it up, for a log of which `live` bytes are in use. If the disk is too full for that, returns the room
-    /// that is left.
+    /// Tops it up, for a log of which `live` bytes are in use. If the disk is too full for that, or for a checkpoint of
+    /// those bytes, returns the room that is left.
     pub fn keep(&mut self, live: u64, file: &DataFile, context: &Context) -> Option<u64> {
-        let wanted = live + (LOG_RESERVE_BYTES + 2 * STEP_BYTES + live / 4).min(MOST_BYTES);
+        let wanted = live + (LEAST_BYTES + live / 4).min(MOST_BYTES);
         if self.held >= wanted || self.take(wanted + STEP_BYTES + live / 16, file) {
-            return None;
+            let is_exhausted = self.held >= wanted && context.room.is_exhausted(live + STEP_BYTES);
+            return is_exhausted.then(|| self.held - live);
         }
         context.check_room();
-        if self.held < live + LOG_RESERVE_BYTES {
-            context.room.drop_ballast();
-            self.take(live + LOG_RESERVE_BYTES + STEP_BYTES, file);
+        if self.held < LEAST_BYTES && !self.take(LEAST_BYTES, file) {
+            context.room.drop_set_aside();
+            context.spend_ballast(LEAST_BYTES - self.held);
+            self.take(LEAST_BYTES, file);
         }
         Some(self.held.saturating_sub(live))
     }

@@ -78,7 +78,7 @@ fn writes_wait_for_room_while_reads_go_on() {
     small.fill();
     open.append_all(2..=50);
 
-    let large = noise(51, 3 << 20);
+    let large = noise(51, 4 << 20);
     open.submit_batch(51, large.clone());
     open.disk.submit(DiskRequest::Store(adding(10..500)));
     await_full(&open, true);

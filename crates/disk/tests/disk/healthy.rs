@@ -24,7 +24,8 @@ fn a_restart_finds_the_checkpoint_and_the_batches_after_it() {
         assert_eq!(open.read(1), None);
         open.append(last + 1, batch(last + 1));
     }
-    assert!(rig.bytes_on_disk() < 3 << 20);
+    assert!(rig.bytes_besides_ballast() < 2 << 20);
+    assert_eq!(rig.ballast_bytes(), 2 << 20);
 }
 
 #[test]
@@ -82,13 +83,14 @@ fn space_is_used_again_and_given_back() {
         open.store(adding(round * 100..round * 100 + 100));
         open.store(covering(round, removing(round * 100 - 100..round * 100)));
     }
-    assert!(rig.bytes_on_disk() < 6 << 20, "80 MB were written, and 1 MB is live");
+    assert!(rig.bytes_besides_ballast() < 5 << 20, "80 MB were written, and 1 MB is live");
+    assert!(rig.ballast_bytes() <= 3 << 20);
 
     open.store(adding(10_000..20_000));
-    assert!(rig.bytes_on_disk() > 60 << 20);
+    assert!(rig.bytes_besides_ballast() > 60 << 20);
     open.store(removing(10_000..19_990));
     drop(open);
-    assert!(rig.bytes_on_disk() < 12 << 20);
+    assert!(rig.bytes_besides_ballast() + rig.ballast_bytes() < 12 << 20);
     let (open, recovered) = rig.open();
     assert_holds(&open, &recovered, (6000..6100).chain(19_990..20_000));
 }

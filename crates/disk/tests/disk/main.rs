@@ -13,6 +13,7 @@ mod marks;
 mod merges;
 mod names;
 mod recovery;
+mod reserves;
 mod rig;
 mod seeded;
 mod watermarks;

@@ -109,8 +109,14 @@ impl Rig {
         backup.0.iter().for_each(|(name, bytes)| fs::write(self.path(name), bytes).unwrap());
     }
 
-    pub fn bytes_on_disk(&self) -> u64 {
-        fs::read_dir(&self.dir).unwrap().map(|file| file.unwrap().metadata().unwrap().blocks() * 512).sum()
+    pub fn ballast_bytes(&self) -> u64 {
+        fs::metadata(self.dir.join("ballast")).unwrap().len()
+    }
+
+    pub fn bytes_besides_ballast(&self) -> u64 {
+        let files = fs::read_dir(&self.dir).unwrap().map(Result::unwrap);
+        let others = files.filter(|file| file.file_name() != "ballast");
+        others.map(|file| file.metadata().unwrap().blocks() * 512).sum()
     }
 }
 
@@ -129,7 +135,7 @@ pub struct Open {
     pub disk: Disk,
     pub events: Receiver<Result<DiskEvent, DiskError>>,
     pub full: Cell<bool>,
-    pub log_room: Cell<Option<(LogSeq, u64)>>,
+    pub log_room: Cell<Option<(LogSeq, u64, u64)>>,
 }
 
 impl Open {
@@ -139,7 +145,7 @@ impl Open {
             assert_ne!(self.full.replace(full), full, "only changes are reported");
         }
         let room = match event {
-            Ok(DiskEvent::LogRoom { after, bytes }) => Some((after, bytes)),
+            Ok(DiskEvent::LogRoom { after, bytes, store_bytes }) => Some((after, bytes, store_bytes)),
             Ok(DiskEvent::LogUnlimited) => None,
             _ => return event,
         };
@@ -149,7 +155,7 @@ impl Open {
 
     /// Whether the log was down to its reserve at the last report.
     pub fn is_log_full(&self) -> bool {
-        self.log_room.get().is_some_and(|(_, bytes)| bytes < LOG_RESERVE_BYTES)
+        self.log_room.get().is_some_and(|(_, bytes, _)| bytes < LOG_RESERVE_BYTES)
     }
 
     pub fn event(&self) -> DiskEvent {

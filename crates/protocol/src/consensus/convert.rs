@@ -92,6 +92,7 @@ pub fn message_out(message: &eraftpb::Message, applied: Prefix) -> Option<(Machi
         entries: message.entries.iter().map(entry_out).collect(),
         rejected: message.reject.then_some(Index(message.reject_hint)),
         applied,
+        is_synced: false,
     };
     Some((machine_id(message.to)?, ours))
 }

@@ -78,6 +78,8 @@ pub struct RaftMessage {
     pub rejected: Option<Index>,
     /// What the sender has applied.
     pub applied: Prefix,
+    /// In an append, that its entries were on the leader's disk before it was sent.
+    pub is_synced: bool,
 }
 
 impl RaftMessage {

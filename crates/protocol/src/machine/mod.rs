@@ -210,8 +210,8 @@ impl Machine {
                 env.pulse_now |= env.health.disk_full && !full;
                 env.health.disk_full = full;
             }
-            DiskEvent::LogRoom { after, bytes } => {
-                env.log.handle_room(after, bytes);
+            DiskEvent::LogRoom { after, bytes, store_bytes } => {
+                env.log.handle_room(after, bytes, store_bytes);
                 if env.log.room.is_low() {
                     // The sooner that leaders refuse writes, the fewer are left waiting for this disk.
                     env.pulse_now = true;

@@ -90,7 +90,8 @@ impl Upkeep {
             if entry.has_room { largest + largest / 2 } else { 2 * largest }
         };
         let metadata = env.cache.metadata(&env.limits);
-        let has_room = env.health.free_bytes.is_none_or(|free| free >= needed(|nodes| nodes.total().bytes))
+        let has_room = !env.health.disk_full
+            && env.health.free_bytes.is_none_or(|free| free >= needed(|nodes| nodes.total().bytes))
             && metadata.bytes + needed(Nodes::metadata_bytes) <= metadata.limit_bytes;
         let zone = self.zone.as_ref().unwrap_or(&entry.zone);
         if (zone, has_room) != (&entry.zone, entry.has_room) {

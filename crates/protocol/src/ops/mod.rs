@@ -31,7 +31,7 @@ use crate::recovery::{Adoption, Fence, Reversion};
 use crate::roster::{Change, RecoveryNumber};
 use crate::state::{GroupState, HandoffNumber};
 use crate::transfer::Piece;
-use crate::{Index, Limits, Moment};
+use crate::{Index, Limits, Moment, codec};
 
 /// What a group's log holds.
 #[derive(Debug, Serialize, Deserialize)]
@@ -91,6 +91,13 @@ pub enum Command<'a> {
         value: Option<&'a [u8]>,
     },
     ClearInPlace(clear_in_place::ClearInPlace),
+}
+
+/// Decodes the commands of one entry.
+pub fn commands(mut encoded: &[u8]) -> impl Iterator<Item = Command<'_>> {
+    std::iter::from_fn(move || {
+        (!encoded.is_empty()).then(|| codec::decode_next(&mut encoded).expect("a leader encoded it"))
+    })
 }
 
 /// Readies the processor's cache for a few dozen commands.

@@ -197,7 +197,7 @@ impl Checkpoints {
 
     /// `awaited` says that a replica can do nothing until the next checkpoint.
     pub fn is_due(&self, changed_nodes: usize, awaited: bool, env: &Env) -> bool {
-        let pressing = awaited || changed_nodes >= CHANGED_NODES;
+        let pressing = awaited || changed_nodes >= CHANGED_NODES || env.log.room.wants_checkpoint();
         let anything = env.log.bytes_since_checkpoint() > 0
             || changed_nodes + self.pending.rows.len() > 0
             || env.pages.has_released();

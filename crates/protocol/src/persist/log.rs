@@ -212,9 +212,9 @@ impl Log {
     }
 
     /// Takes the disk's word that so many bytes were left when it had written the batch `after`.
-    pub fn handle_room(&mut self, after: LogSeq, bytes: u64) {
+    pub fn handle_room(&mut self, after: LogSeq, bytes: u64, store_bytes: u64) {
         let written = after.0.saturating_sub(self.synced.0) as usize;
-        self.room.limit(bytes, self.unsynced.iter().skip(written).map(|&(_, size)| size));
+        self.room.limit(bytes, store_bytes, self.unsynced.iter().skip(written).map(|&(_, size)| size));
     }
 
     pub fn synced(&self) -> LogSeq {
@@ -271,6 +271,7 @@ impl Log {
         );
         self.covering_bytes = self.replay_bytes();
         (self.bytes_since_checkpoint, self.batches_since_checkpoint) = (0, 0);
+        self.room.handle_checkpoint_taken();
         self.sealed
     }
 }
@@ -284,7 +285,7 @@ mod tests {
     #[test]
     fn room_that_was_claimed_for_entries_that_were_not_logged_can_be_claimed_again() {
         let mut log = Log::new(LogSeq(0), &[]);
-        log.handle_room(LogSeq(0), 512 << 10);
+        log.handle_room(LogSeq(0), 512 << 10, 0);
         assert!(log.room.claim(300 << 10, Purpose::Election));
         assert!(!log.room.claim(300 << 10, Purpose::Election));
         assert!(log.seal(Time::ZERO, Start(0), Vec::new).is_none());

@@ -9,8 +9,14 @@
 //! | Under 1 MiB | Writes that were on their way. Leaders refuse new ones |
 //! | Under 512 KiB | The entries without which a new leader cannot commit |
 //! | Under 128 KiB | Votes, a new leader's empty first entry, and the records of a start |
+//!
+//! Only a checkpoint gives that room back, and a checkpoint needs room in the store. So that is rationed too: see
+//! [`LogRoom::store_takes`].
 
-use crate::storage::{LOG_RESERVE_BYTES, LOG_SECTOR_BYTES};
+use crate::storage::{LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, STORE_RESERVE_BYTES};
+
+/// While its room is limited, the log is checkpointed each time that it has taken this much.
+const CHECKPOINT_BYTES: u64 = LOG_RESERVE_BYTES / 8;
 
 /// Why some entries are to be logged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,12 +44,18 @@ pub struct LogRoom {
     bytes: Option<u64>,
     /// What has been claimed for the open batch.
     claimed_bytes: u64,
+    /// What the store has left once all of that is checkpointed. It means nothing while the log can grow.
+    store_bytes: u64,
+    /// The room that the batches since the last checkpoint take.
+    spent_bytes: u64,
 }
 
 impl LogRoom {
     /// Takes the disk's figure, and the sizes of the batches that it had not written then.
-    pub fn limit(&mut self, bytes: u64, unwritten: impl Iterator<Item = usize>) {
-        self.bytes = Some(bytes.saturating_sub(unwritten.map(cost).sum()));
+    pub fn limit(&mut self, bytes: u64, store_bytes: u64, unwritten: impl Iterator<Item = usize>) {
+        let unwritten = unwritten.map(cost).sum();
+        self.bytes = Some(bytes.saturating_sub(unwritten));
+        self.store_bytes = store_bytes.saturating_sub(unwritten);
     }
 
     /// Notes that the log can grow again.
@@ -54,6 +66,26 @@ impl LogRoom {
     /// Whether the log is down to its reserve.
     pub fn is_low(&self) -> bool {
         self.bytes.is_some_and(|bytes| bytes < LOG_RESERVE_BYTES)
+    }
+
+    /// Returns the room that the store has left, if the disk is down to its reserves.
+    pub fn store_bytes(&self) -> Option<u64> {
+        self.bytes.map(|_| self.store_bytes)
+    }
+
+    /// Whether the store can take so many bytes of records or of their tombstones, and still have room for the
+    /// checkpoint that follows a range delete or an expiry.
+    pub fn store_takes(&self, bytes: usize) -> bool {
+        self.store_bytes().is_none_or(|room| self.claimed_bytes + bytes as u64 + STORE_RESERVE_BYTES <= room)
+    }
+
+    /// Whether a checkpoint should be taken now, to give the log its room back.
+    pub fn wants_checkpoint(&self) -> bool {
+        self.bytes.is_some() && self.spent_bytes >= if self.is_low() { 1 } else { CHECKPOINT_BYTES }
+    }
+
+    pub fn handle_checkpoint_taken(&mut self) {
+        self.spent_bytes = 0;
     }
 
     /// Sets room aside in the open batch for entries of this size, or returns false if they may not be logged.
@@ -74,6 +106,8 @@ impl LogRoom {
     /// Deducts a batch that has just been sealed.
     pub fn spend(&mut self, batch_bytes: usize) {
         self.bytes = self.bytes.map(|bytes| bytes.saturating_sub(cost(batch_bytes)));
+        self.store_bytes = self.store_bytes.saturating_sub(cost(batch_bytes));
+        self.spent_bytes += cost(batch_bytes);
     }
 }
 

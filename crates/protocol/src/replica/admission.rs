@@ -9,9 +9,9 @@ use rightlink_wire::{FailureKind, Op, Write, WriteId};
 use super::rounds::Rounds;
 use super::{Core, membership};
 use crate::admin::Chore;
-use crate::consensus::RaftMessage;
+use crate::consensus::{Payload, RaftMessage};
 use crate::env::Env;
-use crate::ops::Proposals;
+use crate::ops::{self, Command, Proposals};
 use crate::persist::Purpose;
 use crate::persist::checkpoint::Checkpoints;
 use crate::query::{Answer, Ask};
@@ -26,7 +26,7 @@ const PENDING_BYTES_WHEN_FULL: usize = 32 << 10;
 /// Just after an election, a member that is alive may not have been heard yet. A follower whose disk is far behind
 /// waits this long for that news before it takes a long run of entries.
 const NEED_SETTLES: Duration = Duration::from_millis(10);
-const STALLED: &str =
+pub const STALLED: &str =
     "the group can commit nothing, since most of its replicas have stopped writing to their disks";
 const MEMORY_FULL: &str = "a machine of the key's group has as many leaves as its memory allows, and needs a larger \
                            --cache-mb or fewer records. `rightlink status` names it";
@@ -36,6 +36,7 @@ pub struct Admission {
     pub majority_has_room: bool,
     majority_can_log: bool,
     all_have_memory: bool,
+    majority_can_store: bool,
 }
 
 impl Admission {
@@ -44,6 +45,7 @@ impl Admission {
             majority_has_room: core.mates.majority_has_room(core, env),
             majority_can_log: core.mates.majority_can_log(core, env),
             all_have_memory: core.mates.all_have_memory(core, env),
+            majority_can_store: core.mates.majority_can_store(core, env),
         }
     }
 
@@ -115,6 +117,11 @@ impl Admission {
             Some((FailureKind::DiskFull, "the disks of the key's group are full"))
         } else if needs_room && !self.all_have_memory {
             Some((FailureKind::DiskFull, MEMORY_FULL))
+        } else if !self.majority_can_store && !matches!(write, Write::Clear { .. }) {
+            Some((
+                FailureKind::DiskFull,
+                "the disks of the key's group are too full for anything but range deletes",
+            ))
         } else if core.has_stalled() {
             Some((FailureKind::Unavailable, STALLED))
         } else if is_log_full || (needs_room && env.health.disk_full) {
@@ -178,6 +185,34 @@ impl FollowerAdmission {
         !(is_behind && bytes > env.limits.entry_bytes && may_be_mistaken)
             && env.log.room.claim(bytes, Purpose::Election)
     }
+}
+
+/// Whether a follower has room to checkpoint what the append holds. Once its disk is down to its reserves, it keeps them
+/// for the checkpoints that free room, and takes records only if its group needs it to.
+pub fn store_takes(append: &RaftMessage, core: &Core, env: &Env) -> bool {
+    if env.log.room.store_bytes().is_none() {
+        return true;
+    }
+    let commands = append.entries.iter().flat_map(|entry| match &entry.payload {
+        Payload::Commands(encoded) => ops::commands(encoded),
+        Payload::Membership(_) => ops::commands(&[]),
+    });
+    let (mut has_records, mut has_tombstones) = (false, false);
+    for command in commands {
+        match command {
+            Command::Write { value: None, .. } => has_tombstones = true,
+            Command::Write { .. } | Command::PutIfAbsent { .. } => has_records = true,
+            Command::TakeOver { .. } | Command::Adopt(_) | Command::Revert(_) => has_records = true,
+            _ => {}
+        }
+    }
+    // Their leader took these before it knew that the disks were full. No delete can be committed until they are.
+    let is_awaited =
+        append.committed.index <= append.position.index && !core.mates.majority_has_room(core, env);
+    let is_wanted = !has_records || !core.mates.majority_can_commit(core, env);
+    !(has_records || has_tombstones)
+        || is_awaited
+        || (is_wanted && env.log.room.store_takes(append.command_bytes()))
 }
 
 /// Whether the key's leaf may be beyond repair. A put needs no page, so the leaf would take it. But the record could

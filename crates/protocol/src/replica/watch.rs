@@ -81,14 +81,18 @@ impl Watch {
 
 /// Whether `member` is silent, or has a faulty disk that a copy on another machine would make up for.
 ///
-/// If most of the members have hung disks, the group can change nothing, and if most are full, so may the cluster be. But
-/// members that only fail their reads still vote, so one sound disk is enough to replace them from.
+/// If most of the members have hung disks, the group can change nothing. But members that only fail their reads still
+/// vote, so one sound disk is enough to replace them from. Full ones vote and can be read, so they need only a machine
+/// that has room.
 fn is_lost(member: MachineId, core: &Core, env: &Env) -> bool {
     let is_faulty = |machine| Some(core.condition_of(machine, env)? == Condition::Faulty);
     let (membership, is_sound) = (core.consensus.membership(), |voter| is_faulty(voter) == Some(false));
     let can_be_replaced = || {
-        let still_writes = core.mates.live(member, env).is_some_and(Standing::keeps_up);
-        membership.has_majority(is_sound) || (still_writes && membership.voters.iter().copied().any(is_sound))
+        let standing = core.mates.live(member, env);
+        let is_only_full = standing.is_some_and(|standing| standing.disk_full) && !core.has_stalled();
+        membership.has_majority(is_sound)
+            || (standing.is_some_and(Standing::keeps_up) && membership.voters.iter().copied().any(is_sound))
+            || (is_only_full && env.roster.has_room_outside(core.state.group()))
     };
     !env.hears(member) || (is_faulty(member) == Some(true) && can_be_replaced())
 }

@@ -68,6 +68,13 @@ impl Roster {
         present as isize - (entry.members.len() / 2 + 1) as isize
     }
 
+    /// Whether some machine that is not a member of `group` has room for a copy of it.
+    pub(crate) fn has_room_outside(&self, group: GroupId) -> bool {
+        let members = self.members_of(group);
+        let mut others = self.machines.iter().filter(|(machine, _)| !members.contains(machine));
+        others.any(|(_, entry)| entry.has_room && !entry.missing && !entry.draining)
+    }
+
     /// Whether some machine could take the seat of `member`.
     pub fn has_successor(&self, group: GroupId, member: MachineId) -> bool {
         planner::has_successor(self, group, member)

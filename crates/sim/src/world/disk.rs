@@ -9,7 +9,7 @@ use rightlink_protocol::Start;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::{
     DiskEvent, DiskRequest, LOG_RESERVE_BYTES, LOG_SECTOR_BYTES, LogBatch, LogSeq, Mark, PageId, Recovered,
-    StoreWrite, WatermarkPlace,
+    STORE_RESERVE_BYTES, StoreWrite, WatermarkPlace,
 };
 use rightlink_tree::Records;
 
@@ -33,11 +33,21 @@ pub enum DiskHealth {
     LogFull,
     /// It says so, and writes wait.
     Full,
+    /// It says so, and has only its reserves. A checkpoint gives the log's back, and freed pages add to the store's.
+    Exhausted,
 }
 
 impl DiskHealth {
     pub fn is_full(self) -> bool {
-        matches!(self, DiskHealth::NearlyFull | DiskHealth::LogFull | DiskHealth::Full)
+        matches!(
+            self,
+            DiskHealth::NearlyFull | DiskHealth::LogFull | DiskHealth::Full | DiskHealth::Exhausted
+        )
+    }
+
+    /// Whether the disk reports the room that it has left.
+    pub fn is_limited(self) -> bool {
+        matches!(self, DiskHealth::LogFull | DiskHealth::Exhausted)
     }
 }
 
@@ -92,6 +102,11 @@ impl Image {
 
     fn last(&self) -> LogSeq {
         LogSeq(self.covered.0 + self.log.len() as u64)
+    }
+
+    /// Returns the size of all the pages.
+    pub fn page_bytes(&self) -> u64 {
+        self.pages.values().flatten().map(|page| page.len() as u64).sum()
     }
 
     fn append(&mut self, batch: &LogBatch) -> Result<(), Violation> {
@@ -197,6 +212,8 @@ pub struct Disk {
     pub health: DiskHealth,
     /// What is left of the log's reserve, while that is all that it has.
     log_room_bytes: u64,
+    /// The most that the pages may take, while the disk is exhausted.
+    most_page_bytes: u64,
     sync_time: Duration,
     appends: VecDeque<LogBatch>,
     stores: VecDeque<StoreWrite>,
@@ -218,6 +235,7 @@ impl Disk {
             elsewhere: (None, None),
             health,
             log_room_bytes: 0,
+            most_page_bytes: 0,
             sync_time,
             appends,
             stores,
@@ -273,13 +291,35 @@ impl Disk {
         if self.health != DiskHealth::LogFull {
             self.log_room_bytes = LOG_RESERVE_BYTES - LOG_SECTOR_BYTES;
         }
+        if health == DiskHealth::Exhausted && self.health != health {
+            self.most_page_bytes = self.image.page_bytes() + 2 * STORE_RESERVE_BYTES;
+        }
         std::mem::replace(&mut self.health, health)
     }
 
     /// Returns the report of the log's room, if that is limited.
     pub fn log_room(&self) -> Option<DiskEvent> {
-        let (after, bytes) = (self.image.last(), self.log_room_bytes);
-        (self.health == DiskHealth::LogFull).then_some(DiskEvent::LogRoom { after, bytes })
+        let (bytes, store_bytes) = match self.health {
+            // Nothing warns that its store will wait.
+            DiskHealth::LogFull => (self.log_room_bytes, 2 * STORE_RESERVE_BYTES),
+            DiskHealth::Exhausted => {
+                (self.exhausted_log_room(), self.exhausted_store_room().saturating_sub(self.live_log_bytes()))
+            }
+            _ => return None,
+        };
+        Some(DiskEvent::LogRoom { after: self.image.last(), bytes, store_bytes })
+    }
+
+    fn live_log_bytes(&self) -> u64 {
+        self.image.log.iter().map(|batch| (batch.len() as u64).next_multiple_of(LOG_SECTOR_BYTES)).sum()
+    }
+
+    fn exhausted_log_room(&self) -> u64 {
+        (LOG_RESERVE_BYTES * 3 / 2).saturating_sub(self.live_log_bytes())
+    }
+
+    fn exhausted_store_room(&self) -> u64 {
+        self.most_page_bytes.saturating_sub(self.image.page_bytes())
     }
 
     pub fn submit(&mut self, request: DiskRequest) {
@@ -306,6 +346,12 @@ impl Disk {
             DiskHealth::StoreHung => (1, true, false),
             DiskHealth::LogFull => (1, frame_bytes(&self.appends) <= self.log_room_bytes, false),
             DiskHealth::Full => (1, false, false),
+            DiskHealth::Exhausted => {
+                let pages = self.stores.front().into_iter().flat_map(|write| &write.pages);
+                let page_bytes: u64 = pages.map(|(_, records)| records.bytes() as u64).sum();
+                let logs = frame_bytes(&self.appends) <= self.exhausted_log_room();
+                (1, logs, page_bytes <= self.exhausted_store_room())
+            }
         };
         let usual = self.sync_time * factor;
         let (usual, job) = if let Some(page) = self.reads.pop() {

@@ -286,7 +286,7 @@ impl World {
         if before.is_full() != health.is_full() {
             self.deliver(id, Input::Disk(DiskEvent::Full(health.is_full())));
         }
-        if [before, health].contains(&DiskHealth::LogFull) {
+        if before.is_limited() || health.is_limited() {
             let room = self.hosts[&id].disk.log_room().unwrap_or(DiskEvent::LogUnlimited);
             self.deliver(id, Input::Disk(room));
         }

@@ -427,7 +427,7 @@ impl World {
             let event = self.host(id).disk.finish(job)?;
             self.begin_disk_jobs(id);
             self.deliver(id, Input::Disk(event));
-            if matches!(job, Job::Sync(_)) {
+            if matches!(job, Job::Sync(_)) || self.hosts[&id].disk.health == super::DiskHealth::Exhausted {
                 self.report_log_room(id);
             }
         }

@@ -190,6 +190,11 @@ impl World {
         self.hosts.get(&id)?.machine()
     }
 
+    /// Returns the size of the pages on the machine's disk.
+    pub fn page_bytes(&self, id: MachineId) -> u64 {
+        self.hosts[&id].disk.image.page_bytes()
+    }
+
     pub fn is_paused(&self, id: MachineId) -> bool {
         self.hosts[&id].is_paused()
     }

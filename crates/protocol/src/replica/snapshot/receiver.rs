@@ -11,6 +11,7 @@ use crate::persist::LogRecord;
 use crate::planted::planted;
 use crate::replica::{Core, ReplicaMessage};
 use crate::state::{Leaf, Node, Sessions};
+use crate::storage::STORE_RESERVE_BYTES;
 use crate::transfer::{Decoder, Piece, Receiver};
 use crate::{MachineId, Moment};
 
@@ -37,6 +38,8 @@ pub struct IncomingSnapshot {
     changed: Vec<Node>,
     unchanged: BTreeMap<Level, RangeSet>,
     sessions: Sessions,
+    /// How much of it may be fetched although the disk is full.
+    allowance_bytes: u64,
 }
 
 impl Intake {
@@ -63,7 +66,7 @@ impl Intake {
                 *self = Intake::Fetching(Box::new(IncomingSnapshot::new(from, core, env)));
             }
             (SnapshotMessage::Piece(request, piece), Intake::Fetching(snapshot))
-                if request == snapshot.request =>
+                if request == snapshot.request && snapshot.has_room(env) =>
             {
                 let pieces = snapshot.receiver.accept(piece, env.now);
                 pieces.iter().for_each(|piece| snapshot.take(piece, env));
@@ -84,6 +87,13 @@ impl Intake {
         }
     }
 
+    /// The disk has no room for the next entries of the log. If later ones have deleted records, a snapshot skips both.
+    pub fn skip_ahead(&mut self, leader: MachineId, core: &Core, env: &mut Env) {
+        if matches!(self, Intake::Idle) && allowance_when_full(leader, core, env) > 0 {
+            *self = Intake::Fetching(Box::new(IncomingSnapshot::new(leader, core, env)));
+        }
+    }
+
     pub fn tick(&mut self, core: &Core, env: &Env) {
         if let Intake::Fetching(snapshot) = self
             && (snapshot.receiver.has_timed_out(env.now) || core.consensus.leader() != Some(snapshot.leader))
@@ -95,7 +105,7 @@ impl Intake {
     /// Pulls the next window, if the disk keeps up.
     pub fn poll(&mut self, core: &Core, env: &mut Env) {
         let Intake::Fetching(snapshot) = self else { return };
-        if env.health.disk_full {
+        if !snapshot.has_room(env) {
             // The snapshot will time out, which frees the pages that it has written.
         } else if env.pages.is_store_behind() {
             snapshot.receiver.hold_back(env.now);
@@ -123,6 +133,15 @@ impl Intake {
     }
 }
 
+/// A full disk fetches a snapshot only if that will free room, and keeps enough for the checkpoint that installs it.
+fn allowance_when_full(leader: MachineId, core: &Core, env: &Env) -> u64 {
+    if !env.health.disk_full || !core.mates.is_smaller(leader, core, env) {
+        return 0;
+    }
+    let room = env.log.room.store_bytes().or(env.health.free_bytes).unwrap_or(0);
+    room.saturating_sub(env.pages.unstored_bytes() as u64 + STORE_RESERVE_BYTES / 4) / 2
+}
+
 impl IncomingSnapshot {
     fn new(leader: MachineId, core: &Core, env: &mut Env) -> IncomingSnapshot {
         IncomingSnapshot {
@@ -134,7 +153,12 @@ impl IncomingSnapshot {
             changed: Vec::new(),
             unchanged: BTreeMap::new(),
             sessions: Sessions::default(),
+            allowance_bytes: allowance_when_full(leader, core, env),
         }
+    }
+
+    fn has_room(&self, env: &Env) -> bool {
+        !env.health.disk_full || self.receiver.received_bytes() < self.allowance_bytes
     }
 
     /// Takes in the items that `piece` completes, and pays the machine's throttle for it.

@@ -1,21 +1,15 @@
-"""Four ways in which full disks stop a range although every record is intact. Another program fills the disks.
+"""Four ways in which full disks once stopped a range although every record was intact. Another program fills the disks.
 
-two       Two disks of one group are full, and four other machines have room. Neither is replaced, so the group's puts are refused for good.
-          Control: one is full.
-delete    Three disks are full, and hold 60 MB of records each. All the records are deleted, which frees nothing, so puts stay refused.
-          Control: the other program leaves 8 MB, which is still below the level at which a disk counts as full.
-follower  One follower's disk is full, and writes go on. The leader then dies, and lookups are refused although a majority is up.
-          Control: nothing is written meanwhile.
-restarts  Three disks are full, and the machines are restarted up to 100 times, as by a crash loop. Lookups are then refused,
-          in about five runs of six. Control: 3 restarts.
+two       Two disks of one group are full, and four other machines have room. They must be replaced.
+delete    Three disks are full, and hold 60 MB of records each. Once the records are deleted, puts must be served.
+follower  One follower's disk is full, and writes go on. The leader then dies, and lookups must be served.
+restarts  Three disks are full, and the machines are restarted 100 times, as by a crash loop. Lookups must be served.
 """
 
-# fails always: two
-# fails sometimes: delete
-# fails sometimes: follower
-# passes: two control
-# passes: delete control
-# passes: follower control
+# passes: two
+# passes: delete
+# passes: follower
+# passes: restarts
 
 import json
 import os
@@ -30,7 +24,7 @@ import time
 from rawclient import BIN, Conn, delete, failure, put
 from verdict import judge
 
-P, MODE, CONTROL = 26150, (sys.argv + ["two"])[1], "control" in sys.argv
+P, MODE = 26150, sys.argv[1]
 COUNT, KEY, d, nodes, over = 6 if MODE == "two" else 3, "17/1/p", tempfile.mkdtemp(), {}, threading.Event()
 
 
@@ -39,6 +33,7 @@ def cli(*args):
         [BIN, *map(str, args), "--cluster", ",".join(f"127.0.0.1:{P + i}" for i in nodes)],
         capture_output=True,
         text=True,
+        errors="replace",
     )
 
 
@@ -120,7 +115,7 @@ try:
     if MODE == "two":
         write(10)
         time.sleep(5)
-        full = json.loads(cli("locate", "18/640/p", "--json").stdout)["replicas"][: 1 if CONTROL else 2]
+        full = json.loads(cli("locate", "18/640/p", "--json").stdout)["replicas"][:2]
         for address in full:
             fill(number(address), 0, leaving=8 << 20)
         assert any(cli("status").stdout.count("is full. Free") == len(full) or time.sleep(1) for _ in range(40))
@@ -131,7 +126,7 @@ try:
     elif MODE == "delete":
         write(60), time.sleep(7)
         for i in range(3):
-            fill(i, 8, leaving=8 << 20 if CONTROL else 0)
+            fill(i, 8)
         for _ in range(40):
             cli("delete", "19/1/p"), time.sleep(0.2)
         time.sleep(1)
@@ -150,8 +145,7 @@ try:
         leader = number(where()["leader"])
         fill((leader + 1) % 3, 999)
         time.sleep(2)
-        if not CONTROL:
-            write(20, depot=17)
+        write(20, depot=17)
         time.sleep(2)
         kill(number(where()["leader"]))
         is_well = works_within(30, "get", KEY)
@@ -165,14 +159,17 @@ try:
         for i in range(3):
             fill(i, 999)
         conn.many([delete(struct.pack(">IQ", 18, n) + b"p") for n in range(0, 1280, 3)])
-        time.sleep(8)  # Further deletes are taken until the logs are down to their reserve.
-        assert any("DISK_FULL" in (failure(conn.one(delete(b"%1000d" % n))) or "") for n in range(30_000))
-        for restart in range(1, 4 if CONTROL else 101):
+        time.sleep(8)
+        # Unless checkpoints give the logs their room back, these bring them down to their reserve.
+        for n in range(30_000):
+            if "DISK_FULL" in (failure(conn.one(delete(b"%1000d" % n))) or ""):
+                break
+        for restart in range(1, 101):
             for i in range(3):
                 kill(i)
             for i in range(3):
                 start(i)
-            if cli("get", KEY).returncode:
+            if cli("get", KEY).returncode and not works_within(20, "get", KEY):
                 break
         print("after", restart, "restarts")
         is_well = works_within(20, "get", KEY)

@@ -1,0 +1,137 @@
+//! Disks that have no block left but their reserves: reads go on, deleting frees room, and full members are replaced.
+
+use std::time::Duration;
+
+use rightlink_protocol::MachineId;
+use rightlink_protocol::admin::Chore;
+use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Setup, World};
+use rightlink_wire::{Op, Write};
+
+type Result<T = ()> = std::result::Result<T, Violation>;
+
+const SECOND: Duration = Duration::from_secs(1);
+const VALUE_BYTES: usize = 32 << 10;
+
+struct Cluster {
+    world: World,
+    client: ClientNo,
+    /// Those of the group that has every key, with its leader first.
+    members: Vec<MachineId>,
+}
+
+fn key(number: usize) -> String {
+    format!("7/{number:06}")
+}
+
+fn put(number: usize) -> Write {
+    Write::Put { key: key(number).into(), value: vec![7; VALUE_BYTES].into() }
+}
+
+impl Cluster {
+    /// Has 100 records, of 3 MiB in all, in a checkpoint.
+    fn new(machines: u32) -> Result<Cluster> {
+        let settings = Settings { repair_after: 2 * SECOND, ..Settings::default() };
+        let mut world = World::new(Setup { machines, settings, ..Setup::default() });
+        world.await_groups()?;
+        world.hold(Chore::Balance, 1000 * SECOND);
+        let client = world.add_client(ClientKind::Smart(world.machines()));
+        let mut cluster = Cluster { world, client, members: Vec::new() };
+        cluster.put_all(0..100)?;
+        cluster.world.run_for(12 * SECOND)?;
+        let leader = cluster.world.leader_of(FIRST_GROUP);
+        cluster.members = cluster.world.roster().members_of(FIRST_GROUP).to_vec();
+        cluster.members.sort_by_key(|&member| Some(member) != leader);
+        Ok(cluster)
+    }
+
+    fn exhaust(&mut self, machines: &[MachineId]) -> Result {
+        machines.iter().try_for_each(|&id| self.world.inject(Fault::Disk(id, DiskHealth::Exhausted)))?;
+        self.world.run_for(SECOND / 2)
+    }
+
+    fn serves(&mut self, op: Op) -> Result<bool> {
+        Ok(self.world.call(self.client, op, 3 * SECOND)?.result.is_ok())
+    }
+
+    fn writes(&mut self, write: Write) -> Result<bool> {
+        self.serves(Op::Write { id: None, write })
+    }
+
+    fn put_all(&mut self, numbers: std::ops::Range<usize>) -> Result {
+        for number in numbers {
+            assert!(self.writes(put(number))?, "put {number}");
+        }
+        Ok(())
+    }
+
+    fn clear(&mut self, numbers: std::ops::Range<usize>) -> Result {
+        let write = Write::Clear { from: key(numbers.start).into(), to: Some(key(numbers.end).into()) };
+        assert!(self.writes(write)?, "the range delete is served");
+        self.world.run_for(15 * SECOND)
+    }
+
+    fn records_on(&self, id: MachineId) -> u64 {
+        self.world.page_bytes(id) / VALUE_BYTES as u64
+    }
+}
+
+#[test]
+fn full_members_are_replaced_however_many_there_are() -> Result {
+    for count in [2, 3] {
+        let mut cluster = Cluster::new(6)?;
+        let full = cluster.members[3 - count..].to_vec();
+        cluster.exhaust(&full)?;
+        assert!(!cluster.writes(put(100))?);
+        let is_repaired = |world: &World| {
+            world.roster().groups[&FIRST_GROUP].holders().all(|holder| !full.contains(&holder))
+        };
+        assert!(cluster.world.run_until(90 * SECOND, is_repaired)?, "{count} are full");
+        cluster.put_all(100..110)?;
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn deletes_go_on_for_longer_than_the_logs_have_room_and_free_the_disks() -> Result {
+    let mut cluster = Cluster::new(3)?;
+    let members = cluster.members.clone();
+    cluster.exhaust(&members)?;
+    for number in 1000..1500 {
+        assert!(cluster.writes(Write::Delete { key: key(number).into() })?, "delete {number}");
+    }
+    cluster.clear(0..90)?;
+    assert!(members.iter().all(|&id| cluster.records_on(id) < 20));
+    cluster.world.check_history()
+}
+
+/// The follower misses less than its leader keeps of the log, and then more.
+#[test]
+fn a_full_follower_learns_of_a_delete_that_follows_puts_for_which_it_has_no_room() -> Result {
+    for last in [220, 500] {
+        let mut cluster = Cluster::new(3)?;
+        let full = cluster.members[1];
+        cluster.exhaust(&[full])?;
+        cluster.put_all(100..last)?;
+        cluster.world.run_for(6 * SECOND)?;
+        cluster.clear(10..last - 5)?;
+        assert!(cluster.records_on(full) < 25, "{} are left of {last}", cluster.records_on(full));
+        cluster.world.check_history()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn reads_go_on_after_any_number_of_restarts() -> Result {
+    let mut cluster = Cluster::new(3)?;
+    let members = cluster.members.clone();
+    cluster.exhaust(&members)?;
+    for restart in 0..100 {
+        members.iter().try_for_each(|&id| cluster.world.inject(Fault::Crash(id, Crash::Kill)))?;
+        members.iter().try_for_each(|&id| cluster.world.inject(Fault::Restart(id)))?;
+        assert!(cluster.serves(Op::Get { key: key(1).into() })?, "restart {restart}");
+    }
+    cluster.world.check_history()
+}
