@@ -2,7 +2,6 @@
 
 use std::time::Instant;
 
-use rightlink_protocol::client::Limit;
 use rightlink_tree::{Fences, GroupId};
 use rightlink_wire::{Op, Outcome};
 
@@ -15,11 +14,6 @@ pub trait Driver: Send {
     /// completes like an operation.
     fn scatter(&mut self, _now: Instant, _client: usize, _ticket: Ticket, _keys: Fences) -> bool {
         false
-    }
-
-    /// How many operations the client should have under way at most, if it has a way to tell.
-    fn window(&self, _client: usize) -> Limit {
-        Limit::NONE
     }
 
     /// Sends what was submitted, and waits until something happens, or until `deadline`.

@@ -138,9 +138,8 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
             let Seat { scanner, client } = &mut self.seats[seat];
             let (pending, client) = (self.workload.take(scanner), *client);
             self.schedule(seat);
-            let limit = self.limit(client);
             let Client { under_way, backlog } = &mut self.clients[client];
-            if backlog.must_wait(*under_way, limit) {
+            if backlog.must_wait(*under_way, self.pace.depth) {
                 backlog.push(Time::ZERO + due, Time::ZERO + due + self.pace.timeout, (seat, pending));
                 self.drain_backlog(client, now);
             } else {
@@ -150,16 +149,10 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
         false
     }
 
-    /// How many requests the client may have under way now.
-    fn limit(&self, client: usize) -> usize {
-        self.pace.depth.min(self.driver.window(client).operations)
-    }
-
     /// Sends or refuses the client's waiting operations whose turn has come.
     fn drain_backlog(&mut self, client: usize, now: Duration) {
-        let limit = self.limit(client);
         while let Client { under_way, backlog } = &mut self.clients[client]
-            && let Some(turn) = backlog.next(Time::ZERO + now, *under_way, limit)
+            && let Some(turn) = backlog.next(Time::ZERO + now, *under_way, self.pace.depth)
         {
             match turn {
                 Turn::Send((seat, pending)) => self.send(seat, pending, now),
@@ -221,7 +214,7 @@ impl<'a, D: Driver> OpenLoop<'a, D> {
         self.record(seat, check.kind(), due, now, failed);
         let Client { under_way, backlog } = &mut self.clients[client];
         if !failed {
-            backlog.handle_served(Time::ZERO + now, *under_way, self.driver.window(client));
+            backlog.handle_served(Time::ZERO + now, *under_way);
         }
         *under_way -= 1;
         self.drain_backlog(client, now);

@@ -6,7 +6,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rightlink_protocol::Time;
-use rightlink_protocol::client::{BACKLOG_REFUSAL, Backlog, Limit, Turn};
+use rightlink_protocol::client::{BACKLOG_REFUSAL, Backlog, Turn};
 use rightlink_wire::FailureKind;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
@@ -22,9 +22,6 @@ pub struct Lane {
 
 struct State {
     in_flight: usize,
-    /// The router's window as of the last call that was served, if the cluster was congested. Otherwise the router
-    /// applies the window itself, because only it has a timer with which to widen one that a stall has filled.
-    window: usize,
     /// A waiting call is refused by dropping its sender.
     backlog: Backlog<oneshot::Sender<Permit>>,
 }
@@ -34,7 +31,7 @@ pub struct Permit(Arc<Lane>);
 
 impl Lane {
     pub fn new(max_in_flight: usize) -> Arc<Lane> {
-        let state = Mutex::new(State { in_flight: 0, window: usize::MAX, backlog: Backlog::default() });
+        let state = Mutex::new(State { in_flight: 0, backlog: Backlog::default() });
         Arc::new(Lane { epoch: Instant::now(), max_in_flight: max_in_flight.max(1), state })
     }
 
@@ -42,7 +39,7 @@ impl Lane {
     pub async fn enter(self: &Arc<Lane>, deadline: Instant) -> Result<Permit, Error> {
         let turn = {
             let mut state = self.lock();
-            if !state.backlog.must_wait(state.in_flight, self.limit(&state)) {
+            if !state.backlog.must_wait(state.in_flight, self.max_in_flight) {
                 state.in_flight += 1;
                 return Ok(Permit(self.clone()));
             }
@@ -61,9 +58,9 @@ impl Lane {
         if state.backlog.is_empty() {
             return;
         }
-        let (now, limit, mut admitted) = (self.time_of(Instant::now()), self.limit(&state), Vec::new());
+        let (now, mut admitted) = (self.time_of(Instant::now()), Vec::new());
         let State { in_flight, backlog, .. } = &mut *state;
-        while let Some(turn) = backlog.next(now, *in_flight, limit) {
+        while let Some(turn) = backlog.next(now, *in_flight, self.max_in_flight) {
             if let Turn::Send(sender) = turn
                 && !sender.is_closed()
             {
@@ -76,10 +73,6 @@ impl Lane {
         admitted.into_iter().for_each(|sender| drop(sender.send(Permit(self.clone()))));
     }
 
-    fn limit(&self, state: &State) -> usize {
-        self.max_in_flight.min(state.window)
-    }
-
     fn time_of(&self, instant: Instant) -> Time {
         Time::ZERO + instant.saturating_duration_since(self.epoch)
     }
@@ -90,11 +83,10 @@ impl Lane {
 }
 
 impl Permit {
-    /// Notes that the call was served at `now`, when the router's window was as given.
-    pub fn note_served(&self, now: Instant, window: Limit) {
+    /// Notes that the call was served at `now`.
+    pub fn note_served(&self, now: Instant) {
         let state = &mut *self.0.lock();
-        state.window = if window.is_congested { window.operations } else { usize::MAX };
-        state.backlog.handle_served(self.0.time_of(now), state.in_flight, window);
+        state.backlog.handle_served(self.0.time_of(now), state.in_flight);
     }
 }
 
@@ -132,7 +124,7 @@ mod tests {
                     return Err(began.elapsed());
                 };
                 sleep(Duration::from_millis(20)).await;
-                permit.note_served(Instant::now(), Limit::NONE);
+                permit.note_served(Instant::now());
                 Ok(began.elapsed())
             }));
             sleep(Duration::from_millis(10)).await;

@@ -62,8 +62,6 @@ pub struct Env {
     pub loads: Loads,
     pub gauge: Gauge,
     pub offload: Offload,
-    /// No requests queue for this machine's thread, and it does not queue for a core.
-    pub has_time_to_spare: bool,
     pub throttle: Throttle,
 
     pub log: Log,
@@ -154,19 +152,10 @@ impl Env {
     pub fn answer(&mut self, query: Query, answer: Answer) {
         match (&query.asker, answer) {
             (&Asker::Client { client, id, .. }, Answer::Done { outcome, found: None }) => {
-                let commit_wait = self.commit_wait(&query.ask, query.arrived);
-                self.replies.push((client, Response { commit_wait, ..self.response(id, outcome) }));
+                self.reply(client, id, outcome)
             }
             (_, answer) => self.answered.push((query, answer)),
         }
-    }
-
-    /// Returns how much of a request's time in this machine its client should not take for a queue. One sync takes any
-    /// number of writes, so sending fewer would not shorten the wait for it. But a machine that is short of processor time
-    /// cannot tell that wait from the turns that it and its followers spend on other requests.
-    #[inline]
-    pub fn commit_wait(&self, ask: &Ask, arrived: Time) -> Duration {
-        if self.has_time_to_spare && ask.is_write() { self.now - arrived } else { Duration::ZERO }
     }
 
     #[inline]

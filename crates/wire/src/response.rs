@@ -1,7 +1,5 @@
 //! What a machine answers.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Rows};
 use serde::{Deserialize, Serialize};
@@ -23,8 +21,6 @@ pub struct Response {
     pub offload_percent: u8,
     /// The machine is slow, or lately was. Prefer another for whatever it does not lead.
     pub on_probation: bool,
-    /// How long a write waited for its group's disks, in a machine that had time to spare. That wait was no queue.
-    pub commit_wait: Duration,
     pub outcome: Outcome,
 }
 
@@ -39,7 +35,6 @@ impl Response {
             route: None,
             offload_percent: 0,
             on_probation: false,
-            commit_wait: Duration::ZERO,
             outcome,
         }
     }

@@ -1,7 +1,5 @@
 //! Whatever is encoded decodes to itself, however the stream is cut, and no bytes make a decoder panic.
 
-use std::time::Duration;
-
 use bytes::{Bytes, BytesMut};
 use proptest::collection::vec;
 use proptest::option;
@@ -107,7 +105,6 @@ fn response() -> impl Strategy<Value = Response> {
         .prop_map(|(id, stamp, (forwards, root_restarts), route, outcome)| Response {
             offload_percent: (id % 101) as u8,
             on_probation: id % 2 == 1,
-            commit_wait: Duration::from_micros(id % 1_000_003),
             id,
             stamp,
             forwards,

@@ -243,10 +243,6 @@ impl Driver for ClusterDriver {
         true
     }
 
-    fn window(&self, client: usize) -> client::Limit {
-        self.clients[client].router.window()
-    }
-
     fn wait(&mut self, mut deadline: Instant, completions: &mut Vec<Completion>) {
         let now = Instant::now();
         self.poll_routers(self.time(now), completions);

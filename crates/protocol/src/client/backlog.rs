@@ -17,7 +17,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Limit;
 use super::trend::Trend;
 use crate::Time;
 
@@ -46,8 +45,6 @@ pub struct Backlog<T> {
     calm_at: Time,
     /// Until this time, growth means that the last overload is not over after all.
     relapse_until: Time,
-    /// Whether requests were queueing in the cluster, as of the last answer.
-    is_congested: bool,
     /// The limit was reached, and less than a quarter of it has been freed since.
     is_paused: bool,
     /// The latest deadline of all that have arrived.
@@ -84,7 +81,6 @@ impl<T> Default for Backlog<T> {
             trend: Trend::default(),
             calm_at: Time::ZERO,
             relapse_until: Time::ZERO,
-            is_congested: false,
             is_paused: false,
             latest_deadline: Time::ZERO,
             sweep_at: Time::NEVER,
@@ -146,8 +142,7 @@ impl<T> Backlog<T> {
     }
 
     /// Notes that a request was served, which shows that the cluster is not merely stalled.
-    pub fn handle_served(&mut self, now: Time, in_flight: usize, window: Limit) {
-        self.is_congested = window.is_congested;
+    pub fn handle_served(&mut self, now: Time, in_flight: usize) {
         let (Some(oldest), Some(newest)) = (self.waiting.front(), self.waiting.back()) else { return };
         if !self.trend.handle_served(now, self.waiting.len() + in_flight) {
             return;
@@ -187,9 +182,7 @@ impl<T> Backlog<T> {
             Mode::Deferring => {
                 let stale = self.waiting.partition_point(|waiting| waiting.arrived + STALE <= now);
                 let is_calm = stale == 0 || now >= self.waiting[stale - 1].arrived + STALE + CALM;
-                // While the cluster is congested, this client may only have had more than its share for a moment.
-                // But what it has deferred must not run out of time for that reason alone.
-                if is_calm && (!self.is_congested || self.waiting[0].share_of_time_used(now) >= 0.75) {
+                if is_calm {
                     self.mode = Mode::InOrder;
                 }
                 self.calm_at = now + STALE;

@@ -1,7 +1,5 @@
 //! How an operation ended.
 
-use std::time::Duration;
-
 use rightlink_tree::GroupId;
 use rightlink_wire::{Failure, Outcome, Route};
 
@@ -13,8 +11,6 @@ pub struct Completion {
     /// hit is 1.
     pub hops: u32,
     pub root_restarts: u32,
-    /// The [`commit_wait`](rightlink_wire::Response::commit_wait) of the successful answer.
-    pub commit_wait: Duration,
     /// The route that came with the successful answer, if one did.
     pub route: Option<Box<Route>>,
     /// The group that has the key, as far as the client knows.

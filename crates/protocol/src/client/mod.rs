@@ -7,15 +7,14 @@
 //! |---|---|
 //! | `router` | nothing: it carries events to the others and their decisions out |
 //! | `routes` | which group has a key, and who leads that group |
-//! | `connections` | which machine to ask, and which have gone silent |
+//! | `connections` | which machine to ask, which have gone silent, and which answer too late |
 //! | `probing` | what becomes of the requests that wait for a silent machine |
 //! | `demand` | which machines are worth a connection |
 //! | `operation` | whether to try again, and whether a failure is *refused* or *unknown* |
 //! | `backoff` | how soon it is fair to try again |
-//! | `window` | how many operations may be in flight without lengthening the machines' queues |
-//! | `backlog` | which of the others goes next, and which are refused unsent |
+//! | `backlog` | which operation goes next when a driver's limit is reached, and which are refused unsent |
 //! | `trend` | whether the backlog is growing |
-//! | `stuck` | how many operations for a range that is down may wait outside the window |
+//! | `stuck` | how many operations for a range that is down may wait outside a driver's limit |
 //! | `session` | the ids that make a retried write apply at most once |
 //! | `agenda` | which operation to look at next, so that nothing scans them all |
 
@@ -34,7 +33,6 @@ mod stuck;
 #[cfg(test)]
 mod tests;
 mod trend;
-mod window;
 
 use rightlink_wire::{Address, Request};
 
@@ -43,7 +41,6 @@ pub use completion::{Cause, Completion, Error};
 pub use connections::ConnectionId;
 pub use router::Router;
 pub use stuck::{Stuck, value_bytes};
-pub use window::Limit;
 
 /// What the driver must do. `T` is the driver's own tag for an operation.
 #[derive(Debug)]

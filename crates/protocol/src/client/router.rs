@@ -11,7 +11,7 @@ use rightlink_wire::{
 use slab::Slab;
 
 use super::agenda::{Agenda, Appointment, Event, Priority, Slot};
-use super::backlog::{BACKLOG_REFUSAL, Backlog, Turn};
+use super::backlog::BACKLOG_REFUSAL;
 use super::backoff::Overload;
 use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer};
 use super::operation::{Attempt, Charge, Operation, Purpose, Step};
@@ -19,7 +19,6 @@ use super::probing::Probe;
 use super::routes::{Members, Routes};
 use super::session::Session;
 use super::stuck::Stuck;
-use super::window::{Limit, Window};
 use super::{Cause, Completion, Effect, Error};
 use crate::Time;
 use crate::retry_budget::RetryBudget;
@@ -32,12 +31,6 @@ const DOUBT_STAMP_AFTER: Duration = Duration::from_secs(1);
 /// See the [module](super). The driver bounds how many operations are unfinished.
 pub struct Router<T> {
     pub(super) operations: Slab<Operation<T>>,
-    /// The operations that do not fit in the window, with their deadlines and tags.
-    backlog: Backlog<(Op, Time, T)>,
-    window: Window,
-    /// A test of probes sets this, to time a slow machine's queue apart from the window's widening.
-    #[cfg(test)]
-    pub(super) ignores_window: bool,
     agenda: Agenda,
     pub(super) connections: Connections,
     pub(super) routes: Routes,
@@ -69,10 +62,6 @@ impl<T> Router<T> {
         }
         Router {
             operations: Slab::new(),
-            backlog: Backlog::default(),
-            window: Window::new(),
-            #[cfg(test)]
-            ignores_window: false,
             agenda: Agenda::default(),
             connections,
             routes: Routes::default(),
@@ -109,27 +98,12 @@ impl<T> Router<T> {
 
     /// How many operations were submitted and are not done.
     pub fn in_flight(&self) -> usize {
-        self.begun() + self.stuck.operations + self.backlog.len()
+        self.operations.len() - self.probes.len()
     }
 
     /// Returns the part of those that is set aside, which the router bounds itself.
     pub fn stuck(&self) -> Stuck {
         self.stuck
-    }
-
-    /// How many operations it sends at once. Further ones wait, and are refused if the excess lasts. A driver that
-    /// has a queue of its own should keep them there, in a [`Backlog`], so that they wait in one place only.
-    pub fn window(&self) -> Limit {
-        #[cfg(test)]
-        if self.ignores_window {
-            return Limit::NONE;
-        }
-        self.window.limit()
-    }
-
-    /// How many of the callers' operations have left the backlog, and are neither done nor set aside.
-    fn begun(&self) -> usize {
-        self.operations.len() - self.probes.len() - self.stuck.operations
     }
 
     /// The stamp for a new write, if any came in the last minute.
@@ -142,12 +116,10 @@ impl<T> Router<T> {
     ///
     /// A write that comes with an id is sent with it, untouched. *Refused* then speaks only of this router's
     /// attempts, since whoever owns the id may have made others. An operator's request is treated like a read: it
-    /// goes to any machine, and perhaps to several. It never waits for the window.
+    /// goes to any machine, and perhaps to several.
     pub fn submit(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
         if let Err(reason) = op.validate() {
             self.end_unsent(tag, Error::Invalid(reason));
-        } else if op.point().is_some() && self.backlog.must_wait(self.begun(), self.window().operations) {
-            self.backlog.push(now, deadline, (op, deadline, tag));
         } else {
             self.begin(now, op, deadline, tag);
         }
@@ -163,28 +135,9 @@ impl<T> Router<T> {
         self.advance(now, slot);
     }
 
-    /// Begins or refuses the waiting operations whose turn has come.
-    fn drain_backlog(&mut self, now: Time) {
-        while let Some(turn) = self.backlog.next(now, self.begun(), self.window().operations) {
-            match turn {
-                Turn::Send((op, deadline, tag)) => self.begin(now, op, deadline, tag),
-                Turn::Refuse((.., tag)) => {
-                    let failure = Failure::new(FailureKind::Overloaded, BACKLOG_REFUSAL);
-                    self.end_unsent(tag, Error::Refused(Cause::Failed(Box::new(failure))));
-                }
-            }
-        }
-    }
-
     fn end_unsent(&mut self, tag: T, error: Error) {
-        let completion = Completion {
-            result: Err(error),
-            hops: 0,
-            root_restarts: 0,
-            commit_wait: Duration::ZERO,
-            route: None,
-            group: None,
-        };
+        let completion =
+            Completion { result: Err(error), hops: 0, root_restarts: 0, route: None, group: None };
         self.effects.push(Effect::Done(tag, completion));
     }
 
@@ -266,11 +219,6 @@ impl<T> Router<T> {
         }
         if let Some(slot) = self.connections.answered(now, peer, response.id, served) {
             let attempt = self.operations[slot.0].take_attempt(response.id);
-            // An operator's request waits for no group, so its latency is no measure for the others.
-            if served && !matches!(response.outcome, Outcome::Admin(_)) {
-                self.window.handle_served(now, peer, now - attempt.sent, response.commit_wait, self.begun());
-                self.backlog.handle_served(now, self.begun(), self.window());
-            }
             let mut others = self.operations[slot.0].open.iter();
             if served && attempt.is_charged && !others.any(|other| self.connections.is_open(other.peer)) {
                 self.budget.refund();
@@ -295,9 +243,21 @@ impl<T> Router<T> {
         if !had_stamp && self.session.has_stamp(now) {
             self.announce(now, Event::Stamp);
         }
-        if was_silent {
+        if self.connections.check_for_clog(now, peer) {
+            self.unclog(now, connection);
+        } else if was_silent {
             self.announce(now, Event::Reachable);
         }
+    }
+
+    /// Closes a connection whose queue cannot be answered in time, and ends the operations that wait for nothing else.
+    /// Sent again, they would clog the next connection.
+    fn unclog(&mut self, now: Time, connection: ConnectionId) {
+        for slot in self.connections.awaiting(connection.peer) {
+            self.operations[slot.0].accept_overload();
+        }
+        self.effects.push(Effect::Close(connection));
+        self.handle_closed(now, connection);
     }
 
     /// Does the work that is due, appends the effects, and returns when it next wants to be polled.
@@ -305,25 +265,16 @@ impl<T> Router<T> {
     /// Hand over the responses that have arrived first, or a pause of the driver's will pass for silence.
     pub fn poll(&mut self, now: Time, effects: &mut Vec<Effect<T>>) -> Time {
         self.check_connections(now);
-        self.window.poll(now, self.begun());
-        loop {
-            // An operation that ends makes room for a waiting one, and one that begins may pay for another's retry.
-            self.drain_backlog(now);
-            let Some(slot) = self.next_due(now) else { break };
+        while let Some(slot) = self.next_due(now) {
             self.advance(now, slot);
         }
-        let widen_at = self.window.poll(now, self.begun());
         let retry_at = self.next_retry().map_or(Time::NEVER, |(at, _)| at);
         let stranded = self.agenda.awaiting(Event::Reachable).next().is_some();
         let redial_at =
             if stranded { self.connections.dial_around(now, &mut self.effects) } else { Time::NEVER };
         effects.append(&mut self.effects);
         // An idle client needs no timer. Its connections are checked when it next has work.
-        let wake_at = redial_at
-            .min(retry_at)
-            .min(widen_at)
-            .min(self.connections.next_check())
-            .min(self.backlog.wake_at());
+        let wake_at = redial_at.min(retry_at).min(self.connections.next_check());
         self.agenda.earliest().map_or(Time::NEVER, |(at, _)| at.min(wake_at))
     }
 
@@ -377,7 +328,6 @@ impl<T> Router<T> {
         let operation = &mut self.operations[slot.0];
         operation.hops = operation.hops.saturating_add(response.forwards);
         operation.root_restarts = operation.root_restarts.saturating_add(response.root_restarts);
-        operation.commit_wait = response.commit_wait;
         let only_located = matches!(operation.op, Op::Write { .. }) && !attempt.writes;
         let mut failure = match response.outcome {
             Outcome::Failed(failure) => failure,
@@ -406,11 +356,8 @@ impl<T> Router<T> {
             }
             failure.kind = FailureKind::Busy;
         }
-        if failure.kind == FailureKind::Overloaded {
-            self.window.handle_overloaded();
-            if self.overload.has_lasted(now) {
-                operation.accept_overload();
-            }
+        if failure.kind == FailureKind::Overloaded && self.overload.has_lasted(now) {
+            operation.accept_overload();
         }
         // A stamp from the future is turned away as busy, and a failure brings no other.
         if failure.kind == FailureKind::Busy
@@ -505,12 +452,14 @@ impl<T> Router<T> {
         {
             return self.send(now, slot, peer, Some((group, members.leader)), false);
         }
-        let window = self.window.limit();
-        if let Some((group, members)) = route.filter(|_| operation.is_fresh_read())
-            && let Some(peer) =
-                self.connections.follower_for_read(now, self.last_request, members, window, &mut self.effects)
-        {
-            return self.send(now, slot, peer, Some((group, members.leader)), true);
+        if let Some((group, members)) = route.filter(|_| operation.is_fresh_read()) {
+            match self.connections.follower_for_read(now, self.last_request, members, &mut self.effects) {
+                Choice::Ask(peer) => return self.send(now, slot, peer, Some((group, members.leader)), true),
+                Choice::Await(peer) => {
+                    return self.schedule(now, slot, Time::NEVER, Some(Event::Dialed(peer)));
+                }
+                Choice::Nobody => {}
+            }
         }
         let preferred = operation.first_choice.filter(|_| operation.hops == 0);
         let preferred = preferred.map(|leader| Members { leader, replicas: Default::default() });
@@ -552,6 +501,10 @@ impl<T> Router<T> {
 
     fn send(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>, any_replica: bool) {
         let operation = &mut self.operations[slot.0];
+        if operation.is_unsent_call() && self.connections.is_swamped(peer, operation.deadline - now) {
+            let failure = Failure::new(FailureKind::Overloaded, BACKLOG_REFUSAL);
+            return self.finish(now, slot, Err(Error::Refused(Cause::Failed(Box::new(failure)))), None);
+        }
         if let Op::Write { id, .. } = &mut operation.op
             && !operation.has_foreign_id
         {
@@ -577,12 +530,11 @@ impl<T> Router<T> {
         let detour = route.filter(|&(_, leader)| leader != peer && !any_replica).map(|(group, _)| group);
         let led = route.filter(|&(_, leader)| leader == peer).map(|(group, _)| group);
         let (writes, is_charged) = (matches!(op, Op::Write { .. }), operation.charge == Charge::Paid);
-        let attempt =
-            Attempt { request, peer, sent: now, awaited_since: now, writes, detour, led, is_charged };
+        let attempt = Attempt { request, peer, awaited_since: now, writes, detour, led, is_charged };
         if let Some(dropped) = operation.begin(attempt) {
             self.connections.forget(dropped.peer, dropped.request);
         }
-        let connection = self.connections.sent(now, peer, request, slot);
+        let connection = self.connections.sent(now, peer, request, operation.deadline, slot);
         let group = route.map(|(group, _)| group);
         operation.group = group;
         // A tenth is kept back, so that a refusal arrives while the caller can still be told of it.
@@ -660,8 +612,8 @@ impl<T> Router<T> {
             }
         };
         let group = route.as_ref().map(|route| route.group).or(operation.group);
-        let Operation { hops, root_restarts, commit_wait, .. } = operation;
-        let completion = Completion { result, hops, root_restarts, commit_wait, route, group };
+        let Operation { hops, root_restarts, .. } = operation;
+        let completion = Completion { result, hops, root_restarts, route, group };
         self.effects.push(Effect::Done(tag, completion));
     }
 }

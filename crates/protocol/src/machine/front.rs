@@ -63,17 +63,14 @@ impl Machine {
     /// Passes on what this machine's replicas have answered.
     pub(super) fn deliver_answers(&mut self) {
         let mut answered = std::mem::take(&mut self.env.answered);
-        for (Query { asker, ask, arrived, deadline }, answer) in answered.drain(..) {
+        for (Query { asker, ask, deadline, .. }, answer) in answered.drain(..) {
             match (asker, answer) {
                 (Asker::Search { machine, ticket, .. }, answer) => {
                     self.env.send(machine, Message::Answer { ticket, answer })
                 }
                 (Asker::Client { client, id, .. }, Answer::Done { outcome, found }) => {
                     let found = found.map(|found| (found, self.env.me));
-                    let commit_wait = self.env.commit_wait(&ask, arrived);
-                    self.env
-                        .replies
-                        .push((client, Response { commit_wait, ..response(id, outcome, found, &self.env) }));
+                    self.env.replies.push((client, response(id, outcome, found, &self.env)));
                 }
                 // The client's route was stale, so the machine finds the way for it.
                 (Asker::Client { client, id, .. }, _) => {

@@ -13,7 +13,6 @@ use crate::{MachineId, Time};
 /// A sender with no more than this many requests at once is not the cause of an overload, and is served even when
 /// the queue is full. Scanners and operators' tools are among them.
 pub const MODEST_REQUESTS: usize = 4;
-const SHORT_DELAY: Duration = Duration::from_millis(5);
 
 /// The state of the queue in which the driver keeps clients' requests until the machine takes them.
 #[derive(Clone, Copy, Debug, Default)]
@@ -28,11 +27,6 @@ impl RequestQueue {
     /// Whether a request with so much time left would be answered too late to be of use.
     pub fn is_too_slow_for(&self, time_left: Option<Duration>) -> bool {
         time_left.is_some_and(|time_left| time_left <= self.delay)
-    }
-
-    /// Whether requests wait here no longer than it takes to gather a batch.
-    pub fn is_short(&self) -> bool {
-        self.delay < SHORT_DELAY && !self.is_full
     }
 
     /// The answer to a request that finds the queue full.

@@ -145,7 +145,6 @@ impl Machine {
             loads: Default::default(),
             gauge: Default::default(),
             offload: Default::default(),
-            has_time_to_spare: true,
             throttle: Default::default(),
             log,
             pages,
@@ -241,7 +240,6 @@ impl Machine {
     /// The state of the driver's queue of requests, once in each turn. A machine that is never told admits them all.
     pub fn handle_queue(&mut self, queue: RequestQueue) {
         self.intake = Intake::new(queue);
-        self.env.has_time_to_spare = queue.is_short() && !self.env.health.is_cpu_contended();
     }
 
     /// The machines to which the driver has much still to send, once in each turn. The answers to their reads wait, or

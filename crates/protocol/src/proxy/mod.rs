@@ -219,7 +219,7 @@ impl Proxy {
 
     /// Turns the end of an operation into the response to the request that began it.
     fn response(&self, now: Time, id: u64, completion: Completion) -> Response {
-        let Completion { result, hops, root_restarts, commit_wait, .. } = completion;
+        let Completion { result, hops, root_restarts, .. } = completion;
         let outcome = result.unwrap_or_else(|error| Outcome::Failed(failure(error, hops)));
         // After any other failure the proxy's stamp may be a minute old, and the client would keep it for another.
         let is_stamp_new = match &outcome {
@@ -231,7 +231,6 @@ impl Proxy {
             // The client counts its own request as one hop, so its total is the number of machines that were asked.
             forwards: hops.saturating_sub(1),
             root_restarts,
-            commit_wait,
             ..Response::plain(id, outcome)
         }
     }

@@ -1,7 +1,5 @@
 //! Responses to and from the wire.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Level, Rows, Version};
 
@@ -20,7 +18,6 @@ impl Response {
             route: self.route.as_deref().map(route_to_proto),
             offload_percent: self.offload_percent.into(),
             on_probation: self.on_probation,
-            commit_wait_us: self.commit_wait.as_micros().try_into().unwrap_or(u32::MAX),
             outcome: Some(outcome_to_proto(self.outcome)),
         };
         frame::write_message(out, &message);
@@ -36,7 +33,6 @@ impl Response {
             route: message.route.map(route_from_proto).transpose()?.map(Box::new),
             offload_percent: message.offload_percent.min(100) as u8,
             on_probation: message.on_probation,
-            commit_wait: Duration::from_micros(message.commit_wait_us.into()),
             outcome: outcome_from_proto(required(message.outcome, "the response's outcome")?)?,
         })
     }

@@ -3,10 +3,10 @@
 
 use std::time::Duration;
 
-use super::{Connections, Peer};
+use super::{Choice, Connections, Peer};
 use crate::Time;
+use crate::client::Effect;
 use crate::client::routes::Members;
-use crate::client::{Effect, Limit};
 
 /// A leader's request holds for this long. A client that has not heard from it since then reads from it again.
 const REQUEST_LIFE: Duration = Duration::from_secs(2);
@@ -14,6 +14,10 @@ const REQUEST_LIFE: Duration = Duration::from_secs(2);
 const DEEP_QUEUE: usize = 8;
 /// A burst is aimed at a leader that is wanted for this many of the client's last 32 requests.
 const HOT_SHARE: u32 = 24;
+/// It has begun when that leader's group owes this many answers.
+const BURST_QUEUE: usize = 256;
+/// It has become a lasting overload when the leader's answers take this long.
+const LASTING_DELAY: Duration = Duration::from_millis(25);
 
 /// What a machine last said about reading from its followers.
 #[derive(Clone, Copy, Default)]
@@ -28,30 +32,49 @@ impl Connections {
         self.machine_mut(peer).offload = OffloadRequest { percent, heard_at: now };
     }
 
-    /// Returns the follower to which a read should go, or `None` if it should go to the leader.
+    /// Returns the follower to which a read should go, or `Nobody` if it should go to the leader.
     pub fn follower_for_read<T>(
         &mut self,
         now: Time,
         request: u64,
         members: &Members,
-        window: Limit,
         effects: &mut Vec<Effect<T>>,
-    ) -> Option<Peer> {
+    ) -> Choice {
         let leader = self.machine(members.leader);
         let OffloadRequest { percent, heard_at } = leader.offload;
         let owed = || members.replicas.iter().map(|&peer| self.machine(peer).awaited.len()).sum::<usize>();
-        // A steady load uses about a quarter of the window. In a lasting overload only the leader knows whether its
-        // followers have time.
-        let is_burst = !window.is_congested
+        // In a lasting overload only the leader knows whether its followers have time.
+        let is_burst = leader.pipeline.delay < LASTING_DELAY
             && leader.demand.share(request) >= HOT_SHARE
-            && owed() >= window.operations / 2;
+            && owed() >= BURST_QUEUE;
         let is_asked = percent > 0 && now - heard_at < REQUEST_LIFE && leader.demand.is_high(now, request);
         if !is_burst && !is_asked {
-            return None;
+            return Choice::Nobody;
         }
         if is_burst || owed() >= DEEP_QUEUE {
-            return self.least_loaded(now, members, effects).filter(|&peer| peer != members.leader);
+            let follower = self.least_loaded(now, members, effects).filter(|&peer| peer != members.leader);
+            // A whole burst can be submitted before a dial has ended. It stays aimed at the leader while it is shared out.
+            if is_burst {
+                self.machine_mut(members.leader).demand.note(now, request);
+            }
+            let dialing = members.replicas.iter().find(|&&peer| self.machine(peer).is_dialing_briskly());
+            return match dialing {
+                Some(&peer) if is_burst => Choice::Await(peer),
+                _ => follower.map_or(Choice::Nobody, Choice::Ask),
+            };
         }
+        self.follower_by_lot(now, request, members, percent, effects).map_or(Choice::Nobody, Choice::Ask)
+    }
+
+    /// Returns this client's own follower, if the client is among the `percent` that should read from one.
+    fn follower_by_lot<T>(
+        &mut self,
+        now: Time,
+        request: u64,
+        members: &Members,
+        percent: u8,
+        effects: &mut Vec<Effect<T>>,
+    ) -> Option<Peer> {
         // The client's fixed number decides whether it goes and to whom, so that it needs only one more connection.
         let number = *self.lottery_number.get_or_insert_with(|| self.rng.u8(..100));
         let followers = members.replicas.iter().copied().filter(|&peer| peer != members.leader);

@@ -15,6 +15,7 @@
 
 mod choice;
 mod follower_reads;
+mod pipeline;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ use rightlink_wire::{Address, Outcome};
 pub use self::choice::Choice;
 use self::choice::Rate;
 use self::follower_reads::OffloadRequest;
+use self::pipeline::Pipeline;
 use self::transfer::Transfer;
 use super::Effect;
 use super::agenda::Slot;
@@ -115,6 +117,7 @@ struct Machine {
     demand: Demand,
     offload: OffloadRequest,
     transfer: Transfer,
+    pipeline: Pipeline,
     /// The groups that have been probed for since it was last found silent.
     probed: Vec<Option<GroupId>>,
     /// While it is silent, the time from which the requests that it does not lead may be retried elsewhere.
@@ -211,6 +214,7 @@ impl Connections {
                 demand: Demand::default(),
                 offload: OffloadRequest::default(),
                 transfer: Transfer::default(),
+                pipeline: Pipeline::default(),
                 probed: Vec::new(),
                 bypassed_from: Time::NEVER,
                 latest_ping: None,
@@ -364,16 +368,36 @@ impl Connections {
         let machine = self.machine_mut(peer);
         machine.state = State::Closed { redial_at: now + pause };
         machine.transfer.break_off();
+        machine.pipeline.break_off(now);
         machine.failures = machine.failures.saturating_add(1);
         std::mem::take(&mut machine.awaited)
     }
 
-    pub fn sent(&mut self, now: Time, peer: Peer, request: u64, slot: Slot) -> ConnectionId {
+    pub fn sent(&mut self, now: Time, peer: Peer, request: u64, deadline: Time, slot: Slot) -> ConnectionId {
+        self.machine_mut(peer).pipeline.handle_sent(now, request, deadline);
         self.machine_mut(peer).awaited.insert(request, slot);
         if self.machine(peer).state == (State::Open { quiet_since: None }) {
             self.set_state(peer, State::Open { quiet_since: Some(now) });
         }
         self.id(peer)
+    }
+
+    /// Whether the machine has been answering too late, and would do so again for a request with so much time left. One
+    /// that does not answer at all is probed for instead, which takes a request.
+    pub fn is_swamped(&self, peer: Peer, time_left: Duration) -> bool {
+        let machine = self.machine(peer);
+        machine.is_open() && machine.pipeline.is_too_long_for(time_left)
+    }
+
+    /// See [`Pipeline::check_for_clog`].
+    pub fn check_for_clog(&mut self, now: Time, peer: Peer) -> bool {
+        self.machine_mut(peer).pipeline.check_for_clog(now)
+    }
+
+    /// Returns when `request` was last seen to be waiting behind others that were getting on, if it was.
+    pub fn progress_ahead_of(&self, peer: Peer, request: u64) -> Option<Time> {
+        let machine = self.machine(peer);
+        machine.transfer.slow_at.max(machine.pipeline.moved_ahead_of(request))
     }
 
     /// Notes bytes that complete no response. They show that the machine is not silent.
@@ -406,6 +430,7 @@ impl Connections {
                 (2 * (now - since)).max(machine.patience / 2).clamp(MIN_PATIENCE, MAX_PATIENCE);
         }
         (machine.failures, machine.answered_at, machine.heard_at) = (0, now, now);
+        machine.pipeline.handle_answer(now, request);
         let slot = machine.awaited.remove(&request);
         let quiet_since = (!machine.awaited.is_empty()).then_some(now);
         self.set_state(peer, State::Open { quiet_since });

@@ -8,7 +8,7 @@ use crate::client::stuck::MAX_OPERATIONS;
 
 /// Returns a client with so many puts under way, each of which has failed once in this way.
 fn after_failures(puts: usize, kind: FailureKind) -> World {
-    let mut world = World::warm(3).without_window();
+    let mut world = World::warm(3);
     world.dead_key = Some(kind);
     (0..puts).for_each(|_| _ = world.submit(put("dead")));
     world.pass(0);

@@ -6,23 +6,30 @@ use std::time::Duration;
 use rightlink_wire::{Op, Outcome, Request, Response};
 
 use crate::Time;
-use crate::client::{Backlog, ConnectionId, Effect, Error, Limit, Router, Turn};
+use crate::client::{Backlog, Cause, ConnectionId, Effect, Error, Router, Turn};
 
 const TIMEOUT_MS: u64 = 5000;
 /// What the machine serves in a millisecond, unless a test changes it.
 const CAPACITY: u64 = 10;
+/// The Rust client's default.
+const MAX_IN_FLIGHT: usize = 16 * 1024;
+/// The limit of a caller that wants its requests to queue for 50 ms at most.
+const TIGHT_LIMIT: usize = 50 * CAPACITY as usize;
 
 fn at(ms: u64) -> Time {
     Time::from_micros(1000 * ms)
 }
 
-/// A router and one machine that serves its queue in order, a millisecond at a time.
+/// A client, and one machine that serves its queue in order, a millisecond at a time. The machine refuses nothing, so its
+/// queue is like one in the network.
 struct Rig {
     capacity: u64,
+    max_in_flight: usize,
     network_ms: u64,
     now_ms: u64,
     /// An operation's tag is the time of its submission.
     router: Router<u64>,
+    backlog: Backlog<u64>,
     queue: VecDeque<(ConnectionId, u64)>,
     answers: VecDeque<(u64, ConnectionId, u64)>,
     record: Record,
@@ -32,7 +39,9 @@ struct Rig {
 #[derive(Default)]
 struct Record {
     served: Vec<u64>,
+    /// Those that were never sent.
     refused: Vec<u64>,
+    timed_out: usize,
     sent: usize,
     /// The milliseconds in which anything was sent.
     batches: usize,
@@ -41,8 +50,19 @@ struct Record {
 impl Rig {
     /// Returns a rig that has run for a second at half its capacity.
     fn warm() -> Rig {
-        let (router, (queue, answers, record)) = (Router::new(1, &["m:1".into()]), Default::default());
-        let mut rig = Rig { capacity: CAPACITY, network_ms: 1, now_ms: 0, router, queue, answers, record };
+        let (router, (backlog, queue, answers, record)) =
+            (Router::new(1, &["m:1".into()]), Default::default());
+        let mut rig = Rig {
+            capacity: CAPACITY,
+            max_in_flight: MAX_IN_FLIGHT,
+            network_ms: 1,
+            now_ms: 0,
+            router,
+            backlog,
+            queue,
+            answers,
+            record,
+        };
         assert!(rig.offer(CAPACITY / 2, 1000).refused.is_empty());
         rig
     }
@@ -64,13 +84,16 @@ impl Rig {
             for (_, connection, id) in self.answers.drain(..arrived) {
                 self.router.handle_response(now, connection, Response::plain(id, Outcome::Value(None)));
             }
-            for _ in 0..count(self.router.in_flight() as u64) {
-                self.router.submit(
-                    now,
-                    Op::Get { key: "k".into() },
-                    at(self.now_ms + TIMEOUT_MS),
-                    self.now_ms,
-                );
+            for _ in 0..count((self.router.in_flight() + self.backlog.len()) as u64) {
+                self.backlog.push(now, at(self.now_ms + TIMEOUT_MS), self.now_ms);
+            }
+            while let Some(turn) = self.backlog.next(now, self.router.in_flight(), self.max_in_flight) {
+                match turn {
+                    Turn::Send(began) => {
+                        self.router.submit(now, Op::Get { key: "k".into() }, at(began + TIMEOUT_MS), began)
+                    }
+                    Turn::Refuse(began) => self.record.refused.push(self.now_ms - began),
+                }
             }
             self.poll(now);
         }
@@ -93,12 +116,14 @@ impl Rig {
                     self.queue.push_back((connection, request.id));
                     self.record.sent += 1;
                 }
-                Effect::Close(_) => {}
+                Effect::Close(_) => self.queue.clear(),
                 Effect::Done(began, done) if done.result.is_ok() => {
+                    self.backlog.handle_served(now, self.router.in_flight());
                     self.record.served.push(self.now_ms - began)
                 }
+                Effect::Done(_, done) if done.hops > 0 => self.record.timed_out += 1,
                 Effect::Done(began, done) => {
-                    assert!(matches!(done.result, Err(Error::Refused(_))) && done.hops == 0, "{done:?}");
+                    assert!(matches!(done.result, Err(Error::Refused(Cause::Failed(_)))), "{done:?}");
                     self.record.refused.push(self.now_ms - began);
                 }
             }
@@ -114,7 +139,7 @@ fn p99(sorted: &[u64]) -> u64 {
 #[test]
 fn an_overload_is_served_at_capacity_and_the_rest_is_refused_early_and_unsent() {
     for factor in [2, 4, 10] {
-        let mut rig = Rig::warm();
+        let mut rig = Rig { max_in_flight: TIGHT_LIMIT, ..Rig::warm() };
         let onset = rig.offer(factor * CAPACITY, 3000);
         let steady = rig.offer(factor * CAPACITY, 7000);
         let served = onset.served.len() + steady.served.len();
@@ -130,9 +155,29 @@ fn an_overload_is_served_at_capacity_and_the_rest_is_refused_early_and_unsent() 
     }
 }
 
+/// With the lower capacities, what the client may have in flight takes longer to serve than its timeout.
+#[test]
+fn so_it_is_with_the_default_limit_however_slow_the_bottleneck() {
+    for (capacity, factor) in
+        [1, 2, 4, 10, 40].into_iter().flat_map(|capacity| [(capacity, 2), (capacity, 10)])
+    {
+        let mut rig = Rig { capacity, ..Rig::warm() };
+        for span in 0..7 {
+            let record = rig.offer(factor * capacity, 3000);
+            let (served, case) = (record.served.len() as u64, (capacity, factor, span));
+            assert!(served >= if span < 5 { 2100 } else { 2850 } * capacity, "{case:?}: {served}");
+            assert!(rig.queue.len() <= 2 * MAX_IN_FLIGHT, "{case:?}");
+            assert!(span < 5 || (record.timed_out == 0 && p99(&record.refused) <= 50), "{case:?}");
+        }
+        rig.offer(0, TIMEOUT_MS);
+        let after = rig.offer(capacity, 1000);
+        assert!(after.refused.is_empty() && p99(&after.served) <= 5, "{capacity}, {factor}");
+    }
+}
+
 #[test]
 fn a_short_steep_overload_does_not_keep_the_client_slow_for_a_whole_timeout() {
-    let mut rig = Rig::warm();
+    let mut rig = Rig { max_in_flight: TIGHT_LIMIT, ..Rig::warm() };
     rig.offer(10 * CAPACITY, 1500);
     rig.offer(CAPACITY / 2, 2500);
     let after = rig.offer(CAPACITY / 2, 500);
@@ -164,10 +209,11 @@ fn a_cold_start_refuses_nothing() {
 
 #[test]
 fn a_network_that_becomes_slower_is_not_taken_for_an_overload() {
-    for network_ms in [20, 30, 60, 100] {
+    for network_ms in [20, 30, 60, 100, 500, 1400, 3000] {
         let mut rig = Rig::warm();
         rig.network_ms = network_ms;
-        assert!(rig.offer(CAPACITY / 2, 6000).refused.is_empty(), "{network_ms}");
+        let record = rig.offer(CAPACITY / 2, 12_000);
+        assert!(record.refused.is_empty() && record.timed_out == 0, "{network_ms}");
         assert!(p99(&rig.offer(CAPACITY / 2, 1000).served) <= network_ms + 5, "{network_ms}");
     }
 }
@@ -181,13 +227,23 @@ fn a_loader_with_a_fixed_number_under_way_is_served_in_order_and_at_capacity() {
     assert!(record.served.last().is_some_and(|&slowest| slowest <= 12 * UNDER_WAY / CAPACITY / 10));
 }
 
-/// Rule 5 in the client: requests for a dead range must not keep the window from the others.
+/// Rule 5 in the client: requests for a dead range must not hold the others back.
 #[test]
-fn a_window_full_of_requests_that_get_no_answer_is_soon_widened() {
+fn requests_that_get_no_answer_hold_no_others_back() {
     let mut rig = Rig::warm();
     rig.capacity = 0;
-    let sent = rig.offer(2000, 1).sent;
-    assert!(sent < 2000 && sent + rig.offer(0, 200).sent >= 2000);
+    assert_eq!(rig.offer(2000, 1).sent, 2000);
+}
+
+/// The answers that the stall has delayed come after their deadlines, as they would in an overload.
+#[test]
+fn a_stall_that_outlasts_the_timeout_refuses_nothing_once_it_is_over() {
+    let mut rig = Rig { capacity: 0, ..Rig::warm() };
+    rig.offer(1, TIMEOUT_MS + 1000);
+    rig.capacity = 4 * CAPACITY;
+    assert!(rig.offer(1, 600).refused.is_empty() && rig.offer(10_000, 1).refused.is_empty());
+    let after = rig.offer(1, 2000);
+    assert!(after.refused.is_empty() && after.timed_out == 0);
 }
 
 /// A scanner has one request in flight, so its excess never reaches a machine, and no machine could refuse it.
@@ -197,7 +253,7 @@ fn a_scanner_that_is_given_twice_what_it_can_send_refuses_the_excess_early() {
     let (mut served, mut refused) = (Vec::new(), Vec::new());
     for ms in 0..10_000 {
         if answer_at.take_if(|&mut answer_at| answer_at == ms).is_some() {
-            backlog.handle_served(at(ms), 1, Limit::NONE);
+            backlog.handle_served(at(ms), 1);
         }
         if ms % 10 == 0 {
             backlog.push(at(ms), at(ms + TIMEOUT_MS), ms);
@@ -244,7 +300,7 @@ fn a_burst_that_meets_a_stall_is_served_if_there_is_still_time() {
     let mut backlog = Backlog::default();
     (0..1000).for_each(|call| backlog.push(at(0), at(TIMEOUT_MS), call));
     for (call, ms) in (0..300).chain(3000..3700).enumerate() {
-        backlog.handle_served(at(ms), 1, Limit::NONE);
+        backlog.handle_served(at(ms), 1);
         assert_eq!(backlog.next(at(ms), 0, 1), Some(Turn::Send(call)));
     }
 }

@@ -44,9 +44,7 @@ fn write_to_slow_leader(mut world: World) -> u64 {
 
 #[test]
 fn a_slow_leader_keeps_its_queue_and_gets_new_requests_too() {
-    assert_eq!(write_to_slow_leader(World::warm(3).without_window()), 1000);
-    // The window holds some writes back until it has widened, and changes nothing else.
-    assert!(write_to_slow_leader(World::warm(3)) <= 1250);
+    assert_eq!(write_to_slow_leader(World::warm(3)), 1000);
 }
 
 /// The second kind of leader is cut off from its followers. It answers pings, and can commit nothing.

@@ -177,25 +177,18 @@ fn a_deep_pipeline_on_a_slow_cluster_makes_no_retry_storm() {
     assert!(world.sent.len() <= 150_000 * 111 / 100, "{} requests", world.sent.len());
 }
 
-/// If the machines do not say what they waited for, the client cannot tell this from a queue, so it holds most of the
-/// load back. That must not add retries either.
+/// As when every lookup has to read a cold page.
 #[test]
-fn nor_does_one_that_is_held_back_by_its_window() {
+fn nor_does_one_of_reads_that_become_slow_all_at_once() {
     let mut world = World::warm(3);
-    world.tells_commit_wait = false;
-    for ms in 1..=3000 {
-        world.moods.fill(Mood::Serves(ms.min(1000)));
-        (0..50).for_each(|_| _ = world.submit(put("a")));
+    for ms in 1..=6000 {
+        world.moods.fill(Mood::Serves(if ms < 500 { 1 } else { 700 }));
+        (0..10).for_each(|_| _ = world.submit(get("a")));
         world.pass(1);
     }
-    world.pass(TIMEOUT_MS);
-    let sent = world.ended.values().filter(|ended| ended.completion.hops > 0).count();
-    assert!(
-        world.ended.len() == 150_000 && world.sent.len() <= sent * 111 / 100,
-        "{} for {sent}",
-        world.sent.len()
-    );
-    assert!(world.ended.values().all(|ended| ended.completion.hops > 0 || ended.is_refused()));
+    world.pass(1000);
+    assert!(world.ended.len() == 60_000 && world.ended.values().all(Ended::is_ok));
+    assert!(world.sent.len() <= 60_000 * 111 / 100, "{} requests", world.sent.len());
 }
 
 #[test]

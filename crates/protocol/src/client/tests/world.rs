@@ -13,7 +13,7 @@ pub const TIMEOUT_MS: u64 = 5000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Mood {
-    /// Serves after so many milliseconds, however much it is sent. A write spends them waiting for the disks.
+    /// Serves after so many milliseconds, however much it is sent.
     Serves(u64),
     Fails(FailureKind, u64),
     /// Calls every range unavailable at once, and says that it may be cut off.
@@ -56,7 +56,6 @@ pub struct World {
     /// If set, responses share a link that carries so many bytes in 10 ms, and a scan fills its page.
     pub link_bytes: Option<usize>,
     link_free_at: Time,
-    pub tells_commit_wait: bool,
     /// What the cluster's clock showed at the beginning. A write whose stamp is a minute ahead of that clock is busy.
     pub epoch_ms: u64,
     /// Every request but the pings.
@@ -111,7 +110,6 @@ impl World {
             dead_key: None,
             link_bytes: None,
             link_free_at: Time::ZERO,
-            tells_commit_wait: true,
             epoch_ms: 0,
             sent: Vec::new(),
             pings: 0,
@@ -133,12 +131,6 @@ impl World {
         assert!(world.run(put("a")).is_ok());
         world.sent.clear();
         world
-    }
-
-    /// Has the client send everything at once, however slow the machines are.
-    pub fn without_window(mut self) -> World {
-        self.router.ignores_window = true;
-        self
     }
 
     pub fn submit(&mut self, op: Op) -> usize {
@@ -268,9 +260,6 @@ impl World {
         };
         let mut response = Response::plain(request.id, outcome);
         response.stamp = self.stamps.then_some(Stamp(clock));
-        if self.tells_commit_wait && response.outcome == Outcome::Written {
-            response.commit_wait = Duration::from_millis(delay);
-        }
         if failure.is_none() && (machine != self.leader || request.group.is_none()) {
             response.forwards = u32::from(machine != self.leader);
             response.route = Some(Box::new(Route {

@@ -1,0 +1,119 @@
+//! The requests that are on their way through one connection, and whether one more would be answered in time.
+//!
+//! Delay alone is no reason to hold anything back, since a slow link or a slow disk takes any number of requests at once.
+//! A machine judges its own queue, and refuses what that would outlast. But it cannot see a queue in the network or in a
+//! socket. If such a queue outgrew the timeout, every request would be served too late, and the next ones would keep it so.
+//!
+//! So once an answer has in fact come after its deadline, the client measures how fast the connection is served. If the
+//! queue stays long, it adds only what would be answered in half its time. And if the queue is *clogged* with requests that
+//! cannot be answered in time, it closes the connection, which is the only way to take them back.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use crate::{MODEST_REQUESTS, Time};
+
+/// The pace is measured for this long before it counts. What a stall has left behind is usually worked off sooner.
+const MIN_MEASURE: Duration = Duration::from_millis(500);
+/// When it has been measured for this long, the past loses half its weight.
+const MAX_MEASURE: Duration = Duration::from_secs(2);
+/// A queue is clogged if the request that is this far from its head will be answered too late.
+const CLOG: Duration = Duration::from_secs(1);
+/// The pace is kept for this long after that, although the new connection's queue is short.
+const REFILL: Duration = Duration::from_secs(5);
+/// A pipeline that has emptied keeps the memory for this many requests.
+const KEPT_CAPACITY: usize = 1024;
+
+/// See the [module](self).
+#[derive(Default)]
+pub struct Pipeline {
+    /// The requests that were sent after the newest one that has been answered, even if nobody waits for them any more.
+    /// Earlier ones have evidently passed every queue that all share, and wait for something of their own.
+    ahead: VecDeque<Sent>,
+    /// When that newest answer came, and how long it took.
+    moved_at: Time,
+    pub delay: Duration,
+    /// Present from an answer that came too late, until the queue is short again.
+    pace: Option<Pace>,
+    keeps_pace_until: Time,
+}
+
+struct Sent {
+    request: u64,
+    at: Time,
+    deadline: Time,
+}
+
+/// How many requests have passed the queue in some span.
+#[derive(Default)]
+struct Pace {
+    requests: usize,
+    span: Duration,
+}
+
+impl Pipeline {
+    /// Notes a request. Their ids must ascend.
+    pub fn handle_sent(&mut self, now: Time, request: u64, deadline: Time) {
+        self.ahead.push_back(Sent { request, at: now, deadline });
+    }
+
+    /// Notes an answer of any kind but a pong, which overtakes the machine's queue.
+    pub fn handle_answer(&mut self, now: Time, request: u64) {
+        let passed = self.ahead.iter().take_while(|sent| sent.request <= request).count();
+        let Some(Sent { at, deadline, .. }) = self.ahead.drain(..passed).next_back() else { return };
+        let busy_for = now - self.moved_at.max(at);
+        (self.moved_at, self.delay) = (now, now - at);
+        if self.ahead.is_empty() {
+            self.ahead.shrink_to(KEPT_CAPACITY);
+        }
+        let is_short = self.ahead.is_empty() || self.delay < (deadline - at) / 4;
+        if is_short && now >= self.keeps_pace_until {
+            self.pace = None;
+        } else if let Some(pace) = &mut self.pace {
+            pace.add(passed, busy_for);
+        } else if now >= deadline {
+            self.pace = Some(Pace::default());
+        }
+    }
+
+    /// Forgets the requests of a connection that has closed.
+    pub fn break_off(&mut self, now: Time) {
+        self.ahead = VecDeque::new();
+        self.pace.take_if(|_| now >= self.keeps_pace_until);
+    }
+
+    /// Returns when the queue last moved, if `request` is still in it. A request whose turn has not come is not lost.
+    pub fn moved_ahead_of(&self, request: u64) -> Option<Time> {
+        self.ahead.front().filter(|head| head.request <= request).map(|_| self.moved_at)
+    }
+
+    /// Whether answers have been coming too late, and one more request would need over half the time that it has left.
+    pub fn is_too_long_for(&self, time_left: Duration) -> bool {
+        self.served_in(time_left / 2).is_some_and(|served| self.ahead.len() >= served)
+    }
+
+    /// Returns whether the queue is clogged. If so, the caller must close the connection.
+    pub fn check_for_clog(&mut self, now: Time) -> bool {
+        let sample = self.served_in(CLOG).and_then(|served| self.ahead.get(served));
+        let is_clogged = sample.is_some_and(|sent| sent.deadline <= now + CLOG);
+        if is_clogged {
+            self.keeps_pace_until = now + REFILL;
+        }
+        is_clogged
+    }
+
+    /// Returns how many requests would pass in `span`, if the pace is known.
+    fn served_in(&self, span: Duration) -> Option<usize> {
+        let pace = self.pace.as_ref().filter(|pace| pace.span >= MIN_MEASURE)?;
+        Some(MODEST_REQUESTS.max((pace.requests as f64 * span.div_duration_f64(pace.span)) as usize))
+    }
+}
+
+impl Pace {
+    fn add(&mut self, requests: usize, span: Duration) {
+        if self.span >= MAX_MEASURE {
+            (self.requests, self.span) = (self.requests / 2, self.span / 2);
+        }
+        (self.requests, self.span) = (self.requests + requests, self.span + span);
+    }
+}
