@@ -15,6 +15,8 @@ const PRICE: usize = 10;
 const RESERVE: usize = 10 * PRICE;
 /// An empty budget still allows one retry in this time, so that a sender with no new requests is not stuck.
 const TRICKLE: Duration = Duration::from_millis(50);
+/// A retry that succeeded and duplicated no work pays for this many more.
+pub const REFUNDED_RETRIES: usize = 2;
 
 /// See the [module](self).
 pub struct RetryBudget {
@@ -67,8 +69,8 @@ impl RetryBudget {
         true
     }
 
-    /// Returns twice the price of a retry that succeeded and duplicated no work.
-    pub fn refund(&mut self) {
-        self.credit += 2 * PRICE;
+    /// Adds the price of so many retries, which one that succeeded has earned.
+    pub fn credit_retries(&mut self, retries: usize) {
+        self.credit += retries * PRICE;
     }
 }

@@ -17,17 +17,8 @@ pub enum Event {
     Dialed(Peer),
     /// Any machine becomes fit to ask.
     Reachable,
-    /// The retry budget has a token. Operations with fewer attempts go first, so that those which keep failing cannot
-    /// starve the rest.
-    Budget { priority: Priority, attempts: u32 },
-}
-
-/// A retry's claim on the budget.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Priority {
-    Normal,
-    /// Its range seems to be down. Such retries come last and leave the reserve alone, or they would keep the budget empty.
-    Low,
+    /// Its turn comes in the [`RetryQueue`](super::retry_queue::RetryQueue).
+    Budget,
 }
 
 /// An operation is looked at again at this time, or at the event if that comes first.
@@ -58,13 +49,6 @@ impl Agenda {
 
     pub fn earliest(&self) -> Option<(Time, Slot)> {
         self.by_time.first().copied()
-    }
-
-    /// Returns the operation that is next in line for the retry budget, among those of this priority.
-    pub fn first_awaiting_budget(&self, priority: Priority) -> Option<Slot> {
-        let first = (Event::Budget { priority, attempts: 0 }, Slot(0));
-        let last = (Event::Budget { priority, attempts: u32::MAX }, Slot(usize::MAX));
-        self.by_event.range(first..=last).next().map(|&(_, slot)| slot)
     }
 
     pub fn awaiting(&self, event: Event) -> impl Iterator<Item = Slot> {

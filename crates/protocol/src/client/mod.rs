@@ -12,6 +12,7 @@
 //! | `demand` | which machines are worth a connection |
 //! | `operation` | whether to try again, and whether a failure is *refused* or *unknown* |
 //! | `backoff` | how soon it is fair to try again |
+//! | `retry_queue` | whose retry the budget pays for next |
 //! | `backlog` | which operation goes next when a driver's limit is reached, and which are refused unsent |
 //! | `trend` | whether the backlog is growing |
 //! | `stuck` | how many operations for a range that is down may wait outside a driver's limit |
@@ -26,6 +27,7 @@ mod connections;
 mod demand;
 mod operation;
 mod probing;
+mod retry_queue;
 mod router;
 mod routes;
 mod session;

@@ -10,18 +10,19 @@ use rightlink_wire::{
 };
 use slab::Slab;
 
-use super::agenda::{Agenda, Appointment, Event, Priority, Slot};
+use super::agenda::{Agenda, Appointment, Event, Slot};
 use super::backlog::BACKLOG_REFUSAL;
 use super::backoff::Overload;
 use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer};
 use super::operation::{Attempt, Charge, Operation, Purpose, Step};
 use super::probing::Probe;
+use super::retry_queue::{Priority, RetryQueue};
 use super::routes::{Members, Routes};
 use super::session::Session;
 use super::stuck::Stuck;
 use super::{Cause, Completion, Effect, Error};
 use crate::Time;
-use crate::retry_budget::RetryBudget;
+use crate::retry_budget::{REFUNDED_RETRIES, RetryBudget};
 
 /// How long writes wait for the stamp that another is fetching. That one's range may be down, and theirs not.
 const STAMP_WAIT: Duration = Duration::from_millis(50);
@@ -38,6 +39,8 @@ pub struct Router<T> {
     pub(super) probes: BTreeSet<Probe>,
     session: Session,
     budget: RetryBudget,
+    /// The operations whose appointments wait for [`Event::Budget`].
+    retries: RetryQueue,
     stuck: Stuck,
     overload: Overload,
     /// Until this time, some write is fetching a stamp for all.
@@ -68,6 +71,7 @@ impl<T> Router<T> {
             session: Session::new(SessionId(rng.u64(..))),
             probes: BTreeSet::new(),
             budget: RetryBudget::new(),
+            retries: RetryQueue::default(),
             stuck: Stuck::default(),
             overload: Overload::default(),
             fetching_stamp_until: Time::ZERO,
@@ -221,7 +225,7 @@ impl<T> Router<T> {
             let attempt = self.operations[slot.0].take_attempt(response.id);
             let mut others = self.operations[slot.0].open.iter();
             if served && attempt.is_charged && !others.any(|other| self.connections.is_open(other.peer)) {
-                self.budget.refund();
+                self.refund(now, slot);
             }
             // A new leader that is asked for the right group sees nothing to correct, and sends no route.
             if let Some(group) = attempt.detour.filter(|_| led) {
@@ -268,7 +272,7 @@ impl<T> Router<T> {
         while let Some(slot) = self.next_due(now) {
             self.advance(now, slot);
         }
-        let retry_at = self.next_retry().map_or(Time::NEVER, |(at, _)| at);
+        let retry_at = self.next_retry_at();
         let stranded = self.agenda.awaiting(Event::Reachable).next().is_some();
         let redial_at =
             if stranded { self.connections.dial_around(now, &mut self.effects) } else { Time::NEVER };
@@ -278,17 +282,46 @@ impl<T> Router<T> {
         self.agenda.earliest().map_or(Time::NEVER, |(at, _)| at.min(wake_at))
     }
 
-    /// Returns an operation whose appointment has come, or else one whose retry the budget can now pay for.
-    fn next_due(&self, now: Time) -> Option<Slot> {
-        let due = self.agenda.earliest().filter(|&(at, _)| at <= now).map(|(_, slot)| slot);
-        due.or_else(|| self.next_retry().filter(|&(at, _)| at <= now).map(|(_, slot)| slot))
+    /// Returns an operation whose appointment has come, or else one whose retry has just been paid for.
+    fn next_due(&mut self, now: Time) -> Option<Slot> {
+        if let Some((_, slot)) = self.agenda.earliest().filter(|&(at, _)| at <= now) {
+            return Some(slot);
+        }
+        self.retries.priority().filter(|&priority| self.pay(now, priority))?;
+        let slot = self.retries.take_turn()?;
+        self.operations[slot.0].charge = Charge::Paid;
+        Some(slot)
     }
 
-    /// Returns the waiting operation whose retry can be paid for first, and when.
-    fn next_retry(&self) -> Option<(Time, Slot)> {
-        let next_of = |priority| self.agenda.first_awaiting_budget(priority);
-        let normal = next_of(Priority::Normal).map(|slot| (self.budget.available_at(), slot));
-        normal.or_else(|| next_of(Priority::Low).map(|slot| (self.budget.surplus_at(), slot)))
+    /// Returns when the budget can pay for one of the retries that wait.
+    fn next_retry_at(&self) -> Time {
+        match self.retries.priority() {
+            Some(Priority::Normal) => self.budget.available_at(),
+            Some(Priority::Low) => self.budget.surplus_at(),
+            None => Time::NEVER,
+        }
+    }
+
+    fn pay(&mut self, now: Time, priority: Priority) -> bool {
+        match priority {
+            Priority::Normal => self.budget.spend(now),
+            Priority::Low => self.budget.spend_surplus(now),
+        }
+    }
+
+    /// Rewards a retry that has succeeded. The reward goes to the retries that wait for the nearest keys, since it is their
+    /// range that serves again.
+    fn refund(&mut self, now: Time, served: Slot) {
+        self.retries.remove(served);
+        let mut heirs = 0;
+        while heirs < REFUNDED_RETRIES
+            && let Some(slot) = self.retries.nearest(&self.operations[served.0].op)
+        {
+            self.operations[slot.0].charge = Charge::Paid;
+            self.set_appointment(slot, Appointment { at: now, event: None });
+            heirs += 1;
+        }
+        self.budget.credit_retries(REFUNDED_RETRIES - heirs);
     }
 
     fn check_connections(&mut self, now: Time) {
@@ -426,20 +459,18 @@ impl<T> Router<T> {
         }
     }
 
-    /// Pays for another attempt and makes it, or waits until the budget allows that.
+    /// Pays for another attempt and makes it, or waits for its turn.
     fn retry(&mut self, now: Time, slot: Slot) {
-        let operation = &mut self.operations[slot.0];
-        let (priority, review_at) = operation.priority(now);
-        let is_paid = match priority {
-            Priority::Normal => self.budget.spend(now),
-            Priority::Low => self.budget.spend_surplus(now),
-        };
-        if is_paid {
-            operation.charge = Charge::Paid;
+        let (priority, review_at) = self.operations[slot.0].priority(now);
+        let goes_first =
+            self.retries.priority().is_none_or(|best| (best, priority) == (Priority::Low, Priority::Normal));
+        if goes_first && self.pay(now, priority) {
+            self.operations[slot.0].charge = Charge::Paid;
             self.try_somewhere(now, slot);
         } else {
-            let event = Event::Budget { priority, attempts: operation.hops };
-            self.schedule(now, slot, review_at, Some(event));
+            self.schedule(now, slot, review_at, Some(Event::Budget));
+            let operation = &self.operations[slot.0];
+            self.retries.add(slot, &operation.op, operation.hops, priority);
         }
     }
 
@@ -572,10 +603,17 @@ impl<T> Router<T> {
     }
 
     fn set_appointment(&mut self, slot: Slot, appointment: Appointment) {
-        if let Some(earlier) = self.operations[slot.0].appointment.replace(appointment) {
-            self.agenda.cancel(slot, earlier);
-        }
+        self.cancel_appointment(slot);
+        self.operations[slot.0].appointment = Some(appointment);
         self.agenda.add(slot, appointment);
+    }
+
+    fn cancel_appointment(&mut self, slot: Slot) {
+        let Some(appointment) = self.operations[slot.0].appointment.take() else { return };
+        self.agenda.cancel(slot, appointment);
+        if appointment.event == Some(Event::Budget) {
+            self.retries.remove(slot);
+        }
     }
 
     fn give_up(&mut self, now: Time, slot: Slot) {
@@ -584,12 +622,10 @@ impl<T> Router<T> {
     }
 
     fn finish(&mut self, now: Time, slot: Slot, result: Result<Outcome, Error>, route: Option<Box<Route>>) {
+        self.cancel_appointment(slot);
         let operation = self.operations.remove(slot.0);
         if operation.is_set_aside {
             self.stuck.release(&operation.op);
-        }
-        if let Some(appointment) = operation.appointment {
-            self.agenda.cancel(slot, appointment);
         }
         for attempt in &operation.open {
             self.connections.forget(attempt.peer, attempt.request);

@@ -17,7 +17,7 @@ use crate::{MODEST_REQUESTS, Time};
 const MIN_MEASURE: Duration = Duration::from_millis(500);
 /// When it has been measured for this long, the past loses half its weight.
 const MAX_MEASURE: Duration = Duration::from_secs(2);
-/// A queue is clogged if the request that is this far from its head will be answered too late.
+/// A queue is clogged if all the requests that it will serve in this time expire within it.
 const CLOG: Duration = Duration::from_secs(1);
 /// The pace is kept for this long after that, although the new connection's queue is short.
 const REFILL: Duration = Duration::from_secs(5);
@@ -49,6 +49,8 @@ struct Sent {
 struct Pace {
     requests: usize,
     span: Duration,
+    /// The longest that an answer has taken meanwhile. An operation with more time than that has nothing to fear.
+    longest_delay: Duration,
 }
 
 impl Pipeline {
@@ -71,8 +73,9 @@ impl Pipeline {
             self.pace = None;
         } else if let Some(pace) = &mut self.pace {
             pace.add(passed, busy_for);
+            pace.longest_delay = pace.longest_delay.max(self.delay);
         } else if now >= deadline {
-            self.pace = Some(Pace::default());
+            self.pace = Some(Pace { longest_delay: self.delay, ..Pace::default() });
         }
     }
 
@@ -87,15 +90,17 @@ impl Pipeline {
         self.ahead.front().filter(|head| head.request <= request).map(|_| self.moved_at)
     }
 
-    /// Whether answers have been coming too late, and one more request would need over half the time that it has left.
+    /// Whether an answer has taken longer than a new request has left, and that one would need over half its time.
     pub fn is_too_long_for(&self, time_left: Duration) -> bool {
-        self.served_in(time_left / 2).is_some_and(|served| self.ahead.len() >= served)
+        self.pace.as_ref().is_some_and(|pace| pace.longest_delay >= time_left)
+            && self.served_in(time_left / 2).is_some_and(|served| self.ahead.len() >= served)
     }
 
     /// Returns whether the queue is clogged. If so, the caller must close the connection.
     pub fn check_for_clog(&mut self, now: Time) -> bool {
-        let sample = self.served_in(CLOG).and_then(|served| self.ahead.get(served));
-        let is_clogged = sample.is_some_and(|sent| sent.deadline <= now + CLOG);
+        let next = self.served_in(CLOG).filter(|&served| served < self.ahead.len());
+        let is_clogged =
+            next.is_some_and(|next| self.ahead.range(..=next).rev().all(|sent| sent.deadline <= now + CLOG));
         if is_clogged {
             self.keeps_pace_until = now + REFILL;
         }

@@ -70,3 +70,39 @@ fn writes_in_doubt_leave_the_retry_budget_to_healthy_ranges() {
         assert!(ended.is_ok() && ended.took_ms <= 4, "{} ms", ended.took_ms);
     }
 }
+
+/// Sends puts to as many ranges that stay busy, 400 a second in all. Each range's keys ascend, like a depot's.
+fn flood_busy_ranges(world: &mut World, ranges: u64, span_ms: u64) {
+    world.dead_key = Some(Busy);
+    for _ in 0..span_ms / 5 {
+        for turn in 0..2 {
+            let number = world.now.as_micros() / 2500 + turn;
+            world.submit(put(&format!("{:02}/{number:06}/dead", 2 * (number % ranges))));
+        }
+        world.pass(5);
+    }
+}
+
+/// The healthy keys lie beside those of a busy range, and the routes do not tell them apart.
+#[test]
+fn ranges_that_stay_busy_leave_retries_to_a_healthy_one() {
+    for (ranges, healthy_puts, election_ms) in
+        [(1, 1, 5), (1, 500, 5), (8, 1, 5), (8, 500, 300), (1, 500, 1500)]
+    {
+        let mut world = World::warm(3);
+        flood_busy_ranges(&mut world, ranges, 200);
+        for round in 0..5 {
+            world.moods.fill(Mood::Fails(Busy, 1));
+            let tags: Vec<_> =
+                (0..healthy_puts).map(|n| world.submit(put(&format!("01/{round}/{n}")))).collect();
+            flood_busy_ranges(&mut world, ranges, election_ms);
+            world.moods.fill(Mood::Serves(1));
+            flood_busy_ranges(&mut world, ranges, 1000);
+            let served = tags.iter().filter(|tag| world.ended.get(tag).is_some_and(Ended::is_ok)).count();
+            assert_eq!(
+                served, healthy_puts,
+                "beside {ranges} ranges, a second after {election_ms} ms, in round {round}"
+            );
+        }
+    }
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_tree::{Fences, GroupId, RowsBuilder};
+use rightlink_tree::{Fences, GroupId, Point, RowsBuilder};
 use rightlink_wire::*;
 
 use crate::Time;
@@ -51,7 +51,7 @@ pub struct World {
     pub group: GroupId,
     pub leader: usize,
     pub stamps: bool,
-    /// If set, every machine fails the requests for the key `dead` so, at once.
+    /// If set, every machine fails the requests for keys that end in `dead` so, at once.
     pub dead_key: Option<FailureKind>,
     /// If set, responses share a link that carries so many bytes in 10 ms, and a scan fills its page.
     pub link_bytes: Option<usize>,
@@ -76,8 +76,8 @@ pub fn get(key: &'static str) -> Op {
     Op::Get { key: key.into() }
 }
 
-pub fn put(key: &'static str) -> Op {
-    Op::Write { id: None, write: Write::Put { key: key.into(), value: "v".into() } }
+pub fn put(key: &str) -> Op {
+    Op::Write { id: None, write: Write::Put { key: key.to_owned().into(), value: "v".into() } }
 }
 
 pub fn write_id(sent: &Sent) -> Option<WriteId> {
@@ -227,7 +227,7 @@ impl World {
     }
 
     fn answer(&self, machine: usize, request: &Request) -> Option<(u64, Response)> {
-        let is_dead_key = request.op.point() == Some(rightlink_tree::Point::At(b"dead"));
+        let is_dead_key = matches!(request.op.point(), Some(Point::At(key)) if key.ends_with(b"dead"));
         let clock = self.epoch_ms + self.now.as_micros() / 1000;
         let is_ahead = matches!(request.op, Op::Write { id: Some(id), .. } if id.stamp.0 > clock + 60_000);
         let (delay, failure) = match self.moods[machine] {
