@@ -80,7 +80,12 @@ impl Connection {
     /// For a connection with nothing else in flight.
     pub async fn call(&mut self, request: &Request) -> io::Result<Response> {
         self.queue(request);
-        Response::decode(self.exchange().await?).map_err(io::Error::other)
+        loop {
+            let response = Response::decode(self.exchange().await?).map_err(io::Error::other)?;
+            if !response.is_progress() {
+                return Ok(response);
+            }
+        }
     }
 
     async fn exchange(&mut self) -> io::Result<Bytes> {

@@ -26,6 +26,10 @@ pub struct Call {
 
 impl Call {
     pub fn open(address: &str, tls: Option<&Credentials>) -> io::Result<Call> {
+        Call::open_with(address, tls, &Hello::new(None))
+    }
+
+    pub fn open_with(address: &str, tls: Option<&Credentials>, greeting: &Hello) -> io::Result<Call> {
         let mut socket = TcpStream::connect_timeout(&address::resolve(address)?, CONNECT_TIMEOUT)?;
         socket.set_read_timeout(Some(ANSWER_TIMEOUT))?;
         socket.set_write_timeout(Some(ANSWER_TIMEOUT))?;
@@ -36,7 +40,7 @@ impl Call {
             return Err(ErrorKind::TimedOut.into());
         }
         let mut call = Call { socket, session, input: BytesMut::new(), cluster: None };
-        let answer = call.exchange(|out| Hello::new(None).encode_frame(out))?;
+        let answer = call.exchange(|out| greeting.encode_frame(out))?;
         let hello = Hello::decode(answer).map_err(io::Error::other)?;
         call.cluster = hello.cluster.map(ClusterId);
         hello.error.clone().map_or_else(|| hello.check_format(), Err).map_err(io::Error::other)?;

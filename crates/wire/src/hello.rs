@@ -16,6 +16,8 @@ pub struct Hello {
     pub peer: Option<PeerHello>,
     /// Why the answering side refuses the connection, which it then closes.
     pub error: Option<String>,
+    /// The client takes [reports of progress](crate::Response::progress).
+    pub wants_progress: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,7 +33,7 @@ pub struct PeerHello {
 impl Hello {
     /// A client's greeting.
     pub fn new(cluster: Option<u64>) -> Hello {
-        Hello { versions: VERSIONS, format: None, cluster, peer: None, error: None }
+        Hello { versions: VERSIONS, format: None, cluster, peer: None, error: None, wants_progress: false }
     }
 
     pub fn of_machine(cluster: Option<u64>) -> Hello {
@@ -59,8 +61,14 @@ impl Hello {
     }
 
     pub fn encode_frame(&self, out: &mut Vec<u8>) {
-        let Hello { versions: Versions { oldest, newest: version }, format, cluster, peer, error } =
-            self.clone();
+        let Hello {
+            versions: Versions { oldest, newest: version },
+            format,
+            cluster,
+            peer,
+            error,
+            wants_progress,
+        } = self.clone();
         let oldest_version = Some(oldest).filter(|&oldest| oldest != version);
         let format = format.map(|Format { writes, reads }| proto::Format {
             writes,
@@ -73,12 +81,15 @@ impl Hello {
             address: p.address.to_string(),
             start: p.start,
         });
-        frame::write_message(out, &proto::Hello { version, oldest_version, format, cluster, peer, error });
+        frame::write_message(
+            out,
+            &proto::Hello { version, oldest_version, format, cluster, peer, error, wants_progress },
+        );
     }
 
     /// Takes any version, so that the caller can say which two differ.
     pub fn decode(payload: Bytes) -> Result<Hello, WireError> {
-        let proto::Hello { version, oldest_version, format, cluster, peer, error } =
+        let proto::Hello { version, oldest_version, format, cluster, peer, error, wants_progress } =
             frame::read_message(payload)?;
         let versions = Versions { oldest: oldest_version.unwrap_or(version), newest: version };
         let format = format.map(|f| Format {
@@ -87,6 +98,6 @@ impl Hello {
         });
         let peer =
             peer.map(|p| PeerHello { from: p.from, to: p.to, address: p.address.into(), start: p.start });
-        Ok(Hello { versions, format, cluster, peer, error })
+        Ok(Hello { versions, format, cluster, peer, error, wants_progress })
     }
 }

@@ -38,6 +38,16 @@ impl Response {
             outcome,
         }
     }
+
+    /// Says that a request is crossing a slow link, and getting on. It answers no request, and goes only to a client whose
+    /// [`Hello`](crate::Hello) asked for it.
+    pub fn progress() -> Response {
+        Response::plain(0, Outcome::Pong)
+    }
+
+    pub fn is_progress(&self) -> bool {
+        self.id == 0 && matches!(self.outcome, Outcome::Pong)
+    }
 }
 
 /// A run of neighbouring leaves that share a group. Only a hint, and it stays good while those leaves split.

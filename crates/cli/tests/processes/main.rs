@@ -29,6 +29,7 @@ mod recovery;
 mod repair;
 mod rival_histories;
 mod settings;
+mod slow_links;
 mod split_storm;
 mod support;
 mod surprises;

@@ -1,6 +1,7 @@
 //! Carries events to the operations that they concern, and sends the attempts that those decide on.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -13,7 +14,7 @@ use slab::Slab;
 use super::agenda::{Agenda, Appointment, Event, Slot};
 use super::backlog::BACKLOG_REFUSAL;
 use super::backoff::Overload;
-use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer};
+use super::connections::{Choice, ConnectionId, Connections, Lapse, Peer, Transfer};
 use super::operation::{Attempt, Charge, Operation, Purpose, Step};
 use super::probing::Probe;
 use super::retry_queue::{Priority, RetryQueue};
@@ -122,11 +123,29 @@ impl<T> Router<T> {
     /// attempts, since whoever owns the id may have made others. An operator's request is treated like a read: it
     /// goes to any machine, and perhaps to several.
     pub fn submit(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
+        self.submit_extensible(now, op, deadline..=deadline, tag);
+    }
+
+    /// Does the same with the earliest of these `deadlines`. While a slow link holds the operation up, its time begins
+    /// anew with each sign of progress, up to the latest.
+    pub fn submit_extensible(&mut self, now: Time, op: Op, deadlines: RangeInclusive<Time>, tag: T) {
         if let Err(reason) = op.validate() {
-            self.end_unsent(tag, Error::Invalid(reason));
-        } else {
-            self.begin(now, op, deadline, tag);
+            return self.end_unsent(tag, Error::Invalid(reason));
         }
+        self.budget.earn(self.operations.len());
+        self.connections.note_operation(now);
+        let mut operation = Operation::new(now, op, *deadlines.start(), Purpose::Caller(tag));
+        operation.latest_deadline = *deadlines.end();
+        let slot = Slot(self.operations.insert(operation));
+        self.advance(now, slot);
+    }
+
+    /// Lists the tags of the operations that wait for a link which has shown slow progress after `since`.
+    pub fn held_up_since(&self, since: Time) -> impl Iterator<Item = &T> {
+        self.connections.held_up_since(since).filter_map(|slot| match &self.operations[slot.0].purpose {
+            Purpose::Caller(tag) => Some(tag),
+            Purpose::Probe(_) => None,
+        })
     }
 
     /// Begins an operator's request that `machine` should answer, though any other will do if that one cannot. The retry
@@ -143,13 +162,6 @@ impl<T> Router<T> {
         let completion =
             Completion { result: Err(error), hops: 0, root_restarts: 0, route: None, group: None };
         self.effects.push(Effect::Done(tag, completion));
-    }
-
-    fn begin(&mut self, now: Time, op: Op, deadline: Time, tag: T) {
-        self.budget.earn(self.operations.len());
-        self.connections.note_operation(now);
-        let slot = Slot(self.operations.insert(Operation::new(now, op, deadline, Purpose::Caller(tag))));
-        self.advance(now, slot);
     }
 
     /// The machine has answered the Hello, and accepted it.
@@ -176,9 +188,13 @@ impl<T> Router<T> {
 
     /// So many bytes have been read from the connection, and they complete no response.
     pub fn handle_part(&mut self, now: Time, connection: ConnectionId, bytes: usize) {
+        self.handle_progress(now, connection, |transfer| transfer.handle_part(now, bytes));
+    }
+
+    fn handle_progress(&mut self, now: Time, connection: ConnectionId, note: impl FnOnce(&mut Transfer)) {
         if self.connections.is_current(connection) {
             let was_silent = !self.connections.is_open(connection.peer);
-            self.connections.handle_part(now, connection.peer, bytes);
+            note(self.connections.handle_progress(now, connection.peer));
             if was_silent {
                 self.announce(now, Event::Reachable);
             }
@@ -191,6 +207,9 @@ impl<T> Router<T> {
         }
         let peer = connection.peer;
         self.connections.handle_whole(now, peer, &response.outcome);
+        if response.is_progress() {
+            return self.handle_progress(now, connection, |transfer| transfer.slow_at = Some(now));
+        }
         // An older machine, which does not know pings, calls them invalid. That answers them just as well.
         if matches!(response.outcome, Outcome::Pong) || self.connections.is_ping(peer, response.id) {
             if self.connections.handle_pong(now, peer) {

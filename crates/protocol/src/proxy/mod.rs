@@ -35,6 +35,11 @@ use crate::{ClientId, MODEST_REQUESTS, Time, codec};
 /// The longest that the proxy works on one request, if its client allows so long. That is enough to refuse a range that has no majority, and
 /// it ends before a client closes a silent connection. A client that has more time asks again.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// That time begins anew whenever a slow link shows progress, since the request that the client sent next would be just as
+/// slow. This bounds it for a client that states no deadline.
+const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// The clients whose requests wait for such a link are told so this often, so that they send no copies.
+const REPORT_EVERY: Duration = Duration::from_millis(200);
 /// Requests beyond this many are refused at once, which bounds the proxy's memory while the cluster is stalled.
 const MAX_IN_FLIGHT: usize = 64 * 1024;
 /// The same for the values of puts, which wait in its buffers until a machine has read them.
@@ -54,6 +59,8 @@ pub enum Effect {
     Close(ConnectionId),
     /// Every request gets exactly one.
     Reply(ClientId, Response),
+    /// A request of this client's is held up by a slow link to a machine. Send it [`Response::progress`].
+    Progress(ClientId),
     /// These names, and no others, are revoked from now on. No request is passed on before the first of these.
     Revoked(BTreeSet<String>),
 }
@@ -88,6 +95,8 @@ pub struct Proxy {
     routed: Vec<client::Effect<Origin>>,
     /// The replies to requests that were not passed on.
     own_replies: Vec<Effect>,
+    /// When it last looked for clients to report progress to.
+    reported_at: Time,
 }
 
 impl Proxy {
@@ -103,6 +112,7 @@ impl Proxy {
             revocations: Revocations::default(),
             routed: Vec::new(),
             own_replies: Vec::new(),
+            reported_at: Time::ZERO,
         }
     }
 
@@ -128,7 +138,13 @@ impl Proxy {
         patron.in_flight += 1;
         let has_left = patron.has_left.clone();
         let deadline = now + time_left.map_or(REQUEST_TIMEOUT, |left| left.min(REQUEST_TIMEOUT));
-        self.router.submit(now, op, deadline, Origin::Client { client, id, bytes, came: now, has_left });
+        let latest = now + time_left.unwrap_or(SLOW_REQUEST_TIMEOUT);
+        self.router.submit_extensible(
+            now,
+            op,
+            deadline..=latest,
+            Origin::Client { client, id, bytes, came: now, has_left },
+        );
     }
 
     /// The client's connection has ended. It may have been revoked, so nothing more is sent on its behalf.
@@ -194,7 +210,19 @@ impl Proxy {
             self.given_up.pop();
             self.release(client, bytes);
         }
+        self.report_progress(now, effects);
         router_due.min(self.revocations.next_poll())
+    }
+
+    fn report_progress(&mut self, now: Time, effects: &mut Vec<Effect>) {
+        if now >= self.reported_at + REPORT_EVERY {
+            let since = std::mem::replace(&mut self.reported_at, now);
+            let clients = self.router.held_up_since(since).filter_map(|origin| match origin {
+                Origin::Client { client, .. } => Some(*client),
+                Origin::RevocationPoll(_) => None,
+            });
+            effects.extend(clients.collect::<BTreeSet<_>>().into_iter().map(Effect::Progress));
+        }
     }
 
     /// Returns the answer to a request that is not to be passed on.
@@ -338,7 +366,7 @@ mod tests {
                             Response { stamp: Some(STAMP_AFTER_RECOVERY), ..failed },
                         );
                     }
-                    Effect::Close(_) => {}
+                    Effect::Close(_) | Effect::Progress(_) => {}
                     Effect::Reply(_, response) => return response,
                 }
             }

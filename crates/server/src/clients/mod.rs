@@ -213,7 +213,7 @@ mod tests {
             let (accepted, _) = listener.accept().unwrap();
             accepted.set_nonblocking(true).unwrap();
             let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
-            entrance.post(Arrival { stream, future_cluster: None });
+            entrance.post(Arrival { stream, future_cluster: None, wants_progress: false });
             thread::spawn(|| ask_in_turn(socket))
         };
         let askers: Vec<_> = clients.entrances().into_iter().map(connect).collect();

@@ -18,7 +18,7 @@ use mio::net::TcpListener;
 use rightlink_access::Credentials;
 use rightlink_protocol::proxy::{Effect, Proxy};
 use rightlink_protocol::{ClientId, ClusterId, Time};
-use rightlink_wire::{Address, Request};
+use rightlink_wire::{Address, Request, Response};
 
 pub use self::monitor::{ProxyMonitor, ProxyStatus};
 use self::upstream::Upstream;
@@ -188,6 +188,7 @@ impl ProxyServer {
                 Effect::Send(connection, request) => self.upstream.send(now, connection, request),
                 Effect::Close(connection) => self.upstream.close(connection),
                 Effect::Reply(client, response) => self.clients.reply(client, response),
+                Effect::Progress(client) => self.clients.reply(client, Response::progress()),
                 Effect::Revoked(names) => {
                     if let Some(Sentry { guard, .. }) = &self.sentry {
                         guard.set_revoked(&names);

@@ -17,7 +17,7 @@ use rightlink_access::Guard;
 use rightlink_protocol::client::ConnectionId;
 use rightlink_protocol::proxy::Proxy;
 use rightlink_protocol::{ClusterId, Time};
-use rightlink_wire::{Address, MAX_PEER_FRAME, Request, Response};
+use rightlink_wire::{Address, Hello, MAX_PEER_FRAME, Request, Response};
 
 use crate::call::Call;
 use crate::mailbox::{EventLoop, Mailbox};
@@ -286,8 +286,9 @@ impl Link {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
         while let Some(frame) = stream.next_frame(MAX_PEER_FRAME).map_err(io::Error::other)? {
-            self.unanswered = self.unanswered.saturating_sub(1);
-            proxy.handle_response(now, self.id, Response::decode(frame).map_err(io::Error::other)?);
+            let response = Response::decode(frame).map_err(io::Error::other)?;
+            self.unanswered = self.unanswered.saturating_sub(usize::from(!response.is_progress()));
+            proxy.handle_response(now, self.id, response);
         }
         if let bytes @ 1.. = stream.take_progress() {
             proxy.handle_part(now, self.id, bytes);
@@ -298,7 +299,8 @@ impl Link {
 
 /// Connects to a machine and greets it. Fails unless it is in `cluster`, which it fills if it is the first to answer.
 fn dial(address: &str, cluster: &OnceLock<ClusterId>, guard: Option<&Guard>) -> io::Result<Stream> {
-    let call = Call::open(address, guard.map(Guard::credentials))?;
+    let greeting = Hello { wants_progress: true, ..Hello::new(None) };
+    let call = Call::open_with(address, guard.map(Guard::credentials), &greeting)?;
     let theirs = call.cluster.ok_or_else(|| io::Error::other("it is in no cluster yet"))?;
     let ours = *cluster.get_or_init(|| theirs);
     if theirs != ours {

@@ -29,7 +29,7 @@ pub use self::choice::Choice;
 use self::choice::Rate;
 use self::follower_reads::OffloadRequest;
 use self::pipeline::Pipeline;
-use self::transfer::Transfer;
+pub use self::transfer::Transfer;
 use super::Effect;
 use super::agenda::Slot;
 use super::backoff::backoff;
@@ -400,13 +400,23 @@ impl Connections {
         machine.transfer.slow_at.max(machine.pipeline.moved_ahead_of(request))
     }
 
-    /// Notes bytes that complete no response. They show that the machine is not silent.
-    pub fn handle_part(&mut self, now: Time, peer: Peer, bytes: usize) {
+    /// Notes that a request or a response is crossing the link, which shows that the machine is not silent. Returns the
+    /// link's state, for the details.
+    pub fn handle_progress(&mut self, now: Time, peer: Peer) -> &mut Transfer {
         let machine = self.machine_mut(peer);
-        machine.transfer.handle_part(now, bytes);
+        // On a very slow link, even one packet takes longer than the usual patience.
+        let gap = machine.quiet_since().map_or(Duration::ZERO, |since| now - since);
+        machine.patience = (2 * gap).clamp(machine.patience, MAX_PATIENCE);
         machine.heard_at = now;
         let quiet_since = (!machine.awaited.is_empty()).then_some(now);
         self.set_state(peer, State::Open { quiet_since });
+        &mut self.machine_mut(peer).transfer
+    }
+
+    /// Lists the operations that wait for a link which has shown slow progress after `since`.
+    pub fn held_up_since(&self, since: Time) -> impl Iterator<Item = Slot> {
+        let slow = self.machines.iter().filter(move |machine| machine.transfer.slow_at > Some(since));
+        slow.flat_map(|machine| machine.awaited.values().copied())
     }
 
     /// Notes that a response of any kind is complete.

@@ -1,6 +1,6 @@
-//! What the client learns from a response that arrives bit by bit, as it does over a slow link.
+//! What the client learns from a request or a response that travels bit by bit, as it does over a slow link.
 //!
-//! Answers queue behind such a response, so their lateness does not mean that they are lost, and asking again would only
+//! Answers queue behind it, so their lateness does not mean that they are lost, and asking again would only
 //! lengthen the queue. Pages are also made smaller, so that the next one does not outlast its deadline.
 
 use std::time::Duration;
@@ -19,7 +19,7 @@ const MIN_PAGE_BYTES: u32 = 4096;
 pub struct Transfer {
     /// When the response that is incomplete was first seen, and how many bytes have come since.
     arriving: Option<(Time, usize)>,
-    /// When bytes last came of a response that had been arriving for long.
+    /// When bytes last came of a response that had been arriving for long, or the machine reported the like of a request.
     pub slow_at: Option<Time>,
     page_bytes: Option<u32>,
 }

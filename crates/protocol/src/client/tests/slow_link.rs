@@ -1,7 +1,7 @@
-//! Responses that take seconds to arrive.
+//! Requests and responses that take seconds to arrive.
 
 use rightlink_tree::Fences;
-use rightlink_wire::{Op, Scan};
+use rightlink_wire::{Op, Scan, Write};
 
 use super::world::*;
 
@@ -31,4 +31,16 @@ fn pages_shrink_to_fit_the_link_and_grow_again() {
     world.link_bytes = Some(1 << 20);
     assert!((0..10).all(|_| world.run(scan()).is_ok()));
     assert_eq!(world.sent.last().unwrap().request.op, scan());
+}
+
+#[test]
+fn a_put_that_takes_seconds_is_sent_once_and_so_is_what_waits_behind_it() {
+    let mut world = World::warm(3);
+    world.uplink_bytes = Some(1400);
+    let large = Op::Write { id: None, write: Write::Put { key: "a".into(), value: vec![7; 60_000].into() } };
+    let (large, small) = (world.submit(large), world.submit(put("b")));
+    let ended = world.finish(large);
+    assert!(ended.is_ok() && ended.took_ms > 4000, "{} ms", ended.took_ms);
+    assert!(world.finish(small).is_ok());
+    assert_eq!(world.sent.iter().filter_map(write_id).count(), 2);
 }

@@ -7,7 +7,7 @@ use rightlink_tree::{Fences, GroupId, Point, RowsBuilder};
 use rightlink_wire::*;
 
 use crate::Time;
-use crate::client::{Completion, ConnectionId, Effect, Error, Router};
+use crate::client::{Completion, ConnectionId, Effect, Error, Router, value_bytes};
 
 pub const TIMEOUT_MS: u64 = 5000;
 
@@ -56,6 +56,9 @@ pub struct World {
     /// If set, responses share a link that carries so many bytes in 10 ms, and a scan fills its page.
     pub link_bytes: Option<usize>,
     link_free_at: Time,
+    /// If set, requests share a link that carries so many bytes in 100 ms, and machines report those that arrive bit by bit.
+    pub uplink_bytes: Option<usize>,
+    uplink_free_at: Time,
     /// What the cluster's clock showed at the beginning. A write whose stamp is a minute ahead of that clock is busy.
     pub epoch_ms: u64,
     /// Every request but the pings.
@@ -110,6 +113,8 @@ impl World {
             dead_key: None,
             link_bytes: None,
             link_free_at: Time::ZERO,
+            uplink_bytes: None,
+            uplink_free_at: Time::ZERO,
             epoch_ms: 0,
             sent: Vec::new(),
             pings: 0,
@@ -199,11 +204,12 @@ impl World {
             }
             Effect::Send(id, request) => {
                 let Some(&to) = self.sockets.get(&id) else { return };
+                let upload_ms = self.upload(id, &request);
                 if request.op == Op::Ping {
                     self.pings += 1;
                     if !matches!(self.moods[to], Mood::Frozen | Mood::Dead) {
                         self.post(
-                            1,
+                            upload_ms + 1,
                             id,
                             News::Response(Box::new(Response::plain(
                                 request.id,
@@ -214,7 +220,7 @@ impl World {
                     return;
                 }
                 if let Some((delay, response)) = self.answer(to, &request) {
-                    self.post(delay, id, News::Response(Box::new(response)));
+                    self.post(upload_ms + delay, id, News::Response(Box::new(response)));
                 }
                 self.sent.push(Sent { at_ms: self.now.as_micros() / 1000, to, request });
             }
@@ -224,6 +230,20 @@ impl World {
                 assert!(self.ended.insert(tag, Ended { took_ms, completion }).is_none());
             }
         }
+    }
+
+    /// Returns how long the request takes to reach its machine.
+    fn upload(&mut self, connection: ConnectionId, request: &Request) -> u64 {
+        let Some(bytes) = self.uplink_bytes else { return 0 };
+        let mut at = self.uplink_free_at.max(self.now);
+        for packet in 0..value_bytes(&request.op) / bytes {
+            at = at + Duration::from_millis(100);
+            if packet > 0 {
+                self.post_at(at, connection, News::Response(Box::new(Response::progress())));
+            }
+        }
+        self.uplink_free_at = at;
+        (at - self.now).as_millis() as u64
     }
 
     fn answer(&self, machine: usize, request: &Request) -> Option<(u64, Response)> {

@@ -217,6 +217,7 @@ impl World {
                     assert!(response.route.is_none(), "a route would lead the client away from its proxies");
                     self.send_on_link(link.0 as usize, LinkEvent::News(News::Response(response)));
                 }
+                Effect::Progress(_) => unreachable!("a simulated link delivers each message whole"),
                 Effect::Revoked(names) => {
                     self.process_of(proxy).expect("it has just been polled").revoked = names
                 }
