@@ -1,5 +1,7 @@
 # Back pressure that keeps batches whole
 
+*The window that this entry describes has since been [taken out](bug-60-window-and-slow-disks.md). The backlog and the machines' refusals remain.*
+
 **The problem.** Offered more than it could serve, a cluster answered late and refused little. An outside review offered 900,000 operations a second to three nodes, from scanners with
 connections of their own: 400,000 were served, none was refused early, and the median request timed out. Our own first run (three nodes on two cores, 40 pipelined clients, ten times the peak) served 74% of the
 peak with a p99 of 5 s, and had not recovered 3 s later. The review also tried the two usual cures. Shedding by age halved what was served, and a fixed client window cut it by 60%, because both shrink batches.

@@ -1,36 +1,39 @@
-# Bug 56: a dead range used up a caller's places, so its healthy ranges were refused
+# Bug 56: a dead range used up a caller's places and retries, so its healthy ranges were refused
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
 An outside review showed it in gRPC, in proxies and in Python. In Python, a `put_many` that began with 500 keys of a dead range failed for all of its 500 healthy keys too.
 Through gRPC, three batches of puts that met the loss of a majority had the same caller's requests for healthy ranges refused for 26 s. So did 10,000 lookups a second of a dead range through a proxy.
+An independent reader then showed it for a range that stays `BUSY`: of 26 healthy puts that needed one retry, 22 never got it.
 
 ## Cause
 
 The Python client fetched its stamp by way of each key in turn, and each refusal cost a token of the retry budget, until the batch's time was up.
 
-In the gRPC gateway and the Rust client, an operation held its place in the caller's limit and in the window until it ended. A write in doubt ends at its deadline, and a lookup through a proxy
-waits 300 ms for a second opinion. The writes in doubt also kept the retry budget empty. A proxy's bounds were filled in the same way.
+In the gRPC gateway and the Rust client, an operation held its place in the caller's limit until it ended. A write in doubt ends at its deadline, and a lookup through a proxy
+waits 300 ms for a second opinion. A proxy's bounds were filled in the same way. The retry budget went to whichever operation had made the fewest attempts, and a failing range keeps bringing new ones.
 
 ## Fix
 
 If the first key is refused, one batch of lookups finds the keys that are served, and the stamp is fetched by way of one of those (`_fetch_stamp` in `_client.py`).
 
-The router now sets aside an operation whose range seems to be down (`client/stuck.rs`, and [protocol.md](../docs/protocol.md#when-a-range-is-down) for the rule). It gives up its place, and counts against a separate bound.
-Its retries come last, and leave the reserve of the budget to the others. We first gave them a second budget, but retries then added a fifth to the load, where a tenth is allowed.
+The router sets aside an operation whose range seems to be down (`client/stuck.rs`, and [protocol.md](../docs/protocol.md#when-a-range-is-down) for the rule). It gives up its place, and counts against a separate bound.
+
+The budget is shared out by key (`client/retry_queue.rs`), since a client behind a proxy knows no ranges. Each fork in the trie of the waiting keys alternates between its sides, so a range gets no more for having
+more operations. What a successful retry earns goes to the nearest waiting keys, so a healthy range works its queue off by itself. Retries still add at most a tenth to the load.
 
 ## Test
 
-`test_a_dead_range_is_refused_while_the_others_serve` in `clients/python/tests/test_dead_range.py` now also puts 900 dead keys before the healthy ones. Without the fix the healthy keys fail.
+`test_a_dead_range_is_refused_while_the_others_serve` in `clients/python/tests/test_dead_range.py` also puts 900 dead keys before the healthy ones. Without the fix the healthy keys fail.
 
-For the rest there are `client/tests/outage.rs` and `puts_for_a_range_that_is_down_leave_room_for_others` in the protocol crate, and `writes_in_doubt_keep_no_other_call_waiting` in the client crate.
-With nothing set aside and one priority, they fail, all but the one that holds an overload to its places.
+For the places there are `client/tests/outage.rs` and `puts_for_a_range_that_is_down_leave_room_for_others` in the protocol crate, and `writes_in_doubt_keep_no_other_call_waiting` in the client crate.
+With nothing set aside, they fail. `ranges_that_stay_busy_leave_retries_to_a_healthy_one` has one or eight busy ranges, and up to 500 healthy puts that meet an election of up to 1.5 s. With the old order, they are not served.
 
 ## Tests that changed
 
-`operations_that_keep_failing_do_not_starve_a_first_retry` demanded that a new operation be retried exactly once in 60 ms, while thirty old ones wait. It now demands exactly twice, since the old ones come last.
+`operations_that_keep_failing_do_not_starve_a_first_retry` demanded that a new operation be retried exactly once in 60 ms, while thirty old ones wait. It now demands exactly twice.
 
 ## Cost
 
@@ -39,12 +42,11 @@ A batch of writes that needs a stamp, and whose first key is refused, reads its 
 A client, gateway or proxy may hold 32,768 more operations, with 32 MiB of values. Beyond that, one machine's word ends an operation, so a write in doubt may end as unknown before its deadline. The callers of one gateway
 share that bound. A caller whose limit is full when a group fails still waits a second or two, as in a failover, until its operations are found to be stuck.
 
+A healthy range's first retry waits for its turn: for about one token in twice as many as there are failing stretches of keys. Tokens come at twenty a second, and a tenth of the rate of new operations.
+
 ## Second reading
 
 An independent reader repeated the Python case with the default timeout, and with values of 64 KiB already under the healthy keys, which the lookups then read. No healthy key failed.
 
-Another reader attacked the router. With room for only three operations to be set aside, and with scans over slow links, 6,000 random histories of `client/tests/chaos.rs` had no write refused that may have applied,
+Another reader attacked the setting aside. With room for only three operations, and with scans over slow links, 6,000 random histories of `client/tests/chaos.rs` had no write refused that may have applied,
 none sent below a `settled_below` that had gone out, and no place left taken. The changed test is as strict: it still demands an exact count, and now more of the budget for the new operation.
-
-**Still open:** a range that stays `BUSY` uses up the budget, since each new operation for it has a normal claim for a second. Of 26 healthy puts that needed one retry, 22 never got it
-(`tests/known-issues/56-busy-range-uses-up-the-retries.py`). The budget would have to be shared out by range. We have not tried that.

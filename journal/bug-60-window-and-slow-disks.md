@@ -1,42 +1,46 @@
-# Bug 60: the Rust client refused writes that slow disks could take
+# Bug 60: the Rust client refused requests that the cluster could take
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
 An outside review offered 2,000 inserts a second from one pipelined client, and slowed every sync to 100 ms. The client refused 42% of them unsent. With no window, none failed.
 Our own test of 150,000 writes to slow machines had shown the same, and had been [changed to run without the window](replaced-tests.md).
 
+We first had leaders report their wait for the disks, which the window then left out. An independent reader showed that this was not enough: a client's link became half a second slower, and 2,928 of its
+15,000 inserts failed. The review's own case also failed once on a busy computer.
+
 ## Cause
 
-The window took any delay that all answers share for a queue, and cut. But a sync takes any number of writes at once, so the cut only lowered what was served.
-
-A client cannot find that out by trying. A cut that does not shorten the delay looks the same when other clients keep a real queue full, and [lifting the limit then fed the overload](back-pressure.md#what-we-got-wrong).
+The window took any delay that all answers share for a queue, and cut what was in flight. But a sync or a long link takes any number of requests at once, so the cut only lowered what was served.
+A client cannot find that out by trying, since a cut that does not shorten the delay looks the same when other clients keep a real queue full.
 
 ## Fix
 
-The leader says in its answer how long the write waited for its commit, and the window leaves that out. A proxy passes the figure on. A machine whose requests queue, or whose thread waits for a core, reports nothing,
-so an overload of processors is handled as before.
+The window is gone, and so is the report of the wait. A client has its fixed `max_in_flight`, and sheds a lasting excess over that as before. Machines refuse what their queues would outlast.
 
-The window can still hold back what the cluster could take, if the delay is one that no leader reports: slow reads of cold pages with no quick answer among them, a client's own link that becomes slower
-by hundreds of milliseconds, or slow disks on machines that are short of cores as well.
+That alone collapsed if the bottleneck was a queue that no machine sees, and could not serve `max_in_flight` requests within the timeout: all were then answered too late, for as long as the load lasted.
+So a connection is limited once an answer on it has in fact missed its deadline, and is closed if it is full of requests that will (`client/connections/pipeline.rs`). No delay within the timeout does that.
+Also, a request is no longer repeated while those ahead of it are still being answered. Such copies took up to half of what the bottleneck served.
 
 ## Test
 
-`a_deep_pipeline_on_a_slow_cluster_makes_no_retry_storm` runs with the window again, and all 150,000 writes succeed. `a_pipelined_client_refuses_no_write_that_slow_disks_can_take`, in
-`crates/sim/tests/slow_machines.rs`, repeats the review's case on the real protocol. Both fail without the fix.
+In `client/tests` of the protocol crate. `a_deep_pipeline_on_a_slow_cluster_makes_no_retry_storm` sends its 150,000 writes through the router as it ships, and the machines report nothing.
+`nor_does_one_of_reads_that_become_slow_all_at_once` is the case of cold pages, and `a_network_that_becomes_slower_is_not_taken_for_an_overload` now goes up to 3 s. With the window, the last two fail.
+`so_it_is_with_the_default_limit_however_slow_the_bottleneck` holds an overload to 70% of the capacity in every 3 s, and to 95% and clean refusals after 15 s. It fails without `pipeline.rs`.
 
 ## Tests that changed
 
-The first of those has its old load and assertions. The scripted machines of the client's tests now report their delay of a write as a wait for the commit, as a real one with no queue does.
-Its twin, `nor_does_one_that_is_held_back_by_its_window`, switches that off, and so tests what it did before.
+- The rig of `pressure.rs` now has a backlog and a fixed limit in front of the router, as the Rust client has. Two tests demand quick answers in an overload and after one. They keep their assertions, but set the limit to 500.
+  **With the default limit they would fail,** which is the cost below.
+- `a_window_full_of_requests_that_get_no_answer_is_soon_widened` allowed 200 ms for sending 2,000 requests. Its successor demands that they go at once.
+- `nor_does_one_that_is_held_back_by_its_window` allowed the refusals of this bug. Its load is that of the test of 150,000 writes, which allows none. Two tests no longer need to switch the window off.
 
 ## Cost
 
-Responses have a new field, `commit_wait_us`, of up to five bytes and a tag. Where the disks' bandwidth is the limit, the window no longer holds writes back: they wait at the leader, which refuses them as `OVERLOADED` once its queue is full.
-
-## Second reading
-
-An independent reader confirmed one of the cases that are left, against D27. A client's link became half a second slower, and 2,928 of its 15,000 inserts failed. `tests/known-issues/60-window-refuses-after-a-link-slows.py`
-shows it. Nothing was tried for it. The review's own case also failed once on a busy computer, with 4,096 of 40,000 inserts. That fits the case of slow disks on machines
-that are short of cores, but we did not confirm the cause. The changed tests are as strict as before: one has its window back, and its twin hears no commit wait, as it did not before.
+- **In an overload, what is served is slow.** It waits behind all that the clients have in flight, where it used to wait about 25 ms. With a machine that serves 10,000 a second, that is 1.6 s for one client with the default limit.
+  The queue also takes that long to drain afterwards. A caller that wants less sets a lower `max_in_flight`.
+- If a link cannot carry `max_in_flight` requests within the timeout, the first of an overload's excess are sent, and end as unknown if they are writes. At 1,000 a second those were 11,000 to 18,000, before clean refusals took over.
+- More of an overload reaches the machines, and is refused there, which costs them time.
+- A client still refuses what needs more than `max_in_flight` at once. After an answer has missed its deadline, it also refuses part of a load whose answers take over half the timeout, whatever the reason, while that lasts.
+- The figures of [back-pressure.md](back-pressure.md) are of the window, and we have not measured them again on a quiet computer.

@@ -1,33 +1,35 @@
-# Bug 69: over a slow link a page never arrived
+# Bug 69: over a slow link a page never arrived, and a large put was never sent
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
 An outside review scanned 300 records of 1 KB over a link of 400 kbit/s, with a timeout of 30 s. The link carried 1.4 MB, and the scan returned no row.
+An independent reader then showed the other direction: a put of 60 KB never succeeded over 100 kbit/s in 15 s, while ten puts of 6 KB took 5 s.
 
 ## Cause
 
-Only a whole response counted as a sign of life, so the client closed the connection after two to four seconds, and asked for the same page again. Had it kept the connection, it would still have
-repeated the request every 1.5 s, and filled the link with copies. A proxy, which gives a request two seconds, could never have passed such a page on.
+Only a whole response counted as a sign of life, and a ping waits behind whatever is crossing the link. So the client closed the connection after two to four seconds, and began again. Had it kept the connection,
+it would still have repeated the request every 1.5 s, and filled the link with copies. A proxy gave every request two seconds, however it was getting on.
 
 ## Fix
 
-The Rust client and the proxy tell their router of bytes that complete no response (`client/connections/transfer.rs`). Such bytes end a silence. While one response has been arriving for over 120 ms,
-no request on that connection is overdue, and later scans ask for pages that the link carries in half a second. Each full page that comes quickly doubles that size again.
+- The Rust client and the proxy tell their router of bytes that complete no response (`client/connections/transfer.rs`). Such bytes end a silence. While one response has been arriving for over 120 ms,
+  no request on that connection is overdue, and later scans ask for pages that the link carries in half a second. Each full page that comes quickly doubles that size again.
+- Only the receiver can see how a request is getting on. So a machine or a proxy reports a frame that keeps arriving, if the client's `Hello` asked for that. A report counts like part of a slow response.
+- A proxy's two seconds begin anew with each such sign on its own link, up to its client's deadline. It passes the reports on, so that its client sends no copies.
 
 ## Test
 
-`client/tests/slow_link.rs` in the protocol crate, and `a_response_that_takes_seconds_to_arrive_is_waited_for` in the client crate. If the router ignores those bytes, all three fail, since the response never arrives.
+`client/tests/slow_link.rs` in the protocol crate, and `a_response_that_takes_seconds_to_arrive_is_waited_for` in the client crate. `slow_links.rs`, among the tests of real processes, puts and gets 60 KB
+over 100 kbit/s, once on a client's link and once on its proxy's. Without the reports, both puts end as unknown.
 
 ## Cost
 
-A machine that sends slowly but steadily keeps its requests until their deadlines, where the client used to turn to another. A client's first page is still of full size, so it can outlast a short timeout once.
-The client cannot see how a *request* is getting on, so a single put must still cross the link in about two seconds. For the largest value that takes some 250 kbit/s.
+`Hello` has a new field, `wants_progress`. A machine that sends or receives slowly but steadily keeps its requests until their deadlines, where the client used to turn to another.
+A client's first page is still of full size, so it can outlast a short timeout once. If the first two packets of a put take over 120 ms, a copy may go to another machine before the first report comes, and share the link.
+A link that brings nothing at all for over two seconds is still taken for broken.
 
 ## Second reading
 
 An independent reader found no way for a smaller page to skip or repeat a row, or to make no progress: the machine sets the cursor, and takes a row before it looks at the size. That was by reading.
-
-**Still open:** the slow upload. A put of 60 KB never succeeded over 100 kbit/s in 15 s, while ten puts of 6 KB took 5 s (`tests/known-issues/69-slow-link-never-takes-a-large-put.py`).
-The machine would have to report that part of a request has arrived. We have not tried that.

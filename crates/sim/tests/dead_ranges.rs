@@ -4,12 +4,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::client::{Cause, Error};
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::{MachineId, Moment};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Ended, Fault, Setup, Ticket, World};
+use rightlink_sim::world::{ClientKind, Crash, DiskHealth, Ended, Fault, Party, Setup, Ticket, World};
 use rightlink_tree::{GroupId, Key, Level};
 use rightlink_wire::{FailureKind, Op, Outcome, Write};
 
@@ -280,4 +280,41 @@ fn a_key_is_found_although_the_survey_names_a_group_that_has_passed_it_on() -> R
     let ended = cluster.ask_one(1, cluster.get(1))?;
     assert!(ended.result.is_ok(), "{ended:?}");
     cluster.world.check_history()
+}
+
+/// The receiver remembers that the leaf left it, and the search knows that it has been sent back since.
+#[test]
+fn a_leaf_whose_group_died_while_handing_it_over_is_refused_promptly() -> Result {
+    for receiver in [THIRD_GROUP, FIRST_GROUP] {
+        let mut cluster = Cluster::with_leaves(4)?;
+        cluster.move_leaves([1], FIRST_GROUP, SECOND_GROUP)?;
+        let (giver, followers) = cluster.members(SECOND_GROUP);
+        let proposals = |world: &World| world.coverage().reached.get(&Moment::LetGoProposed).copied();
+        let before = proposals(&cluster.world);
+        let wish = Move { level: Level::LEAF, key: cluster.leaves[1].clone(), neighbours: 0, to: receiver };
+        cluster.world.tell(giver, &AdminRequest::Move(wish));
+        assert!(cluster.world.run_until(SECOND, |world| proposals(world) != before)?);
+        cluster.world.inject(Fault::Cut(
+            vec![Party::Machine(giver)],
+            vec![Party::Machine(cluster.members(receiver).0)],
+        ))?;
+        // It learns where the leaf is going while the giver is alive.
+        assert!(cluster.ask_one(9, cluster.get(1))?.result.is_err());
+        cluster.kill(&[giver, followers[0]])?;
+        cluster.world.run_for(3 * SECOND)?;
+
+        let client = cluster.world.add_client(ClientKind::Smart(vec![MachineId(9)]));
+        for op in [cluster.get(1), cluster.overwrite(1)] {
+            let ended = cluster.ask_one(9, op.clone())?;
+            assert!(is_unavailable(&ended), "towards {receiver}: {ended:?}");
+            let ended = cluster.world.call(client, op, 5 * SECOND)?;
+            assert!(is_unavailable(&ended) && ended.took < 2 * SECOND, "towards {receiver}: {ended:?}");
+        }
+        assert!(cluster.ask_one(9, cluster.get(2))?.result.is_ok());
+        cluster.world.heal();
+        cluster.world.run_for(5 * SECOND)?;
+        assert!(cluster.ask_one(9, cluster.get(1))?.result.is_ok());
+        cluster.world.check_history()?;
+    }
+    Ok(())
 }

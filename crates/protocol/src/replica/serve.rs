@@ -106,9 +106,10 @@ pub fn redirect(
         Some(fact) if followed.is_none_or(|followed| followed.version < fact.version) => {
             Answer::Moved(fact.clone())
         }
-        // The search knows of a later move than the last one from here, so that move leads back here.
-        Some(_) => Answer::NotYet,
-        None if expected => Answer::NotYet,
+        _ if expected => Answer::NotYet,
+        // The search knows of a later move than the last one from here, so that move leads back here. But its giver may
+        // have died, so the search decides how long to wait for it, as it does for a node that was never here.
+        Some(_) => Answer::NotHere,
         None => followed
             .filter(|_| !env.is_held(Chore::RightLinks))
             .and_then(|followed| right_link(point, followed, state))
