@@ -35,6 +35,7 @@ In `client/tests` of the protocol crate. `a_deep_pipeline_on_a_slow_cluster_make
   **With the default limit they would fail,** which is the cost below.
 - `a_window_full_of_requests_that_get_no_answer_is_soon_widened` allowed 200 ms for sending 2,000 requests. Its successor demands that they go at once.
 - `nor_does_one_that_is_held_back_by_its_window` allowed the refusals of this bug. Its load is that of the test of 150,000 writes, which allows none. Two tests no longer need to switch the window off.
+- `a_write_whose_time_runs_out_in_the_backlog_is_refused_unsent` filled the window. `a_write_that_would_be_answered_too_late_is_refused_unsent` demands the same of the one such refusal that the router has left.
 
 ## Cost
 

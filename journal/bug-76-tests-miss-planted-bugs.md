@@ -30,7 +30,7 @@ Tests are in `crates/protocol/src` unless another crate is named. Where the last
 | 72 | A follower reads only if it and the leader are a majority | `races::reads::a_follower_serves_no_read_while_it_and_the_leader_are_no_majority` | Two of four voters go ahead |
 | 73 | A commit index commits only the leader's own entry | `consensus::tests::a_commit_index_that_was_fetched_for_a_read_commits_only_the_leaders_own_entry` | An overwritten entry is applied |
 | 75 | A forgotten attempt leaves a write in doubt | `client::tests::writes::an_unanswered_attempt_that_is_forgotten_to_make_room_leaves_the_write_in_doubt` | It is called refused |
-| 78 | A write that was never sent is refused | `client::tests::writes::a_write_whose_time_runs_out_in_the_backlog_is_refused_unsent` | It is called written |
+| 78 | A write that was never sent is refused | `client::tests::writes::a_write_that_would_be_answered_too_late_is_refused_unsent` | It is called written |
 | 79 | A forwarded write may be in a log | `races::writes::a_forwarded_write_whose_time_runs_out_is_not_refused` | An applied write is refused |
 | 80 | The same, after a later attempt is refused | `races::writes::a_forwarder_does_not_pass_on_a_refusal_while_its_earlier_attempt_is_in_doubt` | An applied write is refused |
 | 83 | A proxy's refusal speaks for all its attempts | `proxy::tests::a_refusal_is_passed_on_only_if_no_other_attempt_can_have_applied` | A write in doubt is refused |

@@ -150,7 +150,6 @@ fn an_unanswered_attempt_that_is_forgotten_to_make_room_leaves_the_write_in_doub
     let attempt = |request| Attempt {
         request,
         peer,
-        sent: now,
         awaited_since: now,
         writes: true,
         detour: None,
@@ -166,13 +165,17 @@ fn an_unanswered_attempt_that_is_forgotten_to_make_room_leaves_the_write_in_doub
 }
 
 #[test]
-fn a_write_whose_time_runs_out_in_the_backlog_is_refused_unsent() {
-    let mut world = World::warm(3);
-    world.moods.fill(Mood::Serves(100));
-    (0..world.router.window().operations).for_each(|_| _ = world.submit(get("a")));
-    let tag = usize::MAX;
-    world.router.submit(world.now, put("a"), world.now + Duration::from_millis(1), (tag, world.now));
-    assert!(world.finish(tag).is_refused());
+fn a_write_that_would_be_answered_too_late_is_refused_unsent() {
+    let mut world = World::warm(1);
+    world.moods.fill(Mood::Serves(1400));
+    for (tag, op) in [(usize::MAX, get("a")), (usize::MAX - 1, put("a"))] {
+        world.router.submit(world.now, op, world.now + Duration::from_secs(1), (tag, world.now));
+        for _ in 0..2500 {
+            world.submit(get("a"));
+            world.pass(1);
+        }
+        assert!(world.finish(tag).is_refused());
+    }
     world.pass(1000);
     assert_eq!(world.sent.iter().filter_map(write_id).count(), 0);
 }
