@@ -23,11 +23,22 @@ That alone collapsed if the bottleneck was a queue that no machine sees, and cou
 So a connection is limited once an answer on it has in fact missed its deadline, and is closed if it is full of requests that will (`client/connections/pipeline.rs`). No delay within the timeout does that.
 Also, a request is no longer repeated while those ahead of it are still being answered. Such copies took up to half of what the bottleneck served.
 
+The window had also hidden three faults:
+
+- **Refusing costs a machine time.** At ten times its peak, a simulated cluster served as little as 83% of it. A refusal now says whether the machine's own queue is full. Once an overload has lasted a second, the client sends such a machine
+  two requests for each that it takes, and refuses the rest unsent (`Ration` in `client/backoff.rs`). Any answer but `OVERLOADED` counts as taken, so a range that is down does not use the ration up.
+- **Operations that were refused in the first second of an overload kept their places** while they waited for the retry budget, which slowed all others for seconds. They now end as soon as the overload has lasted.
+- **A starved leader is left with a longer queue when it is deposed,** falls behind as a follower, and then held its successor up. A follower that is behind is now spared like any other that a majority does not need (`replica/thrifty.rs`).
+  And of the acknowledgments that one sync releases, it sends only the last (`Consensus::flush`). To the leader that is a loss of messages, which Raft allows.
+
 ## Test
 
 In `client/tests` of the protocol crate. `a_deep_pipeline_on_a_slow_cluster_makes_no_retry_storm` sends its 150,000 writes through the router as it ships, and the machines report nothing.
 `nor_does_one_of_reads_that_become_slow_all_at_once` is the case of cold pages, and `a_network_that_becomes_slower_is_not_taken_for_an_overload` now goes up to 3 s. With the window, the last two fail.
 `so_it_is_with_the_default_limit_however_slow_the_bottleneck` holds an overload to 70% of the capacity in every 3 s, and to 95% and clean refusals after 15 s. It fails without `pipeline.rs`.
+`a_machine_whose_queue_is_full_is_kept_busy_and_spared_most_of_the_refusing` fails without the ration, and the test after it if only successes count towards that.
+`until_it_has_lasted_and_they_are_refused` covers the operations that waited for retries.
+In the simulator, `service_under_load_is_normal_soon_after_the_busiest_leader_slows_down` is unchanged, and fails without either of the changes to replication.
 
 ## Tests that changed
 
@@ -42,6 +53,7 @@ In `client/tests` of the protocol crate. `a_deep_pipeline_on_a_slow_cluster_make
 - **In an overload, what is served is slow.** It waits behind all that the clients have in flight, where it used to wait about 25 ms. With a machine that serves 10,000 a second, that is 1.6 s for one client with the default limit.
   The queue also takes that long to drain afterwards. A caller that wants less sets a lower `max_in_flight`.
 - If a link cannot carry `max_in_flight` requests within the timeout, the first of an overload's excess are sent, and end as unknown if they are writes. At 1,000 a second those were 11,000 to 18,000, before clean refusals took over.
-- More of an overload reaches the machines, and is refused there, which costs them time.
+- More of an overload reaches the machines, and is refused there, which costs them time. While ranges are being moved it can cost much more, which is [bug 84](bug-84-overload-during-handoffs.md) and is open.
+- `Response` loses `commit_wait` and gains `queue_is_full`. A client that ignores the new field is only refused more often by the machine.
 - A client still refuses what needs more than `max_in_flight` at once. After an answer has missed its deadline, it also refuses part of a load whose answers take over half the timeout, whatever the reason, while that lasts.
 - The figures of [back-pressure.md](back-pressure.md) are of the window, and we have not measured them again on a quiet computer.

@@ -1,6 +1,6 @@
 # Bug 77: tests that were loosened, or expected a fault
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -23,15 +23,18 @@ In the seed, a machine had been drained and had left. Then every member was lost
 | `rule12-abandoned-claim` expects the fault | It no longer demands that the sound process is fenced. The old, strict demand is back as `known-63-abandoned-claim-evicts`, which is expected to fail, since that part of [bug 63](bug-63-refusal-after-a-clean-stop.md) is open |
 | `rule9-token-spent-by-a-late-mount` expects the fault | The old demand holds by default, and is `rule9-token-outlasts-a-late-mount`. This script now runs only without a watermark, where `rule9-stand-in-spends-the-token` shows that the refusal is needed |
 | The test of a deep pipeline runs without the window | It runs with it again ([bug 60](bug-60-window-and-slow-disks.md)) |
+| A slow leader's slowest write may take 1,250 ms, not 1,000 | The window that delayed it is gone, and the test demands exactly 1,000 ms of the client as it ships. With the window it took 1,222 |
+| A lost request is sent again after 1,500 ms, not 600 | It is 600 ms again, as described below |
 | The simulator wipes a disk where it once restored one | It restores it again, whatever the mark covers (`19a1d40`) |
 | Eight stories of the audit fail, and the tests' dependencies are not pinned | The audit was replaced, and they are pinned |
+
+The try after 600 ms had gone when [resending was found to feed overloads](probing.md). It is back only for a request that is *alone* in having been overtaken on its connection (`wait_or_hedge` in `client/router.rs`).
+An overload or a slow disk delays many, and those wait 1.5 s as before. A write first asks by a `locate` whether its range is up, since a copy that went to a frozen machine would turn a clean refusal into doubt.
 
 Writing the test of expiry showed that the guide was wrong. An outage of the whole cluster delays expiry by its length *and* by the time since the last checkpoint. The guide now says so.
 
 These stay as they are:
 
-- **A slow leader's slowest write may take 1,250 ms, not 1,000.** With the old limit it fails, at 1,222 ms. A client's window starts small so that a flood cannot fill the machines, and the test's first 4,000 writes are such a flood. The same test without the window still demands exactly 1,000 ms.
-- **A lost request is sent again after 1,500 ms, not 600.** The earlier second try went when [resending was found to feed overloads](probing.md), and the protocol specifies 1.5 s. We did not try to bring it back.
 - **The audit lets "All is well" be a second out of date.** That is what promise D89 says. A machine cannot know of a partition until a request has waited for it.
 - **Torture's disaster judges healthy ranges only once they all have leaders.** It was never stricter. In ten runs, eight of them on crowded cores, nothing was refused before that either. The simulator's disaster allows no healthy request to fail at any time.
 
@@ -43,15 +46,19 @@ The models still lack the newer rules of identity, and CI leaves out their two l
 
 `only_an_outage_of_every_machine_delays_expiry_and_by_little_more_than_its_length` is in `crates/sim/tests/retention.rs`.
 
+In `client/tests/retries.rs`, `a_lost_request_on_an_answering_connection_is_sent_again_later` fails without the early try. `requests_that_are_late_together_are_not_taken_for_lost` fails if every late request gets one,
+and `a_write_that_seems_lost_but_waits_for_a_dead_range_is_still_refused_cleanly` fails without the `locate`.
+
 ## Tests that changed
 
+- The tests of a slow leader and of a lost request have their old limits.
 - Torture's excuse for late expiry gains a condition, and loses none.
 - `rule12-abandoned-claim` loses its demand for the fault, and keeps the others.
 - The simulator's clusters that lose a majority gain the second drain. It does nothing unless the roster lists a machine that has left.
 
 ## Cost
 
-The two tortures run at the same time, so CI takes no longer on a computer with cores to spare. The product is unchanged.
+The two tortures run at the same time, so CI takes no longer on a computer with cores to spare. A lone request that takes over 600 ms, while later ones are answered, may be sent twice.
 
 ## An independent reading
 

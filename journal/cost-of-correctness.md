@@ -37,8 +37,6 @@ These now wait for a machine to return or for an operator, where they used to se
 
 A group that commits nothing for five seconds is refused (bug 55), and a node whose files are removed stops (bug 21).
 
-In an overload, what is served now waits behind all that the clients have in flight, which can take seconds. The client's window kept that to about 25 ms, and was taken out (bug 60).
-
 ## Formats and interfaces
 
 - The machines' format is 6. **There is no rolling upgrade from `61b4a9f`**: its directories are refused untouched, and its data comes over by [backup and restore](../docs/operations.md#from-format-5-or-earlier).

@@ -64,7 +64,7 @@ impl Binding {
 
     /// Returns the greeting with which to open a connection.
     pub fn greeting(&self) -> Hello {
-        Hello { wants_progress: true, ..Hello::new(self.cluster().map(|cluster| cluster.0)) }
+        Hello::new(self.cluster().map(|cluster| cluster.0))
     }
 
     /// Takes a machine's answer to the greeting, and fails if the connection must not be used.

@@ -31,7 +31,7 @@ pub struct Connection {
 impl Connection {
     /// Connects and exchanges Hellos. Sends no request, so a failure here has changed nothing.
     pub async fn open(address: &str, binding: &Binding, tls: Option<&Credentials>) -> io::Result<Connection> {
-        Ok(Connection::greet(address, binding, tls).await?.0)
+        Ok(Connection::greet(address, binding, tls, true).await?.0)
     }
 
     /// For operators' requests, which are in the machines' own format.
@@ -40,7 +40,7 @@ impl Connection {
         binding: &Binding,
         tls: Option<&Credentials>,
     ) -> io::Result<Connection> {
-        let (connection, hello) = Connection::greet(address, binding, tls).await?;
+        let (connection, hello) = Connection::greet(address, binding, tls, false).await?;
         hello.check_format().map(|()| connection).map_err(io::Error::other)
     }
 
@@ -48,6 +48,7 @@ impl Connection {
         address: &str,
         binding: &Binding,
         tls: Option<&Credentials>,
+        wants_progress: bool,
     ) -> io::Result<(Connection, Hello)> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
@@ -65,7 +66,7 @@ impl Connection {
             std::future::poll_fn(|cx| connection.poll_flush(cx)).await?;
             std::future::poll_fn(|cx| connection.poll_read(cx)).await?;
         }
-        binding.greeting().encode_frame(&mut connection.outbox);
+        Hello { wants_progress, ..binding.greeting() }.encode_frame(&mut connection.outbox);
         let hello = Hello::decode(connection.exchange().await?).map_err(io::Error::other)?;
         binding.accept(&hello)?;
         hello.version().map_err(io::Error::other)?;

@@ -21,6 +21,8 @@ pub struct Response {
     pub offload_percent: u8,
     /// The machine is slow, or lately was. Prefer another for whatever it does not lead.
     pub on_probation: bool,
+    /// The request was refused because this machine's own queue is full, whatever its key.
+    pub queue_is_full: bool,
     pub outcome: Outcome,
 }
 
@@ -35,6 +37,7 @@ impl Response {
             route: None,
             offload_percent: 0,
             on_probation: false,
+            queue_is_full: false,
             outcome,
         }
     }

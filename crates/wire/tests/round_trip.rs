@@ -104,6 +104,7 @@ fn response() -> impl Strategy<Value = Response> {
     (number(), option::of(number().prop_map(Stamp)), any::<(u32, u32)>(), option::of(route), outcome())
         .prop_map(|(id, stamp, (forwards, root_restarts), route, outcome)| Response {
             offload_percent: (id % 101) as u8,
+            queue_is_full: id % 3 == 0,
             on_probation: id % 2 == 1,
             id,
             stamp,

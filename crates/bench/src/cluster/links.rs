@@ -155,7 +155,7 @@ impl Links {
         let socket = self.sockets.connect(resolve(now, &link.address, &mut self.resolved)?, owner)?;
         session.into_iter().for_each(|session| self.sockets.secure(socket, session));
         (link.socket, link.awaits_hello) = (Some(socket), true);
-        self.binding.greeting().encode_frame(self.sockets.outbox(socket));
+        Hello { wants_progress: true, ..self.binding.greeting() }.encode_frame(self.sockets.outbox(socket));
         Ok(())
     }
 

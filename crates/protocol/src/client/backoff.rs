@@ -1,4 +1,4 @@
-//! The brakes on retries.
+//! The brakes on retries, and on requests to a machine that has no room for them.
 
 use std::time::Duration;
 
@@ -26,12 +26,47 @@ impl Overload {
     const HICCUP: Duration = Duration::from_secs(1);
     const CALM: Duration = Duration::from_millis(300);
 
-    /// Notes a refusal, and returns whether there have been such for longer than a hiccup lasts.
-    pub fn has_lasted(&mut self, now: Time) -> bool {
+    /// Whether refusals have kept coming for longer than a hiccup lasts.
+    pub fn has_lasted(&self, now: Time) -> bool {
+        now < self.calm_at && self.calm_at >= self.began + Overload::HICCUP + Overload::CALM
+    }
+
+    pub fn handle_refusal(&mut self, now: Time) {
         if now >= self.calm_at {
             self.began = now;
         }
         self.calm_at = now + Overload::CALM;
-        now - self.began >= Overload::HICCUP
+    }
+}
+
+/// Spares a machine whose queue is full most of the work of refusing. While it keeps saying so, it is sent two requests for
+/// each that it takes. That is still more than it can take, so nothing is held back that it would have served.
+#[derive(Default)]
+pub struct Ration {
+    until: Time,
+    requests: usize,
+}
+
+impl Ration {
+    /// Begins or prolongs the rationing.
+    pub fn handle_full_queue(&mut self, now: Time) {
+        if now >= self.until {
+            self.requests = 0;
+        }
+        self.until = now + Overload::CALM;
+    }
+
+    /// Notes an answer that is not `OVERLOADED`. Other failures count, or a range that is down would use the ration up.
+    pub fn handle_taken(&mut self) {
+        self.requests = self.requests.saturating_add(2);
+    }
+
+    pub fn handle_sent(&mut self) {
+        self.requests = self.requests.saturating_sub(1);
+    }
+
+    /// Whether a new request should be refused unsent.
+    pub fn is_spent(&self, now: Time) -> bool {
+        now < self.until && self.requests == 0
     }
 }

@@ -230,6 +230,9 @@ impl<T> Router<T> {
         if served {
             self.connections.note_offload(now, peer, response.offload_percent);
         }
+        if !matches!(&response.outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded) {
+            self.connections.note_taken(peer);
+        }
         if let Some(route) = &response.route {
             self.learn(route);
         }
@@ -385,7 +388,7 @@ impl<T> Router<T> {
             Outcome::Failed(failure) => failure,
             outcome if !only_located => return self.finish(now, slot, Ok(outcome), response.route),
             // The write itself may have gone out since, on a stamp that another response brought.
-            _ if operation.open.iter().any(|attempt| attempt.writes) => return,
+            _ if !operation.is_hedging && operation.open.iter().any(|attempt| attempt.writes) => return,
             _ if self.session.has_stamp(now) => {
                 operation.handle_located();
                 return self.advance(now, slot);
@@ -408,9 +411,13 @@ impl<T> Router<T> {
             }
             failure.kind = FailureKind::Busy;
         }
-        if failure.kind == FailureKind::Overloaded && self.overload.has_lasted(now) {
-            operation.accept_overload();
+        if failure.kind == FailureKind::Overloaded {
+            self.handle_overload(now);
+            if self.overload.has_lasted(now) && response.queue_is_full {
+                self.connections.note_full_queue(now, attempt.peer);
+            }
         }
+        let operation = &mut self.operations[slot.0];
         // A stamp from the future is turned away as busy, and a failure brings no other.
         if failure.kind == FailureKind::Busy
             && attempt.writes
@@ -419,9 +426,21 @@ impl<T> Router<T> {
             self.session.doubt_stamp(operation.submitted);
         }
         let pause = operation.fail(now, attempt, failure, &mut self.rng);
+        operation.heed_overload(self.overload.has_lasted(now));
         match operation.next_step(now, &self.connections) {
             Step::Try if !pause.is_zero() => self.schedule(now, slot, now + pause, None),
             _ => self.advance(now, slot),
+        }
+    }
+
+    /// Notes an `OVERLOADED`. Once that proves to be no hiccup, the operations that were refused earlier stop waiting for
+    /// retries. They would otherwise keep their places until their deadlines, and leave the machines without work.
+    fn handle_overload(&mut self, now: Time) {
+        let had_lasted = self.overload.has_lasted(now);
+        self.overload.handle_refusal(now);
+        if !had_lasted && self.overload.has_lasted(now) {
+            let waiting: Vec<_> = self.agenda.awaiting(Event::Budget).collect();
+            waiting.into_iter().for_each(|slot| self.wake_by(slot, now));
         }
     }
 
@@ -441,6 +460,7 @@ impl<T> Router<T> {
     /// Leaves the operation finished, or with an appointment that is later than `now`.
     pub(super) fn advance(&mut self, now: Time, slot: Slot) {
         self.operations[slot.0].allow_for_transfers(&self.connections);
+        self.operations[slot.0].heed_overload(self.overload.has_lasted(now));
         self.set_aside_if_stuck(now, slot);
         let operation = &self.operations[slot.0];
         let lacks_stamp = matches!(operation.op, Op::Write { id: None, .. }) && !self.session.has_stamp(now);
@@ -448,9 +468,7 @@ impl<T> Router<T> {
         match operation.next_step(now, &self.connections) {
             Step::GiveUp => self.give_up(now, slot),
             Step::WaitUntil(at) => self.schedule(now, slot, at, None),
-            Step::Try if self.expects_answer(now, slot) => {
-                self.schedule(now, slot, operation.next_overdue(now), None);
-            }
+            Step::Try if self.expects_answer(now, slot) => self.wait_or_hedge(now, slot),
             Step::Try if matches!(&operation.purpose, Purpose::Caller(tag) if (self.is_abandoned)(tag)) => {
                 self.give_up(now, slot)
             }
@@ -462,6 +480,23 @@ impl<T> Router<T> {
             }
             Step::Try => self.try_somewhere(now, slot),
         }
+    }
+
+    /// Goes on waiting for the latest attempt, unless it seems to be lost. An overload, a slow disk or a flood for a dead
+    /// range delays many requests, so only one that is alone in being late is repeated, and never at another retry's cost.
+    fn wait_or_hedge(&mut self, now: Time, slot: Slot) {
+        let operation = &mut self.operations[slot.0];
+        let is_lost = |attempt: &Attempt| self.connections.is_left_behind(attempt.peer, attempt.request);
+        if now >= operation.hedge_at()
+            && operation.awaited().is_some_and(is_lost)
+            && !matches!(&operation.purpose, Purpose::Caller(tag) if (self.is_abandoned)(tag))
+            && (operation.is_hedging || (self.retries.priority().is_none() && self.budget.spend_surplus(now)))
+        {
+            (operation.charge, operation.is_hedging) = (Charge::Paid, true);
+            return self.try_somewhere(now, slot);
+        }
+        let review_at = operation.next_review(now);
+        self.schedule(now, slot, review_at, None);
     }
 
     /// Frees the place of an operation whose range seems to be down. If too many are stuck already, one machine's word
@@ -551,7 +586,7 @@ impl<T> Router<T> {
 
     fn send(&mut self, now: Time, slot: Slot, peer: Peer, route: Option<(GroupId, Peer)>, any_replica: bool) {
         let operation = &mut self.operations[slot.0];
-        if operation.is_unsent_call() && self.connections.is_swamped(peer, operation.deadline - now) {
+        if operation.is_unsent_call() && self.connections.is_swamped(now, peer, operation.deadline - now) {
             let failure = Failure::new(FailureKind::Overloaded, BACKLOG_REFUSAL);
             return self.finish(now, slot, Err(Error::Refused(Cause::Failed(Box::new(failure)))), None);
         }
@@ -597,7 +632,7 @@ impl<T> Router<T> {
     /// Waits for the attempt that was just sent to `peer`.
     fn await_answer(&mut self, now: Time, slot: Slot, peer: Peer) {
         if self.expects_answer(now, slot) {
-            self.schedule(now, slot, self.operations[slot.0].next_overdue(now), None);
+            self.schedule(now, slot, self.operations[slot.0].next_review(now), None);
             if !self.connections.is_open(peer) {
                 self.probe_for(now, slot, peer);
             }

@@ -33,7 +33,7 @@ struct Sample {
 
 impl Trend {
     /// Notes that a request was served, and returns whether that made a new sample. `unfinished` counts the waiting
-    /// operations and those in flight together, so that a change of the window does not pass for growth.
+    /// operations and those in flight together, so that sending a batch does not pass for a change.
     pub fn handle_served(&mut self, now: Time, unfinished: usize) -> bool {
         self.served += 1;
         if self.samples.back().is_some_and(|last| now - last.at < SAMPLE_EVERY) {

@@ -83,6 +83,13 @@ pub struct RaftMessage {
 }
 
 impl RaftMessage {
+    /// Whether both are acknowledgments in one term, and this one covers all that `earlier` does.
+    pub fn supersedes(&self, earlier: &RaftMessage) -> bool {
+        [self, earlier].iter().all(|message| message.kind == Kind::AppendReply && message.rejected.is_none())
+            && self.term == earlier.term
+            && self.position.index >= earlier.position.index
+    }
+
     /// Returns the size of the commands in its entries. A new leader's first entry and a change of membership have none.
     pub fn command_bytes(&self) -> usize {
         let bytes = |entry: &Entry| match &entry.payload {

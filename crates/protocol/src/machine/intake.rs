@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use rightlink_wire::{FailureKind, Outcome};
+use rightlink_wire::{FailureKind, Outcome, Response};
 
 use crate::{MachineId, Time};
 
@@ -29,8 +29,12 @@ impl RequestQueue {
         time_left.is_some_and(|time_left| time_left <= self.delay)
     }
 
-    /// The answer to a request that finds the queue full.
-    pub fn refusal_when_full() -> Outcome {
+    /// The answer to a client's request that finds the queue full.
+    pub fn response_when_full(id: u64) -> Response {
+        Response { queue_is_full: true, ..Response::plain(id, RequestQueue::refusal_when_full()) }
+    }
+
+    fn refusal_when_full() -> Outcome {
         let message = "this machine has more requests than it can serve. Nothing was changed. Slow down.";
         Outcome::failed(FailureKind::Overloaded, message)
     }

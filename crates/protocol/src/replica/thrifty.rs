@@ -215,20 +215,28 @@ impl Thrifty {
     }
 }
 
-/// Returns the followers that a majority can do without. Only one that could answer at once is relied on, and only
-/// such a one is spared, since any other has to catch up. All the groups of a machine rank their followers alike, so
+/// Returns the followers that a majority can do without. Only one that could answer at once is relied on. One that has
+/// fallen behind is spared first: it catches up by large appends, which are not deferred, and every other message only
+/// keeps it behind. All the groups of a machine rank their followers alike, so
 /// that they share envelopes.
 fn choose_spares(core: &Core, env: &Env) -> Spares {
     let (membership, committed) = (core.consensus.membership(), core.consensus.committed());
-    let is_ready = |&voter: &MachineId| {
-        voter != env.me
-            && core.mates.live(voter, env).is_some_and(|mate| mate.ability == Ability::Proven)
-            && core.consensus.is_near(voter, committed)
+    let is_proven = |&voter: &MachineId| {
+        voter != env.me && core.mates.live(voter, env).is_some_and(|mate| mate.ability == Ability::Proven)
     };
-    let mut ready: Spares = membership.voters.iter().copied().filter(is_ready).collect();
-    ready.sort_unstable_by_key(|&voter| (env.peers.lost_race_at(voter), voter));
+    let (mut ready, behind): (Spares, Spares) = membership
+        .voters
+        .iter()
+        .copied()
+        .filter(is_proven)
+        .partition(|&voter| core.consensus.is_near(voter, committed));
     let needed = membership.majority() - usize::from(membership.voters.contains(&env.me));
-    ready.drain(..needed.min(ready.len()));
+    if ready.len() < needed {
+        return Spares::new();
+    }
+    ready.sort_unstable_by_key(|&voter| (env.peers.lost_race_at(voter), voter));
+    ready.drain(..needed);
+    ready.extend(behind);
     ready.retain(|&mut voter| core.burden_of(voter, env).is_some_and(|burden| burden.rate < BUSY_RATE));
     ready
 }

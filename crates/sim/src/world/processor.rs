@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use rightlink_protocol::{Effect, Envelope, MachineId, RequestQueue, Start, Time, codec};
-use rightlink_wire::{Op, Request, Response};
+use rightlink_wire::{Op, Request};
 
 use super::World;
 use super::agenda::Event;
@@ -192,7 +192,7 @@ impl World {
             requests.push_back((now, from, request));
             return Duration::ZERO;
         }
-        self.reply(from, Response::plain(request.id, RequestQueue::refusal_when_full()), Duration::ZERO);
+        self.reply(from, RequestQueue::response_when_full(request.id), Duration::ZERO);
         costs.refusal
     }
 

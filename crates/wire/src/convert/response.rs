@@ -18,6 +18,7 @@ impl Response {
             route: self.route.as_deref().map(route_to_proto),
             offload_percent: self.offload_percent.into(),
             on_probation: self.on_probation,
+            queue_is_full: self.queue_is_full,
             outcome: Some(outcome_to_proto(self.outcome)),
         };
         frame::write_message(out, &message);
@@ -33,6 +34,7 @@ impl Response {
             route: message.route.map(route_from_proto).transpose()?.map(Box::new),
             offload_percent: message.offload_percent.min(100) as u8,
             on_probation: message.on_probation,
+            queue_is_full: message.queue_is_full,
             outcome: outcome_from_proto(required(message.outcome, "the response's outcome")?)?,
         })
     }

@@ -32,9 +32,9 @@ use self::pipeline::Pipeline;
 pub use self::transfer::Transfer;
 use super::Effect;
 use super::agenda::Slot;
-use super::backoff::backoff;
+use super::backoff::{Ration, backoff};
 use super::demand::Demand;
-use crate::Time;
+use crate::{MODEST_REQUESTS, Time};
 
 /// How long a machine that owes answers may say nothing at all, before it counts as silent.
 pub const MIN_PATIENCE: Duration = Duration::from_millis(120);
@@ -118,6 +118,7 @@ struct Machine {
     offload: OffloadRequest,
     transfer: Transfer,
     pipeline: Pipeline,
+    ration: Ration,
     /// The groups that have been probed for since it was last found silent.
     probed: Vec<Option<GroupId>>,
     /// While it is silent, the time from which the requests that it does not lead may be retried elsewhere.
@@ -215,6 +216,7 @@ impl Connections {
                 offload: OffloadRequest::default(),
                 transfer: Transfer::default(),
                 pipeline: Pipeline::default(),
+                ration: Ration::default(),
                 probed: Vec::new(),
                 bypassed_from: Time::NEVER,
                 latest_ping: None,
@@ -375,6 +377,7 @@ impl Connections {
 
     pub fn sent(&mut self, now: Time, peer: Peer, request: u64, deadline: Time, slot: Slot) -> ConnectionId {
         self.machine_mut(peer).pipeline.handle_sent(now, request, deadline);
+        self.machine_mut(peer).ration.handle_sent();
         self.machine_mut(peer).awaited.insert(request, slot);
         if self.machine(peer).state == (State::Open { quiet_since: None }) {
             self.set_state(peer, State::Open { quiet_since: Some(now) });
@@ -382,11 +385,29 @@ impl Connections {
         self.id(peer)
     }
 
-    /// Whether the machine has been answering too late, and would do so again for a request with so much time left. One
-    /// that does not answer at all is probed for instead, which takes a request.
-    pub fn is_swamped(&self, peer: Peer, time_left: Duration) -> bool {
+    /// Whether the machine has been refusing requests or answering them too late, and would do so again for one with so
+    /// much time left. A machine that does not answer at all is probed for instead, which takes a request.
+    pub fn is_swamped(&self, now: Time, peer: Peer, time_left: Duration) -> bool {
         let machine = self.machine(peer);
-        machine.is_open() && machine.pipeline.is_too_long_for(time_left)
+        (machine.ration.is_spent(now) && machine.awaited.len() >= MODEST_REQUESTS)
+            || (machine.is_open() && machine.pipeline.is_too_long_for(time_left))
+    }
+
+    /// Notes that the machine's queue is full, in an overload that has lasted.
+    pub fn note_full_queue(&mut self, now: Time, peer: Peer) {
+        self.machine_mut(peer).ration.handle_full_queue(now);
+    }
+
+    /// Notes that the machine had room for a request.
+    pub fn note_taken(&mut self, peer: Peer) {
+        self.machine_mut(peer).ration.handle_taken();
+    }
+
+    /// Whether a later request has been answered, and so has every earlier one but this.
+    pub fn is_left_behind(&self, peer: Peer, request: u64) -> bool {
+        let machine = self.machine(peer);
+        let overtaken = machine.awaited.range(..machine.pipeline.head().unwrap_or(u64::MAX));
+        overtaken.map(|(&request, _)| request).eq([request])
     }
 
     /// See [`Pipeline::check_for_clog`].

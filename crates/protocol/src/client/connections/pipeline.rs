@@ -85,9 +85,14 @@ impl Pipeline {
         self.pace.take_if(|_| now >= self.keeps_pace_until);
     }
 
+    /// Returns the oldest request that no answer has overtaken.
+    pub fn head(&self) -> Option<u64> {
+        self.ahead.front().map(|sent| sent.request)
+    }
+
     /// Returns when the queue last moved, if `request` is still in it. A request whose turn has not come is not lost.
     pub fn moved_ahead_of(&self, request: u64) -> Option<Time> {
-        self.ahead.front().filter(|head| head.request <= request).map(|_| self.moved_at)
+        self.head().filter(|&head| head <= request).map(|_| self.moved_at)
     }
 
     /// Whether an answer has taken longer than a new request has left, and that one would need over half its time.

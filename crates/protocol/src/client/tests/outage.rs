@@ -32,9 +32,22 @@ fn puts_that_wait_for_a_dead_range_give_up_their_places_and_go_on() {
 
 #[test]
 fn those_that_meet_an_overload_keep_them() {
-    let mut world = after_failures(3000, Overloaded);
+    // These refusals are too far apart for a lasting overload, so the puts go on.
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Fails(Overloaded, 800);
+    (0..3).for_each(|_| _ = world.submit(put("a")));
     world.pass(2000);
-    assert!(world.router.in_flight() > 0 && world.router.stuck().operations == 0);
+    assert_eq!((world.router.in_flight(), world.router.stuck().operations), (3, 0));
+}
+
+#[test]
+fn until_it_has_lasted_and_they_are_refused() {
+    let mut world = after_failures(3000, Overloaded);
+    for _ in 0..2000 {
+        world.pass(1);
+        assert_eq!(world.router.stuck().operations, 0);
+    }
+    assert!(world.ended.len() == 3000 && world.ended.values().all(Ended::is_refused));
 }
 
 #[test]

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use rightlink_wire::{Op, Outcome, Request, Response};
+use rightlink_wire::{FailureKind, Op, Outcome, Request, Response};
 
-use crate::Time;
 use crate::client::{Backlog, Cause, ConnectionId, Effect, Error, Router, Turn};
+use crate::{RequestQueue, Time};
 
 const TIMEOUT_MS: u64 = 5000;
 /// What the machine serves in a millisecond, unless a test changes it.
@@ -22,9 +22,13 @@ fn at(ms: u64) -> Time {
     Time::from_micros(1000 * ms)
 }
 
-/// A client, and one machine that serves its queue in order, a millisecond at a time. The machine refuses nothing, so its
-/// queue is like one in the network.
+/// A client, and one machine that serves its queue in order, a millisecond at a time. By default the machine refuses
+/// nothing, so its queue is like one in the network.
 struct Rig {
+    /// The machine refuses what finds so many requests waiting.
+    queue_limit: usize,
+    /// One request in so many is for a healthy range. The machine calls the others unavailable.
+    healthy_one_in: u64,
     capacity: u64,
     max_in_flight: usize,
     network_ms: u64,
@@ -55,6 +59,8 @@ impl Rig {
         let (router, (backlog, queue, answers, record)) =
             (Router::new(1, &["m:1".into()]), Default::default());
         let mut rig = Rig {
+            queue_limit: usize::MAX,
+            healthy_one_in: 1,
             capacity: CAPACITY,
             max_in_flight: MAX_IN_FLIGHT,
             network_ms: 1,
@@ -84,7 +90,11 @@ impl Rig {
             }
             let arrived = self.answers.iter().take_while(|answer| answer.0 <= self.now_ms).count();
             for (_, connection, id) in self.answers.drain(..arrived) {
-                self.router.handle_response(now, connection, Response::plain(id, Outcome::Value(None)));
+                let outcome = match id % self.healthy_one_in {
+                    0 => Outcome::Value(None),
+                    _ => Outcome::failed(FailureKind::Unavailable, "the range is down"),
+                };
+                self.router.handle_response(now, connection, Response::plain(id, outcome));
             }
             for _ in 0..count((self.router.in_flight() + self.backlog.len()) as u64) {
                 self.backlog.push(now, at(self.now_ms + TIMEOUT_MS), self.now_ms);
@@ -115,7 +125,15 @@ impl Rig {
                     self.router.handle_response(now, connection, Response::plain(id, Outcome::Pong))
                 }
                 Effect::Send(connection, request) => {
-                    self.queue.push_back((connection, request.id));
+                    if self.queue.len() < self.queue_limit {
+                        self.queue.push_back((connection, request.id));
+                    } else {
+                        self.router.handle_response(
+                            now,
+                            connection,
+                            RequestQueue::response_when_full(request.id),
+                        );
+                    }
                     self.record.sent += 1;
                 }
                 Effect::Close(_) => self.queue.clear(),
@@ -175,6 +193,32 @@ fn so_it_is_with_the_default_limit_however_slow_the_bottleneck() {
         rig.offer(0, TIMEOUT_MS);
         let after = rig.offer(capacity, 1000);
         assert!(after.refused.is_empty() && p99(&after.served) <= 5, "{capacity}, {factor}");
+    }
+}
+
+#[test]
+fn a_machine_whose_queue_is_full_is_kept_busy_and_spared_most_of_the_refusing() {
+    for factor in [2, 4, 10] {
+        let mut rig = Rig { queue_limit: TIGHT_LIMIT, ..Rig::warm() };
+        rig.offer(factor * CAPACITY, 2000);
+        let steady = rig.offer(factor * CAPACITY, 3000);
+        assert_eq!(steady.served.len() as u64, CAPACITY * 3000, "{factor}");
+        assert!(steady.sent <= 2 * steady.served.len() + TIGHT_LIMIT, "{factor}: {}", steady.sent);
+        assert!(steady.refused.iter().all(|&took| took <= 1), "{factor}");
+
+        rig.offer(CAPACITY / 2, 500);
+        let after = rig.offer(CAPACITY, 1000);
+        assert!(after.refused.is_empty() && after.timed_out == 0 && p99(&after.served) <= 5, "{factor}");
+    }
+}
+
+#[test]
+fn it_is_kept_as_busy_if_most_of_its_requests_are_for_a_range_that_is_down() {
+    let mut rig = Rig { queue_limit: TIGHT_LIMIT, healthy_one_in: 7, ..Rig::warm() };
+    rig.offer(2 * CAPACITY, 500);
+    for ms in 0..4000 {
+        rig.offer(2 * CAPACITY, 1);
+        assert!(rig.queue.len() >= CAPACITY as usize, "it has run out of work after {ms} ms");
     }
 }
 

@@ -151,8 +151,39 @@ fn a_lost_request_on_an_answering_connection_is_sent_again_later() {
         assert_eq!(world.run(get("b")).completion.hops, 1);
     }
     let ended = world.finish(tag);
-    assert!(ended.is_ok() && (1500..1510).contains(&ended.took_ms));
+    assert!(ended.is_ok() && (600..610).contains(&ended.took_ms));
     assert_eq!(world.sent.iter().filter_map(write_id).count(), 2);
+}
+
+/// A copy that went to a machine which has frozen would leave the write in doubt.
+#[test]
+fn a_write_that_seems_lost_but_waits_for_a_dead_range_is_still_refused_cleanly() {
+    let mut world = World::warm(3);
+    world.moods[0] = Mood::Fails(Unavailable, 1);
+    assert!(world.run(get("connect to the others")).is_ok());
+    world.moods = vec![Mood::Searches, Mood::Frozen, Mood::Frozen];
+    let tag = world.submit(put("dead"));
+    while !world.ended.contains_key(&tag) {
+        assert!(world.run(get("a")).is_ok());
+    }
+    let ended = world.finish(tag);
+    assert!(ended.is_refused() && ended.took_ms < 2000, "{} ms", ended.took_ms);
+}
+
+/// As when every write waits for a slow disk, while reads are answered.
+#[test]
+fn requests_that_are_late_together_are_not_taken_for_lost() {
+    let mut world = World::warm(3);
+    for _ in 0..200 {
+        for (op, delay) in [(put("a"), 1000), (get("b"), 1)] {
+            world.moods[0] = Mood::Serves(delay);
+            world.submit(op);
+            world.pass(5);
+        }
+    }
+    world.pass(1000);
+    assert!(world.ended.len() == 400 && world.ended.values().all(Ended::is_ok));
+    assert_eq!(world.sent.iter().filter_map(write_id).count(), 200);
 }
 
 #[test]
