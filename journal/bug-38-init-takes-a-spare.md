@@ -16,12 +16,13 @@ The thread that applies to the seeds had learnt their cluster, but the code that
 Both share one cell, which is set once: by a seed's answer, by an application, or by a founding. A machine that has chosen a cluster refuses `init` for any other, already at its first question.
 
 Before it founds anything, `init` asks each founder for its seeds. Each seed must be a founder too. One that is merely waiting may be a member that has lost its disk.
-A machine with neither `--join` nor `--cluster-id` is nobody's spare, and `init` takes it.
+It then asks each founder who has called it as a peer, and refuses if anybody has, unless `--take-from` names the caller's cluster.
 
 ## What is left
 
-`init` takes members that have lost their disks if it is run on them, and if all their seeds are among them. They have the same bits as machines that were emptied for a new cluster, and the old cluster calls both alike.
-D49 promises that such calls do not decide an empty machine's cluster, so only `--cluster-id` can tell the two apart. `tests/known-issues/38-init-takes-seeds-that-lost-their-disks.py` shows it.
+`init` takes members that have lost their disks if it is run on them, all their seeds are among them, and no other member has called them yet. The rest are then down or cut off, or the emptied machines have only just started.
+Such machines hold the same bits, and have had the same messages, as new ones. D94 promises that `init` founds a cluster on new machines, and B3, that a lookup finds what was acknowledged, demands that it refuse these, so no complete fix is possible.
+Only `--cluster-id` tells the two apart. A wait before founding would narrow the case of machines that have just started, and was not tried. `tests/known-issues/38-init-takes-seeds-that-lost-their-disks.py` shows it.
 
 ## Test
 
@@ -30,11 +31,12 @@ D49 promises that such calls do not decide an empty machine's cluster, so only `
 | `a_spare_that_is_asking_to_join_a_cluster_founds_no_other` | The spare went on offering itself as a founder |
 | `init_founds_no_cluster_on_a_spare_of_one_that_is_down` | `init` succeeded |
 | `init_founds_no_cluster_on_a_spare_whose_only_seed_has_lost_its_disk` | `init` succeeded |
+| `init_founds_no_cluster_on_a_member_that_has_lost_its_disk_and_is_still_called` | `init` succeeded |
 
 ## Cost
 
 A cluster cannot be founded while one of its seeds is down, is left out of the founders, or has an address that the operator's computer cannot reach. To found it on one machine and add the others later, start that one without `--join`.
-Operators' requests gain `Seeds`.
+A host that an old cluster still calls needs `init --take-from` to found a new one. Operators' requests gain `Seeds` and `Callers`.
 
 ## Tests that changed
 
@@ -47,3 +49,6 @@ An independent reader read the shared cell and found no fault, but ran no cases 
 
 A further reader broke that check on real processes. The cluster was down, and a spare's only seed was its first machine, which had no `--join` and had lost its disk. `init` took the spare, which then called a saved key absent.
 A seed used to pass if it was waiting, and must now be a founder. The same reader found what is left, and founded clusters with TLS as the README says and with `deploy/node.toml`.
+
+A third reader rejected the first argument for what is left, which was that an old cluster's calls must not decide an empty machine's cluster (D49). To refuse `init` is not to join, so nothing forbade heeding the calls.
+The check of the callers is the result, and the expected-to-fail test now pauses the other members.

@@ -464,7 +464,9 @@ An independent reader checked these changes for bugs 24 and 25.
 | Change | Verdict |
 |---|---|
 | `Site.found` gives the founders only each other as seeds | It is as strict. Every later start still names all the machines |
-| `Successor` had a waiting machine for its seed | It was as strict. The reader then made its seed its own address under another name, since a seed must now be a founder. No assertion changed, and nobody else has read that |
+| `Successor` had a waiting machine for its seed | It was as strict. The reader then made its seed its own address under another name, since a seed must now be a founder. No assertion changed. A further reader found it as strict: the machine still has a seed that is in no cluster, so it ignores the old cluster's calls and stays waiting |
+| Two tests of `other_clusters.rs` give `init` the flag `--take-from`, since the old cluster still calls their `Successor` | No assertion changed. Nobody but its author has read this |
+| The expected-to-fail test of bug 38 pauses the other members | Its former case is now kept, and is its run `called` and an ordinary test. Nobody but its author has read this |
 | The expected-to-fail test of bug 38 became `init_founds_no_cluster_on_a_spare_of_one_that_is_down` | It is stricter, since it demands the refusal itself |
 
 Two scripts of an outside review, for bugs 3 and 7, founded their clusters in that way too, and no test ran their cases on real processes. They are now `03-copy-that-ran-alone-rejoins.py` and `07-copy-of-a-lone-machine.py`

@@ -27,10 +27,12 @@ pub struct Shape {
     pub fanout: Option<u32>,
 }
 
-/// Founds a cluster on the fleet's machines, and on those that have asked to join them.
-pub async fn found(fleet: &Fleet, shape: Shape) -> Result<Roster> {
+/// Founds a cluster on the fleet's machines, and on those that have asked to join them. It does not if one of them has been
+/// called by a cluster that `may_take_from` rejects.
+pub async fn found(fleet: &Fleet, shape: Shape, may_take_from: impl Fn(ClusterId) -> bool) -> Result<Roster> {
     let applicants = applicants(fleet).await?;
     check_seeds(fleet, &applicants).await?;
+    check_callers(fleet, &applicants, may_take_from).await?;
     if applicants.len() < 3 {
         note("warning: with fewer than three machines, the loss of one stops the cluster and may lose data.");
     }
@@ -137,6 +139,26 @@ async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result {
              a member of one that exists, and have lost its disk. If this is a new cluster, add it to --cluster."
         )))
     })
+}
+
+/// A cluster that calls a founder has had a member at that address, which the founder may still be, with its disk lost.
+async fn check_callers(
+    fleet: &Fleet,
+    founders: &[Applicant],
+    may_take_from: impl Fn(ClusterId) -> bool,
+) -> Result {
+    let replies = for_each(founders, |founder| fleet.ask(&founder.address, AdminRequest::Callers)).await;
+    for (Applicant { address, .. }, reply) in founders.iter().zip(replies) {
+        let AdminReply::Callers(callers) = reply? else { return Err(unexpected(address)) };
+        if let Some((caller, cluster)) = callers.iter().find(|(_, cluster)| !may_take_from(*cluster)) {
+            return Err(Exit::Refused.because(format!(
+                "{address} has been called by {caller}, which is in cluster {cluster}.\nNo cluster was founded, since \
+                 {address} may be a member that has lost its disk. If it is, start it with --join {caller}. If it is \
+                 meant to leave for a new, empty cluster, run init with --take-from {cluster}."
+            )));
+        }
+    }
+    Ok(())
 }
 
 async fn draft(fleet: &Fleet, address: &Address, roster: &Roster) -> Result {

@@ -17,7 +17,7 @@ pub use crate::state::Coverage;
 use crate::state::HandoffNumber;
 use crate::storage::{FileTrouble, WatermarkPlace};
 use crate::traffic::Traffic;
-use crate::{Condition, Index, MachineId, Retention, Start, Symptom, Term, TimeOfDay, codec};
+use crate::{ClusterId, Condition, Index, MachineId, Retention, Start, Symptom, Term, TimeOfDay, codec};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminRequest {
@@ -77,6 +77,8 @@ pub enum AdminRequest {
     VouchForRoster,
     /// Has a waiting machine sync what it would begin with as a founder of this cluster. It stays free to enter another.
     Draft(Box<Roster>),
+    /// The machines that have called a waiting machine as a peer, each with its cluster.
+    Callers,
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -156,6 +158,7 @@ pub enum AdminReply {
         names: Option<BTreeSet<String>>,
     },
     Seeds(Vec<Address>),
+    Callers(Vec<(Address, ClusterId)>),
 }
 
 impl AdminRequest {

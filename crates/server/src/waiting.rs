@@ -106,6 +106,11 @@ impl Waiting {
                 None => self.list(now),
             },
             Ok(AdminRequest::Seeds) => Answer::Reply(admin_outcome(&AdminReply::Seeds(self.seeds.clone()))),
+            Ok(AdminRequest::Callers) => {
+                let callers =
+                    self.callers.iter().map(|caller| (caller.hello.address.clone(), caller.cluster));
+                Answer::Reply(admin_outcome(&AdminReply::Callers(callers.collect())))
+            }
             Ok(AdminRequest::Join(applicant)) => {
                 self.note(now, applicant);
                 self.list(now)

@@ -1,5 +1,7 @@
 //! `rightlink init`
 
+use rightlink_protocol::ClusterId;
+
 use crate::failure::{Exit, Result};
 use crate::founding::{self, Shape};
 use crate::output::{self, count};
@@ -10,6 +12,9 @@ use crate::wait;
 pub struct Args {
     #[command(flatten)]
     shape: Shape,
+    /// Go on although this cluster still calls the machines' addresses. The new one has none of its records
+    #[arg(long, value_name = "ID")]
+    take_from: Vec<ClusterId>,
 }
 
 pub async fn run(target: &Target, args: Args) -> Result {
@@ -20,7 +25,7 @@ pub async fn run(target: &Target, args: Args) -> Result {
         )));
     }
     let fleet = target.fleet()?;
-    let roster = founding::found(&fleet, args.shape).await?;
+    let roster = founding::found(&fleet, args.shape, |cluster| args.take_from.contains(&cluster)).await?;
     let founders: Vec<_> = roster.machines.values().map(|entry| entry.address.clone()).collect();
     let census = wait::until_serving(&fleet, &founders, || Ok(())).await.map_err(|failure| {
         Exit::Unknown.because(format!("cluster {} is founded, but {}", roster.cluster, failure.message))

@@ -5,9 +5,9 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use rightlink_client::{Binding, Client, Error, Options};
-use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
 
-use crate::support::{BINARY, Cluster, fetch_with, key, rightlink, until};
+use crate::support::{BINARY, Cluster, eventually, fetch_with, key, rightlink, until};
 
 /// A machine that listens where one of a cluster used to, and has no seeds or data of that cluster.
 struct Successor {
@@ -76,11 +76,30 @@ async fn init_founds_no_cluster_on_a_spare_whose_only_seed_has_lost_its_disk() {
     spare.run("status").fails(3, "in no cluster yet");
 }
 
+/// Its seeds name no other machine, so only the calls of the other members show that it is one of them.
+#[tokio::test]
+async fn init_founds_no_cluster_on_a_member_that_has_lost_its_disk_and_is_still_called() {
+    let old = Cluster::up(3, "");
+    let id = old.status()["cluster"].as_str().unwrap().to_owned();
+    let emptied = Successor::of(&old, 0).await;
+    let client = Client::connect(&[&emptied.address], Options::default()).await.unwrap();
+    eventually("a member has called it", async || {
+        let reply = client.admin(&emptied.address, AdminRequest::Callers).await;
+        matches!(reply, Ok(AdminReply::Callers(callers)) if !callers.is_empty()).then_some(())
+    })
+    .await;
+    for words in ["init", "init --take-from 0123456789abcdef"] {
+        emptied.run(words).fails(3, &format!("run init with --take-from {id}"));
+    }
+    emptied.run("status").fails(3, "in no cluster yet");
+}
+
 #[tokio::test]
 async fn status_says_when_another_cluster_has_taken_an_address() {
     let old = Cluster::up(3, "");
+    let id = old.status()["cluster"].as_str().unwrap().to_owned();
     let new = Successor::of(&old, 0).await;
-    new.run("init --timeout 60s").succeeds();
+    new.run(&format!("init --take-from {id} --timeout 60s")).succeeds();
     let theirs = new.run("status --json").json()["cluster"].as_str().unwrap().to_owned();
 
     let said = rightlink(&format!("status --cluster {} --timeout 60s", old.local.address(1))).succeeds();
@@ -97,7 +116,7 @@ async fn commands_keep_to_their_cluster() {
     let id = old.status()["cluster"].as_str().unwrap().to_owned();
     let new = Successor::of(&old, 0).await;
     new.run(&format!("init --cluster-id {id}")).fails(2, "draws an id of its own");
-    new.run("init --timeout 60s").succeeds();
+    new.run(&format!("init --take-from {id} --timeout 60s")).succeeds();
     let before = new.run("status --json").json();
 
     // The old roster still lists the address, and both clusters call the machine there their first.
