@@ -1,4 +1,5 @@
-//! With default settings, the restarts that harm no disk need no operator. `RESTART_SEEDS=0..1000` runs other seeds.
+//! With default settings, the restarts that harm no disk need no operator. `RESTART_SEEDS=0..1000` runs other seeds,
+//! and `TRACE=1` tells the story of one that fails.
 
 use std::time::Duration;
 
@@ -6,7 +7,7 @@ use fastrand::Rng;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::{MachineId, Moment};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, Crash, Fault, Setup, World};
+use rightlink_sim::world::{ClientKind, Crash, Detail, Fault, Setup, World};
 use rightlink_wire::{Op, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
@@ -55,10 +56,12 @@ fn begin_change(world: &mut World, rng: &mut Rng) -> Result {
 fn play(story: fn(&mut World, &mut Rng) -> Result) {
     let range = std::env::var("RESTART_SEEDS").unwrap_or("0..12".into());
     let (from, to) = range.split_once("..").unwrap();
+    let detail = if std::env::var_os("TRACE").is_some() { Detail::Everything } else { Detail::Nothing };
     for seed in from.parse().unwrap()..to.parse().unwrap() {
         let mut rng = Rng::with_seed(seed);
         let sync_time = Duration::from_millis(rng.choice([1, 1, 10, 50]).unwrap());
-        let mut world = World::new(Setup { seed, machines: rng.u32(3..=5), sync_time, ..Setup::default() });
+        let mut world =
+            World::new(Setup { seed, machines: rng.u32(3..=5), sync_time, detail, ..Setup::default() });
         let mut run = || {
             world.await_groups()?;
             for _ in 0..ROUNDS {
@@ -69,7 +72,7 @@ fn play(story: fn(&mut World, &mut Rng) -> Result) {
             }
             world.check_history()
         };
-        run().unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        run().unwrap_or_else(|violation| panic!("{}seed {seed}: {violation}", world.trace.take()));
         assert!(!world.coverage().reached.contains_key(&Moment::Vouched), "seed {seed}");
     }
 }
