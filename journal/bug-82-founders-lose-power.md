@@ -38,3 +38,6 @@ A node now syncs its start to the file `applications` before it asks to join, an
 A machine that has lost its disk was admitted by a start that is not in the file, so it is still waited for. The file speaks for no replica. It costs three syncs, once.
 
 The cases `listed` and `identity` of `tests/known-issues/fixed/82-newcomer-loses-power.py` are refused without the file. The case `emptied` covers the lost disk.
+
+The simulator had no model of that file, so `all_machines_lose_power_and_return` failed with the seeds 71000024 and 71000150 on `1ab01a7`, where a real node would have served. It has one now, and `all_machines_lose_power_as_one_joins` aims at that moment.
+The seeds' operator used to vouch for such a newcomer, and no longer does, which is stricter.

@@ -22,6 +22,7 @@ use crate::query::{Answer, Ask, Asker, Errand, ErrandId, Query};
 use crate::roster::{Change, Roster};
 use crate::roster_check::RosterCheck;
 use crate::routing::{Target, Whereabouts};
+use crate::storage::LogSeq;
 use crate::throttle::Throttle;
 use crate::twins::Twins;
 use crate::{ClientId, Limits, MachineId, Moments, Start, Time};
@@ -42,6 +43,8 @@ pub struct Env {
     pub roster: Arc<Roster>,
     /// The edition that the roster's own leader has named since this start.
     pub confirmed_edition: Option<u64>,
+    /// The batch with the last roster that removed a machine.
+    pub removal_logged_in: LogSeq,
     /// The roster's group may have committed a change that this machine has not applied. Kept only in a cluster of two.
     pub may_lack_edition: bool,
     pub roster_check: RosterCheck,

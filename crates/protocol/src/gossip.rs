@@ -115,6 +115,10 @@ impl Gossiper {
     }
 
     pub fn send_roster(to: MachineId, since: u64, env: &mut Env) {
+        // A drained machine erases itself on this news, so some member's disk must have it first. It will ask again.
+        if env.roster.untold.contains_key(&to) && env.log.synced() < env.removal_logged_in {
+            return;
+        }
         let message = match env.roster.amendment_since(since) {
             Some(amendment) => Message::Amendment(Box::new(amendment)),
             None => Message::Roster(Box::new((*env.roster).clone())),

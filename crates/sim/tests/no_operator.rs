@@ -155,3 +155,31 @@ fn all_machines_lose_power_and_return() {
         Ok(())
     });
 }
+
+fn cut_all_power(world: &mut World) -> Result {
+    world.machines().into_iter().try_for_each(|machine| world.inject(Fault::Crash(machine, Crash::PowerCut)))
+}
+
+/// The newcomer has logged nothing yet, so only its application shows that it has forgotten no recovery.
+#[test]
+fn all_machines_lose_power_as_one_joins() {
+    play(|world, _| {
+        let before = world.machines().len();
+        world.inject(Fault::Join)?;
+        assert!(world.run_until(60 * SECOND, |world| world.machines().len() > before)?);
+        cut_all_power(world)
+    });
+}
+
+/// The drained machine has erased itself, so the others would wait for it for ever if their rosters still listed it.
+#[test]
+fn all_machines_lose_power_as_one_leaves() {
+    play(|world, rng| {
+        world.inject(Fault::Join)?;
+        world.run_for(5 * SECOND)?;
+        let machines = shuffled(world, rng);
+        world.tell(machines[0], &AdminRequest::Drain(machines[1]));
+        assert!(world.run_until(60 * SECOND, |world| !world.machines().contains(&machines[1]))?);
+        cut_all_power(world)
+    });
+}

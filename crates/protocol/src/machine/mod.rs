@@ -131,6 +131,7 @@ impl Machine {
             roster_check: RosterCheck::new(now, (me, start), &roster, !replicas.is_empty(), owed_recovery),
             roster: Arc::new(roster),
             confirmed_edition: None,
+            removal_logged_in: Default::default(),
             limits,
             clock: Clock::new(now, clock),
             time_of_day: TimeOfDay::default(),

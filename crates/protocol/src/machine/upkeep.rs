@@ -215,16 +215,26 @@ impl Machine {
         let known: Vec<_> = known.collect();
         let history = |roster: &Roster| (roster.lineage().head(), roster.home(), roster.recoveries());
         let (before, revoked) = (history(&env.roster), env.roster.settings.revoked.clone());
+        let last_departure = env.roster.last_departure();
         if !edit(Arc::make_mut(&mut env.roster)) {
             return;
         }
         let is_gone = |replica: &Replica| env.roster.has_removed_group(replica.core().state.group());
         let halts_any = self.replicas.active().any(is_gone);
-        if history(&env.roster) != before || halts_any || env.roster.settings.revoked != revoked {
+        let removes_machine = env.roster.last_departure() != last_departure;
+        if history(&env.roster) != before
+            || halts_any
+            || env.roster.settings.revoked != revoked
+            || removes_machine
+        {
             // No restart may find a replica of this lineage beside an older roster, which a rival's could replace. Nor may
             // it take a group for live whose replica has applied its whole log. And a restart that cannot reach the
-            // roster's group goes by the revoked names on its disk.
-            env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
+            // roster's group goes by the revoked names on its disk. A restart of the whole cluster waits for every machine
+            // that is listed, so it must not list one that has erased itself.
+            let batch = env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
+            if removes_machine {
+                env.removal_logged_in = batch;
+            }
         }
         for (peer, address) in known.into_iter().filter(|&(peer, _)| env.roster.has_removed_machine(peer)) {
             env.peers.keep_address(peer, address, env.now);

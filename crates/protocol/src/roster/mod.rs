@@ -296,6 +296,11 @@ impl Roster {
         self.machines.get(&machine).is_some_and(|entry| entry.joined_as == start)
     }
 
+    /// Changes whenever a drained machine is removed.
+    pub(crate) fn last_departure(&self) -> Option<Start> {
+        self.departed.last().copied()
+    }
+
     pub fn is_missing(&self, machine: MachineId) -> bool {
         self.machines.get(&machine).is_some_and(|entry| entry.missing)
     }

@@ -34,7 +34,7 @@ pub struct Host {
     pub unmounted: Option<Image>,
     /// Whether a process here has claimed an incarnation since the machine got a twin.
     pub has_claimed: bool,
-    /// Whether a process here, other than the one that was admitted, has found neither a mark nor a watermark.
+    /// Whether a process here, other than the one that was admitted, has found no mark, watermark or application.
     pub has_started_bare: bool,
     /// With no process, it refuses connections. Otherwise it is silent.
     pub refuses: bool,
@@ -165,13 +165,14 @@ impl World {
     }
 
     /// Sets up the computer of a machine that `roster` lists.
-    pub(super) fn admit(&mut self, applicant: &Applicant, roster: Roster) {
+    pub(super) fn admit(&mut self, applicant: &Applicant, roster: Roster) -> MachineId {
         let id = roster.machine_at(&applicant.address).expect("the roster lists the applicant");
         let mut disk = Disk::new(Image::blank(roster), self.setup.sync_time);
         disk.keeps_watermark = self.setup.watermarks;
         self.hosts.insert(id, Host::new(applicant.address.clone(), disk));
         self.boot(id, applicant.start);
         self.host(id).has_started_bare = false;
+        id
     }
 
     pub(super) fn boot(&mut self, me: MachineId, start: Start) {
@@ -181,9 +182,11 @@ impl World {
         let trusts_watermark = self.setup.trusts_watermarks;
         let host = self.host(me);
         let config = Config { me, start, roster: host.disk.image.roster.clone(), cache_bytes, limits };
-        let recovered = host.disk.recover(start);
-        host.has_started_bare |= recovered.mark.is_none() && recovered.watermark.is_none();
+        let (recovered, application) = (host.disk.recover(start), host.disk.image.application);
+        host.has_started_bare |=
+            recovered.mark.is_none() && recovered.watermark.is_none() && application.is_none();
         let mut machine = Machine::new(Time::ZERO, config, recovered);
+        machine.declare_applications(application.as_slice());
         if trusts_watermark {
             machine.trust_watermark();
         }

@@ -112,7 +112,8 @@ impl World {
         {
             trace!(self, Story, "{} is admitted", applicant.address);
             self.operator.applications.clear();
-            self.admit(&applicant, *roster);
+            let machine = self.admit(&applicant, *roster);
+            self.host(machine).disk.image.application = Some(applicant.start);
         }
     }
 

@@ -1,0 +1,25 @@
+# Bug 85: a cluster that restarted just after a drain waited for the drained machine
+
+Status: fixed
+
+## How it showed
+
+`CLEAR_SEEDS=71000130..71000131` failed on `1ab01a7`. All five machines lost power as a drain ended, and all returned. The drained one left for good, and the other four waited for it and served nothing. That breaks D24.
+
+## Cause
+
+Most editions of the roster reach a disk only with a checkpoint, up to a second later, or more in a large cluster. A drained machine erased itself as soon as it heard of its removal, while every member's disk could still list it.
+Since the fix of [bug 17](bug-17-retired-majority-takes-writes.md), a restarted cluster waits for every machine that is listed.
+
+## Fix
+
+A machine logs each roster that removes a drained machine, and does not send it to such a machine until that batch is synced. So when one erases itself, some member's disk has its removal, and a restarted cluster waits for that member.
+A drained machine that restarts may still get the news sooner from a seed, which it asks as an operator would. The power would then have to fail within that seed's one sync.
+
+## Test
+
+`all_machines_lose_power_as_one_leaves`, in `crates/sim/tests/no_operator.rs`, cuts the power at the instant that the drained machine leaves. It fails without the fix.
+
+## Cost
+
+Each machine logs one whole roster for each removal. A drained machine may have to ask twice, and so leaves a few tenths of a second later. No format or message changed.
