@@ -204,6 +204,29 @@ fn a_machine_that_has_just_been_drained_is_not_waited_for() -> Result {
     world.await_groups()
 }
 
+/// The dead machine has no seats left, so its removal is the last entry of the roster's group, and no log says that it is committed.
+#[test]
+fn a_dead_machine_that_has_just_been_drained_is_not_waited_for() -> Result {
+    for seed in 0..4 {
+        let mut setup = Setup { seed, machines: 5 + seed as u32 % 3, ..Setup::default() };
+        setup.settings.repair_after = 5 * SECOND;
+        let mut world = World::new(setup);
+        world.await_groups()?;
+        let all = world.machines();
+        let (dead, rest) = (all[0], &all[1..]);
+        kill(&mut world, &[dead])?;
+        world.run_for(30 * SECOND)?;
+        world.tell(rest[0], &AdminRequest::Drain(dead));
+        assert!(world.run_until(60 * SECOND, |world| world.roster().has_removed_machine(dead))?);
+        // Time for a sync, and not for a checkpoint.
+        world.run_for(10 * world.setup().sync_time)?;
+        rest.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::PowerCut)))?;
+        restart(&mut world, rest)?;
+        assert!(first_group_elects(&mut world)?, "seed {seed}");
+    }
+    Ok(())
+}
+
 #[test]
 fn one_machine_that_has_kept_running_is_proof_enough() -> Result {
     let (mut world, pair, others) = cluster(9)?;
