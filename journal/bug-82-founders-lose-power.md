@@ -41,3 +41,12 @@ The cases `listed` and `identity` of `tests/known-issues/fixed/82-newcomer-loses
 
 The simulator had no model of that file, so `all_machines_lose_power_and_return` failed with the seeds 71000024 and 71000150 on `1ab01a7`, where a real node would have served. It has one now, and `all_machines_lose_power_as_one_joins` aims at that moment.
 The seeds' operator used to vouch for such a newcomer, and no longer does, which is stricter.
+
+## Second reading
+
+An independent reader found one moment that was left. `init` made a member of the lowest address first. If the power then failed, and the others' `--join` named only a machine that was still waiting, they ignored that member's calls for good,
+since a node enters only a cluster that its seeds are in. It took a seed that knows itself under another name, such as a DNS name. `init` now begins with the founder that the most name.
+`tests/known-issues/fixed/82-first-founder-is-no-seed.py` is refused without that. Founders whose seeds never lead to that one still need `--cluster-id` after such a cut, as their logs say.
+
+By reading, the file `applications` is sound. It is removed only after the first batch and its watermark are synced, and before the member acts on that, so no machine that has answered a recovery has it. A machine that rejoins after losing its disk
+writes one too, but the roster keeps the start that was first admitted.

@@ -1,5 +1,6 @@
 //! Founding a cluster, for `init`, `local up` and `demo`.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rightlink_census::Fleet;
@@ -31,7 +32,7 @@ pub struct Shape {
 /// called by a cluster that `may_take_from` rejects.
 pub async fn found(fleet: &Fleet, shape: Shape, may_take_from: impl Fn(ClusterId) -> bool) -> Result<Roster> {
     let applicants = applicants(fleet).await?;
-    check_seeds(fleet, &applicants).await?;
+    let seeds = check_seeds(fleet, &applicants).await?;
     check_callers(fleet, &applicants, may_take_from).await?;
     if applicants.len() < 3 {
         note("warning: with fewer than three machines, the loss of one stops the cluster and may lose data.");
@@ -45,8 +46,11 @@ pub async fn found(fleet: &Fleet, shape: Shape, may_take_from: impl Fn(ClusterId
     let drafts = for_each(&applicants, |applicant| draft(fleet, &applicant.address, &roster)).await;
     drafts.into_iter().collect::<Result>()?;
 
-    // Two operators who found at once both go to the same machine first, and it takes only one of them.
-    let mut founders = applicants.iter().map(|applicant| &applicant.address);
+    // Two operators who found at once both go to the same machine first, and it takes only one of them. That is the one
+    // which the most name with `--join`. If the power then fails, the others enter only a cluster that their seeds are in.
+    let mut founders: Vec<_> = applicants.iter().map(|applicant| &applicant.address).collect();
+    founders.sort_by_key(|&founder| Reverse(seeds.get(founder)));
+    let mut founders = founders.into_iter();
     if let Some(first) = founders.next() {
         enrol(fleet, first, &roster).await?;
     }
@@ -95,20 +99,21 @@ async fn applicants(fleet: &Fleet) -> Result<Vec<Applicant>> {
     Ok(applicants.into_values().collect())
 }
 
-/// Fails unless every machine to which the founders' `--join` leads is a founder too.
+/// Fails unless every machine to which the founders' `--join` leads is a founder too. Returns how often each is named.
 ///
 /// A seed that is silent may belong to a cluster that is down, of which the founder is a spare. One that is waiting may
 /// have lost its disk. Its own seeds are asked in turn, since they may give the better reason.
-async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result {
+async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result<BTreeMap<Address, usize>> {
     let mut waiting: Vec<_> = founders.iter().map(|founder| founder.address.clone()).collect();
     let mut asked: BTreeSet<_> = waiting.iter().cloned().collect();
     let is_founder = |machine: &Applicant| founders.iter().any(|founder| founder.address == machine.address);
-    let mut left_out = None;
+    let (mut left_out, mut times_named) = (None, BTreeMap::new());
     while !waiting.is_empty() {
         let replies = for_each(&waiting, |address| fleet.ask(address, AdminRequest::Seeds)).await;
         let mut named = Vec::new();
         for (address, reply) in waiting.iter().zip(replies) {
             let AdminReply::Seeds(seeds) = reply? else { return Err(unexpected(address)) };
+            seeds.iter().for_each(|seed| *times_named.entry(seed.clone()).or_default() += 1);
             let new = seeds.into_iter().filter(|seed| asked.insert(seed.clone()));
             named.extend(new.map(|seed| (address, seed)));
         }
@@ -116,7 +121,11 @@ async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result {
         for ((address, seed), reply) in named.iter().zip(replies) {
             let problem = match reply {
                 // A seed may be a founder under another name.
-                Ok(AdminReply::Waiting(listed)) if listed.first().is_some_and(is_founder) => continue,
+                Ok(AdminReply::Waiting(listed)) if listed.first().is_some_and(is_founder) => {
+                    let times = times_named[seed];
+                    *times_named.entry(listed[0].address.clone()).or_default() += times;
+                    continue;
+                }
                 Ok(AdminReply::Waiting(_)) => {
                     left_out.get_or_insert(format!("the --join of {address} names {seed}"));
                     continue;
@@ -133,7 +142,7 @@ async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result {
         }
         waiting = named.into_iter().map(|(_, seed)| seed).collect();
     }
-    left_out.map_or(Ok(()), |naming| {
+    left_out.map_or(Ok(times_named), |naming| {
         Err(Exit::Refused.because(format!(
             "{naming}, which is waiting too, but is not among the founders.\nNo cluster was founded, since it may be \
              a member of one that exists, and have lost its disk. If this is a new cluster, add it to --cluster."
