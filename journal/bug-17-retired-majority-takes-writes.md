@@ -29,6 +29,8 @@ No fix is possible for these, by [the arguments in the documents](../docs/correc
 - **The operator's word is false:** a majority runs on behind a partition, or a machine that has run on unaware gives its word to old members that restart, or they are vouched for.
 - **No machine that the old members list has any trace of the recovery:** the survivor's disk has gone back, and its watermark has too or is lost, or the recovery ran only on machines that they do not list. That is a power cut, bit for bit.
 
+`tests/known-issues/17-retired-majority-answers.py` shows the partition, and the three scripts `known-17-*` show the restarts. All are expected to fail.
+
 ## Test
 
 `crates/sim/tests/unsalvaged.rs`: without the fix, nothing is reported or kept in `what_a_retired_majority_acknowledges_behind_a_partition_is_kept_and_reported`, nor in the tests of a returning
@@ -104,3 +106,16 @@ The same goes for a drained machine when no member is left: every disk of every 
 By reading, the notes of two runs cannot replace each other, since each run has its own version, and a roll call with an old roster only waits.
 
 The change to `seed/loss.rs` is sound. It spares a victim in one new case only, where every other living machine has been drained, and no cluster would be left to recover. It changes no judge and no limit.
+
+## A reading of the wait for every machine
+
+An independent reader found no way for an old member to serve, other than those under "What is left". It found one needless wait, and four tests in which the wait hid another rule.
+
+**A power cut soon after the drain of a dead machine left the cluster waiting for that machine.** Its removal was the last entry of the roster's group, and until a later entry or a checkpoint no disk said that it was committed.
+That could take more than 400 ms in the simulator. The fix of [bug 85](bug-85-restart-waits-for-a-drained-machine.md) logs such a roster at once, which covers this too.
+`a_dead_machine_that_has_just_been_drained_is_not_waited_for` fails without that. A cut within that one sync still interrupts the drain, and the machine is then waited for like any other that is listed.
+
+The reader listed the scripts and tests of the simulator in which a machine still waits after 1.35 s. The [four in which that mattered](replaced-tests.md#tests-that-restarted-every-living-machine-while-another-was-down) now give the word for a roster.
+
+It ran the six stories of the check of the promises that had changed. `stale-proofs`, `stale-proofs-trusted`, `lost-files` and `whole-image` held. `reboots` reported bug 79 twice, and was served at once after the advised word.
+`cold-outage` reported bug 79 in its first turn, and the judge found nothing in the other three. None had a wrong answer.

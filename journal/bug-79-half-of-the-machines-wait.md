@@ -20,7 +20,19 @@ A machine that has neither data nor a watermark is waited for too, since it may 
 ## Test
 
 `tests/known-issues/79-restarted-cluster-waits-for-every-machine.py` is expected to fail. It starts five machines of six, and its control starts all six.
+So is the script `known-79-power-cut-beside-a-machine-that-was-given-up`, in which every machine that holds a replica returns.
 
 ## Cost
 
 None, since nothing was changed.
+
+## Second reading
+
+An independent reader agrees with the argument. B7, D22 and D24 demand service in one history, B3 forbids it in the other, and the machines that restart cannot tell the two apart. It tried these milder rules:
+
+- **Not waiting under `--trust-watermark`.** That flag says that no disk goes back, and none does in either history. So D22 cannot hold for a cluster in which no machine has kept running. It would take a second word in advance, that no loss will ever be accepted.
+- **Not waiting for a machine that has been replaced, given up or revoked.** Its disk does not know that, and a recovery can go on from it, as `a_recovery_on_a_forgotten_disk_…` in `unsalvaged.rs` shows. So a power cut needs an operator while such a machine is listed, although every group is whole.
+  `status` now says so beside the `drain` that it gives for the machine. The drain is the operator's word, in advance, that the disk will not be used.
+- **Not waiting after a restart that was quicker than any recovery.** A mark could show that, and it would spare processes that crash together and restart at once. But it is a timeout, it makes answers depend on clocks (D8), and it does nothing for a power cut.
+
+None of them keeps both promises.

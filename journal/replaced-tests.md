@@ -413,7 +413,19 @@ It no longer shows that the balancer moves edges unasked. `balance::a_single_edg
 
 They now give the word for a roster, which covers no disk. [The journal of bug 17](bug-17-retired-majority-takes-writes.md#tests-that-changed) lists them, and [that of bug 82](bug-82-founders-lose-power.md#tests-that-changed) has one more change.
 A reader who did not write the changes read those in `crates/` and `tests/`. They are as strict about data. They are **weaker** about service wherever they used to demand it with no operator, and the old tests were not wrong: that
-demand is bug 79, and lives in its expected-to-fail test. The same reader wrote `fixed/15-member-returns-without-its-volume.py` and added the word to the cases of bugs 5, 10 and 63, which nobody else has checked.
+demand is bug 79, and lives in its expected-to-fail test. The same reader wrote `fixed/15-member-returns-without-its-volume.py` and added the word to the cases of bugs 5, 10 and 63.
+
+Another reader checked those four, and read the others again with the same verdict. The three cases are as strict: each gives up unless the word was needed, and the word covers no disk. The case of bug 15 is as strict about data and about the advice,
+and **weaker** about service, by bug 79. The order of syncs that `a_node_syncs_its_files_…` now demands is as strict: every name is still durable before the log relies on it.
+
+That reader found four more tests in which the wait hid another rule, and gave each the word for a roster. No assertion was removed.
+
+| Test | Without the word |
+|---|---|
+| `a_retention_that_was_switched_off_removes_nothing_after_a_restart` | The key's group never had a leader, so the test passed with the rule taken out. It now demands a leader, and fails with the rule taken out |
+| `rule9-watermark-waits-for-a-majority` | Its refusal came while the roster was waited for. With the rule taken out it still failed, later |
+| `rule9-image-and-lost-disk` | Its first refusal came while the roster was waited for |
+| `rule11-unmounted-disks-return` | Both of its refusals did. The old members now refuse even after a false word for their roster |
 
 ## The tests of bugs 65, 71, 72 and 77
 

@@ -56,8 +56,8 @@ fn prospect(census: &Census, groups: &[Group], machine: MachineId) -> Option<Str
             )
         } else {
             format!(
-                "{address} has been replaced wherever it held keys. It will be used again if it returns. To forget it, \
-                 run `rightlink drain {address}`."
+                "{address} has been replaced wherever it held keys. It will be used again if it returns, and a restart of the \
+                 whole cluster would wait for it. To forget it, run `rightlink drain {address}`."
             )
         });
     }
