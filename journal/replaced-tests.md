@@ -521,3 +521,12 @@ No second reader has checked these yet. The reasons are in the entries of [bug 6
 | `those_that_meet_an_overload_keep_them` has slow refusals, and its old load moves to `until_it_has_lasted_and_they_are_refused` | It demanded that puts still wait for retries after two seconds of overload, which starved the machines of work. The two still forbid setting any aside, now at every moment, and demand exact counts |
 | The expected-to-fail scripts of bugs 56, 60 and 69 are gone | Ordinary tests take their cases over |
 | `overload_does_not_feed_itself` shares its body with the test of [bug 84](bug-84-overload-during-handoffs.md) | Its seed, load and limits are the same |
+
+## The seeds' operator, and a machine that starts without data, mark or watermark
+
+After a restart of the whole cluster, the operator vouches for the roster only if every machine that is waited for has started without those ([bug 79](bug-79-half-of-the-machines-wait.md)). Nobody but their author has read these changes.
+
+| Change | Why |
+|---|---|
+| A newcomer that still has its application is no longer such a machine | It is stricter. Real nodes need no word then, and the simulator now models that file |
+| Whether a machine has data is judged when its process starts, and no longer when the operator looks | The seeds 71000544 and 72000455 failed. A copy of a damaged disk ran on another computer, and some of its replicas then caught up. The cluster rightly went on waiting, since that restores no forgotten recovery, and the operator gave no word. A machine that starts with any sound replica, a mark or a watermark gets no word, as before |

@@ -36,6 +36,8 @@ pub struct Host {
     pub has_claimed: bool,
     /// Whether a process here, other than the one that was admitted, has found no mark, watermark or application.
     pub has_started_bare: bool,
+    /// Whether the latest process began with no replica but those that are known to have lost data.
+    pub began_without_data: bool,
     /// With no process, it refuses connections. Otherwise it is silent.
     pub refuses: bool,
     /// In microseconds.
@@ -136,6 +138,7 @@ impl Host {
             unmounted: None,
             has_claimed: false,
             has_started_bare: false,
+            began_without_data: false,
             refuses: true,
             wall_clock_error: 0,
             slowdown: 1,
@@ -187,6 +190,7 @@ impl World {
             recovered.mark.is_none() && recovered.watermark.is_none() && application.is_none();
         let mut machine = Machine::new(Time::ZERO, config, recovered);
         machine.declare_applications(application.as_slice());
+        host.began_without_data = machine.status().replicas.iter().all(|replica| replica.is_forgetful);
         if trusts_watermark {
             machine.trust_watermark();
         }

@@ -66,11 +66,11 @@ impl World {
     /// Gives the word for a roster in the one case in which a cluster needs it with all its machines up: all have restarted,
     /// and those that are waited for have lost their data, their marks and their watermarks.
     pub(super) fn vouch_for_bare_machines(&mut self) {
+        // A replica that catches up later does not bring back the recoveries that the disk may have forgotten.
         let is_bare = |id: &MachineId| {
-            let has_no_data = |up: &Machine| up.status().replicas.iter().all(|replica| replica.is_forgetful);
-            self.hosts
-                .get(id)
-                .is_some_and(|host| host.has_started_bare && host.machine().is_some_and(has_no_data))
+            self.hosts.get(id).is_some_and(|host| {
+                host.has_started_bare && host.began_without_data && host.machine().is_some()
+            })
         };
         let waits_only_for_those = |machine: &Machine| {
             let status = machine.status();
