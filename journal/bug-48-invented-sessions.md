@@ -58,3 +58,5 @@ A further reader read the bound on known sessions, found no fault, and saw its t
 An independent reader found that it let one client shut out every other depot's new sessions, even by accident. Keys that are a hashed id and then a small number all look like scans, each of a depot of its own, and together they took twice the budget.
 Those depots now get their modest allowances only until they hold five quarters of the budget together. The rest is kept for the first 65,536 depots and for other keys.
 `the_depots_above_65535_together_leave_room_for_the_others` found no room for depot 17 without this. The cost is that a flood of about a hundred depots above 65,535 shuts out the others above it, where it took about 400.
+
+Another reader saw that test fail without the ceiling, and did not break it. From 50 to 500,000 such depots invented sessions, grew them and added cursors. They stopped at one and a half budgets, and depot 17 still had room.

@@ -42,3 +42,6 @@ A connection's buffer now takes 256 KiB. Other requests wait in a queue, from wh
 | Scans with long bounds and a deadline of 5 ms | The connection was closed five times, and the proxy held 1,065 MiB | It was not closed, and the proxy held 64 MiB |
 | Puts of 64 KiB with a deadline of 1 ms | 286 of another client's 289 gets failed | None of 263 failed |
 | The same with no deadline | 12 of 17 failed | 11 of 20 were refused, since a backlog that is shed does not tell clients apart |
+
+Another reader found no fault in the queue. A request is dropped only after the router's deadline, and the router has by then called a write with an open attempt unknown. The test failed without the dropping.
+That reader sent 5,760 puts of 60 KB through a proxy with TLS, with deadlines from 1 ms to 2 s, while machines were frozen. All 2,576 that were acknowledged were stored, and none of the 32 that were refused. The rest were called unknown.

@@ -19,6 +19,7 @@ A drained machine that restarts may still get the news sooner from a seed, which
 ## Test
 
 `all_machines_lose_power_as_one_leaves`, in `crates/sim/tests/no_operator.rs`, cuts the power at the instant that the drained machine leaves. It fails without the fix.
+`all_machines_lose_power_as_one_leaves_and_their_disks_are_slow` does the same with syncs of 300 ms, and fails if the roster is logged but sent at once.
 
 ## Cost
 

@@ -7,7 +7,7 @@ use fastrand::Rng;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::{MachineId, Moment};
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, Crash, Detail, Fault, Setup, World};
+use rightlink_sim::world::{ClientKind, Crash, Detail, DiskHealth, Fault, Setup, World};
 use rightlink_wire::{Op, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
@@ -171,15 +171,35 @@ fn all_machines_lose_power_as_one_joins() {
     });
 }
 
+/// Adds a machine, and returns the one that it then begins to drain.
+fn begin_replacement(world: &mut World, rng: &mut Rng) -> Result<MachineId> {
+    world.inject(Fault::Join)?;
+    world.run_for(5 * SECOND)?;
+    let machines = shuffled(world, rng);
+    world.tell(machines[0], &AdminRequest::Drain(machines[1]));
+    Ok(machines[1])
+}
+
 /// The drained machine has erased itself, so the others would wait for it for ever if their rosters still listed it.
 #[test]
 fn all_machines_lose_power_as_one_leaves() {
     play(|world, rng| {
-        world.inject(Fault::Join)?;
-        world.run_for(5 * SECOND)?;
-        let machines = shuffled(world, rng);
-        world.tell(machines[0], &AdminRequest::Drain(machines[1]));
-        assert!(world.run_until(60 * SECOND, |world| !world.machines().contains(&machines[1]))?);
+        let drained = begin_replacement(world, rng)?;
+        assert!(world.run_until(60 * SECOND, |world| !world.machines().contains(&drained))?);
+        cut_all_power(world)
+    });
+}
+
+/// The drained machine must not leave while its removal is on no other disk.
+#[test]
+fn all_machines_lose_power_as_one_leaves_and_their_disks_are_slow() {
+    play(|world, rng| {
+        let drained = begin_replacement(world, rng)?;
+        let slowness = Duration::from_millis(300).div_duration_f64(world.setup().sync_time) as u32;
+        for machine in world.machines().into_iter().filter(|&machine| machine != drained) {
+            world.inject(Fault::Disk(machine, DiskHealth::Slow(slowness)))?;
+        }
+        assert!(world.run_until(120 * SECOND, |world| !world.machines().contains(&drained))?);
         cut_all_power(world)
     });
 }
