@@ -1,9 +1,10 @@
 //! The room that a disk holds back, on a file system of which another program takes every block that it can get.
 
 use std::io::ErrorKind;
-use std::sync::Arc;
+
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, mpsc};
 
 use rightlink_disk::fs::{Call, MemoryFs};
 use rightlink_protocol::storage::*;
@@ -105,4 +106,24 @@ fn a_start_keeps_the_ballast_that_is_held_for_a_long_log() {
     });
     Rig::on(&fs).open().0.append_all(11..=12);
     assert!(!was_resized.load(Relaxed));
+}
+
+/// The log's thread enlarges the ballast as the log grows, and must not queue for that behind the store's.
+#[test]
+fn the_log_grows_while_the_store_hangs_on_the_ballast() {
+    let fs = MemoryFs::new(DISK_BYTES, 0);
+    let (open, _) = Rig::on(&fs).open();
+    let ((hung, has_hung), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
+    let released = Mutex::new(released);
+    fs.set_hook(move |_, path| {
+        if path.ends_with("ballast") && std::thread::current().name() == Some("disk-store") {
+            let _ = hung.send(());
+            let _ = released.lock().unwrap().recv();
+        }
+        Ok(())
+    });
+    open.store(adding(0..10));
+    has_hung.recv().unwrap();
+    (1..=4).for_each(|seq| open.append(seq, noise(seq, 1 << 20)));
+    drop(release);
 }
