@@ -32,8 +32,12 @@ fn put(number: usize) -> Write {
 impl Cluster {
     /// Has 100 records, of 3 MiB in all, in a checkpoint.
     fn new(machines: u32) -> Result<Cluster> {
+        Cluster::with(Setup { machines, ..Setup::default() })
+    }
+
+    fn with(setup: Setup) -> Result<Cluster> {
         let settings = Settings { repair_after: 2 * SECOND, ..Settings::default() };
-        let mut world = World::new(Setup { machines, settings, ..Setup::default() });
+        let mut world = World::new(Setup { settings, ..setup });
         world.await_groups()?;
         world.hold(Chore::Balance, 1000 * SECOND);
         let client = world.add_client(ClientKind::Smart(world.machines()));
@@ -70,6 +74,24 @@ impl Cluster {
         let write = Write::Clear { from: key(numbers.start).into(), to: Some(key(numbers.end).into()) };
         assert!(self.writes(write)?, "the range delete is served");
         self.world.run_for(15 * SECOND)
+    }
+
+    fn restart_members(&mut self) -> Result {
+        self.members.iter().try_for_each(|&id| self.world.inject(Fault::Crash(id, Crash::Kill)))?;
+        self.members.iter().try_for_each(|&id| self.world.inject(Fault::Restart(id)))
+    }
+
+    /// Deletes the first 100 records, and demands that every member frees their pages.
+    fn assert_deleting_frees_room(&mut self) -> Result {
+        self.world.run_for(12 * SECOND)?;
+        let before: Vec<_> = self.members.iter().map(|&id| self.records_on(id)).collect();
+        self.clear(0..100)?;
+        let after: Vec<_> = self.members.iter().map(|&id| self.records_on(id)).collect();
+        assert!(
+            before.iter().zip(&after).all(|(before, after)| after + 90 < *before),
+            "{before:?} {after:?}"
+        );
+        self.world.check_history()
     }
 
     fn records_on(&self, id: MachineId) -> u64 {
@@ -129,9 +151,58 @@ fn reads_go_on_after_any_number_of_restarts() -> Result {
     let members = cluster.members.clone();
     cluster.exhaust(&members)?;
     for restart in 0..100 {
-        members.iter().try_for_each(|&id| cluster.world.inject(Fault::Crash(id, Crash::Kill)))?;
-        members.iter().try_for_each(|&id| cluster.world.inject(Fault::Restart(id)))?;
+        cluster.restart_members()?;
         assert!(cluster.serves(Op::Get { key: key(1).into() })?, "restart {restart}");
     }
     cluster.world.check_history()
+}
+
+/// Each cuts a leaf, whose parts take new pages before a checkpoint can free the old one. Together they take more than
+/// the disks have.
+#[test]
+fn a_burst_of_small_range_deletes_leaves_room_for_checkpoints() -> Result {
+    for is_cached in [true, false] {
+        let mut cluster = Cluster::with(Setup { machines: 3, cache_bytes: 64 << 20, ..Setup::default() })?;
+        for number in 1000..5000 {
+            assert!(cluster.writes(Write::Put { key: key(number).into(), value: vec![7; 3000].into() })?);
+        }
+        cluster.world.run_for(12 * SECOND)?;
+        if !is_cached {
+            cluster.restart_members()?;
+            cluster.world.run_for(2 * SECOND)?;
+        }
+        let members = cluster.members.clone();
+        cluster.exhaust(&members)?;
+        let before = cluster.records_on(members[0]);
+        let submit = |number| {
+            let write = Write::Clear { from: key(number).into(), to: Some(key(number + 1).into()) };
+            cluster.world.submit(cluster.client, Op::Write { id: None, write }, 3 * SECOND)
+        };
+        for ticket in (1003..5000).step_by(10).map(submit).collect::<Vec<_>>() {
+            assert!(cluster.world.wait(ticket)?.result.is_ok());
+        }
+        cluster.world.run_for(12 * SECOND)?;
+        assert!(members.iter().all(|&id| cluster.records_on(id) + 30 < before), "cached: {is_cached}");
+        cluster.assert_deleting_frees_room()?;
+    }
+    Ok(())
+}
+
+/// Checkpoints give the logs their room back, so only the stores' room can stop these deletes.
+#[test]
+fn tombstones_leave_room_for_a_range_delete() -> Result {
+    let mut cluster = Cluster::new(3)?;
+    for number in 1000..1400 {
+        assert!(cluster.writes(put(number))?);
+    }
+    cluster.world.run_for(12 * SECOND)?;
+    let members = cluster.members.clone();
+    cluster.exhaust(&members)?;
+    for number in 0..3000 {
+        let long_key = format!("{}{number:0900}", key(1000 + number % 400));
+        if !cluster.writes(Write::Delete { key: long_key.into() })? {
+            break;
+        }
+    }
+    cluster.assert_deleting_frees_room()
 }

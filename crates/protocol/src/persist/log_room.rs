@@ -46,7 +46,7 @@ pub struct LogRoom {
     claimed_bytes: u64,
     /// What the store has left once all of that is checkpointed. It means nothing while the log can grow.
     store_bytes: u64,
-    /// The room that the batches since the last checkpoint take.
+    /// The room that the batches and the rewritten leaves since the last checkpoint take.
     spent_bytes: u64,
 }
 
@@ -82,6 +82,16 @@ impl LogRoom {
     /// Whether a checkpoint should be taken now, to give the log its room back.
     pub fn wants_checkpoint(&self) -> bool {
         self.bytes.is_some() && self.spent_bytes >= if self.is_low() { 1 } else { CHECKPOINT_BYTES }
+    }
+
+    /// Whether a leaf may be written again although nothing has changed it. Its old pages are freed only by the next
+    /// checkpoint, so a disk that is down to its reserves rewrites a few leaves at a time.
+    pub fn may_rewrite(&self) -> bool {
+        self.store_takes(0) && !self.wants_checkpoint()
+    }
+
+    pub fn note_rewrite(&mut self, page_bytes: usize) {
+        self.spent_bytes += page_bytes as u64;
     }
 
     pub fn handle_checkpoint_taken(&mut self) {

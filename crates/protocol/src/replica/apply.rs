@@ -42,6 +42,11 @@ fn entry(index: Index, mut encoded: &[u8], core: &mut Core, mut leader: Option<&
         decode_some(&mut encoded, &mut commands);
         ops::prefetch(&commands, &mut core.state);
         for command in commands.drain(..) {
+            if env.health.disk_full
+                && let Command::Clear { fences, .. } = &command
+            {
+                ops::clear::uncache_cut_leaves(fences, &mut core.state.nodes);
+            }
             let applied = ops::apply(command, index, &mut core.state, &env.limits);
             if let (Some(leader), Some(waiter)) = (&mut leader, waiters.next()) {
                 leader.handle_applied(waiter, applied, core, env);

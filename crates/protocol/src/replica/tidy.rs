@@ -57,7 +57,7 @@ impl Tidier {
         let read = self.reading.extract_if(.., |(_, unread)| !env.pages.is_still(*unread));
         read.for_each(|(low, _)| self.untidy.push_front(low));
         for _ in self.reading.len()..TIDIES_AT_ONCE {
-            if env.pages.is_store_busy() {
+            if env.pages.is_store_busy() || !env.log.room.may_rewrite() {
                 return;
             }
             let Some(low) = self.untidy.pop_front() else { return };
@@ -81,7 +81,9 @@ fn tidy(point: Point<'_>, nodes: &mut Nodes, env: &mut Env) -> Result<(), Unread
         let (node, fetched) = nodes.fetch(point, &mut env.pages, &mut env.cache).expect("the leaf is here");
         let changed_at = fetched.map(|_| node.changed_at)?;
         // The new page is made now and not by the next checkpoint, so that it counts among those that wait for the store.
+        let unstored_bytes = env.pages.unstored_bytes();
         nodes.rearrange(point, |leaf| drop(leaf.save(changed_at, &mut env.pages)));
+        env.log.room.note_rewrite(env.pages.unstored_bytes() - unstored_bytes);
     }
     Ok(())
 }
