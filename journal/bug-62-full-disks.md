@@ -27,7 +27,8 @@ stayed full for good. Lookups stopped when a full follower lost its leader, and 
 
 ## Test
 
-Each was seen to fail with its part of the fix taken out, except the simulator's test of 100 restarts. The fix for those is in the real disk, whose own test fails without it.
+Each was seen to fail with its part of the fix taken out. The fix for restarts is in the real disk, whose own test fails without it. The simulator's test of 100 restarts shows only that a machine uses
+that room: it fails at the 55th if a full machine takes no checkpoint at its start and no early ones.
 
 | Test | Without the fix |
 |---|---|
@@ -49,6 +50,18 @@ wrong answers within the first 100. The audit's stories `full-disks`, `full-foll
 The reader found and fixed two faults. The log waited for a lock that a hung store held on the ballast, which now and then hung the disk's seeds. And a start sized the ballast before it knew the log's length, and so gave most of it away just before the checkpoint that needed it
 (`a_start_keeps_the_ballast_that_is_held_for_a_long_log`).
 
+## A second independent reader
+
+This reader too found no lost write or wrong answer in the early reads and commits, or in the snapshot that a full follower fetches. Each of the two scripts failed with its part of the fix taken out.
+
+- **Small range deletes stopped the store for good.** Each cuts a leaf, and the parts were written anew with no regard to room, either by the next checkpoint or by the tidier. 200 of them outgrew
+  the ballast in the simulator (in its last megabyte even one at a time), and no later delete freed anything. Now a full disk lets the parts share their pages. One that is down to its reserves rewrites 128 KiB of leaves for each checkpoint, and none in the store's last
+  megabyte. `a_burst_of_small_range_deletes_leaves_room_for_checkpoints` fails without either half. The cost is that a leaf which was cut is read from disk again.
+- **The hang of the disk's seeds is confirmed.** With a blocking lock put back, the first run hung. Its stacks showed the store stalled in `Ballast::keep`, and the log waiting for the lock in `keep` or `spend`.
+  `the_log_grows_while_the_store_hangs_on_the_ballast` fails with that lock.
+- **The refusal of single deletes stays,** for the reasons [below](#why-single-deletes-are-refused-in-the-last-megabyte).
+- An empty node takes 4 MiB of disk where it took 3, measured on 60 nodes.
+
 ## Cost
 
 The ballast takes 2 MiB where it took 1, and beyond that the length of the log and a 32nd of the pages, up to 256 MiB or a 16th of the disk. While a member is full, a write waits for two syncs in
@@ -57,13 +70,27 @@ Heartbeats and appends each gain a flag.
 
 ## What is left
 
-Each has a test that is expected to fail. We did not attempt the remedies that are named in the first and last, since each gives up a copy or a vote that protects acknowledged writes.
+Each has a test that is expected to fail. We did not attempt the remedies that are named in the first and the last two, since each gives up a copy or a vote that protects acknowledged writes.
 
 - A full follower fetches a snapshot only if that fits in about half of the room that it has left. If it has missed more, it stays full until it is replaced, although the records that it holds
   have been deleted. It would have to discard its replica first.
 - The ballast can be too small, if another program takes the disk in an instant during a burst of scattered writes, or the file system gives the released blocks to someone else, as ext4 does
-  once root has used its reserved blocks. A file system without `fallocate` has no ballast. The store then waits as it did before, deleting frees nothing, and the log's reserve lasts for about 27 restarts (`known-62-restarts-use-up-a-full-log`).
+  once root has used its reserved blocks. Leaves are also rewritten at full pace until the disk reports that it is down to its reserves. A file system without `fallocate` has no ballast. The store then waits as it did before, deleting frees nothing, and the log's reserve lasts for about 27 restarts (`known-62-restarts-use-up-a-full-log`).
 - The delete of a single key is refused when a majority's stores are down to their last megabyte, even if their logs have room. That is new, and breaks D35. Its tombstone takes room in the store, though, and
-  once that is gone no checkpoint can free anything, which breaks D36 for good. So the last megabyte goes to range deletes, and one of those can remove a single key too.
+  once that is gone no checkpoint can free anything, which breaks D36 for good. So the last megabyte goes to range deletes. See [below](#why-single-deletes-are-refused-in-the-last-megabyte).
 - If the successor restarts before it leads, it forgets which of its last entries a majority has. Reads of their keys are then refused until the old leader returns or the follower has room. The
   follower would have to refuse its vote to every log that lacks those entries, and the group could then not elect the old leader if the successor's disk were lost.
+- A follower that must catch up after a power cut confirms no reads until it has (Rule 9), and a full one never does. If another member then dies, every lookup of the group is refused
+  (`known-62-power-cut-beside-a-full-follower`). The follower would have to count towards a majority before it is known to hold all that it has acknowledged.
+
+## Why single deletes are refused in the last megabyte
+
+D35 has deletes work until the logs' last megabyte, and D36 has deleting free a full disk. Freeing needs checkpoints, and those give the logs their room back. So the logs never reach their last
+megabyte, and D35 then asks for any number of tombstones in a store of fixed size. We tried to take them all the same. They filled the stores, and then the logs, and the range delete that would have freed the disks was
+refused for good (`tombstones_leave_room_for_a_range_delete`).
+
+We did not try to rewrite the leaf with each delete, which would keep no tombstone. A new page begins at a sector of its own, while the old one frees only its whole sectors, so deleting a small
+record would still take more than it frees. A range delete of a single key takes room too, for the rows of the leaves that it cuts. Only the deletion of whole leaves is sure to free some.
+
+The old bug was worse. On disks with nothing but their reserves, the 123rd delete in a row was refused, and so was every later one, of a key or of a range. No delete freed anything, and lookups stopped after some restarts. Now
+the same simulated disks took all of 3,000 deletes of short keys, and over 1,100 of keys of 900 bytes. After those a range delete is still served, and frees the disks.

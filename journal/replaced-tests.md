@@ -496,16 +496,16 @@ Three tests of `sim/tests/gathering.rs` depended on all edges being in one group
 
 ## Tests that the fix of bug 62 changed
 
-A reader who did not write the fix judged the first three rows, and made the other changes. Those have had no second reader.
+A reader who did not write the fix judged the first three rows, and made the other changes. Another reader judged those.
 
 | Test | Change | Verdict |
 |---|---|---|
 | `nothing_is_copied_when_every_disk_is_full` | It demanded that the roster not change. It now demands one change for each machine, which says that it has no room | As strict: any other change would raise the edition further |
 | `writes_wait_for_room_while_reads_go_on` | Its batch must exceed the reserves. The ballast grew by 1 MiB, and so did the batch | As strict |
 | The case `follower` of bug 62 | It crashed whenever its lookup succeeded, since it decoded a random value as text | As strict |
-| The case `restarts` of bug 62 | It waited for a delete to be refused, which no longer happens while checkpoints go on. It now sends the same deletes, and goes on to the restarts whether or not one is refused | |
-| Two tests of `disk/tests/disk/healthy.rs` | They bounded all the files together, with a ballast of 1 MiB. They now bound the other files by 1 MiB less, and the larger ballast by itself | |
-| `a_repair_ends_whatever_becomes_of_a_full_successor` | The roster no longer picks a machine that it knows to be full. The disks now fill just after the choice, and a new test covers those that filled before it | |
+| The case `restarts` of bug 62 | It waited for a delete to be refused, which no longer happens while checkpoints go on. It now sends the same deletes, and goes on to the restarts whether or not one is refused | As strict. The verdict is still a lookup within 20 s. A slow lookup no longer ends the restarts early, and the case now runs in CI. It no longer proves that the logs were brought low, which `known-62-restarts-use-up-a-full-log` does |
+| Two tests of `disk/tests/disk/healthy.rs` | They bounded all the files together, with a ballast of 1 MiB. They now bound the other files by 1 MiB less, and the larger ballast by itself | As strict for every file but the ballast, whose growth is a recorded cost. The totals may be 1 and 2 MiB larger. The last bound, of 12 MiB, still includes the ballast |
+| `a_repair_ends_whatever_becomes_of_a_full_successor` | The roster no longer picks a machine that it knows to be full. The disks now fill just after the choice, and a new test covers those that filled before it | As strict. The copy still meets a full disk, which the test now asserts, and the three sequels and their limits are the same |
 
 ## The client's window was taken out
 
