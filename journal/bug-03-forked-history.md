@@ -39,7 +39,11 @@ with records is dropped only if those cover all that it knows to be committed.
 
 `tests/known-issues/fixed/03-*` show the roster and the reboot on real processes. A reader found no way for the hashes of two honest replicas to differ, and nor did seeds 50000 to 50499 with a panic on any difference.
 
-An independent reader took out eleven parts of the fix, one at a time, and a test failed for ten. No test fails without the log record of a kept replica. That reader added the roster's endings, which nobody else has checked.
+An independent reader took out eleven parts of the fix, one at a time, and a test failed for ten. The eleventh, the log record of a kept replica, now has `a_kept_replica_knows_that_after_a_crash`. That reader added the roster's endings.
+
+A further reader checked those, and found one fault. Two runs of a recovery can leave two endings of one group, and a replica must agree with both. But the roster forgot the older first, and the later alone then let a replica
+be dropped. A group whose first ending is forgotten now accounts for nothing (`a_group_is_not_accounted_for_by_its_later_ending_once_the_earlier_is_forgotten`). That was shown on the roster alone, and not on a cluster.
+An honest disk had seemed not to be erased after a drain. The cause was the rig, which restarted the fourth machine with the founders' roster, so that it did not know its own address. The test now demands the erasure.
 
 ## Limits
 
@@ -50,7 +54,8 @@ A machine that ran on through the restore also has the other history's facts in 
 ## Cost
 
 Format and protocol: about 12 bytes more in each Raft message, each line of a pulse and each rumour; 7 KiB or more in a group's row and in a snapshot; up to 3 KiB in the roster; one more kind of log record; up to 500 bytes in the roster for each group that was removed lately.
+The roster keeps two endings for each machine and 64 more, which is at most about 330 KB among 300 machines. Moving replicas or leaves adds none.
 The roster gets an edition after each reboot of a member of its group.
 
-Availability: a kept replica, and a machine that has stood aside, need an operator. So does a machine that was replaced, and returns after 512 further elections, or after 32 if its group has been removed. A machine that stands aside counts as down,
+Availability: a kept replica, and a machine that has stood aside, need an operator. So does a machine that was replaced, and returns after 512 further elections, or after 32 if its group has been removed, or after the roster has forgotten that group's ending. A machine that stands aside counts as down,
 so a mate that loses power meanwhile needs `vouch` (bug 64). After a start, a follower's facts reach the copies up to a second later.

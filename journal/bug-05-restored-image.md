@@ -37,7 +37,7 @@ Seeds restore images, and start twins from them.
 
 ## Cost
 
-Bug 64 stays open by default, and is wider: a machine that loses power waits for `vouch` while another member is down, or is back on a disk that nothing speaks for (`rule9-power-cut-and-lost-disk`). D22 holds only with `--trust-watermark`.
+Bug 64 stays open by default, and is wider (`known-64-power-cut-and-lost-disk`): a machine that loses power waits for `vouch` while another member is down, or is back on a disk that nothing speaks for (`rule9-power-cut-and-lost-disk`). D22 holds only with `--trust-watermark`.
 A clean reboot needs `vouch` if the holder of its token is paused for five seconds. Reports have two more fields, and a replica's status has one more state.
 
 ## Last reading
@@ -47,6 +47,10 @@ and took the two for possible images, so nobody could go on and `status` gave no
 
 The reader found no way for a replacement to succeed on a stand-in's word. The arguments for the two remaining cases hold: each harmful run leaves the same bits as a run in which D24 or B7 demands service.
 `crates/sim/tests/no_operator.rs` now demands that crashes, reboots and power cuts which harm no disk need no `vouch`, also while machines join and leave.
+
+A further reader found no fault in the rule about goals, but got an old value past the rule about pauses. The holder hung after the roll call and before it had read the token, and was replaced. When it woke it forgot its tokens,
+then read this one from its socket, and confirmed it to an image of the owner. A holder now takes no token for a second after a long pause. An owner that is really stopping sends its token again, so such a stop takes up to a second longer.
+`a_holder_takes_no_token_that_arrived_while_it_was_paused` read the old value without that. A token that the network delays for longer is the case of a holder that was cut off, which remains.
 
 ## Tests that changed
 

@@ -22,7 +22,7 @@ It no longer spoils the real disk's proof either, because the fix of [bug 5](bug
 
 Two cases remain. Both end with the third member's return, and the first also with `vouch`:
 
-- The holder goes down before the owner returns, or is paused for five seconds (`tests/known-issues/63-holder-of-the-token-goes-down.py`). If the owner could return without it, the unspent token would later prove an image
+- The holder goes down before the owner returns, or is paused for five seconds (`tests/known-issues/63-holder-of-the-token-goes-down.py` and `known-63-holder-is-paused`). If the owner could return without it, the unspent token would later prove an image
   ([the argument](two-of-three.md#a-token-for-a-clean-stop)). So B7 conflicts with B17, as an independent reader confirmed.
 - An abandoned claim fences a sound disk (`known-63-abandoned-claim`). The two that run cannot tell whether the claimant went on to acknowledge writes with the silent third, so they must refuse.
   `vouch` could be made to cover this, but `status` would then also advise it for a disk that really was replaced. We did not try that.

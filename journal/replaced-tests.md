@@ -443,7 +443,7 @@ These are the verdicts of a reader who wrote none of the changes.
 ## Images beside lost disks, and tokens (bugs 3, 5 and 63)
 
 Two tests of `roster_proof.rs` lose a disk in a power cut, and demand that its mates need no word, or only that for a roster. They now run with trusted watermarks, since by default the mates need the word for their disks, which covers both.
-They are as strict about the roster. They are **weaker** about service with default settings, which is the wider bug 64. Only their editor has checked that.
+They are as strict about the roster. They are **weaker** about service with default settings, which is the wider bug 64.
 
 An independent reader checked these changes, which [bug 5](bug-05-restored-image.md#tests-that-changed) and [bug 63](bug-63-refusal-after-a-clean-stop.md#tests-that-changed) describe.
 
@@ -456,7 +456,18 @@ An independent reader checked these changes, which [bug 5](bug-05-restored-image
 | `rule9-two-late-mounts` pauses the claimant | It is as strict. Both stand-ins still witness the claim, which the old order of events can no longer bring about, and it also forbids a `vouch` |
 | `03-other-history-holds-up-a-reboot.py` and `03-roster-of-another-history.py` are now expected to pass | They demand what they did. Their controls are gone, since those only showed that the scripts could pass |
 
-That reader then changed two tests of `races::forks` that remove a group by hand. They now give the roster the replica's own ending, or they would pass for the lack of one. Their assertions are the same. Nobody else has checked that.
+That reader then changed two tests of `races::forks` that remove a group by hand. They now give the roster the replica's own ending, or they would pass for the lack of one. Their assertions are the same.
+
+A further reader checked these.
+
+| Change | Verdict |
+|---|---|
+| Two tests of `roster_proof.rs` trust watermarks | They are as strict about the roster, whose check never reads that setting. They are **weaker** about service by default. That demand had no test left, and is now the expected-to-fail script `known-64-power-cut-and-lost-disk` |
+| Two tests of `races::forks` supply an ending | They are as strict. The ending takes away the new reason to keep the replica, and both fail if a kept replica is not taken for unsalvaged |
+| The simulator vouches beside a harmed disk | The verdict above stands. All scripts pass without that word, so it hides nothing in them |
+| `rule9-token-outlasts-a-late-mount` vouches at its end | The verdict above stands. The word comes after both demands on the token, and is for the sound disk. The true value is still demanded |
+
+That reader made the drain test of `races::forks` stricter: it demands that the honest disk can be erased. For that, the rig now restarts each machine with the roster that admitted it, as a real node does.
 
 ## Tests of damaged pages and stamps
 

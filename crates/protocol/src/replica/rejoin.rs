@@ -273,7 +273,7 @@ impl Proof {
                     inquiry.conclude(core, env);
                 }
             }
-            (RejoinMessage::Deposit(token, report), _) if proven => {
+            (RejoinMessage::Deposit(token, report), _) if proven && !self.deposits.has_just_woken() => {
                 self.deposits.accept(from, token, report);
                 core.send(from, ReplicaMessage::Rejoin(RejoinMessage::Deposited(token)), env);
             }

@@ -38,6 +38,10 @@ const ROLL_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A holder that has not run for this long may have been replaced, and its successor may have let the owner return.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
+/// For this long after such a pause, a holder takes no token, since the message may have waited throughout the pause. An owner that
+/// is stopping now sends its token again, and waits for longer than this.
+const TIME_TO_READ_BACKLOG: Duration = Duration::from_secs(1);
+
 /// What a clean stop writes to the disk, for one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
@@ -174,6 +178,7 @@ impl Departure {
 pub struct Deposits {
     by_owner: BTreeMap<MachineId, Deposit>,
     last_ran_at: Time,
+    accepts_from: Time,
 }
 
 struct Deposit {
@@ -191,7 +196,13 @@ impl Deposits {
             && !planted!(PausedHolderKeepsToken)
         {
             self.by_owner.clear();
+            self.accepts_from = now + TIME_TO_READ_BACKLOG;
         }
+    }
+
+    /// Whether a token that is read now may have been sent before a long pause.
+    pub fn has_just_woken(&self) -> bool {
+        self.last_ran_at < self.accepts_from
     }
 
     pub fn accept(&mut self, owner: MachineId, token: Token, report: Box<Report>) {

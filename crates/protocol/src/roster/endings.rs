@@ -16,9 +16,19 @@ use crate::consensus::{Ending, Prefix};
 /// The roster has room for an ending of each group that its machines can have, and for so many more.
 const SPARE_ENDINGS: usize = 64;
 
-/// The latest endings, oldest first, each with the edition that added it. Each run of a recovery may add one for a group.
+/// The latest endings, oldest first. Each run of a recovery may add one for a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Endings(VecDeque<(u64, GroupId, Ending)>);
+pub(super) struct Endings(VecDeque<NotedEnding>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct NotedEnding {
+    /// The edition that added it.
+    edition: u64,
+    group: GroupId,
+    /// It is the group's first. The later ones account for nothing once that has been forgotten.
+    is_first: bool,
+    ending: Ending,
+}
 
 /// What an amendment carries of the endings.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,13 +39,13 @@ pub(super) struct NewEndings {
 
 impl Endings {
     pub fn since(&self, edition: u64) -> NewEndings {
-        let added = self.0.iter().filter(|(added_by, ..)| *added_by > edition).cloned().collect();
+        let added = self.0.iter().filter(|noted| noted.edition > edition).cloned().collect();
         NewEndings { added: Endings(added), total: self.0.len() }
     }
 
     /// Brings the endings of this edition up to date.
     pub fn amend(&mut self, edition: u64, NewEndings { added, total }: NewEndings) {
-        self.0.extend(added.0.into_iter().filter(|(added_by, ..)| *added_by > edition));
+        self.0.extend(added.0.into_iter().filter(|noted| noted.edition > edition));
         self.keep_latest(total);
     }
 
@@ -43,15 +53,16 @@ impl Endings {
         self.0.drain(..self.0.len().saturating_sub(count));
     }
 
-    fn of(&self, group: GroupId) -> impl Iterator<Item = &Ending> {
-        self.0.iter().filter(move |(_, of, _)| *of == group).map(|(.., ending)| ending)
+    fn of(&self, group: GroupId) -> impl Iterator<Item = &NotedEnding> {
+        self.0.iter().filter(move |noted| noted.group == group)
     }
 }
 
 impl Roster {
     pub(crate) fn note_ending(&mut self, group: GroupId, ending: Ending) {
-        if self.endings.of(group).all(|known| *known != ending) {
-            self.endings.0.push_back((self.edition + 1, group, ending));
+        if self.endings.of(group).all(|known| known.ending != ending) {
+            let is_first = self.endings.of(group).next().is_none();
+            self.endings.0.push_back(NotedEnding { edition: self.edition + 1, group, is_first, ending });
             self.endings.keep_latest(GROUPS_LED_BY_EACH * self.machines.len() + SPARE_ENDINGS);
         }
     }
@@ -59,20 +70,41 @@ impl Roster {
     /// Whether the records of a removed group are known to have been taken only from logs that had these entries.
     pub(crate) fn accounts_for(&self, group: GroupId, committed: Prefix) -> bool {
         let mut endings = self.endings.of(group).peekable();
-        endings.peek().is_some() && endings.all(|ending| ending.covers(committed))
+        endings.peek().is_some_and(|oldest| oldest.is_first)
+            && endings.all(|noted| noted.ending.covers(committed))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::consensus::History;
     use crate::roster::Applicant;
-    use crate::{ClusterId, Start};
+    use crate::{ClusterId, Index, Start, codec};
+
+    fn roster_of_one() -> Roster {
+        let founder = Applicant { address: "m1".to_owned().into(), zone: String::new(), start: Start(0) };
+        Roster::found(ClusterId(1), Default::default(), &[founder])
+    }
+
+    /// Two runs of a recovery read two logs, and the second has more than the first.
+    #[test]
+    fn a_group_is_not_accounted_for_by_its_later_ending_once_the_earlier_is_forgotten() {
+        let (mut roster, lost, mut committed) = (roster_of_one(), GroupId(99), Prefix::default());
+        committed.index = Index(50);
+        let longer: Ending = codec::decode(&codec::encode(&(committed.index, History::default()))).unwrap();
+        assert!(longer.covers(committed));
+        roster.note_ending(lost, Ending::default());
+        roster.note_ending(lost, longer);
+        for group in (100..200).map(GroupId) {
+            assert!(!roster.accounts_for(lost, committed), "before the removal of {group}");
+            roster.note_ending(group, Ending::default());
+        }
+    }
 
     #[test]
     fn the_oldest_endings_are_forgotten_alike_by_rosters_that_are_amended() {
-        let founder = Applicant { address: "m1".to_owned().into(), zone: String::new(), start: Start(0) };
-        let mut roster = Roster::found(ClusterId(1), Default::default(), &[founder]);
+        let mut roster = roster_of_one();
         let (mut editions, groups) = (vec![roster.clone()], (100..200).map(GroupId));
         for group in groups {
             let before = roster.clone();

@@ -207,7 +207,7 @@ fn with_key_on_a_spare(spare: MachineId) -> (Trio, GroupId) {
     (trio, to)
 }
 
-/// Only the retired group ever differed. A disk that has merely been away has nothing to report.
+/// Only the retired group ever differed. A disk that has merely been away has nothing to report, and can be erased.
 #[test]
 fn a_disk_that_returns_after_a_drain_keeps_a_retired_group_if_it_has_another_history() {
     let spare = MachineId(4);
@@ -232,6 +232,7 @@ fn a_disk_that_returns_after_a_drain_keeps_a_retired_group_if_it_has_another_his
         trio.run_ms(10_000);
         let unsalvaged = trio.machine(spare).status().unsalvaged;
         assert_eq!((unsalvaged.contains(&retired), unsalvaged.is_empty()), (is_forked, !is_forked));
+        assert_eq!(trio.machine(spare).is_removed(), !is_forked);
     }
 }
 
@@ -247,6 +248,19 @@ fn a_kept_replica_outlives_a_restart_and_the_removal_of_its_group() {
         assert_eq!(trio.machine(FORKED).status().unsalvaged, [GROUP]);
         assert_eq!(trio.nodes(FORKED), kept);
     }
+}
+
+/// No checkpoint has the finding yet, and no leader is left to repeat it.
+#[test]
+fn a_kept_replica_knows_that_after_a_crash() {
+    let (mut trio, forked) = fork(1, 5);
+    *trio.disk(FORKED) = forked;
+    trio.restart(FORKED);
+    trio.run_until(|trio| trio.machine(FORKED).replicas.get(GROUP).unwrap().is_kept());
+    trio.run_ms(2);
+    OTHERS.into_iter().for_each(|id| trio.suspend(id));
+    trio.restart(FORKED);
+    assert_eq!(trio.proof(FORKED), ProofStatus::Forked);
 }
 
 /// Its replica of the roster's group shows that the machine has another history.

@@ -1,8 +1,10 @@
 //! Rule 9: the report that a replica leaves with its token stays true, and the token is not void from the start.
 
+use std::time::Duration;
+
 use rightlink_wire::Outcome;
 
-use super::trio::{Packet, Trio, put};
+use super::trio::{Packet, Trio, found, get, put};
 use crate::MachineId;
 use crate::admin::AdminRequest;
 use crate::consensus::Kind;
@@ -50,6 +52,55 @@ fn a_replica_that_has_left_its_token_takes_no_more_entries() {
     assert_eq!(trio.last_logged(stopping), last_report);
     assert!(trio.sent(|packet| packet.from == stopping && packet.raft().is_some()).is_none());
     assert_ne!(trio.wait(write), Outcome::Written);
+}
+
+/// The holder hangs before it reads the token, and is replaced. When it wakes, it finds the token in its socket, and then meets an
+/// image of the owner from the time of that stop.
+#[test]
+fn a_holder_takes_no_token_that_arrived_while_it_was_paused() {
+    let mut trio = Trio::new();
+    let [holder, owner, absent] = trio.roles();
+    trio.write(holder, "old");
+    trio.suspend(absent);
+    trio.run_ms(1000);
+    trio.hold(move |packet| is_token_for(holder, packet));
+    trio.leave_tokens(owner);
+    trio.run_until_sent(|packet| is_token_for(holder, packet));
+    trio.hold(|_| false);
+    let paused = trio.replace_by_image(holder);
+    trio.disk(owner).reboot();
+    let image = trio.disk(owner).clone();
+    [owner, absent].into_iter().for_each(|id| trio.restart(id));
+    trio.run_ms(5000);
+    trio.write(owner, "new");
+
+    trio.suspend(absent);
+    *trio.disk(owner) = image;
+    trio.restart(owner);
+    trio.wake(holder, paused, Duration::from_secs(60));
+    trio.release(|packet| is_token_for(holder, packet));
+    trio.run_ms(5000);
+    let outcome = trio.call(owner, get());
+    assert!(matches!(outcome, Outcome::Failed(_)), "{outcome:?}");
+}
+
+/// The owner sends it again until it is acknowledged.
+#[test]
+fn a_holder_that_has_just_woken_takes_a_token_before_the_stop_gives_up() {
+    let mut trio = Trio::new();
+    let [holder, owner, absent] = trio.roles();
+    trio.write(holder, "old");
+    trio.suspend(absent);
+    trio.run_ms(1000);
+    let paused = trio.replace_by_image(holder);
+    trio.wake(holder, paused, Duration::from_secs(60));
+    trio.leave_tokens(owner);
+    trio.run_ms(1500);
+    assert!(!trio.machine(owner).is_leaving_tokens());
+    trio.disk(owner).reboot();
+    trio.restart(owner);
+    trio.run_ms(5000);
+    assert_eq!(trio.call(owner, get()), found("old"));
 }
 
 /// The change would void the token, and until then the replica would be of no help in committing it.

@@ -65,7 +65,7 @@ impl Packet {
     }
 }
 
-struct Host {
+pub struct Host {
     machine: Machine,
     disk: Disk,
     now: Time,
@@ -77,7 +77,8 @@ struct Host {
 pub struct RequestId(u64);
 
 pub struct Trio {
-    roster: Roster,
+    /// The roster with which each machine was admitted. It tells a restarted one its own address.
+    admissions: BTreeMap<MachineId, Roster>,
     hosts: BTreeMap<MachineId, Host>,
     is_held: Box<dyn Fn(&Packet) -> bool>,
     held: Vec<Packet>,
@@ -96,8 +97,10 @@ impl Trio {
 
     pub fn with(settings: Settings) -> Trio {
         let founder = |n| Applicant { address: format!("m{n}").into(), zone: String::new(), start: Start(n) };
+        let roster = Roster::found(ClusterId(1), settings, &[1, 2, 3].map(founder));
+        let machines = [1, 2, 3].map(MachineId);
         let mut trio = Trio {
-            roster: Roster::found(ClusterId(1), settings, &[1, 2, 3].map(founder)),
+            admissions: machines.map(|id| (id, roster.clone())).into(),
             hosts: BTreeMap::new(),
             is_held: Box::new(|_| false),
             held: Vec::new(),
@@ -105,7 +108,6 @@ impl Trio {
             serial: 0,
             outcomes: BTreeMap::new(),
         };
-        let machines = [1, 2, 3].map(MachineId);
         machines.into_iter().for_each(|id| trio.boot(id, Disk::default()));
         for id in machines {
             trio.submit(id, Op::from(&AdminRequest::Hold(Chore::Balance, Duration::from_secs(3600))));
@@ -116,7 +118,7 @@ impl Trio {
 
     fn boot(&mut self, me: MachineId, mut disk: Disk) {
         self.serial += 1;
-        let (start, roster) = (Start(self.serial), self.roster.clone());
+        let (start, roster) = (Start(self.serial), self.admissions[&me].clone());
         let config = Config { me, start, roster, cache_bytes: 1 << 20, limits: Limits::default() };
         let machine = Machine::new(Time::ZERO, config, disk.recover());
         self.hosts.insert(me, Host { machine, disk, now: Time::ZERO, is_suspended: false });
@@ -129,9 +131,8 @@ impl Trio {
         let Ok(AdminReply::Roster(roster)) = self.ask(member, &AdminRequest::Join(applicant)) else {
             panic!("the machine was not admitted")
         };
-        let founding = std::mem::replace(&mut self.roster, *roster);
+        self.admissions.insert(MachineId(4), *roster);
         self.boot(MachineId(4), Disk::default());
-        self.roster = founding;
     }
 
     /// Kills a machine's process and starts another at once.
@@ -153,6 +154,20 @@ impl Trio {
 
     pub fn resume(&mut self, id: MachineId) {
         self.host(id).is_suspended = false;
+    }
+
+    /// Pauses a machine's process, and starts an image of its computer in its place. Returns the paused one.
+    pub fn replace_by_image(&mut self, id: MachineId) -> Host {
+        let paused = self.hosts.remove(&id).expect("it is one of the three");
+        let mut image = paused.disk.clone();
+        image.reboot();
+        self.boot(id, image);
+        paused
+    }
+
+    /// Lets a process that was replaced take its place again. Its clock shows that it was paused for so long.
+    pub fn wake(&mut self, id: MachineId, paused: Host, pause: Duration) {
+        self.hosts.insert(id, Host { now: paused.now + pause, ..paused });
     }
 
     pub fn disk(&mut self, id: MachineId) -> &mut Disk {
