@@ -53,5 +53,15 @@ Its copy then seemed newer than a sound page of the current replicas, so an ackn
 The command now fetches the group's history of terms from the current replicas, and a laggard leaves out its entries from the first that differs. `entries_that_only_a_deposed_leader_logged_do_not_undo_a_sound_write` lost the write without this.
 It costs one more round trip for each run, `RecoveryRequest::History`, and a field in `OlderCopy`.
 
-By reading, the same reader followed the dates of pages through splits, merges, range deletes, expiry, snapshots, handoffs and repairs, and found no way for an old record to count as the latest. One imprecision is left, and was not run.
-A repaired page keeps the date of the page that it replaces, although it may hold later writes. If the page above it and the peers' copies all go bad before the leaf is next rewritten, `keep` may prefer an older doubtful record to the one in that page.
+By reading, the same reader followed the dates of pages through splits, merges, range deletes, expiry, snapshots, handoffs and repairs, and found no way for an old record to count as the latest. It suspected the date of a repaired page, which the next section is about.
+
+## A repaired page passed for older than it was
+
+A repair gives a leaf a peer's records as of some entry, but the new page kept the date of the damaged one, and the leaf's later pages stayed above it. If one of those went bad before the leaf was rewritten, the pages in between
+hid the repaired page's newer values. The replica then offered an older record as the newest that could be read. A second independent reader reproduced this with `a_repaired_page_counts_as_newer_than_the_pages_whose_writes_it_has`,
+in `protocol/src/machine/races/mending.rs`.
+
+The repaired page is now dated by the peer's entry, and replaces every page up to that entry (`Leaf::mend`). That is sound only if the peer's records are of the whole leaf and from after its last merge, so others are not used.
+Without that condition, the file's other two tests lose a write and bring back a cleared record. The cost is that a repair which races with a merge is asked for again, about twenty requests later. No format or protocol changed.
+
+The same reader followed the comparison of a laggard's log with the group's history through a term that only the laggard began, a term that the group ended sooner, and a holder that is behind, and found no hole.

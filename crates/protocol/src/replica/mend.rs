@@ -27,8 +27,8 @@ const MAX_WOUNDS: usize = 4 * MENDS_A_TICK;
 /// few, it is the scrub that finds them, and it knows their leaves.
 const LOOKS_A_TICK: usize = 8192;
 const FEW_PAGES: usize = 64;
-/// No peer can answer for fences of which a part has since moved to another group. So a wound that has been
-/// asked about this often is measured again.
+/// No peer can answer for fences of which a part has since moved to another group, and no answer fits a leaf that has
+/// since grown. So a wound that has been asked about this often is measured again.
 const MAX_ASKS: u8 = 20;
 
 #[derive(Default)]
@@ -238,14 +238,18 @@ fn leaves_using<'a>(page: PageId, fences: &'a Fences, nodes: &'a Nodes) -> impl 
     nodes.overlapping(Level::LEAF, fences).filter(|node| fences.low <= node.fences().low).filter(uses_page)
 }
 
-/// Puts a peer's records in the place of the damaged page. This replica has applied the split that bounds the peer's
-/// leaf, so that leaf encloses the share of the page that any leaf beginning within it has.
-fn replace_page(Replacement { page, fences, records, .. }: Replacement, nodes: &mut Nodes, env: &mut Env) {
-    let hurt: Vec<Fences> = leaves_using(page, &fences, nodes).map(|node| node.fences().clone()).collect();
+/// Puts a peer's records in the place of the damaged page. They are of no use to a leaf that has absorbed a neighbour
+/// since they were asked for, whose wound is measured again after [`MAX_ASKS`].
+fn replace_page(Replacement { page, fences, as_of, records }: Replacement, nodes: &mut Nodes, env: &mut Env) {
+    let is_covered = |node: &&Node| {
+        fences.encloses(node.fences()) && node.leaf().is_some_and(|leaf| leaf.merged_at() <= as_of.index)
+    };
+    let hurt = leaves_using(page, &fences, nodes).filter(is_covered);
+    let hurt: Vec<_> = hurt.map(|node| (node.fences().clone(), node.changed_at.min(as_of.index))).collect();
     if !hurt.is_empty() {
         let sound = env.pages.save(records);
-        for fences in hurt {
-            nodes.rearrange(Point::At(&fences.low), |leaf| leaf.mend(page, &sound, fences.clone()));
+        for (fences, as_of) in hurt {
+            nodes.rearrange(Point::At(&fences.low), |leaf| leaf.mend(&sound, fences.clone(), as_of));
         }
     }
 }

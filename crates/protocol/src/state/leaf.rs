@@ -177,6 +177,10 @@ impl Leaf {
         self.merged_at = at;
     }
 
+    pub fn merged_at(&self) -> Index {
+        self.merged_at
+    }
+
     fn reopen_upper(&mut self) {
         if let Some(upper) = self.upper.take() {
             self.layers.truncate(1);
@@ -355,18 +359,14 @@ impl Leaf {
         LeafRow { layers: layers.collect(), size: self.size, merged_at: self.merged_at }
     }
 
-    /// Replaces a damaged page, and all beneath it, with `sound`: another replica's records for `fences`,
-    /// as of any time since the page was written. The layers above hold every later change, so they turn
-    /// either into the same leaf.
-    pub fn mend(&mut self, damaged: PageId, sound: &Page, fences: Fences) {
-        if let Some(position) = self.layers.iter().position(|layer| layer.page.id() == damaged) {
-            // The leaf may since have lost keys to a clear and won their range back by a merge. No layer
-            // records that, so `sound` may speak only for the keys that the damaged page did.
-            let clip = self.layers[position].clip.take().unwrap_or_else(|| Box::new(fences));
-            self.upper = None;
-            let as_of = self.layers[position].as_of;
-            self.layers.splice(..=position, [Layer { page: sound.clone(), clip: Some(clip), as_of }]);
-        }
+    /// Replaces the pages that were made up to the entry `as_of` with `sound`, which has another replica's records for all
+    /// of the leaf's `fences` as of that entry. The leaf must have absorbed no neighbour since.
+    ///
+    /// No earlier page stays above `sound`, since its writes would pass for the newer ones if the page after it went bad.
+    pub fn mend(&mut self, sound: &Page, fences: Fences, as_of: Index) {
+        let replaced = self.layers.partition_point(|layer| layer.as_of <= as_of);
+        self.upper = None;
+        self.layers.splice(..replaced, [Layer { page: sound.clone(), clip: Some(Box::new(fences)), as_of }]);
     }
 
     /// The memory that the cache could win back from this leaf, and has not counted yet. Growth is offered only once it

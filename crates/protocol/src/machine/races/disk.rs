@@ -103,6 +103,10 @@ impl Disk {
         self.pages.contains_key(&page)
     }
 
+    pub fn lose_page(&mut self, page: PageId) {
+        self.pages.remove(&page);
+    }
+
     /// Makes every page read as damaged.
     pub fn lose_pages(&mut self) {
         self.pages.clear();

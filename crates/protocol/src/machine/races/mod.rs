@@ -10,6 +10,7 @@ mod disk;
 mod forks;
 mod incarnations;
 mod memory;
+mod mending;
 mod page_stacks;
 mod reads;
 mod recovery;
