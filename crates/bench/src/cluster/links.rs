@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -22,7 +23,7 @@ use crate::run::Share;
 const PARK_ONE_IN: usize = 32;
 /// If too few were idle, how long not to look again. Looking at every dial would take all of the thread's time.
 const PARK_PAUSE: Duration = Duration::from_millis(20);
-/// A lookup blocks the thread, so a name is not looked up more often than this.
+/// A name is not looked up more often than this.
 const LOOKUP_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Links {
@@ -32,8 +33,7 @@ pub struct Links {
     tls: Option<Credentials>,
     max_sockets: usize,
     no_parking_until: Time,
-    /// Where each name led, and when.
-    resolved: HashMap<Address, (SocketAddr, Time)>,
+    resolved: HashMap<Address, Resolved>,
     /// The cluster that every link must lead to.
     pub binding: Binding,
 }
@@ -131,8 +131,8 @@ impl Links {
             self.sockets.close(socket);
         }
         // No machine of the cluster greeted us there, so the name may lead elsewhere by now.
-        if link.awaits_hello {
-            resolve_again(now, &link.address, &mut self.resolved);
+        if let Some(resolved) = self.resolved.get_mut(&link.address).filter(|_| link.awaits_hello) {
+            resolved.renew(now, move || look_up(&link.address));
         }
     }
 
@@ -183,23 +183,38 @@ fn find(table: &mut [Vec<Option<Link>>], Owner { client, connection }: Owner) ->
 }
 
 /// Blocks, unless the name is known.
-fn resolve(
-    now: Time,
-    address: &Address,
-    known: &mut HashMap<Address, (SocketAddr, Time)>,
-) -> io::Result<SocketAddr> {
-    if let Some(&(resolved, _)) = known.get(address) {
-        return Ok(resolved);
+fn resolve(now: Time, address: &Address, known: &mut HashMap<Address, Resolved>) -> io::Result<SocketAddr> {
+    if let Some(resolved) = known.get_mut(address) {
+        return Ok(resolved.latest());
     }
-    let resolved = look_up(address)?;
-    known.insert(address.clone(), (resolved, now));
-    Ok(resolved)
+    let found = look_up(address)?;
+    known.insert(address.clone(), Resolved { address: found, asked_at: now, lookup: None });
+    Ok(found)
 }
 
-/// If the name now leads nowhere, its old address stays. Otherwise every dial would wait for another lookup.
-fn resolve_again(now: Time, address: &Address, known: &mut HashMap<Address, (SocketAddr, Time)>) {
-    if let Some((resolved, at)) = known.get_mut(address).filter(|(_, at)| *at + LOOKUP_PAUSE <= now) {
-        (*resolved, *at) = (look_up(address).unwrap_or(*resolved), now);
+/// Where a name last led.
+struct Resolved {
+    address: SocketAddr,
+    asked_at: Time,
+    /// It has a thread of its own, since a name server that is down would stop the load for seconds each time.
+    lookup: Option<JoinHandle<io::Result<SocketAddr>>>,
+}
+
+impl Resolved {
+    /// Returns the answer of the last lookup that has succeeded.
+    fn latest(&mut self) -> SocketAddr {
+        if let Some(Ok(Ok(found))) = self.lookup.take_if(|lookup| lookup.is_finished()).map(JoinHandle::join)
+        {
+            self.address = found;
+        }
+        self.address
+    }
+
+    /// Begins another lookup, unless one is under way or was begun lately.
+    fn renew(&mut self, now: Time, look_up: impl FnOnce() -> io::Result<SocketAddr> + Send + 'static) {
+        if self.lookup.is_none() && self.asked_at + LOOKUP_PAUSE <= now {
+            (self.lookup, self.asked_at) = (thread::Builder::new().spawn(look_up).ok(), now);
+        }
     }
 }
 
@@ -210,15 +225,39 @@ fn look_up(address: &Address) -> io::Result<SocketAddr> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::{IpAddr, Ipv4Addr};
+    use std::sync::mpsc;
+
     use super::*;
+
+    const OLD: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 1);
+
+    fn await_lookup(resolved: &mut Resolved) -> SocketAddr {
+        while resolved.lookup.as_ref().is_some_and(|lookup| !lookup.is_finished()) {
+            thread::yield_now();
+        }
+        resolved.latest()
+    }
 
     #[test]
     fn a_name_that_no_longer_resolves_is_not_looked_up_by_every_dial() {
+        let mut resolved = Resolved { address: OLD, asked_at: Time::ZERO, lookup: None };
         // Without a port its lookup fails, and asks no name server.
-        let (name, old) = (Address::from("gone"), SocketAddr::from(([127, 0, 0, 1], 1)));
-        let (mut known, now) =
-            (HashMap::from([(name.clone(), (old, Time::ZERO))]), Time::ZERO + LOOKUP_PAUSE);
-        resolve_again(now, &name, &mut known);
-        assert_eq!(known.get(&name), Some(&(old, now)));
+        let fail = || look_up(&Address::from("gone"));
+        resolved.renew(Time::ZERO + LOOKUP_PAUSE, fail);
+        assert_eq!(await_lookup(&mut resolved), OLD);
+        resolved.renew(Time::ZERO + LOOKUP_PAUSE, fail);
+        assert!(resolved.lookup.is_none());
+    }
+
+    #[test]
+    fn dials_do_not_wait_for_a_slow_name_server() {
+        let mut resolved = Resolved { address: OLD, asked_at: Time::ZERO, lookup: None };
+        let (new, (answer, answered)) = (SocketAddr::new(OLD.ip(), 2), mpsc::channel());
+        let slow = move || answered.recv_timeout(Duration::from_secs(60)).map_err(io::Error::other);
+        resolved.renew(Time::ZERO + LOOKUP_PAUSE, slow);
+        assert_eq!(resolved.latest(), OLD);
+        answer.send(new).expect("the lookup is still waiting");
+        assert_eq!(await_lookup(&mut resolved), new);
     }
 }
