@@ -47,7 +47,13 @@ Each was seen to fail without its fix.
 
 ## Tests that changed
 
-The two expected failures on real processes are replaced by the tests above, which demand a margin below the bound and do not depend on timing.
+The two expected failures on real processes were first replaced by the tests above, which do not measure a real node's memory. So both are back, in `tests/known-issues/fixed`, and must pass.
+They now wait for the progress that they need, where they used to give up after a fixed time.
+
+| Case | MiB allowed | MiB held | With the fault put back |
+|---|---|---|---|
+| `65-mending-outruns-the-disk.py` | 384 | 164 | 1,172 |
+| `65-stalled-checkpoint-bloats-the-log.py` | 288 | 39 | 444 |
 
 ## Cost
 
@@ -67,3 +73,5 @@ The reader looked for lost writes and for waits that never end, in the scan of t
 So a group that took no writes kept large values from every other group, against Rule 5. It is now shared out by group.
 
 The tests of the repair, of the backlog and of searches failed with their fixes taken out. The review's three scripts passed.
+
+A further reader checked the sharing of searches' memory. Its two tests failed with one sum for all groups, and a search that is refused has sent nothing, so its `BUSY` is true.

@@ -47,3 +47,5 @@ and are answered with `BUSY` beyond that. `writes_that_wait_for_their_leaves_lea
 The reader found no lost write, and added `no_write_is_lost_when_machines_are_killed_while_they_tidy`. That test fails if a tidied leaf is left out of the next checkpoint.
 
 The review's script measured 3.1 pages a lookup on four cores, and no insert failed. In an earlier run, which shared those cores with a compiler and other tests, `bench` failed during the inserts and nothing was measured.
+
+A second reader checked the limit on waiting writes, saw its test fail without it, and found no hole. The limit counts waiting reads too, so while 2,048 cold reads wait, a write to a leaf of five pages is answered with `BUSY`.

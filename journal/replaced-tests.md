@@ -433,7 +433,7 @@ These are the verdicts of a reader who wrote none of the changes.
 
 | Change | Verdict |
 |---|---|
-| Two expected failures of bug 65 became tests in `races/memory.rs` and `long_log.rs` | They are stricter about what waits for the disk. They are **weaker** about the promise itself, since they do not measure a real node's memory. The old cases were run by hand, and passed |
+| Two expected failures of bug 65 became tests in `races/memory.rs` and `long_log.rs` | They are stricter about what waits for the disk. They are **weaker** about the promise itself, since they do not measure a real node's memory. The old cases were run by hand, and passed. Both are [now back in CI](bug-65-memory-passes-its-bound.md#tests-that-changed), with the same loads and bounds |
 | The expected failure of bug 72 became `races/page_stacks.rs` | It is stricter, since it judges every leaf and not the mean. It no longer has a real disk set the pace |
 | The expected failure of bug 71 loads its records with a large cache, and restarts with a small one | It is as strict. The old load is now refused, and a test on a real process holds that load to the same bound |
 | Torture's excuse for late expiry | It is stricter. Whatever it excuses now was excused before |
@@ -541,3 +541,7 @@ After a restart of the whole cluster, the operator vouches for the roster only i
 |---|---|
 | A newcomer that still has its application is no longer such a machine | It is stricter. Real nodes need no word then, and the simulator now models that file |
 | Whether a machine has data is judged when its process starts, and no longer when the operator looks | The seeds 71000544 and 72000455 failed. A copy of a damaged disk ran on another computer, and some of its replicas then caught up. The cluster rightly went on waiting, since that restores no forgotten recovery, and the operator gave no word. A machine that starts with any sound replica, a mark or a watermark gets no word, as before |
+
+## Lookups of names in `bench` (bug 83)
+
+`a_name_that_no_longer_resolves_is_not_looked_up_by_every_dial` was rewritten for lookups that have a thread of their own. It still demands that the old address stays, and that no further lookup begins within the second.
