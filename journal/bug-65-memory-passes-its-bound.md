@@ -75,3 +75,4 @@ So a group that took no writes kept large values from every other group, against
 The tests of the repair, of the backlog and of searches failed with their fixes taken out. The review's three scripts passed.
 
 A further reader checked the sharing of searches' memory. Its two tests failed with one sum for all groups, and a search that is refused has sent nothing, so its `BUSY` is true.
+One suspicion was not run. A new write is compared with the searches that wait for the group which it would try first. If that group is dead, and the survey leads all of them on to another that is slow, they may not count against it.

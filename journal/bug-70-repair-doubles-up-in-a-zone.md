@@ -21,7 +21,15 @@ After the loss of a larger zone, the smallest one still takes only one and a hal
 
 We tried to put the zone first in every case (`65ddd6c`), and undid it. One machine whose zone was misspelt was given every group once a real zone was lost: 26 seats, where the others had 6 or 7. If its disk was too small,
 a group stayed at two copies, since the copy filled the disk, was dropped and began again. The planner cannot tell that machine from a small zone with a large disk, because the roster does not have the sizes of groups.
-So D43 (no zone holds a majority, whatever the sizes) conflicts here with D40 (a machine that stays down is replaced), and we prefer three copies in two zones to two copies. A planner that knew the sizes could keep both wherever there is room.
+D43 (no zone holds a majority, whatever the sizes) conflicts with D40 (a machine that stays down is replaced) only where the small zone has no room for a copy of everything. There we prefer three copies in two zones to two copies.
+**Where it has room, no promises conflict, and a fix is possible.**
+
+A second attempt left repairs as they are, and spread the groups afterwards. Each machine told the roster whether it had room for one and a half times what the fullest machine holds, which gossip tells it and which bounds any replica.
+While it had, it was given seats beyond its limit, one at a time. In the planner's tests, with three zones of 2, 4 or 10 machines and a lone fourth, every group was then in three zones if that machine had such room, and not if it had none.
+It was not run on real processes, so it is not known whether it keeps a small disk from filling.
+
+That attempt was not kept. It fails `a_lone_machine_does_not_inherit_a_lost_zone`, since a machine with a misspelt zone and a large disk again gets 26 seats where the others have 6 or 7. Every complete fix must fail that test:
+D43 demands that the only machine of a third zone has a seat in every group. The test guards no documented promise. So what is left is to give that test up, and to try the second attempt on real disks.
 
 ## Test
 
@@ -37,4 +45,4 @@ The machines of a small zone may get twice the seats that they had.
 An independent reader had the planner found 1,500 random clusters of four to six zones, and lose the smallest zone, at once or a machine at a time. No zone was left with a majority, and no machine had more than 2.2 times its former seats.
 
 The argument does not show that no fix is possible. D43 and D40 conflict only where the small zone has no room for a copy of everything, and in the expected-to-fail test it has room. What it shows is that one real attempt failed.
-The bug is rightly open, and a planner that knows the groups' sizes is a fix that is left to try.
+The bug is rightly open, and a planner that knows the groups' sizes is a fix that is left to try. "What is left" now says so.
