@@ -1,6 +1,6 @@
 # Bug 66: every depot's edge could sit in one group
 
-Status: fixed
+Status: fixed, except for very quiet depots
 
 ## How it showed
 
@@ -37,12 +37,27 @@ In the simulator, with equally busy depots, the worst pair came to hold this sha
 
 ## Tests
 
-`sim/tests/dispersal.rs` has three tests, which all fail without the fix. `tests/known-issues/fixed/66-light-load-in-one-group.py` is the case that first showed the bug.
+`sim/tests/dispersal.rs` has five tests. Three fail without the fix, and two without the repairs below. `tests/known-issues/fixed/66-light-load-in-one-group.py` is the case that first showed the bug.
 Three tests that demanded a single leader were [replaced](replaced-tests.md#edges-are-dispersed-bug-66).
 
 ## Cost
 
 - **Speed.** From four machines up, a load below about 72,000 operations a second has up to four active leaders where it had one to three, so its batches are smaller. Placement among three machines is unchanged. We have not measured what that costs in processor time or latency.
-- **Handoffs.** Each active group's edges move on by themselves, so a light load makes more of them: 6 in 20 s in one test, where there were at most 2.
+- **Handoffs.** Each active group's edges move on by themselves. So that a light load makes no more handoffs for that, dispersed edges stay for five minutes, and a young cluster's disks are uneven for longer.
 - **Disks.** Where every set of three machines has edges, they seldom move on, and unequal depots are evened out by copying cold data. In the test of nine machines the fullest disk had 1.38 times the mean.
 - **Protocol.** A group's report has a new field, `old_reads`, and an offer has a new reason, `Disperse`. Neither is stored, and the format's number stays, but this build cannot run in one cluster with an earlier one.
+
+## An independent reading
+
+A second reader ran clusters of 4 to 30 simulated machines, with and without zones, under a steady load and with a dead machine. On four and six machines it also tried a nearly full disk and a hung one. No request failed. It found two faults that the fix had caused, and repaired both.
+
+- **Among four or five machines, edges stayed in groups that lacked a member,** in all 16 runs. Edges moved on only to an idle leader, and now every leader had some. They may now leave such a group for any sound one that has room.
+  A group that lacks a member also no longer waits to be gathered by a leader that has too little room. The test is `dispersed_edges_leave_the_groups_of_a_dead_machine`.
+- **Dispersed edges moved on too often.** A group's stay grows with the number of its edges, so each part of a dispersed load left sooner than the whole would have. In five seeds, 20 steady seconds had 2 to 21 handoffs, and now have 0 to 3.
+  The test is `dispersed_edges_stay_as_long_as_gathered_ones`.
+
+With eight unequal depots on four or five machines, balancing had not always come to rest after 25 s: the next 40 s had up to 15 handoffs.
+
+**Quiet depots are still open.** On twelve real nodes, 16 depots that each stored a scan every two seconds were all in one group after 40 s, and two deaths stopped them all. With scans of 2 kB, cold data had taken them to four sets of machines by then.
+The other ranges keep serving, so this keeps the letter of the promise, but it is the harm that the bug describes. `tests/known-issues/66-quiet-depots-in-one-group.py` is expected to fail.
+We did not attempt a fix. It would need samples that go back minutes, and cuts between depots that share a leaf.

@@ -35,3 +35,8 @@ We tried to show the second and third in the simulator, and **could not**.
   The simulator has no limit on a host's network, and its clients are pipelined. The real scanners sent one request at a time, and refused what they could not send in time.
 
 We did not look into the fourth.
+
+## An independent reading
+
+A second reader took the fix out, and saw `slow_handoffs.rs` count 105 restarts. By its reading, a search that keeps its trail still ends after 1.2 s, pauses as long between rounds, and turns to a survey after as many, so it holds its place no longer than before.
+It did not look into the fall in goodput after a machine's return, which may be [bug 84](bug-84-overload-during-handoffs.md).

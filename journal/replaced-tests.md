@@ -501,9 +501,13 @@ Three tests of `sim/tests/gathering.rs` depended on all edges being in one group
 
 | Test | Was | Is |
 |---|---|---|
-| `edges_spread_within_seconds_of_a_flood_and_gather_again_when_it_has_passed` | On 18 machines a light load has one leader, a flood has 4 to 8, and 20 steady seconds have at most 2 handoffs | A light load has 3 or 4 leaders, and a flood 5 to 8. The steady seconds may have 2 handoffs for each of four leaders, which is **weaker** (there are 6), and no edge may be spread or dispersed in them, which is new. `edges_gather_on_one_leader_among_three_machines` keeps the demands of one leader and 2 handoffs |
-| `edges_move_on_to_fill_every_disk_and_clients_hear_of_it_first` | Nine machines make over 20 handoffs in 40 s, with under 2 forwards for each, and fill evenly | Among nine machines every set of three now has edges, and they made 17 handoffs. The test has 18 machines and 80 s, with the same limits, so it demands **half the pace** of moves. `every_disk_fills_where_the_edges_are_already_everywhere` keeps the old cluster, load and demands on the disks |
+| `edges_spread_within_seconds_of_a_flood_and_gather_again_when_it_has_passed` | On 18 machines a light load has one leader, a flood has 4 to 8, and 20 steady seconds have at most 2 handoffs | A light load has 3 or 4 leaders, and a flood 5 to 8. The steady seconds may have 2 handoffs, as before, and no edge may be spread or dispersed in them, which is new. `edges_gather_on_one_leader_among_three_machines` keeps the demands of one leader and 2 handoffs |
+| `edges_move_on_to_fill_every_disk_and_clients_hear_of_it_first` | Nine machines make over 20 handoffs in 40 s, with under 2 forwards for each, and fill evenly | Among nine machines every set of three now has edges, and they made 17 handoffs. The test has twice the machines, depots and load, and demands twice the handoffs in the same 40 s. The limits on forwards and disks are the same. `every_disk_fills_where_the_edges_are_already_everywhere` keeps the old cluster, load and demands on the disks |
 | `edges_leave_a_group_that_has_lost_a_member` | The only leader is killed | The first of the leaders is killed. The demands are the same |
+
+An independent reader found that the first two had been made weaker, with 8 steady handoffs and with 80 s. It restored the limit of 2, [mended the system](bug-66-all-edges-in-one-group.md#an-independent-reading) for it, and wrote the second as the table has it.
+The old form of the second is wrong now: nine machines make three sets, each with its share of the edges, so moving one set's edges to another would put more than half of the load on one pair of machines.
+The third is as strict as it was, but covered only nine machines, and so missed that edges no longer left such a group among four or five.
 
 ## Tests that the fix of bug 62 changed
 

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_protocol::MachineId;
 use rightlink_protocol::roster::Settings;
+use rightlink_protocol::{MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, Fault, Setup, World};
 use rightlink_tree::Level;
@@ -103,6 +103,37 @@ fn most_depots_insert_after_the_worst_loss_of_two_machines_in_twelve() -> Result
 #[test]
 fn a_third_of_the_depots_outlive_any_two_machines_of_a_few() -> Result<(), Violation> {
     (4..=6).try_for_each(|machines| Depots::new(machines, 30)?.demand_at_most(20, 200))
+}
+
+/// Every leader has edges already, so no group is idle. Whichever machine dies, no second one may then be able to stop an
+/// edge by dying too.
+#[test]
+fn dispersed_edges_leave_the_groups_of_a_dead_machine() -> Result<(), Violation> {
+    for (machines, victim) in (4..=5).flat_map(|machines| (1..=machines).map(move |id| (machines, id))) {
+        let mut depots = Depots::new(machines, 12)?;
+        depots.work(100, 15)?;
+        depots.world.inject(Fault::Crash(MachineId(victim), Crash::Kill))?;
+        depots.work(100, 20)?;
+        for depot in 0..depots.count {
+            let key = depots.next_key(depot);
+            let Some(edge) = depots.world.node_at(Level::LEAF, &key)? else { continue };
+            let members = depots.world.roster().members_of(edge.fact.group).to_vec();
+            assert!(!members.contains(&MachineId(victim)), "depot {depot} is on {members:?} of {machines}");
+        }
+    }
+    Ok(())
+}
+
+/// Gathered, these edges would stay for two minutes. A group that has only a few of them must not move on sooner.
+#[test]
+fn dispersed_edges_stay_as_long_as_gathered_ones() -> Result<(), Violation> {
+    let moves = |world: &World| world.coverage().reached.get(&Moment::EdgeOfferedToSuccessor).copied();
+    let mut depots = Depots::new(18, 12)?;
+    depots.work(200, 30)?;
+    let moves_before = moves(&depots.world);
+    depots.work(200, 60)?;
+    assert_eq!(moves(&depots.world), moves_before);
+    Ok(())
 }
 
 /// The group that serves the old reads has most of the requests, wherever the edges are.

@@ -33,12 +33,11 @@ fn leaders(world: &mut World, load: &mut Load, rate: u32) -> Result<Vec<MachineI
 }
 
 /// Offers a light load, a flood and a light load again. Demands that `gathered` machines serve the light ones and `spread`
-/// the flood, and that the edges then come to rest, but for `steady_handoffs` in 20 s.
+/// the flood, and that the edges then come to rest, but for two handoffs in 20 s.
 fn flood(
     machines: u32,
     gathered: RangeInclusive<usize>,
     spread: RangeInclusive<usize>,
-    steady_handoffs: u64,
 ) -> Result<(), Violation> {
     let mut world = cluster(machines, 10 * SECOND)?;
     let (mut load, light, heavy) =
@@ -59,35 +58,35 @@ fn flood(
     let spreads = |world: &World| world.coverage().reached.get(&Moment::SpotOffered).copied();
     let spreads_before = spreads(&world);
     let steady = load.offer(&mut world, light, 20 * SECOND)?;
-    assert!(steady.handoffs <= steady_handoffs && steady.elections == 0, "{steady:?}");
+    assert!(steady.handoffs <= 2 && steady.elections == 0, "{steady:?}");
     assert_eq!(spreads(&world), spreads_before, "edges are gathered and spread by turns");
     world.check_history()
 }
 
-/// No leader gathers more than a third of the requests, and whole edges seldom make three equal parts. Each of those
-/// leaders' edges move on for the disks' sake.
+/// No leader gathers more than a third of the requests, and whole edges seldom make three equal parts.
 #[test]
 fn edges_spread_within_seconds_of_a_flood_and_gather_again_when_it_has_passed() -> Result<(), Violation> {
-    flood(18, 3..=4, 5..=8, 4 * 2)
+    flood(18, 3..=4, 5..=8)
 }
 
 /// All groups have the same machines, so several leaders would be no safer than one.
 #[test]
 fn edges_gather_on_one_leader_among_three_machines() -> Result<(), Violation> {
-    flood(3, 1..=1, 3..=3, 2)
+    flood(3, 1..=1, 3..=3)
 }
 
-/// Eighteen machines make six sets of three, so some set is always free to take the edges that move on.
+/// Eighteen machines make six sets of three, so some set is always free to take the edges that move on. For each nine
+/// machines there are four depots and one batch rate of requests, and there must be over 20 handoffs.
 #[test]
 fn edges_move_on_to_fill_every_disk_and_clients_hear_of_it_first() -> Result<(), Violation> {
     let mut world = cluster(18, SECOND / 4)?;
-    let mut load = Load::new(&mut world, 8).with_depots(4);
-    load.offer(&mut world, BATCH_RATE, 10 * SECOND)?;
-    let report = load.offer(&mut world, BATCH_RATE, 80 * SECOND)?;
+    let mut load = Load::new(&mut world, 8).with_depots(2 * 4);
+    load.offer(&mut world, 2 * BATCH_RATE, 10 * SECOND)?;
+    let report = load.offer(&mut world, 2 * BATCH_RATE, 40 * SECOND)?;
     // Unless they are told, each of the eight clients is forwarded once for each edge that moves.
-    let forwards = (report.hops - 1.0) * report.goodput * 80.0;
+    let forwards = (report.hops - 1.0) * report.goodput * 40.0;
     assert!(
-        report.handoffs > 20 && forwards < 2.0 * report.handoffs as f64,
+        report.handoffs > 2 * 20 && forwards < 2.0 * report.handoffs as f64,
         "{forwards} forwards: {report:?}"
     );
     assert_disks_are_even(&mut world)

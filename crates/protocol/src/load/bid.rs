@@ -123,9 +123,12 @@ impl Scale {
             Reason::Spread => receiver.takes_edges && is_clear_gain(giver.strain(), strain_after),
             Reason::Disperse => receiver.takes_edges && strain_after <= self.batch_rate,
             Reason::MoveOn => {
-                receiver.takes_edges
-                    && receiver.leader != giver.leader
-                    && receiver.burden.rate <= giver.rate / 2.0
+                let is_idle = receiver.leader != giver.leader && receiver.burden.rate <= giver.rate / 2.0;
+                // In a small cluster every leader has edges, and one of those is safer than a group that lacks a member.
+                let is_safer = !giver.is_sound
+                    && receiver.is_sound
+                    && (receiver.leader == giver.leader || strain_after <= self.batch_rate);
+                receiver.takes_edges && (is_idle || is_safer)
             }
             Reason::Fuller => self.is_clearly_fuller(giver, &receiver.shifted(0.0, bid.bytes)),
             Reason::Following | Reason::Scatter => true,

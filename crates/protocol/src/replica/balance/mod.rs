@@ -323,10 +323,11 @@ impl Balancer {
             if is_surplus {
                 planner.gather_edges(&self.heat_map(false, &planner));
             }
+            // A keeper may have some room, and never enough for an edge. A group that lacks a member cannot wait for it.
             if !planner.offers.is_empty() {
                 self.tenure.give_way(planner.env);
             } else if self.pending.is_empty()
-                && (!is_surplus || own.rate > NEGLIGIBLE * planner.scale.batch_rate)
+                && (!is_surplus || !own.is_sound || own.rate > NEGLIGIBLE * planner.scale.batch_rate)
             {
                 self.choose_successor(&mut planner);
             }
