@@ -203,3 +203,20 @@ fn all_machines_lose_power_as_one_leaves_and_their_disks_are_slow() {
         cut_all_power(world)
     });
 }
+
+/// It has asked its peers for more patience than a search has, and its links are never seen to close.
+#[test]
+fn a_machine_loses_power_just_after_a_pause() {
+    play(|world, rng| {
+        let machines = shuffled(world, rng);
+        demand_service(world, rng)?;
+        for _ in 0..3 {
+            world.inject(Fault::Pause(machines[0]))?;
+            world.run_for(SECOND * 7 / 10)?;
+            world.inject(Fault::Resume(machines[0]))?;
+            world.run_for(SECOND / 20)?;
+        }
+        world.inject(Fault::Crash(machines[0], Crash::PowerCut))?;
+        demand_service(world, rng)
+    });
+}
