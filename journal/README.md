@@ -77,7 +77,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 |---|---|---|
 | [1](bug-01-stale-mark.md) | A stale mark or watermark vouched for an old disk | fixed |
 | [2](bug-02-log-that-does-not-fit.md) | A store that went back applied entries that were never committed | fixed |
-| [3](bug-03-forked-history.md) | A replica with another history kept its wrong leaves, and led | partly fixed |
+| [3](bug-03-forked-history.md) | A replica with another history kept its wrong leaves, and led | fixed |
 | [4](bug-04-old-disk-and-late-mount.md) | An old disk and a late mount outvoted the intact disk | fixed |
 | [5](bug-05-restored-image.md) | A machine that was restored with its watermark was believed | partly fixed |
 | [6](bug-06-two-copies.md) | Two members ran on other disks, and the originals returned | fixed |
@@ -98,15 +98,15 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [21](bug-21-removed-files.md) | A node whose files were removed went on acknowledging | fixed |
 | [22](bug-22-another-disks-identity.md) | The scrub overwrote another disk's identity | fixed |
 | [23](bug-23-short-read.md) | One short read at a start cut the log for good | fixed |
-| [24](bug-24-lost-stamp.md) | A lost stamp discarded a sound store | partly fixed |
-| [25](bug-25-sound-writes-given-up.md) | Giving up a damaged page destroyed the sound writes beside it | partly fixed |
+| [24](bug-24-lost-stamp.md) | A lost stamp discarded a sound store | fixed |
+| [25](bug-25-sound-writes-given-up.md) | Giving up a damaged page destroyed the sound writes beside it | fixed |
 | [26](bug-26-stranded-run-is-dropped-whole.md) | A stranded run was dropped whole when one leaf of it came back | fixed |
 | [27](bug-27-hung-read-blocks-recovery.md) | One hung read blocked every recovery | fixed |
 | [28](bug-28-ranges-told-once.md) | The ranges that may have lost writes were told once | fixed |
 | [29](bug-29-merge-overwrites-newer-puts.md) | `restore --merge` overwrote puts that were acknowledged while it ran | fixed |
 | [30](bug-30-range-delete-strikes-twice.md) | A range delete whose answer was lost ran twice | fixed |
 | [31](bug-31-write-ids-of-others.md) | A depot's proxy could use up the write ids of machines and of other depots | fixed |
-| [32](bug-32-import-again-is-undone.md) | A failed `import` landed its puts after the repeat that it advised | partly fixed |
+| [32](bug-32-import-again-is-undone.md) | A failed `import` landed its puts after the repeat that it advised | fixed |
 | [33](bug-33-python-scan-ends-early.md) | An interrupted Python scan ended early, with no error | fixed |
 | [34](bug-34-python-fork-loses-writes.md) | Forked Python workers with threads lost acknowledged puts | fixed |
 | [35](bug-35-member-cut-off.md) | `status` was well with a member that was cut off | fixed |
@@ -121,8 +121,8 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [44](bug-44-small-false-reports.md) | Small false reports | fixed |
 | [45](bug-45-revoked-caller-at-start.md) | A revoked certificate wrote whenever a node started | partly fixed |
 | [46](bug-46-pipelined-scans.md) | A burst of scans took gigabytes, and deposed the leader | fixed |
-| [47](bug-47-grpc-escapes-the-allowance.md) | GRPC and HTTP/2 escaped a party's 256 MiB | fixed |
-| [48](bug-48-invented-sessions.md) | Invented sessions filled all three replicas, or collided in their hash table | fixed |
+| [47](bug-47-grpc-escapes-the-allowance.md) | gRPC and HTTP/2 escaped a party's 256 MiB | fixed |
+| [48](bug-48-invented-sessions.md) | Invented sessions filled all three replicas, or collided in their hash table | partly fixed |
 | [49](bug-49-long-request-cuts-a-proxy-off.md) | A reader cut a proxy off from the machines | fixed |
 | [50](bug-50-future-stamps-hold-searches.md) | Stamps from the future got another depot's puts refused | fixed |
 | [51](bug-51-idle-connections-and-small-range-deletes.md) | Idle connections and small range deletes held memory without a bound | fixed |
@@ -130,31 +130,33 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [53](bug-53-dead-range-lookups.md) | Lookups of a dead range hung and then crashed healthy machines | fixed |
 | [54](bug-54-stalled-group-takes-keys.md) | A group that could commit nothing went on taking healthy groups' records | fixed |
 | [55](bug-55-group-elects-for-ever.md) | A group that elected for ever was never taken for down, and filled every machine's searches | partly fixed |
-| [56](bug-56-dead-range-uses-up-a-callers-places.md) | A dead range used up a caller's places, so its healthy ranges were refused | partly fixed |
+| [56](bug-56-dead-range-uses-up-a-callers-places.md) | A dead range used up a caller's places and retries, so its healthy ranges were refused | fixed |
 | [57](bug-57-hung-read.md) | One hung read blocked its keys for good, and leaked every freed page | fixed |
 | [58](bug-58-torn-log-sector.md) | One torn sector of the log stopped every start | fixed |
 | [59](bug-59-passing-fault-at-boot.md) | A passing fault at boot kept a node down for good | fixed |
-| [60](bug-60-window-and-slow-disks.md) | The Rust client refused writes that slow disks could take | partly fixed |
+| [60](bug-60-window-and-slow-disks.md) | The Rust client refused requests that the cluster could take | fixed |
 | [61](bug-61-stamp-from-the-future.md) | A proxy or client kept a stamp from the future, and passed no write | fixed |
-| 62 | Full disks need an operator | not reached |
+| [62](bug-62-full-disks.md) | Full disks needed an operator | partly fixed |
 | [63](bug-63-refusal-after-a-clean-stop.md) | Two sound disks refused after a clean stop | partly fixed |
 | [64](bug-64-refusal-after-a-power-loss.md) | Two sound disks refuse after one loses power while the third is down | no fix is possible |
-| [65](bug-65-memory-passes-its-bound.md) | Memory passed its bound | partly fixed |
-| 66 | All depots' edges can sit in one group | not reached |
+| [65](bug-65-memory-passes-its-bound.md) | Memory passed its bound | fixed |
+| [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | fixed |
 | [67](bug-67-format-number.md) | A directory of an earlier build was called damaged | fixed |
 | [68](bug-68-stale-survey.md) | A stale survey refused healthy keys for up to a minute | fixed |
-| [69](bug-69-slow-link.md) | Over a slow link a page never arrived | partly fixed |
-| [70](bug-70-repair-doubles-up-in-a-zone.md) | A repair left a majority in one zone, although three zones were up | tried and not fixed |
-| 71 | Memory grows with the number of leaves | not reached |
-| 72 | Scattered inserts leave a leaf in more pages than its bound | not reached |
-| 73 | Large clusters refuse some requests | not reached |
+| [69](bug-69-slow-link.md) | Over a slow link a page never arrived, and a large put was never sent | fixed |
+| [70](bug-70-repair-doubles-up-in-a-zone.md) | A repair left a majority in one zone, although three zones were up | partly fixed |
+| [71](bug-71-memory-grows-with-leaves.md) | Memory grew with the number of leaves | partly fixed |
+| [72](bug-72-too-many-pages.md) | Scattered inserts left a leaf in more than five pages | fixed |
+| [73](bug-73-large-clusters.md) | What large clusters refused, and their restarts from the root | partly fixed |
 | [74](bug-74-refusal-on-hearsay.md) | The client refused a healthy range on the word of a machine that was cut off | fixed |
 | [75](bug-75-python-last-probe.md) | Python's last probe hid the reason for a refusal | fixed |
-| 76 | CI misses planted bugs | not reached |
-| 77 | Some tests were loosened. The audit was replaced, and the dependencies of the tests are pinned | partly fixed |
+| [76](bug-76-tests-miss-planted-bugs.md) | The tests missed planted bugs | fixed |
+| [77](bug-77-loosened-tests.md) | Tests that were loosened, or expected a fault | fixed |
 | [78](bug-78-python-hangs-after-an-interruption.md) | An interrupted call could make a Python client hang for ever | fixed |
-| [79](bug-79-half-of-the-machines-wait.md) | After a restart of the whole cluster, a group that is whole waits for other machines | not reached |
+| [79](bug-79-half-of-the-machines-wait.md) | After a restart of the whole cluster, a group that is whole waits for other machines | no fix is possible |
 | [80](bug-80-short-cursor-is-denied.md) | A scanner was denied the cursor of its own scan | fixed |
-| [81](bug-81-unreadable-index-is-not-reported.md) | `status` says that all is well of a node whose index is unreadable | not reached |
-| [82](bug-82-founders-lose-power.md) | Founders that lose power before their first sync need an operator | not reached |
-| [83](bug-83-bench-keeps-old-addresses.md) | `bench` never looks up a name again | not reached |
+| [81](bug-81-unreadable-index-is-not-reported.md) | `status` says that all is well of a node whose index is unreadable | fixed |
+| [82](bug-82-founders-lose-power.md) | Founders that lose power before their first sync need an operator | fixed |
+| [83](bug-83-bench-keeps-old-addresses.md) | `bench` never looked up a name again | fixed |
+| [84](bug-84-overload-during-handoffs.md) | An overloaded cluster can serve much less than its peak while ranges are moved | open |
+| [85](bug-85-restart-waits-for-a-drained-machine.md) | A cluster that restarted just after a drain waited for the drained machine | fixed |

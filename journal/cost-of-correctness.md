@@ -6,7 +6,7 @@ Each bug's own file, listed in [the index](README.md#the-numbered-bugs), says wh
 
 `tools/targets --rounds 1 busy failover` ran alternately on `61b4a9f`, which has none of the fixes, and on `cf6e2f6`, three times each, on a 32-core AMD EPYC virtual machine that ran nothing else.
 Every run is here, in order. No answer was wrong, and no request failed except in the search for the peak. The old build ran without a watermark and the new one with it, as each does by default.
-We did not separate that second sync from the other changes. The fixes that came after `cf6e2f6` are not measured.
+We did not separate that second sync from the other changes.
 
 | | `61b4a9f` | `cf6e2f6` |
 |---|---|---|
@@ -21,25 +21,46 @@ We did not separate that second sync from the other changes. The fixes that came
 | Longest stall after kill -9, six nodes at 200,000/s, ms | 81, 66, 63 | 295, 80, 77 |
 | The same after a freeze, ms | 208, 230, 202 | 213, 545, 323 |
 
-So the peak is about 15% lower, a scanner waits about a millisecond longer, and 700,000 a second is no longer served near a p99 of 10 ms. The worst failovers were longer too, and we have not found out why.
-The failover after a silent cut was not measured, since that machine lacked `nft`.
+We ran the same comparison again with `4bb2668`, which has nearly all the later fixes too. Again every run is here, no answer was wrong, and requests failed only in the search for the peak.
+
+| | `61b4a9f` | `4bb2668` |
+|---|---|---|
+| Peak of three nodes, pipelined, thousands a second | 1,069, 1,031, 1,087 | 1,036, 1,016, 965 |
+| 700,000/s pipelined: median, ms | 6.2, 4.6, 4.3 | 6.9, 7.6, 6.6 |
+| The same: p99, ms | 1,278, 76, 31 | 144, 22, 34 |
+| 9,000 scanners at 150,000/s: median, ms | 4.3, 4.5, 4.1 | 4.9, 5.0, 5.2 |
+| The same: p99, ms | 6.9, 7.3, 6.3 | 7.4, 7.3, 8.1 |
+| The same: server CPU for an operation, µs | 31, 33, 30 | 32, 32, 34 |
+| With TLS at 100,000/s: median, ms | 4.4, 10.1, 4.2 | 6.1, 5.0, 7.4 |
+| The same: p99, ms | 51, 483, 46 | 795, 11, 172 |
+| Longest stall after kill -9, six nodes at 200,000/s, ms | 68, 91, 70 | 108, 98, 84 |
+| The same after a freeze, ms | 199, 211, 467 | 219, 207, 237 |
+
+By the medians of the runs, the peak was 15% lower in the first comparison and 5% lower in the second. A scanner waits 0.7 to 1 ms longer, a pipelined request about 2.5 ms longer, and the stall after a kill is 15 to 30 ms longer.
+The p99 of the heavy loads and the stall after a freeze vary so much between runs of one build, the old one included, that these runs do not show what the fixes did to them.
+
+Not measured are the fixes after `4bb2668`, the cost of dispersing a light load over several groups (bug 66), and the failover after a silent cut, since that machine lacked `nft`.
+In an overload, a request that is served now waits behind all that its clients have in flight: 1.6 s in one simulated case, where it waited 25 ms (bug 60).
 
 ## Availability
 
 These now wait for a machine to return or for an operator, where they used to serve:
 
-- A group in which one member lost power, or ran on another computer, while another member is down (bugs 5 and 64). `--trust-watermark` restores the first case for machines that are never restored from images.
+- **A cluster whose running machines have all restarted, while any machine of its roster is still away** (bugs 17 and 79). So after a power cut, one dead machine of 300 keeps all the others waiting for `vouch --roster-only`.
+  Among three machines, it is enough that two processes are down at once while the third is dead.
+- A group in which one member lost power, or ran on another computer, while another member is down or has lost its disk (bugs 5 and 64). `--trust-watermark` restores the case of the power loss for machines that are never restored from images.
 - A group in which two members have lost their watermarks, and a cluster of one that has lost its own (bugs 4, 6 and 7).
-- Machines that restart, are no more than half of the cluster, and reach none that kept running (bugs 17 and 79).
 - Writes, while a cluster that has grown from one machine to three has only one copy (bug 20).
-- A recovery whose survivor cannot read a leaf, or holds less than it did (bugs 15 and 16). A replica that a recovery did not read keeps its disk space until `rightlink remains` (bug 17).
-- `init`, while a machine that a founder's `--join` names does not answer (bug 38).
+- A recovery whose survivor cannot read a leaf, or holds less than it did (bugs 15 and 16). A replica that a recovery did not read, or that has another history, keeps its disk space until `rightlink remains` (bugs 3 and 17).
+- `init`, while a machine that a founder's `--join` names does not answer or is no founder, or while another cluster still calls a founder (bug 38).
+- Puts to a group with a member whose `--cache-mb` has no room for more leaves (bug 71).
 
-A group that commits nothing for five seconds is refused (bug 55), and a node whose files are removed stops (bug 21).
+A group that commits nothing for five seconds is refused (bug 55), and a node whose files are removed stops (bug 21). Each node keeps up to 256 MiB of its disk in reserve (bug 62).
 
 ## Formats and interfaces
 
 - The machines' format is 6. **There is no rolling upgrade from `61b4a9f`**: its directories are refused untouched, and its data comes over by [backup and restore](../docs/operations.md#from-format-5-or-earlier).
 - Every node keeps a watermark outside its data directory, and mirrors of three small files inside it.
-- The client protocol gained fields, and lost none.
+- Messages and files changed several times under that number, so the builds between `61b4a9f` and this one cannot share a cluster or a directory with it.
+- The client protocol gained fields, and lost `commit_wait` (bug 60).
 - `bench` exits with 4 if any request failed. A passing fault at a start exits with 1, and no longer with 2. A leap second in a key is refused.
