@@ -1,25 +1,34 @@
-# Bug 84: an overloaded cluster can serve much less than its peak while ranges are moved
+# Bug 84: an overloaded cluster gathered its edges, and served much less than it could
 
-Status: open
+Status: fixed
 
 ## How it showed
 
 When [the client's window was taken out](bug-60-window-and-slow-disks.md), we ran `overload_does_not_feed_itself` with twelve seeds. It offers twelve simulated machines on one core two, four and ten times
-a load that is near their peak, for three seconds each, and demands 85% of the peak. With the window, every seed passed. Without it, two fell to 83% and just under 85% at twice the load.
-A third served 65% and then 43%, with 1.2 hops for each request, and was back at its peak under the tenfold load.
+a load that is near their peak, for three seconds each, and demands 85% of the peak. With the window, every seed passed. Without it, three failed, and the worst fell to 43% for some seconds.
+After the fix of bug 66, which disperses the edges, 4 seeds of 64 failed, and the worst served 78%.
 
-Those runs came before the fix of bug 66, which disperses the edges. Since then it seems rarer: the test below took minutes to find a seed, where it had taken seconds. We have not measured it again.
+With a core for each machine it was worse. Leaders that had slowed down lost 35 to 60% of their throughput within 40 s, and did not get it back.
 
 ## Cause
 
-We have not found it. The worst run had 42 handoffs as the overload began, and the other two had 48 in the period before it. We suspect that requests on stale routes are forwarded, which costs about three times as much,
-and that the window used to hold them back meanwhile.
+The balancer judges a leader by the requests that it serves, and gathers the edges of those that serve too few to batch them. A leader on a slow or shared core serves few however many it is asked for.
+So in the midst of an overload, leaders that were refusing most of their requests gave all their edges to others that were doing the same.
 
-## Why the window stays out
+Where machines have cores of their own, that left fewer leaders to serve the load. Where they share one, the handoffs did the harm. A request that arrives during a handoff waits outside the queue, and is then forwarded,
+which costs about three times as much. The window had kept those requests few. Without it there were thousands for each gathering.
 
-It refused requests of a cluster that was not overloaded at all, for as long as a link or a disk was slow. This bug needs an overload, and passed by itself in the runs that we saw.
+## Fix
+
+A machine has a *backlog* while its queue of requests is full, or holds them for a quarter of a second (`Gauge::has_backlog`). Its batches are then full, so it counts as busy, and keeps its edges until it has had 30 s of quiet.
+It also declines edges that others would gather on it. Edges are still spread, dispersed and moved on in an overload.
 
 ## Test
 
-`known_84_overload_does_not_feed_itself_with_any_seed`, in `crates/sim/tests/goodput.rs`, tries seeds until one misses the bar, and is expected to fail.
-The ordinary test runs the default seed with its limits unchanged. A change that alters what that seed does can make it meet this bug.
+`edges_are_not_gathered_from_leaders_that_cannot_keep_up`, in `crates/sim/tests/goodput.rs`, slows the leaders of a flood down, and demands that they keep 85% of their throughput for 40 s.
+Without the fix they keep about 65%. The queues in that test are full, and no test has one that is only long. `overload_does_not_feed_itself` is as it was before the window went. It now passes with each of 64 seeds, and the worst serves 89%. Its other limit, of 1.2 hops, has little room:
+the retries of the first second of an overload bring it to between 1.12 and 1.20.
+
+## Cost
+
+Edges stay spread for 30 s after an overload, or after a stall that leaves a backlog. A move that has another cause still costs its forwards: one seed served 89% of its peak for three seconds, because a busy edge was dispersed just as the overload began.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rightlink_protocol::Limits;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
@@ -32,23 +33,11 @@ fn the_cost_model_limits_what_a_leader_serves() -> Result<(), Violation> {
 
 #[test]
 fn overload_does_not_feed_itself() -> Result<(), Violation> {
-    overload_one_core(Setup::default().seed)
-}
-
-/// Bug 84 is open, so this is expected to fail. Few seeds show it, and the test ends at the first.
-#[test]
-#[should_panic(expected = "the overload fed itself")]
-fn known_84_overload_does_not_feed_itself_with_any_seed() {
-    (0..256).for_each(|seed| overload_one_core(seed).unwrap());
-}
-
-fn overload_one_core(seed: u64) -> Result<(), Violation> {
     /// The core could handle 26,667 requests a second if nothing else cost anything.
     const NEAR_PEAK: u32 = 16_000;
     let (settings, costs) =
         (Settings { leaf_records: 64, ..Settings::default() }, Costs::on_cores(1).divided_by(4));
-    let mut world =
-        World::new(Setup { seed, machines: 12, settings, costs: Some(costs), ..Setup::default() });
+    let mut world = World::new(Setup { machines: 12, settings, costs: Some(costs), ..Setup::default() });
     world.await_groups()?;
     let mut load = Load::new(&mut world, 8);
     load.offer(&mut world, 1000, 6 * SECOND)?;
@@ -59,11 +48,30 @@ fn overload_one_core(seed: u64) -> Result<(), Violation> {
     // Batches grow with the load, so the peak may well come at one of the overloads.
     let peak = reports.iter().map(|report| report.goodput).fold(0.0, f64::max);
     for report in &reports[1..] {
-        assert!(
-            report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0,
-            "the overload fed itself: {reports:#?}"
-        );
+        assert!(report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0, "{reports:#?}");
     }
+    world.check_history()
+}
+
+/// A flood spreads the edges, and then the machines slow down until each leader serves no more than a lightly loaded one.
+#[test]
+fn edges_are_not_gathered_from_leaders_that_cannot_keep_up() -> Result<(), Violation> {
+    const BATCH_RATE: u32 = 2000;
+    let limits = Limits { batch_rate: BATCH_RATE as f32, ..Limits::default() };
+    let settings = Settings { leaf_records: 64, ..Settings::default() };
+    let costs = Some(Costs { requests_per_turn: 32, queue_limit: 64, ..Costs::on_cores(12).divided_by(4) });
+    let mut world = World::new(Setup { machines: 12, settings, limits, costs, ..Setup::default() });
+    world.await_groups()?;
+    let mut load = Load::new(&mut world, 8);
+    load.offer(&mut world, 6 * BATCH_RATE, 8 * SECOND)?;
+    for machine in world.machines() {
+        world.inject(Fault::Starve(machine, 30))?;
+    }
+    load.offer(&mut world, 4 * BATCH_RATE, 5 * SECOND)?;
+    let reports = [(); 8].map(|()| load.offer(&mut world, 4 * BATCH_RATE, 5 * SECOND));
+    let reports = reports.into_iter().collect::<Result<Vec<_>, _>>()?;
+    assert!(reports[0].failed > 0, "there is no overload: {reports:#?}");
+    assert!(reports.iter().all(|report| report.goodput >= 0.85 * reports[0].goodput), "{reports:#?}");
     world.check_history()
 }
 

@@ -91,6 +91,8 @@ pub struct Gauge {
     /// Whether requests queued at the last reading. A wait for a core does not count, if the thread then keeps up.
     requests_queued: bool,
     congested_readings: u32,
+    /// Until this time the machine counts as having more requests than it can take.
+    backlog_until: Time,
 }
 
 impl Gauge {
@@ -125,6 +127,16 @@ impl Gauge {
     /// On a host that is merely shared with other work, all of them wait for cores at any load.
     pub fn is_overloaded_with_others(&self, loads: &Loads) -> bool {
         self.requests_queued && loads.is_mostly_congested()
+    }
+
+    /// Notes that the queue of clients' requests is full or long.
+    pub fn note_backlog(&mut self, now: Time) {
+        self.backlog_until = now + READING_SPAN;
+    }
+
+    /// Returns whether that has just been so. The machine's rate then says what it can serve, and not what it is asked for.
+    pub fn has_backlog(&self, now: Time) -> bool {
+        now < self.backlog_until
     }
 
     /// Notes that an edge is on its way here. Its clients will connect all at once, which shows nothing about the machine.

@@ -241,6 +241,9 @@ impl Machine {
     /// The state of the driver's queue of requests, once in each turn. A machine that is never told admits them all.
     pub fn handle_queue(&mut self, queue: RequestQueue) {
         self.intake = Intake::new(queue);
+        if queue.is_full || queue.delay >= self.env.limits.balance_window {
+            self.env.gauge.note_backlog(self.env.now);
+        }
     }
 
     /// The machines to which the driver has much still to send, once in each turn. The answers to their reads wait, or

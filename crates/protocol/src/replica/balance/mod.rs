@@ -148,6 +148,10 @@ impl Balancer {
             self.expect_bulk_load(&run.fences, env.now);
             return true;
         }
+        // A machine with a backlog has no room for more, whatever its rate says.
+        if bid.reason == Reason::Gather && env.gauge.has_backlog(env.now) {
+            return false;
+        }
         let Some(own) = env.loads.get(group) else { return false };
         let scale = Scale::new(&env.loads, &env.roster, &env.limits);
         let has_room = bid.bytes == 0.0 || self.intake_bytes + bid.bytes <= INTAKE_BYTES;
@@ -261,9 +265,12 @@ impl Balancer {
         let has_edges = !self.arriving.is_empty() || self.heat.has_edges(&core.state.nodes);
         let old_reads = if has_edges { self.heat.old_reads(env.limits.balance_window) } else { 0.0 };
         let is_sound = members.iter().all(is_fit);
+        // A backlog fills the batches, however few requests the machine gets through.
+        let is_well_batched = env.gauge.has_backlog(env.now)
+            || rate * env.gauge.burden.handicap >= WELL_BATCHED * env.limits.batch_rate;
         if !self.bulk_ranges.is_empty() {
             self.tenure.forget_peak(env);
-        } else if has_edges && rate * env.gauge.burden.handicap >= WELL_BATCHED * env.limits.batch_rate {
+        } else if has_edges && is_well_batched {
             self.tenure.note_peak(env);
         }
         self.tenure.end_window(has_edges, is_sound, env);
