@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_tree::GroupId;
-use rightlink_wire::{Address, Outcome};
+use rightlink_wire::{Address, FailureKind, Outcome};
 
 pub use self::choice::Choice;
 use self::choice::Rate;
@@ -398,11 +398,6 @@ impl Connections {
         self.machine_mut(peer).ration.handle_full_queue(now);
     }
 
-    /// Notes that the machine had room for a request.
-    pub fn note_taken(&mut self, peer: Peer) {
-        self.machine_mut(peer).ration.handle_taken();
-    }
-
     /// Whether a later request has been answered, and so has every earlier one but this.
     pub fn is_left_behind(&self, peer: Peer, request: u64) -> bool {
         let machine = self.machine(peer);
@@ -450,10 +445,10 @@ impl Connections {
     }
 
     /// Notes an answer, and returns the operation that was waiting for it, if one still is.
-    pub fn answered(&mut self, now: Time, peer: Peer, request: u64, served: bool) -> Option<Slot> {
+    pub fn answered(&mut self, now: Time, peer: Peer, request: u64, outcome: &Outcome) -> Option<Slot> {
         let machine = self.machine_mut(peer);
         if let Some(since) = machine.quiet_since()
-            && served
+            && !matches!(outcome, Outcome::Failed(_))
         {
             // A machine that serves slowly is overloaded, not gone. Without this, thousands of clients
             // would each probe for every request, just when that hurts most.
@@ -461,7 +456,12 @@ impl Connections {
                 (2 * (now - since)).max(machine.patience / 2).clamp(MIN_PATIENCE, MAX_PATIENCE);
         }
         (machine.failures, machine.answered_at, machine.heard_at) = (0, now, now);
-        machine.pipeline.handle_answer(now, request);
+        if matches!(outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded) {
+            machine.pipeline.handle_refusal(now, request);
+        } else {
+            machine.pipeline.handle_answer(now, request);
+            machine.ration.handle_taken();
+        }
         let slot = machine.awaited.remove(&request);
         let quiet_since = (!machine.awaited.is_empty()).then_some(now);
         self.set_state(peer, State::Open { quiet_since });

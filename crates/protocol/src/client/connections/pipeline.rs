@@ -59,7 +59,7 @@ impl Pipeline {
         self.ahead.push_back(Sent { request, at: now, deadline });
     }
 
-    /// Notes an answer of any kind but a pong, which overtakes the machine's queue.
+    /// Notes an answer that has passed the machine's queue, which a pong has not.
     pub fn handle_answer(&mut self, now: Time, request: u64) {
         let passed = self.ahead.iter().take_while(|sent| sent.request <= request).count();
         let Some(Sent { at, deadline, .. }) = self.ahead.drain(..passed).next_back() else { return };
@@ -76,6 +76,14 @@ impl Pipeline {
             pace.longest_delay = pace.longest_delay.max(self.delay);
         } else if now >= deadline {
             self.pace = Some(Pace { longest_delay: self.delay, ..Pace::default() });
+        }
+    }
+
+    /// Notes an `OVERLOADED`. A machine gives that answer ahead of its queue, so earlier requests may well be in there still.
+    pub fn handle_refusal(&mut self, now: Time, request: u64) {
+        match self.ahead.binary_search_by_key(&request, |sent| sent.request) {
+            Ok(place @ 1..) => _ = self.ahead.remove(place),
+            _ => self.handle_answer(now, request),
         }
     }
 

@@ -176,6 +176,29 @@ fn an_overload_is_served_at_capacity_and_the_rest_is_refused_early_and_unsent() 
     }
 }
 
+/// The same with the default limit. Each time is longer only by what it takes to serve the further requests in flight.
+#[test]
+fn with_the_default_limit_that_takes_only_as_much_longer_as_its_queue() {
+    let queue_ms = (MAX_IN_FLIGHT - TIGHT_LIMIT) as u64 / CAPACITY;
+    for factor in [2, 4, 10] {
+        let mut rig = Rig::warm();
+        let onset = rig.offer(factor * CAPACITY, 3000 + queue_ms);
+        let steady = rig.offer(factor * CAPACITY, 7000);
+        let served = onset.served.len() + steady.served.len();
+        assert!(served as u64 >= 95 * CAPACITY * (10_000 + queue_ms) / 100, "{factor}: {served}");
+        assert!(p99(&steady.served) <= 100 + queue_ms, "{factor}: {}", p99(&steady.served));
+        assert!(p99(&onset.served) <= 250 + queue_ms, "{factor}: {}", p99(&onset.served));
+        assert!(steady.refused.last().is_some_and(|&slowest| slowest <= 50), "{factor}");
+        assert!(steady.sent >= (factor.min(4) * CAPACITY) as usize * steady.batches, "{factor}");
+
+        // Half the capacity is left to work the queue off.
+        let draining = rig.offer(CAPACITY / 2, 500 + 2 * queue_ms);
+        let after = rig.offer(CAPACITY / 2, 1000);
+        assert!(after.refused.is_empty() && p99(&after.served) <= 5, "{factor}");
+        assert!([onset, steady, draining, after].iter().all(|record| record.timed_out == 0), "{factor}");
+    }
+}
+
 /// With the lower capacities, what the client may have in flight takes longer to serve than its timeout.
 #[test]
 fn so_it_is_with_the_default_limit_however_slow_the_bottleneck() {
@@ -212,6 +235,15 @@ fn a_machine_whose_queue_is_full_is_kept_busy_and_spared_most_of_the_refusing() 
     }
 }
 
+/// Refusals overtake the requests that wait for three seconds. Copies of those would take the place of new ones.
+#[test]
+fn what_waits_in_its_long_queue_is_not_sent_again() {
+    let mut rig = Rig { capacity: 2, queue_limit: 6000, ..Rig::warm() };
+    rig.offer(4, 10_000);
+    let steady = rig.offer(4, 10_000);
+    assert_eq!(steady.served.len(), 2 * 10_000);
+}
+
 #[test]
 fn it_is_kept_as_busy_if_most_of_its_requests_are_for_a_range_that_is_down() {
     let mut rig = Rig { queue_limit: TIGHT_LIMIT, healthy_one_in: 7, ..Rig::warm() };
@@ -224,11 +256,13 @@ fn it_is_kept_as_busy_if_most_of_its_requests_are_for_a_range_that_is_down() {
 
 #[test]
 fn a_short_steep_overload_does_not_keep_the_client_slow_for_a_whole_timeout() {
-    let mut rig = Rig { max_in_flight: TIGHT_LIMIT, ..Rig::warm() };
-    rig.offer(10 * CAPACITY, 1500);
-    rig.offer(CAPACITY / 2, 2500);
-    let after = rig.offer(CAPACITY / 2, 500);
-    assert!(after.refused.is_empty() && p99(&after.served) <= 5);
+    for (max_in_flight, recovery_ms) in [(TIGHT_LIMIT, 2500), (MAX_IN_FLIGHT, TIMEOUT_MS - 500)] {
+        let mut rig = Rig { max_in_flight, ..Rig::warm() };
+        rig.offer(10 * CAPACITY, 1500);
+        rig.offer(CAPACITY / 2, recovery_ms);
+        let after = rig.offer(CAPACITY / 2, 500);
+        assert!(after.refused.is_empty() && p99(&after.served) <= 5, "{max_in_flight}");
+    }
 }
 
 #[test]
