@@ -53,7 +53,15 @@ In the simulator, `service_under_load_is_normal_soon_after_the_busiest_leader_sl
 - **In an overload, what is served is slow.** It waits behind all that the clients have in flight, where it used to wait about 25 ms. With a machine that serves 10,000 a second, that is 1.6 s for one client with the default limit.
   The queue also takes that long to drain afterwards. A caller that wants less sets a lower `max_in_flight`.
 - If a link cannot carry `max_in_flight` requests within the timeout, the first of an overload's excess are sent, and end as unknown if they are writes. At 1,000 a second those were 11,000 to 18,000, before clean refusals took over.
-- More of an overload reaches the machines, and is refused there, which costs them time. While ranges are being moved it can cost much more, which is [bug 84](bug-84-overload-during-handoffs.md) and is open.
+- More of an overload reaches the machines, and is refused there, which costs them time. So does each handoff of a busy range, which brought [bug 84](bug-84-overload-during-handoffs.md) to light.
 - `Response` loses `commit_wait` and gains `queue_is_full`. A client that ignores the new field is only refused more often by the machine.
 - A client still refuses what needs more than `max_in_flight` at once. After an answer has missed its deadline, it also refuses part of a load whose answers take over half the timeout, whatever the reason, while that lasts.
 - The figures of [back-pressure.md](back-pressure.md) are of the window, and we have not measured them again on a quiet computer.
+
+## An independent reading
+
+The reader found the cause of bug 84, and found [bug 86](bug-86-copies-of-queued-requests.md). By reading, neither `Consensus::flush` nor `wait_or_hedge` can lose a write or repeat one. An acknowledgment is left out only for one that the same sync
+has released, in the same term and with no lower index. An early copy has the id of its original, and a write with an unanswered attempt is never called refused.
+
+Three real nodes on one core, with caches of 64 MiB, were offered 600,000 operations a second by eight pipelined clients. They served 180,000 to 250,000 throughout, every failure was a clean refusal, and none grew beyond 163 MiB.
+With scans of 8 KB values at about 30 times their capacity, the largest had 228 MiB, and served requests took up to the whole timeout. The benchmark's own process had 1.2 GB then. A client's limit counts operations, and not their bytes.

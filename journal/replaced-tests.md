@@ -524,7 +524,7 @@ A reader who did not write the fix judged the first three rows, and made the oth
 
 ## The client's window was taken out
 
-No second reader has checked these yet. The reasons are in the entries of [bug 60](bug-60-window-and-slow-disks.md#tests-that-changed), [bug 56](bug-56-dead-range-uses-up-a-callers-places.md#tests-that-changed) and [bug 77](bug-77-loosened-tests.md).
+The reasons are in the entries of [bug 60](bug-60-window-and-slow-disks.md#tests-that-changed), [bug 56](bug-56-dead-range-uses-up-a-callers-places.md#tests-that-changed) and [bug 77](bug-77-loosened-tests.md).
 
 | Change | Strictness |
 |---|---|
@@ -535,7 +535,15 @@ No second reader has checked these yet. The reasons are in the entries of [bug 6
 | `a_write_that_would_be_answered_too_late_is_refused_unsent` replaces the test that filled the window | It demands the same of the refusal that is left |
 | `those_that_meet_an_overload_keep_them` has slow refusals, and its old load moves to `until_it_has_lasted_and_they_are_refused` | It demanded that puts still wait for retries after two seconds of overload, which starved the machines of work. The two still forbid setting any aside, now at every moment, and demand exact counts |
 | The expected-to-fail scripts of bugs 56, 60 and 69 are gone | Ordinary tests take their cases over |
-| `overload_does_not_feed_itself` shares its body with the test of [bug 84](bug-84-overload-during-handoffs.md) | Its seed, load and limits are the same |
+| The expected-to-fail test of [bug 84](bug-84-overload-during-handoffs.md), which tried seeds until one failed, is gone | `edges_are_not_gathered_from_leaders_that_cannot_keep_up` brings the cause about directly, with the same bar of 85%. No second reader has checked that. `overload_does_not_feed_itself` is unchanged |
+
+A reader who did not write the other changes has judged them:
+
+- **The two tests of `pressure.rs` were weaker,** and left the client as it ships without any bound on the latency of what is served, or on the time to recover. Both cases now also run with the default limit.
+  The demands for throughput and for refusals within 50 ms are the old ones. Latency, the first refusals and recovery are allowed only the time that the longer queue takes, and recovery from a short overload stays within one timeout, as the test's name says.
+  At twice the capacity, batches need only be as large as the caller's own. That is as strict as promise D27 and the guide. It is still weaker than the old tests, whose 100 ms only the window could meet, and which is a recorded cost of bug 60.
+- **The two successors of `those_that_meet_an_overload_keep_them` are as strict as it was** about its subject, which is that an overload sets no operation aside. That puts were still waiting after two seconds was no promise, and the protocol says that a lasting overload is not retried.
+- The other rows are as they say. `a_write_that_would_be_answered_too_late_is_refused_unsent` covers another refusal than its predecessor, whose own no longer exists.
 
 ## The seeds' operator, and a machine that starts without data, mark or watermark
 
