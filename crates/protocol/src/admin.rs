@@ -281,6 +281,8 @@ pub struct ReplicaStatus {
     pub is_forgetful: bool,
     /// It is in touch with a replica that has applied other entries.
     pub has_forked_mate: bool,
+    /// The other voters that its machine does not hear. `None` if that has only just started, and cannot tell yet.
+    pub silent_voters: Option<Vec<MachineId>>,
     pub voters: Vec<MachineId>,
     pub learners: Vec<MachineId>,
     pub applied: Index,

@@ -10,7 +10,7 @@ use rightlink_protocol::admin::{MachineStatus, ProofStatus, ReplicaStatus};
 use rightlink_protocol::recovery::Waivers;
 use rightlink_tree::GroupId;
 
-use super::{LostLeaves, addresses, some_ranges};
+use super::{LostLeaves, addresses, partition, some_ranges};
 use crate::words::list;
 use crate::{Census, Group, Presence};
 
@@ -53,6 +53,8 @@ pub fn advice(census: &Census) -> Vec<Advice> {
             Remedy::AcceptLoss => lost.push(group),
         }
     }
+    let suspects = partition::suspects(census);
+    vouchable.retain(|machine| !suspects.contains(machine));
     let down = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::Down));
     let down: Vec<_> = down.map(|(&machine, _)| machine).collect();
     // The word for a disk is also one for its machine's roster, and one machine's proof of that reaches all the others.
@@ -90,16 +92,18 @@ enum Remedy {
 }
 
 impl Remedy {
-    /// A machine whose disk has hung is as good as absent where a word can make up for it. It is no ground for accepting
-    /// a loss, which is refused while a sound majority answers. The operator is told to stop such a machine first.
+    /// A machine whose disk has hung, or that is cut off from its mates, is as good as absent where a word can make up for
+    /// it. It is no ground for accepting a loss, which is refused while a sound majority answers. The operator is told to
+    /// stop such a machine first, or to mend the network.
     fn of(group: &Group, census: &Census) -> Remedy {
         let can_sync = |machine| census.is_up(machine) && !census.has_hung_disk(machine);
-        match Remedy::among(group, census, &can_sync) {
-            remedy @ Remedy::Vouch { .. } => remedy,
-            Remedy::Wait | Remedy::AcceptLoss => {
-                Remedy::among(group, census, &|machine| census.is_up(machine))
-            }
-        }
+        let without = |excluded: Vec<MachineId>| {
+            Remedy::among(group, census, &|machine| can_sync(machine) && !excluded.contains(&machine))
+        };
+        let remedies: Vec<_> = partition::exclusions(group).into_iter().map(without).collect();
+        let needs_help = !remedies.iter().any(|remedy| matches!(remedy, Remedy::Wait));
+        let word = remedies.into_iter().find(|remedy| needs_help && matches!(remedy, Remedy::Vouch { .. }));
+        word.unwrap_or_else(|| Remedy::among(group, census, &|machine| census.is_up(machine)))
     }
 
     /// The remedy if only the machines that pass `is_present` can help.
@@ -233,7 +237,7 @@ impl Advice {
             Advice::Vouch { machines } => {
                 let awaited = awaited_machines(census.best_informed(machines.iter().copied()), census);
                 format!(
-                    "{}Some machines cannot prove that their disks forgot nothing, because others are away, cannot sync or \
+                    "{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
                      have started without their data, or because their watermarks are missing. If that cannot be put right, {}these disks were not wiped or restored, and no \
                      other copy of them will ever be started, give your word: `rightlink vouch {} --cluster-id {}`",
                     awaited.as_deref().unwrap_or_default(),

@@ -6,6 +6,7 @@ mod expiry;
 mod health;
 mod lost_leaves;
 mod notes;
+mod partition;
 mod remains;
 mod repairs;
 #[cfg(test)]
@@ -43,6 +44,7 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(anomalies::describe(census));
     problems.extend(missing_volumes(census));
     problems.extend(remains::set_aside_problem(census));
+    problems.extend(partition::old_disks(census));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
     problems.extend(remains::problems(census));
     problems.extend(displaced_machines(census));
@@ -74,6 +76,10 @@ fn outage(census: &Census, group: &Group) -> String {
     let unsure = census.best_informed(group.sound().map(|(machine, _)| machine));
     let advice = if let Some(status) = unsure.filter(|_| group.is_electing()) {
         format!("They have restarted, and wait for {}.", addresses(census, status.unheard.iter().copied()))
+    } else if let Some(partition) =
+        partition::describe(census, group).filter(|_| down.is_empty() || group.is_electing())
+    {
+        partition
     } else if group.is_electing() {
         "It is electing a leader. If this lasts, check that they can reach each other.".into()
     } else if down.is_empty() {

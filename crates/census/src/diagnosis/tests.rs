@@ -1,6 +1,6 @@
 //! Made-up censuses, and what is said of them.
 
-use rightlink_protocol::admin::{Coverage, ProofStatus, ReplicaStatus};
+use rightlink_protocol::admin::{Coverage, Position, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::{ClusterId, Index, Start, Term};
 use rightlink_tree::{Fences, GroupId, Level};
@@ -21,6 +21,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         proof,
         is_forgetful: false,
         has_forked_mate: false,
+        silent_voters: Some(Vec::new()),
         voters: MEMBERS.into(),
         learners: vec![],
         applied: Index(1),
@@ -336,4 +337,57 @@ fn a_slow_machine_is_not_to_be_stopped_while_it_keeps_what_is_left_of_a_lost_gro
     let (usual, keeping) = (said(false), said(true));
     assert!(usual.contains("stop that machine"), "{usual}");
     assert!(keeping.contains("Leave it running") && !keeping.contains("stop that machine"), "{keeping}");
+}
+
+/// The first machine waits for the third, which answers here. All are in term 1 and have its first entry, until `edit`.
+fn beside_third(edit: impl Fn(&mut MachineStatus)) -> Vec<Advice> {
+    let mut census = census([awaiting_third(false), PROVEN, PROVEN], false);
+    for presence in census.machines.values_mut() {
+        let Presence::Up(status) = presence else { unreachable!("all are up") };
+        status.replicas[0].last_logged = Position { term: Term(1), index: Index(1) };
+        if status.machine == MEMBERS[2] {
+            edit(status);
+        }
+    }
+    advice(&census)
+}
+
+#[test]
+fn a_word_is_asked_for_beside_a_cut_off_or_hung_voter_unless_it_knows_what_a_majority_must_have_had() {
+    let troubles: [fn(&mut MachineStatus); 2] = [
+        |third| third.replicas[0].silent_voters = Some(MEMBERS[..2].into()),
+        |third| third.sync_wait = std::time::Duration::from_secs(3),
+    ];
+    // Its term, whether it leads, its last entry's term and index, what it has applied, and whether that shows a loss.
+    let answers = [
+        (1, true, 1, 1, 1, false),
+        (1, true, 1, 2, 1, false),
+        (2, false, 1, 1, 1, false),
+        (1, true, 1, 3, 2, true),
+        (2, true, 1, 1, 1, true),
+        (2, false, 2, 2, 1, true),
+    ];
+    for trouble in troubles {
+        for answer @ (term, leads, last_term, last, applied, shows_loss) in answers {
+            let advice = beside_third(|third| {
+                trouble(third);
+                let replica = &mut third.replicas[0];
+                (replica.term, replica.leader) = (Term(term), leads.then_some(MEMBERS[2]));
+                replica.last_logged = Position { term: Term(last_term), index: Index(last) };
+                (replica.applied, replica.has_unapplied) = (Index(applied), last > applied);
+            });
+            let word = (!shows_loss).then(|| Advice::Vouch { machines: vec![MEMBERS[0]] });
+            assert_eq!(advice, Vec::from_iter(word), "{answer:?}");
+        }
+    }
+}
+
+#[test]
+fn a_voter_that_has_only_just_started_is_not_taken_to_be_cut_off() {
+    let mut census = census([awaiting_third(false), PROVEN, PROVEN], false);
+    for presence in census.machines.values_mut() {
+        let Presence::Up(status) = presence else { unreachable!("all are up") };
+        status.replicas[0].silent_voters = (status.machine != MEMBERS[2]).then(|| vec![MEMBERS[2]]);
+    }
+    assert_eq!(advice(&census), []);
 }

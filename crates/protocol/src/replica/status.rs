@@ -25,6 +25,8 @@ impl Replica {
         let mut leaving = Coverage::default();
         let runs = state.ledger.handoffs.outgoing().iter().map(|open| &open.forwarding);
         runs.filter(|run| leads && run.level == Level::LEAF).for_each(|run| leaving.insert(&run.fences));
+        let voters = consensus.membership().voters.iter().copied();
+        let silent = voters.filter(|&voter| voter != env.me && !env.hears(voter));
         ReplicaStatus {
             group: state.group(),
             term: consensus.term(),
@@ -37,6 +39,7 @@ impl Replica {
             },
             is_forgetful: self.is_forgetful(),
             has_forked_mate: self.has_forked_mate(env),
+            silent_voters: (!env.roster_check.awaits_callers()).then(|| silent.collect()),
             voters: consensus.membership().voters.clone(),
             learners: consensus.membership().learners.clone(),
             applied: consensus.applied().index,
