@@ -557,3 +557,8 @@ After a restart of the whole cluster, the operator vouches for the roster only i
 ## Lookups of names in `bench` (bug 83)
 
 `a_name_that_no_longer_resolves_is_not_looked_up_by_every_dial` was rewritten for lookups that have a thread of their own. It still demands that the old address stays, and that no further lookup begins within the second.
+
+## A race in the setup of a test of bug 32
+
+`the_puts_of_a_failed_import_do_not_undo_its_repeat_after_the_64th_recovery` failed once on a busy computer, because the machine that it meant to spare was one of the two that it had killed.
+It moved depot 99's leaf without waiting for the split that parts it from depot 17. It now waits for that split. Its faults and assertions are unchanged.

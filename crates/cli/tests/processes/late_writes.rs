@@ -98,6 +98,13 @@ async fn the_puts_of_a_failed_import_do_not_undo_its_repeat_after_the_64th_recov
     cluster.run("hold balance 1h").succeeds();
     let others: String = (0..40).map(|n| format!("99,{n},P,scanned\n")).collect();
     run(&mut cluster.command("import"), &others).succeeds();
+    // A leaf splits after the writes that filled it are acknowledged. A move before that would take both depots.
+    let client = cluster.client().await;
+    eventually("the depots are in different leaves", async || {
+        let leaf = client.locate(key(99)).await.unwrap().path.pop().unwrap().fences;
+        (!leaf.contains(&key(17))).then_some(())
+    })
+    .await;
     let victims = cluster.move_leaf_apart(&key(99)).await;
     let spared = cluster.run("locate 17/1/P --json").json()["leader"].as_str().unwrap().to_owned();
     let (sender, delayed) = mpsc::channel();
