@@ -65,3 +65,4 @@ has released, in the same term and with no lower index. An early copy has the id
 
 Three real nodes on one core, with caches of 64 MiB, were offered 600,000 operations a second by eight pipelined clients. They served 180,000 to 250,000 throughout, every failure was a clean refusal, and none grew beyond 163 MiB.
 With scans of 8 KB values at about 30 times their capacity, the largest had 228 MiB, and served requests took up to the whole timeout. The benchmark's own process had 1.2 GB then. A client's limit counts operations, and not their bytes.
+On a crowded core the throughput collapsed, which is [bug 89](bug-89-queues-that-outlast-the-timeout.md). `until_it_has_lasted_and_they_are_refused` was seen to fail if the operations that wait for retries are not woken.

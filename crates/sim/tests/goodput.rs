@@ -56,10 +56,21 @@ fn overload_does_not_feed_itself() -> Result<(), Violation> {
 /// A flood spreads the edges, and then the machines slow down until each leader serves no more than a lightly loaded one.
 #[test]
 fn edges_are_not_gathered_from_leaders_that_cannot_keep_up() -> Result<(), Violation> {
+    overload_slowed_leaders(64, 8)
+}
+
+/// Bug 89 is open, so this is expected to fail. The queues have their real length, which outlasts the timeout here.
+#[test]
+#[should_panic(expected = "the throughput has fallen")]
+fn known_89_slow_leaders_with_long_queues_keep_their_throughput() {
+    overload_slowed_leaders(65_536, 3).unwrap();
+}
+
+fn overload_slowed_leaders(queue_limit: usize, periods: usize) -> Result<(), Violation> {
     const BATCH_RATE: u32 = 2000;
     let limits = Limits { batch_rate: BATCH_RATE as f32, ..Limits::default() };
     let settings = Settings { leaf_records: 64, ..Settings::default() };
-    let costs = Some(Costs { requests_per_turn: 32, queue_limit: 64, ..Costs::on_cores(12).divided_by(4) });
+    let costs = Some(Costs { requests_per_turn: 32, queue_limit, ..Costs::on_cores(12).divided_by(4) });
     let mut world = World::new(Setup { machines: 12, settings, limits, costs, ..Setup::default() });
     world.await_groups()?;
     let mut load = Load::new(&mut world, 8);
@@ -68,10 +79,13 @@ fn edges_are_not_gathered_from_leaders_that_cannot_keep_up() -> Result<(), Viola
         world.inject(Fault::Starve(machine, 30))?;
     }
     load.offer(&mut world, 4 * BATCH_RATE, 5 * SECOND)?;
-    let reports = [(); 8].map(|()| load.offer(&mut world, 4 * BATCH_RATE, 5 * SECOND));
-    let reports = reports.into_iter().collect::<Result<Vec<_>, _>>()?;
+    let reports = (0..periods).map(|_| load.offer(&mut world, 4 * BATCH_RATE, 5 * SECOND));
+    let reports = reports.collect::<Result<Vec<_>, _>>()?;
     assert!(reports[0].failed > 0, "there is no overload: {reports:#?}");
-    assert!(reports.iter().all(|report| report.goodput >= 0.85 * reports[0].goodput), "{reports:#?}");
+    assert!(
+        reports.iter().all(|report| report.goodput >= 0.85 * reports[0].goodput),
+        "the throughput has fallen: {reports:#?}"
+    );
     world.check_history()
 }
 
