@@ -45,6 +45,9 @@ A further reader checked those, and found one fault. Two runs of a recovery can 
 be dropped. A group whose first ending is forgotten now accounts for nothing (`a_group_is_not_accounted_for_by_its_later_ending_once_the_earlier_is_forgotten`). That was shown on the roster alone, and not on a cluster.
 An honest disk had seemed not to be erased after a drain. The cause was the rig, which restarted the fourth machine with the founders' roster, so that it did not know its own address. The test now demands the erasure.
 
+Another reader saw the test of the first ending fail without its rule, and has one doubt, from reading only. An ending passes for a group's first if all its earlier ones have been forgotten by then.
+That takes several runs of one recovery, which between them note more endings than the roster keeps.
+
 ## Limits
 
 Entries that the disk does not know to be committed, which are its last few, are overwritten or dropped like any uncommitted end of a log. Nothing can tell the two apart, and their loss is that of bug 5.

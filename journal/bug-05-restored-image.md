@@ -52,6 +52,9 @@ A further reader found no fault in the rule about goals, but got an old value pa
 then read this one from its socket, and confirmed it to an image of the owner. A holder now takes no token for a second after a long pause. An owner that is really stopping sends its token again, so such a stop takes up to a second longer.
 `a_holder_takes_no_token_that_arrived_while_it_was_paused` read the old value without that. A token that the network delays for longer is the case of a holder that was cut off, which remains.
 
+Another reader got the old value past that second too. The holder woke, ticked once, and was paused again for two seconds before it read its socket. Only time in which the holder runs now counts
+(`a_holder_takes_no_such_token_if_it_is_paused_again_before_it_reads_it`). Nobody else has read that change.
+
 ## Tests that changed
 
 - Those that had watermarks in order to serve without a silent voter now trust them: the scripts with `trust-watermarks=true`, `hung_witness.rs`, the seeds of `reboots.rs`, `reboots.rs` of the processes, torture's flag,

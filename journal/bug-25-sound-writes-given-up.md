@@ -65,3 +65,5 @@ The repaired page is now dated by the peer's entry, and replaces every page up t
 Without that condition, the file's other two tests lose a write and bring back a cleared record. The cost is that a repair which races with a merge is asked for again, about twenty requests later. No format or protocol changed.
 
 The same reader followed the comparison of a laggard's log with the group's history through a term that only the laggard began, a term that the group ended sooner, and a holder that is behind, and found no hole.
+
+A third reader followed the new repair through a peer that is ahead or behind, a split, a range delete and a merge, and found no fault. The first test failed with the old repair, and the other two without the condition.

@@ -52,3 +52,5 @@ A seed used to pass if it was waiting, and must now be a founder. The same reade
 
 A third reader rejected the first argument for what is left, which was that an old cluster's calls must not decide an empty machine's cluster (D49). To refuse `init` is not to join, so nothing forbade heeding the calls.
 The check of the callers is the result, and the expected-to-fail test now pauses the other members.
+
+A fourth reader read the check of the callers, with an `init` that is run again and two that race, and found no fault.

@@ -94,3 +94,8 @@ record would still take more than it frees. A range delete of a single key takes
 
 The old bug was worse. On disks with nothing but their reserves, the 123rd delete in a row was refused, and so was every later one, of a key or of a range. No delete freed anything, and lookups stopped after some restarts. Now
 the same simulated disks took all of 3,000 deletes of short keys, and over 1,100 of keys of 900 bytes. After those a range delete is still served, and frees the disks.
+
+## A reading of the repair for small range deletes
+
+Another reader found no fault in it. It drops a cached leaf only where an eviction could, and a write that needs its leaf rewritten does not wait for the paced rewriting.
+`a_burst_of_small_range_deletes_leaves_room_for_checkpoints` failed with both parts taken out.

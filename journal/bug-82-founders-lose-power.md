@@ -50,3 +50,5 @@ since a node enters only a cluster that its seeds are in. It took a seed that kn
 
 By reading, the file `applications` is sound. It is removed only after the first batch and its watermark are synced, and before the member acts on that, so no machine that has answered a recovery has it. A machine that rejoins after losing its disk
 writes one too, but the roster keeps the start that was first admitted.
+
+Another reader read the order of the founders and found no fault. A founder that is named under an alias has its own seeds counted twice, but every operator counts alike.

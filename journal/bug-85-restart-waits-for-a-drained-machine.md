@@ -24,3 +24,8 @@ A drained machine that restarts may still get the news sooner from a seed, which
 ## Cost
 
 Each machine logs one whole roster for each removal. A drained machine may have to ask twice, and so leaves a few tenths of a second later. No format or message changed.
+
+## Second reading
+
+An independent reader saw the test with slow disks fail when the roster is sent at once, and looked for other ways in which the news travels. `handle_descent` sends a roster without waiting for the sync.
+It does so only between machines whose lineages differ, as when the drained machine has also missed a recovery. That case was read, and not run.

@@ -488,8 +488,8 @@ An independent reader checked these changes for bugs 24 and 25.
 |---|---|
 | `Site.found` gives the founders only each other as seeds | It is as strict. Every later start still names all the machines |
 | `Successor` had a waiting machine for its seed | It was as strict. The reader then made its seed its own address under another name, since a seed must now be a founder. No assertion changed. A further reader found it as strict: the machine still has a seed that is in no cluster, so it ignores the old cluster's calls and stays waiting |
-| Two tests of `other_clusters.rs` give `init` the flag `--take-from`, since the old cluster still calls their `Successor` | No assertion changed. Nobody but its author has read this |
-| The expected-to-fail test of bug 38 pauses the other members | Its former case is now kept, and is its run `called` and an ordinary test. Nobody but its author has read this |
+| Two tests of `other_clusters.rs` give `init` the flag `--take-from`, since the old cluster still calls their `Successor` | No assertion changed. A second reader found them as strict, since a test of its own demands the refusal without the flag |
+| The expected-to-fail test of bug 38 pauses the other members | Its former case is now kept, and is its run `called` and an ordinary test. A second reader found it as strict, though `called` gives the members three seconds to call |
 | The expected-to-fail test of bug 38 became `init_founds_no_cluster_on_a_spare_of_one_that_is_down` | It is stricter, since it demands the refusal itself |
 
 Two scripts of an outside review, for bugs 3 and 7, founded their clusters in that way too, and no test ran their cases on real processes. They are now `03-copy-that-ran-alone-rejoins.py` and `07-copy-of-a-lone-machine.py`
@@ -547,7 +547,9 @@ A reader who did not write the other changes has judged them:
 
 ## The seeds' operator, and a machine that starts without data, mark or watermark
 
-After a restart of the whole cluster, the operator vouches for the roster only if every machine that is waited for has started without those ([bug 79](bug-79-half-of-the-machines-wait.md)). Nobody but their author has read these changes.
+After a restart of the whole cluster, the operator vouches for the roster only if every machine that is waited for has started without those ([bug 79](bug-79-half-of-the-machines-wait.md)).
+A second reader found both changes sound. The second gives the word in more runs, but only where the machine is no witness by the rule of `roster_check.rs`, which also goes by what it found at its start.
+The tracing that `no_operator.rs` has gained changes no seed, fault or demand.
 
 | Change | Why |
 |---|---|

@@ -41,6 +41,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// For this long after such a pause, a holder takes no token, since the message may have waited throughout the pause. An owner that
 /// is stopping now sends its token again, and waits for longer than this.
 const TIME_TO_READ_BACKLOG: Duration = Duration::from_secs(1);
+/// A gap between ticks counts toward that time for no more than this, since a holder that is paused again reads nothing.
+const LONGEST_TICK: Duration = Duration::from_millis(200);
 
 /// What a clean stop writes to the disk, for one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,7 +180,8 @@ impl Departure {
 pub struct Deposits {
     by_owner: BTreeMap<MachineId, Deposit>,
     last_ran_at: Time,
-    accepts_from: Time,
+    /// For how much longer it must run before it takes a token.
+    backlog_time: Duration,
 }
 
 struct Deposit {
@@ -192,17 +195,17 @@ struct Deposit {
 impl Deposits {
     /// Forgets every token after a long pause, as a restart would. Call this on each tick, and before any other method.
     pub fn note_time(&mut self, now: Time) {
-        if now - std::mem::replace(&mut self.last_ran_at, now) >= LONGEST_PAUSE
-            && !planted!(PausedHolderKeepsToken)
-        {
+        let gap = now - std::mem::replace(&mut self.last_ran_at, now);
+        self.backlog_time = self.backlog_time.saturating_sub(gap.min(LONGEST_TICK));
+        if gap >= LONGEST_PAUSE && !planted!(PausedHolderKeepsToken) {
             self.by_owner.clear();
-            self.accepts_from = now + TIME_TO_READ_BACKLOG;
+            self.backlog_time = TIME_TO_READ_BACKLOG;
         }
     }
 
     /// Whether a token that is read now may have been sent before a long pause.
     pub fn has_just_woken(&self) -> bool {
-        self.last_ran_at < self.accepts_from
+        !self.backlog_time.is_zero()
     }
 
     pub fn accept(&mut self, owner: MachineId, token: Token, report: Box<Report>) {

@@ -58,6 +58,22 @@ fn a_replica_that_has_left_its_token_takes_no_more_entries() {
 /// image of the owner from the time of that stop.
 #[test]
 fn a_holder_takes_no_token_that_arrived_while_it_was_paused() {
+    meet_image_after_waking(|_, _, _| {});
+}
+
+/// The second pause is too short to count by itself, but uses up the time in which the holder was to read its socket.
+#[test]
+fn a_holder_takes_no_such_token_if_it_is_paused_again_before_it_reads_it() {
+    meet_image_after_waking(|trio, holder, owner| {
+        trio.suspend(owner);
+        trio.run_ms(60);
+        trio.resume(owner);
+        let paused = trio.replace_by_image(holder);
+        trio.wake(holder, paused, Duration::from_secs(2));
+    });
+}
+
+fn meet_image_after_waking(before_reading: fn(&mut Trio, MachineId, MachineId)) {
     let mut trio = Trio::new();
     let [holder, owner, absent] = trio.roles();
     trio.write(holder, "old");
@@ -78,6 +94,7 @@ fn a_holder_takes_no_token_that_arrived_while_it_was_paused() {
     *trio.disk(owner) = image;
     trio.restart(owner);
     trio.wake(holder, paused, Duration::from_secs(60));
+    before_reading(&mut trio, holder, owner);
     trio.release(|packet| is_token_for(holder, packet));
     trio.run_ms(5000);
     let outcome = trio.call(owner, get());
