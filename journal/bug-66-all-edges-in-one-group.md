@@ -61,3 +61,6 @@ With eight unequal depots on four or five machines, balancing had not always com
 **Quiet depots are still open.** On twelve real nodes, 16 depots that each stored a scan every two seconds were all in one group after 40 s, and two deaths stopped them all. With scans of 2 kB, cold data had taken them to four sets of machines by then.
 The other ranges keep serving, so this keeps the letter of the promise, but it is the harm that the bug describes. `tests/known-issues/66-quiet-depots-in-one-group.py` is expected to fail.
 We did not attempt a fix. It would need samples that go back minutes, and cuts between depots that share a leaf.
+
+A third reader saw two tests of `dispersal.rs` fail without the two repairs, and four without the whole fix. In 24 simulated clusters of 4 to 7 machines it killed a machine, cut its power or cut it off. No request failed, and after 25 s no edge was in one of that machine's groups.
+[Two tests of gathering depend on their seed](replaced-tests.md#edges-are-dispersed-bug-66).

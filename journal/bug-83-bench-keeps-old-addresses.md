@@ -29,3 +29,5 @@ The old address now stays until a lookup succeeds. `a_name_that_no_longer_resolv
 
 Another reader found that the lookup itself still blocked the generator. With a name server that did not answer, a machine's restart of one second stopped the load for 30 s, and 400 of 500 requests failed.
 A name that is known is now looked up again on a thread of its own. `tests/known-issues/fixed/83-bench-waits-for-a-name-server.py` failed without that. Only a name that has never resolved is still looked up by the dial.
+
+A further reader took that repair out, and saw the case fail with a stall of 30 s. It found no fault in the repair.

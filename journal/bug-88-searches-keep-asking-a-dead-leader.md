@@ -18,8 +18,13 @@ A search that is about to give up doubts the leader too, if that machine has bee
 
 ## Test
 
-`a_machine_loses_power_just_after_a_pause`, in `crates/sim/tests/no_operator.rs`, has its put refused without the fix. Nobody but its author has read the fix.
+`a_machine_loses_power_just_after_a_pause`, in `crates/sim/tests/no_operator.rs`, has its put refused without the fix.
 
 ## Cost
 
 None was measured. The first search after such a death still fails, and its client asks again.
+
+## An independent reading
+
+A second reader simulated 240 clusters of 3 to 6 machines, in which one was paused two to five times and then lost power, was cut off or stayed paused. From five seconds later it sent puts or lookups for 6 s, once for each other machine, with every kind of client
+and timeouts of 0.2 to 5 s. In none of those 840 trials did a request fail after the first 3 s. Without the fix, that happened in 331.

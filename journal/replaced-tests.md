@@ -489,7 +489,7 @@ An independent reader checked these changes for bugs 24 and 25.
 | `Site.found` gives the founders only each other as seeds | It is as strict. Every later start still names all the machines |
 | `Successor` had a waiting machine for its seed | It was as strict. The reader then made its seed its own address under another name, since a seed must now be a founder. No assertion changed. A further reader found it as strict: the machine still has a seed that is in no cluster, so it ignores the old cluster's calls and stays waiting |
 | Two tests of `other_clusters.rs` give `init` the flag `--take-from`, since the old cluster still calls their `Successor` | No assertion changed. A second reader found them as strict, since a test of its own demands the refusal without the flag |
-| The expected-to-fail test of bug 38 pauses the other members | Its former case is now kept, and is its run `called` and an ordinary test. A second reader found it as strict, though `called` gives the members three seconds to call |
+| The expected-to-fail test of bug 38 pauses the other members | Its former case is now kept, and is its run `called` and an ordinary test. A second reader found it as strict, though `called` gives the members three seconds to call. A third ran the case, `called` and the control, and agrees |
 | The expected-to-fail test of bug 38 became `init_founds_no_cluster_on_a_spare_of_one_that_is_down` | It is stricter, since it demands the refusal itself |
 
 Two scripts of an outside review, for bugs 3 and 7, founded their clusters in that way too, and no test ran their cases on real processes. They are now `03-copy-that-ran-alone-rejoins.py` and `07-copy-of-a-lone-machine.py`
@@ -508,6 +508,9 @@ Three tests of `sim/tests/gathering.rs` depended on all edges being in one group
 An independent reader found that the first two had been made weaker, with 8 steady handoffs and with 80 s. It restored the limit of 2, [mended the system](bug-66-all-edges-in-one-group.md#an-independent-reading) for it, and wrote the second as the table has it.
 The old form of the second is wrong now: nine machines make three sets, each with its share of the edges, so moving one set's edges to another would put more than half of the load on one pair of machines.
 The third is as strict as it was, but covered only nine machines, and so missed that edges no longer left such a group among four or five.
+
+A further reader found the first two as strict as before in their limits on handoffs, forwards and disks. But they hold for their own seed, and not for all. Of twelve other seeds, the first failed five (two had 3 and 4 steady handoffs, and three had
+a number of leaders outside the bounds), and the second failed one. A change of timing can therefore tip them. The first also passed with the longer stay taken out, which `dispersed_edges_stay_as_long_as_gathered_ones` did not.
 
 ## Tests that the fix of bug 62 changed
 
@@ -559,6 +562,7 @@ The tracing that `no_operator.rs` has gained changes no seed, fault or demand.
 ## Lookups of names in `bench` (bug 83)
 
 `a_name_that_no_longer_resolves_is_not_looked_up_by_every_dial` was rewritten for lookups that have a thread of their own. It still demands that the old address stays, and that no further lookup begins within the second.
+Another reader found it as strict, and saw it fail without the pause between lookups.
 
 ## A race in the setup of a test of bug 32
 
