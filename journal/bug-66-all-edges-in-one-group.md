@@ -1,6 +1,6 @@
 # Bug 66: every depot's edge could sit in one group
 
-Status: fixed, except for very quiet depots
+Status: partly fixed
 
 ## How it showed
 
