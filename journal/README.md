@@ -140,7 +140,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [63](bug-63-refusal-after-a-clean-stop.md) | Two sound disks refused after a clean stop | partly fixed |
 | [64](bug-64-refusal-after-a-power-loss.md) | Two sound disks refuse after one loses power while the third is down | no fix is possible |
 | [65](bug-65-memory-passes-its-bound.md) | Memory passed its bound | fixed |
-| [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | fixed, except for very quiet depots |
+| [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | partly fixed |
 | [67](bug-67-format-number.md) | A directory of an earlier build was called damaged | fixed |
 | [68](bug-68-stale-survey.md) | A stale survey refused healthy keys for up to a minute | fixed |
 | [69](bug-69-slow-link.md) | Over a slow link a page never arrived, and a large put was never sent | fixed |
@@ -163,3 +163,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [86](bug-86-copies-of-queued-requests.md) | Requests that waited in an overloaded machine's queue were sent again | fixed |
 | [87](bug-87-no-advice-beside-a-cut-off-voter.md) | `status` gave no `vouch` while the third member was cut off | fixed |
 | [88](bug-88-searches-keep-asking-a-dead-leader.md) | Searches kept asking a leader that had died just after a pause | fixed |
+| [89](bug-89-queues-that-outlast-the-timeout.md) | Slow machines serve little when their queues outlast the timeout | open |
