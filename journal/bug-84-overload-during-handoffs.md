@@ -32,3 +32,8 @@ the retries of the first second of an overload bring it to between 1.12 and 1.20
 ## Cost
 
 Edges stay spread for 30 s after an overload, or after a stall that leaves a backlog. A move that has another cause still costs its forwards: one seed served 89% of its peak for three seconds, because a busy edge was dispersed just as the overload began.
+
+## An independent reading
+
+A second reader found no fault in the rule, by reading only. It has two limits. A backlog counts for a second from the machine's last look at its clock, so turns that take longer than that can hide it.
+And requests that wait in sockets are no backlog to the machine. Either can only allow a gathering that was allowed before.

@@ -22,3 +22,8 @@ An `OVERLOADED` says nothing about earlier requests (`Pipeline::handle_refusal`)
 ## Cost
 
 None that we have seen. A request that is lost on a connection that then brings only refusals is still repeated after 1.5 s, but not after 600 ms.
+
+## An independent reading
+
+A second reader found no fault, by reading only. The fix changes when a request is repeated, and not whether a write can be called refused. A refusal of the oldest request still counts towards the connection's measured pace,
+so a run of refusals makes the limit of [bug 89](bug-89-queues-that-outlast-the-timeout.md) looser than it should be.

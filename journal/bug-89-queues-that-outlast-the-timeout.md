@@ -1,6 +1,6 @@
 # Bug 89: slow machines serve little when their queues outlast the timeout
 
-Status: open
+Status: open (partly fixed: the throughput now comes back, but still falls when the overload begins)
 
 ## How it showed
 
@@ -10,13 +10,56 @@ Simulated leaders with the real queue of 65,536 requests fell from 2,400 a secon
 
 ## Cause
 
-We suspect that a queue grows until its delay is near the timeout, since nothing refuses a request sooner, and that most of the work then goes to requests that are refused or answered too late. The client's window used to keep queues short.
-The simulator overstates the loss, since it charges as much for refusing a request that has queued as for serving it. No fix has been tried. The first to try is that a machine counts its queue as full once its delay is about a second.
+What the clients had in flight took about as long to serve as their timeout, and much of it waited in sockets, where no machine sees it. The client's limit on a connection (`client/connections/pipeline.rs`) is meant for that case, and had three faults.
+
+- **It did not apply to a silent machine.** A machine on a crowded core answers in batches, and counts as silent between them, which is when nearly all operations arrive. Connections whose limit was a few hundred had 4,000 to 9,000 requests in flight.
+- **It ended as soon as it had made the queue short,** so the client could fill the queue again at once.
+- **It began only after a missed deadline, and then allowed half the timeout.** That is too late and too much for a machine whose speed varies from second to second.
+
+## Fix
+
+The limit applies to a silent machine that owes four answers or more, which are enough to probe for it. It lasts until it has not been reached for 5 s.
+
+A machine whose own queue holds requests for a second says so, by `queue_is_full` on its successful responses. If such a response has taken over half its time, the limit begins at once, and allows a third of the timeout.
+A slow disk or link keeps nothing in that queue, so bug 60 does not return.
+
+These are the operations served per second, in each 4 s of the case above. The computer was busy with other work, so the runs vary.
+
+| Build | Served | Mean |
+|---|---|---|
+| With the window | 10,667, 7,404, 6,295, 6,817, 6,732, 6,556, 5,904, 6,053, 5,992, 5,360 | 6,800 |
+| Without it | 6,243, 442, 1,400, 1,817, 2,372, 1,836, 754, 43, 31, 274 | 1,500 |
+| With this fix | 6,558, 0, 3,309, 5,502, 1,256, 1,670, 2,491, 3,534, 6,507, 5,775, 8,337 | 4,100 |
+| | 7,142, 143, 10, 3,475, 4,849, 6,509, 5,764, 6,748, 9,010, 10,368, 11,159 | 5,900 |
+| | 7,278, 332, 3,622, 8,739, 3,169, 1,655, 1,449, 2,776, 4,035, 3,365, 4,079 | 3,700 |
+| | 7,648, 4,282, 0, 2,162, 2,221, 2,451, 4,321, 3,032, 4,106, 6,744, 9,748 | 4,200 |
+
+## What is left
+
+The clients have sent all that they may before the first slow answer arrives. So almost nothing is served for 4 to 8 s early in the overload, and the throughput is uneven for half a minute. About 2% of the failures are not clean refusals.
+
+One run that began the limit at a quarter of the timeout had no such gap. We did not take that, because it would refuse requests whenever a healthy pipeline queues for 1.25 s.
+We suspect that closing a clogged connection lengthens the gap, since a slow machine takes seconds to accept the next, and requests are forwarded meanwhile.
+
+## What did not work
+
+We first had a machine measure its own speed, and refuse a request that would wait for over half its time. The simulator's test then passed, at 2,700 a second, but real nodes still fell to almost nothing, because their queue was in the sockets.
+When they also read their sockets to the end, they did no better: refusing took the time that serving needed. So **a fix must be tried on real nodes.** The simulator has no sockets, and its clients have no `max_in_flight`.
 
 ## Why the window stays out
 
-It refused two requests in five of a cluster that was not overloaded, for as long as a disk or a link was slow. This bug needs a lasting overload of slow machines, and ended with it in the run that we saw.
+It refused two requests in five of a cluster that was not overloaded, for as long as a disk or a link was slow. This bug needs an overload of slow machines.
 
 ## Test
 
-`known_89_slow_leaders_with_long_queues_keep_their_throughput`, in `crates/sim/tests/goodput.rs`, is expected to fail.
+`and_so_it_is_if_the_machine_falls_silent_between_its_turns` and `a_queue_that_the_machine_calls_long_is_kept_to_under_half_the_timeout`, in `client/tests/pressure.rs` of the protocol crate, fail without the fix.
+`a_long_queue_that_takes_under_half_the_timeout_refuses_nothing` guards against bug 60. No test in CI runs real nodes on a crowded core, since its figures would depend on the computer.
+
+`known_89_slow_leaders_with_long_queues_keep_their_throughput`, in `crates/sim/tests/goodput.rs`, covers the early part of an overload, and is still expected to fail.
+
+## Cost
+
+- A caller whose requests wait in a machine's queue for over half their timeout now has some refused unsent, although they might have been served just in time. With the defaults, that is one client that keeps 16,384 in flight to a machine
+  that serves under 6,500 a second. A longer timeout or a lower `max_in_flight` avoids it.
+- If a machine dies while its connection is at the limit, new operations for it are refused until the client has found that out.
+- `queue_is_full` has a meaning on a successful response. No format changes, and a client may ignore it.

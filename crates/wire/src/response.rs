@@ -21,7 +21,8 @@ pub struct Response {
     pub offload_percent: u8,
     /// The machine is slow, or lately was. Prefer another for whatever it does not lead.
     pub on_probation: bool,
-    /// The request was refused because this machine's own queue is full, whatever its key.
+    /// The request was refused because this machine's own queue is full, whatever its key. With a success, it says
+    /// that requests wait in that queue for a second or more.
     pub queue_is_full: bool,
     pub outcome: Outcome,
 }

@@ -240,7 +240,7 @@ impl<T> Router<T> {
         if response.on_probation || may_be_cut_off {
             self.connections.shun(now, peer, response.on_probation);
         }
-        if let Some(slot) = self.connections.answered(now, peer, response.id, &response.outcome) {
+        if let Some(slot) = self.connections.answered(now, peer, &response) {
             let attempt = self.operations[slot.0].take_attempt(response.id);
             let mut others = self.operations[slot.0].open.iter();
             if served && attempt.is_charged && !others.any(|other| self.connections.is_open(other.peer)) {

@@ -14,6 +14,9 @@ use crate::{MachineId, Time};
 /// the queue is full. Scanners and operators' tools are among them.
 pub const MODEST_REQUESTS: usize = 4;
 
+/// From this delay on, the machine's answers say that its queue is long.
+const LONG_DELAY: Duration = Duration::from_secs(1);
+
 /// The state of the queue in which the driver keeps clients' requests until the machine takes them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RequestQueue {
@@ -54,6 +57,13 @@ impl Intake {
         Intake { queue, forwarder: None }
     }
 
+    /// Has a successful response say whether the queue is long. A client cannot tell that from a slow disk or link.
+    pub fn annotate(&self, mut response: Response) -> Response {
+        response.queue_is_full |=
+            self.queue.delay >= LONG_DELAY && !matches!(response.outcome, Outcome::Failed(_));
+        response
+    }
+
     /// Returns the deadline of a request that has passed the queue, or the refusal to answer it with.
     pub fn admit(&self, now: Time, time_left: Option<Duration>) -> Result<Time, Outcome> {
         if self.queue.is_too_slow_for(time_left) {
@@ -77,5 +87,26 @@ impl Intake {
             return Err(RequestQueue::refusal_when_full());
         }
         self.admit(now, time_left)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// On a refusal the same field would have the client ration its requests.
+    #[test]
+    fn only_successes_say_that_the_queue_is_long() {
+        let says_so = |delay, outcome| {
+            Intake::new(RequestQueue { delay, is_full: false })
+                .annotate(Response::plain(1, outcome))
+                .queue_is_full
+        };
+        assert!(says_so(LONG_DELAY, Outcome::Value(None)));
+        assert!(!says_so(LONG_DELAY / 2, Outcome::Value(None)));
+        assert!(!says_so(
+            LONG_DELAY,
+            Outcome::failed(FailureKind::Overloaded, "the group has too much work")
+        ));
     }
 }

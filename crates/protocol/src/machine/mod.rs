@@ -327,7 +327,9 @@ impl Machine {
             effects.push(Effect::Disk(DiskRequest::ReleaseSetAside));
         }
         self.post_envelopes(effects);
-        effects.extend(self.env.replies.drain(..).map(|(client, response)| Effect::Reply(client, response)));
+        let replies = self.env.replies.drain(..);
+        effects
+            .extend(replies.map(|(client, response)| Effect::Reply(client, self.intake.annotate(response))));
         let wake = self.env.wake.min(self.env.peers.next_due());
         self.env.peers.lateness.expect(wake.max(now));
         wake

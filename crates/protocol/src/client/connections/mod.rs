@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_tree::GroupId;
-use rightlink_wire::{Address, FailureKind, Outcome};
+use rightlink_wire::{Address, FailureKind, Outcome, Response};
 
 pub use self::choice::Choice;
 use self::choice::Rate;
@@ -386,11 +386,13 @@ impl Connections {
     }
 
     /// Whether the machine has been refusing requests or answering them too late, and would do so again for one with so
-    /// much time left. A machine that does not answer at all is probed for instead, which takes a request.
+    /// much time left. A machine that does not answer at all is probed for instead, which takes a few requests, and no more:
+    /// a slow one falls silent after each batch of answers.
     pub fn is_swamped(&self, now: Time, peer: Peer, time_left: Duration) -> bool {
         let machine = self.machine(peer);
-        (machine.ration.is_spent(now) && machine.awaited.len() >= MODEST_REQUESTS)
-            || (machine.is_open() && machine.pipeline.is_too_long_for(time_left))
+        let owes_answers = machine.awaited.len() >= MODEST_REQUESTS;
+        (owes_answers && machine.ration.is_spent(now))
+            || ((owes_answers || machine.is_open()) && machine.pipeline.is_too_long_for(time_left))
     }
 
     /// Notes that the machine's queue is full, in an overload that has lasted.
@@ -445,7 +447,8 @@ impl Connections {
     }
 
     /// Notes an answer, and returns the operation that was waiting for it, if one still is.
-    pub fn answered(&mut self, now: Time, peer: Peer, request: u64, outcome: &Outcome) -> Option<Slot> {
+    pub fn answered(&mut self, now: Time, peer: Peer, response: &Response) -> Option<Slot> {
+        let (request, outcome) = (response.id, &response.outcome);
         let machine = self.machine_mut(peer);
         if let Some(since) = machine.quiet_since()
             && !matches!(outcome, Outcome::Failed(_))
@@ -459,7 +462,7 @@ impl Connections {
         if matches!(outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded) {
             machine.pipeline.handle_refusal(now, request);
         } else {
-            machine.pipeline.handle_answer(now, request);
+            machine.pipeline.handle_answer(now, request, response.queue_is_full);
             machine.ration.handle_taken();
         }
         let slot = machine.awaited.remove(&request);

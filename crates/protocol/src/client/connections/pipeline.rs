@@ -7,6 +7,9 @@
 //! So once an answer has in fact come after its deadline, the client measures how fast the connection is served. If the
 //! queue stays long, it adds only what would be answered in half its time. And if the queue is *clogged* with requests that
 //! cannot be answered in time, it closes the connection, which is the only way to take them back.
+//!
+//! If the machine says that its own queue is long, the delay is no slow link or disk, and the client does not wait for a
+//! deadline to be missed. It begins once an answer has taken half its time, and adds what would be answered in a third.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,7 +22,7 @@ const MIN_MEASURE: Duration = Duration::from_millis(500);
 const MAX_MEASURE: Duration = Duration::from_secs(2);
 /// A queue is clogged if all the requests that it will serve in this time expire within it.
 const CLOG: Duration = Duration::from_secs(1);
-/// The pace is kept for this long after that, although the new connection's queue is short.
+/// The pace is kept for this long after that, or after the limit was reached, although the queue is short.
 const REFILL: Duration = Duration::from_secs(5);
 /// A pipeline that has emptied keeps the memory for this many requests.
 const KEPT_CAPACITY: usize = 1024;
@@ -33,7 +36,7 @@ pub struct Pipeline {
     /// When that newest answer came, and how long it took.
     moved_at: Time,
     pub delay: Duration,
-    /// Present from an answer that came too late, until the queue is short again.
+    /// Present from an answer that came too late or was slow in a long queue, until the queue is short again.
     pace: Option<Pace>,
     keeps_pace_until: Time,
 }
@@ -51,16 +54,22 @@ struct Pace {
     span: Duration,
     /// The longest that an answer has taken meanwhile. An operation with more time than that has nothing to fear.
     longest_delay: Duration,
+    /// When the machine last said that its own queue is long. Then every operation has something to fear.
+    long_queue_at: Option<Time>,
 }
 
 impl Pipeline {
     /// Notes a request. Their ids must ascend.
     pub fn handle_sent(&mut self, now: Time, request: u64, deadline: Time) {
         self.ahead.push_back(Sent { request, at: now, deadline });
+        // A queue that is short only because requests are being refused would be refilled at once without the limit.
+        if self.is_too_long_for(deadline - now) {
+            self.keeps_pace_until = now + REFILL;
+        }
     }
 
-    /// Notes an answer that has passed the machine's queue, which a pong has not.
-    pub fn handle_answer(&mut self, now: Time, request: u64) {
+    /// Notes an answer that has passed the machine's queue, which a pong has not. The machine has said whether that is long.
+    pub fn handle_answer(&mut self, now: Time, request: u64, is_queue_long: bool) {
         let passed = self.ahead.iter().take_while(|sent| sent.request <= request).count();
         let Some(Sent { at, deadline, .. }) = self.ahead.drain(..passed).next_back() else { return };
         let busy_for = now - self.moved_at.max(at);
@@ -77,13 +86,16 @@ impl Pipeline {
         } else if now >= deadline {
             self.pace = Some(Pace { longest_delay: self.delay, ..Pace::default() });
         }
+        if is_queue_long && (self.pace.is_some() || self.delay > (deadline - at) / 2) {
+            self.pace.get_or_insert_default().long_queue_at = Some(now);
+        }
     }
 
     /// Notes an `OVERLOADED`. A machine gives that answer ahead of its queue, so earlier requests may well be in there still.
     pub fn handle_refusal(&mut self, now: Time, request: u64) {
         match self.ahead.binary_search_by_key(&request, |sent| sent.request) {
             Ok(place @ 1..) => _ = self.ahead.remove(place),
-            _ => self.handle_answer(now, request),
+            _ => self.handle_answer(now, request, false),
         }
     }
 
@@ -103,10 +115,14 @@ impl Pipeline {
         self.head().filter(|&head| head <= request).map(|_| self.moved_at)
     }
 
-    /// Whether an answer has taken longer than a new request has left, and that one would need over half its time.
+    /// Whether a new request has reason to fear the queue, and would need too much of its time.
     pub fn is_too_long_for(&self, time_left: Duration) -> bool {
-        self.pace.as_ref().is_some_and(|pace| pace.longest_delay >= time_left)
-            && self.served_in(time_left / 2).is_some_and(|served| self.ahead.len() >= served)
+        let allowed = match &self.pace {
+            Some(Pace { long_queue_at: Some(at), .. }) if self.moved_at < *at + REFILL => time_left / 3,
+            Some(pace) if pace.long_queue_at.is_some() || pace.longest_delay >= time_left => time_left / 2,
+            _ => return false,
+        };
+        self.served_in(allowed).is_some_and(|served| self.ahead.len() >= served)
     }
 
     /// Returns whether the queue is clogged. If so, the caller must close the connection.

@@ -30,6 +30,10 @@ struct Rig {
     /// One request in so many is for a healthy range. The machine calls the others unavailable.
     healthy_one_in: u64,
     capacity: u64,
+    /// The machine's answers come together, once in so long.
+    turn_ms: u64,
+    /// The queue is the machine's own, so its answers say when that is long.
+    reports_queue: bool,
     max_in_flight: usize,
     network_ms: u64,
     now_ms: u64,
@@ -62,6 +66,8 @@ impl Rig {
             queue_limit: usize::MAX,
             healthy_one_in: 1,
             capacity: CAPACITY,
+            turn_ms: 1,
+            reports_queue: false,
             max_in_flight: MAX_IN_FLIGHT,
             network_ms: 1,
             now_ms: 0,
@@ -86,7 +92,11 @@ impl Rig {
             self.now_ms += 1;
             let now = at(self.now_ms);
             for (connection, id) in self.queue.drain(..self.queue.len().min(self.capacity as usize)) {
-                self.answers.push_back((self.now_ms + self.network_ms, connection, id));
+                self.answers.push_back((
+                    self.now_ms.next_multiple_of(self.turn_ms) + self.network_ms,
+                    connection,
+                    id,
+                ));
             }
             let arrived = self.answers.iter().take_while(|answer| answer.0 <= self.now_ms).count();
             for (_, connection, id) in self.answers.drain(..arrived) {
@@ -94,7 +104,12 @@ impl Rig {
                     0 => Outcome::Value(None),
                     _ => Outcome::failed(FailureKind::Unavailable, "the range is down"),
                 };
-                self.router.handle_response(now, connection, Response::plain(id, outcome));
+                let queue_is_full = self.reports_queue && self.queue.len() as u64 >= 1000 * self.capacity;
+                self.router.handle_response(
+                    now,
+                    connection,
+                    Response { queue_is_full, ..Response::plain(id, outcome) },
+                );
             }
             for _ in 0..count((self.router.in_flight() + self.backlog.len()) as u64) {
                 self.backlog.push(now, at(self.now_ms + TIMEOUT_MS), self.now_ms);
@@ -217,6 +232,42 @@ fn so_it_is_with_the_default_limit_however_slow_the_bottleneck() {
         let after = rig.offer(capacity, 1000);
         assert!(after.refused.is_empty() && p99(&after.served) <= 5, "{capacity}, {factor}");
     }
+}
+
+/// A machine on a crowded core says nothing between its turns, which is when nearly all operations arrive (bug 89).
+#[test]
+fn and_so_it_is_if_the_machine_falls_silent_between_its_turns() {
+    let mut rig = Rig { capacity: 1, turn_ms: 400, ..Rig::warm() };
+    rig.offer(10, 20_000);
+    for span in 0..5 {
+        let record = rig.offer(10, 4000);
+        assert!(record.served.len() >= 3800, "{span}: {}", record.served.len());
+        assert_eq!(record.timed_out, 0, "{span}");
+    }
+}
+
+/// The default limit would take 4 s to serve here, which leaves no time for a forward or a slower spell (bug 89).
+#[test]
+fn a_queue_that_the_machine_calls_long_is_kept_to_under_half_the_timeout() {
+    let mut rig = Rig { capacity: 4, turn_ms: 400, reports_queue: true, ..Rig::warm() };
+    rig.offer(40, 10_000);
+    for span in 0..5 {
+        let record = rig.offer(40, 4000);
+        assert!(record.served.len() >= 4 * 3800 && record.timed_out == 0, "{span}: {}", record.served.len());
+        assert!(p99(&record.served) <= TIMEOUT_MS / 2, "{span}: {}", p99(&record.served));
+    }
+    // What is left of the limit must not hold back a load that only a slow link delays (bug 60).
+    rig.network_ms = 1500;
+    rig.offer(3, 10_000);
+    let after = rig.offer(3, 10_000);
+    assert!(after.refused.is_empty() && after.timed_out == 0);
+}
+
+#[test]
+fn a_long_queue_that_takes_under_half_the_timeout_refuses_nothing() {
+    let mut rig = Rig { capacity: 4, reports_queue: true, ..Rig::warm() };
+    let record = rig.run(20_000, |unfinished| 9000 - unfinished);
+    assert!(record.refused.is_empty() && record.timed_out == 0 && p99(&record.served) > 2000);
 }
 
 #[test]
