@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_check::{Copies, Evidence, Page, Replica, Report, verify};
-use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest, Chore, ProofStatus, ReplicaStatus};
 use rightlink_protocol::roster::{GroupEntry, Stage};
+use rightlink_protocol::{MachineId, Time};
 use rightlink_tree::{Fences, GroupId, Key, Level};
 use rightlink_wire::{Op, Outcome, Scan};
 
@@ -48,8 +48,9 @@ impl World {
     pub fn settle(&mut self) -> Result<Report, Violation> {
         self.hold(Chore::Posts, Duration::ZERO);
         self.hold(Chore::Relays, Duration::ZERO);
+        let deadline = self.now + PATIENCE;
         self.insist(|world| match world.check_groups().and_then(|()| world.check_quiet()) {
-            Ok(()) => world.check_convergence(),
+            Ok(()) => world.check_convergence(deadline),
             Err(unsettled) => Ok(Err(unsettled)),
         })
     }
@@ -175,27 +176,36 @@ impl World {
     }
 
     /// Reads every replica from its disk, as `rightlink check` does.
-    fn check_convergence(&mut self) -> Result<Result<Report, Unsettled>, Violation> {
-        let mut evidence = Evidence::default();
-        let height = self.statuses().iter().map(|(_, status)| status.nodes.len() as u8).max().unwrap_or(0);
-        for (machine, status) in self.statuses() {
-            let mut pages = Vec::new();
-            // Nodes may arrive while others are read, and a replica is judged by all that it lacks.
-            for level in (0..=height).map(Level) {
-                let Some(read) = self.read_nodes(machine, status.group, level)? else {
-                    return Ok(Err(format!("group {} cannot be read on {machine}", status.group)));
-                };
-                pages.extend(read);
-            }
-            evidence.replicas.push(Replica { machine, group: status.group, leads: status.serving, pages });
-        }
+    ///
+    /// That can take many seconds, and a node that moves meanwhile may be seen twice or not at all. If such a reading is
+    /// the last before `deadline`, the replicas are read again. That counts only if none has applied an entry since the
+    /// deadline, so the cluster gains no time by it.
+    fn check_convergence(&mut self, deadline: Time) -> Result<Result<Report, Unsettled>, Violation> {
+        let (began, mut evidence) = (self.now, Evidence::default());
+        evidence.replicas = match self.read_replicas()? {
+            Ok(replicas) => replicas,
+            Err(unread) => return Ok(Err(unread)),
+        };
         for machine in self.running().map(|(id, _)| id).collect::<Vec<_>>() {
             let Some(copies) = self.read_copies(machine)? else {
                 return Ok(Err(format!("the copies cannot be read on {machine}")));
             };
             evidence.copies.push(copies);
         }
-        let report = verify(&evidence);
+        let verdict = self.judge_convergence(&evidence)?;
+        if verdict.is_ok() || self.now < deadline || !(began..=deadline).contains(&self.last_applied_at()?) {
+            return Ok(verdict);
+        }
+        trace!(self, Story, "the tree changed while it was read, and is read again");
+        evidence.replicas = match self.read_replicas()? {
+            Ok(replicas) => replicas,
+            Err(unread) => return Ok(Err(unread)),
+        };
+        if self.last_applied_at()? > deadline { Ok(verdict) } else { self.judge_convergence(&evidence) }
+    }
+
+    fn judge_convergence(&self, evidence: &Evidence) -> Result<Result<Report, Unsettled>, Violation> {
+        let report = verify(evidence);
         if let Some(finding) = report.violations.first() {
             return Err(Broken::Tree.by(finding));
         }
@@ -208,6 +218,23 @@ impl World {
             }
             None => Ok(report),
         })
+    }
+
+    fn read_replicas(&mut self) -> Result<Result<Vec<Replica>, Unsettled>, Violation> {
+        let mut replicas = Vec::new();
+        let height = self.statuses().iter().map(|(_, status)| status.nodes.len() as u8).max().unwrap_or(0);
+        for (machine, status) in self.statuses() {
+            let mut pages = Vec::new();
+            // Nodes may arrive while others are read, and a replica is judged by all that it lacks.
+            for level in (0..=height).map(Level) {
+                let Some(read) = self.read_nodes(machine, status.group, level)? else {
+                    return Ok(Err(format!("group {} cannot be read on {machine}", status.group)));
+                };
+                pages.extend(read);
+            }
+            replicas.push(Replica { machine, group: status.group, leads: status.serving, pages });
+        }
+        Ok(Ok(replicas))
     }
 
     fn read_nodes(

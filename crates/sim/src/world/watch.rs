@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use rightlink_check::{Evidence, Finding, Flaw, Replica, verify};
 use rightlink_protocol::admin::NodeReport;
 use rightlink_protocol::roster::Roster;
-use rightlink_protocol::{Index, Machine, MachineId, Start, Term};
+use rightlink_protocol::{Index, Machine, MachineId, Start, Term, Time};
 use rightlink_tree::{GroupId, Level, RangeSet};
 
 use super::World;
@@ -23,6 +23,9 @@ pub struct Watch {
     others: Vec<Replica>,
     /// The [newest](recency) roster ever seen. Its holders may all be down.
     newest_roster: Option<Roster>,
+    /// How far each replica had applied its log at the last check, and when a check last found that changed.
+    applied: Vec<(MachineId, GroupId, Index)>,
+    applied_at: Time,
 }
 
 /// Orders rosters. Editions do so only within one history. Of two rival histories, the true one is that which the
@@ -114,13 +117,24 @@ impl Watch {
 impl World {
     /// Verifies the tree as it is now. That includes that at most one group serves each key.
     pub fn check_tree(&mut self) -> Result<(), Violation> {
+        let mut applied = Vec::new();
         for (&id, host) in self.hosts.iter().chain(&self.twins) {
-            host.machine().into_iter().for_each(|machine| self.watch.see_states(id, machine.inspect()));
+            let states = host.machine().map(Machine::inspect).unwrap_or_default();
+            applied.extend(states.iter().map(|&(group, index, _)| (id, group, index)));
+            self.watch.see_states(id, states);
+        }
+        if applied != self.watch.applied {
+            (self.watch.applied, self.watch.applied_at) = (applied, self.now);
         }
         let mut watch = std::mem::take(&mut self.watch);
         watch.see_roster(self.roster());
         self.watch = watch;
         self.watch.check()
+    }
+
+    /// Returns a time since which no replica has applied an entry. It is late by at most the time between two checks.
+    pub(super) fn last_applied_at(&mut self) -> Result<Time, Violation> {
+        self.check_tree().map(|()| self.watch.applied_at)
     }
 
     /// The nodes of the true tree, as of the last [`World::check_tree`]. Those on their way are left out.
