@@ -5,7 +5,7 @@ use std::time::Duration;
 use rightlink_protocol::Limits;
 use rightlink_protocol::admin::{AdminRequest, Chore, Move};
 use rightlink_protocol::roster::Settings;
-use rightlink_sim::world::{ClientKind, Setup, World};
+use rightlink_sim::world::{ClientKind, Fault, Party, Setup, World};
 use rightlink_sim::{Broken, Violation};
 use rightlink_tree::{Key, Level};
 use rightlink_wire::{Op, Write};
@@ -66,5 +66,16 @@ fn a_leaf_that_moves_during_a_long_reading_is_neither_missed_nor_seen_twice() ->
 fn a_second_reading_does_not_excuse_a_move_after_the_deadline() -> Result<(), Violation> {
     let verdict = with_a_move_after(PATIENCE + Duration::from_secs(2))?.settle();
     assert_eq!(verdict.map(drop).map_err(|violation| violation.broken), Err(Broken::Progress));
+    Ok(())
+}
+
+/// The cut stands for any defect that keeps a follower behind for good. It shows only after the first reading has begun.
+#[test]
+fn a_second_reading_does_not_excuse_a_follower_that_never_catches_up() -> Result<(), Violation> {
+    let mut world = with_a_move_after(Duration::from_secs(15))?;
+    world.run_for(Duration::from_secs(2))?;
+    let [one, other] = [0, 1].map(|n| vec![Party::Machine(world.machines()[n])]);
+    world.inject(Fault::Cut(one, other))?;
+    assert_eq!(world.settle().map(drop).map_err(|violation| violation.broken), Err(Broken::Progress));
     Ok(())
 }

@@ -474,6 +474,11 @@ impl Machine {
         self.replicas.iter().map(|replica| (replica.core().state.group(), replica.incarnation_digest()))
     }
 
+    /// Returns a digest of this machine's copies of interior nodes.
+    pub fn copies_digest(&self) -> u64 {
+        self.copies.digest()
+    }
+
     /// Every node of every replica as it stands, without reading the disk. A leaf that is not in memory
     /// is reported as unreadable.
     pub fn inspect(&self) -> Vec<(GroupId, Index, Vec<NodeReport>)> {

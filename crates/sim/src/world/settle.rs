@@ -178,8 +178,8 @@ impl World {
     /// Reads every replica from its disk, as `rightlink check` does.
     ///
     /// That can take many seconds, and a node that moves meanwhile may be seen twice or not at all. If such a reading is
-    /// the last before `deadline`, the replicas are read again. That counts only if none has applied an entry since the
-    /// deadline, so the cluster gains no time by it.
+    /// the last before `deadline`, the replicas are read again. That counts only if the cluster has made no progress since
+    /// the deadline and has no work left, so it gains no time by it.
     fn check_convergence(&mut self, deadline: Time) -> Result<Result<Report, Unsettled>, Violation> {
         let (began, mut evidence) = (self.now, Evidence::default());
         evidence.replicas = match self.read_replicas()? {
@@ -193,15 +193,19 @@ impl World {
             evidence.copies.push(copies);
         }
         let verdict = self.judge_convergence(&evidence)?;
-        if verdict.is_ok() || self.now < deadline || !(began..=deadline).contains(&self.last_applied_at()?) {
+        if verdict.is_ok() || self.now < deadline || !(began..=deadline).contains(&self.last_progress_at()?) {
             return Ok(verdict);
+        }
+        // A cluster that is stuck makes no progress either, and no reading shows a follower's lag or an open handoff.
+        if let Err(unsettled) = self.check_groups().and_then(|()| self.check_quiet()) {
+            return Ok(Err(unsettled));
         }
         trace!(self, Story, "the tree changed while it was read, and is read again");
         evidence.replicas = match self.read_replicas()? {
             Ok(replicas) => replicas,
             Err(unread) => return Ok(Err(unread)),
         };
-        if self.last_applied_at()? > deadline { Ok(verdict) } else { self.judge_convergence(&evidence) }
+        if self.last_progress_at()? > deadline { Ok(verdict) } else { self.judge_convergence(&evidence) }
     }
 
     fn judge_convergence(&self, evidence: &Evidence) -> Result<Result<Report, Unsettled>, Violation> {

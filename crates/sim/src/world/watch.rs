@@ -23,9 +23,16 @@ pub struct Watch {
     others: Vec<Replica>,
     /// The [newest](recency) roster ever seen. Its holders may all be down.
     newest_roster: Option<Roster>,
-    /// How far each replica had applied its log at the last check, and when a check last found that changed.
+    /// The progress at the last check, and when a check last found it changed.
+    progress: Progress,
+    progress_at: Time,
+}
+
+/// This changes whenever the cluster comes closer to convergence. A copy can catch up without any log entry.
+#[derive(Default, PartialEq)]
+struct Progress {
     applied: Vec<(MachineId, GroupId, Index)>,
-    applied_at: Time,
+    copies: Vec<u64>,
 }
 
 /// Orders rosters. Editions do so only within one history. Of two rival histories, the true one is that which the
@@ -117,14 +124,15 @@ impl Watch {
 impl World {
     /// Verifies the tree as it is now. That includes that at most one group serves each key.
     pub fn check_tree(&mut self) -> Result<(), Violation> {
-        let mut applied = Vec::new();
+        let mut progress = Progress::default();
         for (&id, host) in self.hosts.iter().chain(&self.twins) {
             let states = host.machine().map(Machine::inspect).unwrap_or_default();
-            applied.extend(states.iter().map(|&(group, index, _)| (id, group, index)));
+            progress.applied.extend(states.iter().map(|&(group, index, _)| (id, group, index)));
+            progress.copies.extend(host.machine().map(Machine::copies_digest));
             self.watch.see_states(id, states);
         }
-        if applied != self.watch.applied {
-            (self.watch.applied, self.watch.applied_at) = (applied, self.now);
+        if progress != self.watch.progress {
+            (self.watch.progress, self.watch.progress_at) = (progress, self.now);
         }
         let mut watch = std::mem::take(&mut self.watch);
         watch.see_roster(self.roster());
@@ -132,9 +140,10 @@ impl World {
         self.watch.check()
     }
 
-    /// Returns a time since which no replica has applied an entry. It is late by at most the time between two checks.
-    pub(super) fn last_applied_at(&mut self) -> Result<Time, Violation> {
-        self.check_tree().map(|()| self.watch.applied_at)
+    /// Returns a time since which no entry has been applied and no copy has changed. It is late by at most the time between
+    /// two checks.
+    pub(super) fn last_progress_at(&mut self) -> Result<Time, Violation> {
+        self.check_tree().map(|()| self.watch.progress_at)
     }
 
     /// The nodes of the true tree, as of the last [`World::check_tree`]. Those on their way are left out.
