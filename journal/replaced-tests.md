@@ -568,8 +568,10 @@ Another reader found it as strict, and saw it fail without the pause between loo
 
 `the_puts_of_a_failed_import_do_not_undo_its_repeat_after_the_64th_recovery` failed once on a busy computer, because the machine that it meant to spare was one of the two that it had killed.
 It moved depot 99's leaf without waiting for the split that parts it from depot 17. It now waits for that split. Its faults and assertions are unchanged.
+A second reader found it as strict. The wait comes before any fault, and fails the test if the split never happens. Without the rule of bug 32 in `Sessions::admit`, the test failed in three runs of three, with the key back at its first line.
 
 ## The simulator's last reading of a healed cluster (bug 90)
 
-`World::settle` failed a cluster that had settled 13 s before the deadline, because a node had moved during a reading that ended after it. It now reads the replicas once more in that case, and accepts the result only if none has applied an entry since the deadline.
-The deadline and the demands are the same. [The bug's file](bug-90-reading-outlasts-the-deadline.md) has the details. No second reader has checked this change yet.
+`World::settle` failed a cluster that had settled 13 s before the deadline, because a node had moved during a reading that ended after it. It now reads the replicas once more in that case, and accepts the result only if no entry has been applied and no copy has changed since the deadline, and no work is left.
+A second reader confirmed that the check was at fault and not the store, but found the first version of the change **weaker** than the old check. It passed a follower that never caught up, and copies that converged after the deadline.
+That reader added the conditions on copies and on work left, which can only turn a pass into a failure. [The bug's file](bug-90-reading-outlasts-the-deadline.md) has the details.
