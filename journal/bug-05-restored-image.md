@@ -53,7 +53,14 @@ then read this one from its socket, and confirmed it to an image of the owner. A
 `a_holder_takes_no_token_that_arrived_while_it_was_paused` read the old value without that. A token that the network delays for longer is the case of a holder that was cut off, which remains.
 
 Another reader got the old value past that second too. The holder woke, ticked once, and was paused again for two seconds before it read its socket. Only time in which the holder runs now counts
-(`a_holder_takes_no_such_token_if_it_is_paused_again_before_it_reads_it`). Nobody else has read that change.
+(`a_holder_takes_no_such_token_if_it_is_paused_again_before_it_reads_it`).
+
+An independent reader confirmed that this test fails without that change, and then got the old value past it. Each further pause still counted for 200 ms, so repeated pauses, with one tick between them, used up the second.
+A gap of more than 200 ms between ticks now counts for nothing (`a_holder_takes_no_such_token_however_often_it_is_paused_again`). The cost is that a holder which has woken takes no token while every tick is that late, so its
+owner's reboot may need `vouch`. That repair has had no second reader.
+
+No count of time closes the gap. Shorter pauses, or a network that delays the token, still get it past the second, as `known_05_a_holder_takes_a_token_that_it_reads_after_a_second_of_ticks` shows. It is expected to fail.
+A fix is left to try: the token's message could repeat a number that the holder draws anew after each long pause, which changes the protocol.
 
 ## Tests that changed
 

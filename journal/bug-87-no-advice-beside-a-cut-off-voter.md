@@ -28,3 +28,15 @@ Both tests of `crates/sim/tests/cut_off_witness.rs` fail without the fix. The se
 ## Cost
 
 A replica's status has one more field, so `status` and the nodes must be of the same build. For a moment after a partition or a pause ends, `status` may still ask for a word that is no longer needed.
+
+## Last reading
+
+An independent reader confirmed that both tests fail without the fix, and found two runs in which following the new advice forked a group's history. Both are repaired, and have tests in `cut_off_witness.rs` that failed before.
+
+- The member that was cut off held the token of a clean stop. `status` asked for a word for the owner, which was true of its disk, and did not say that it also attests that the holder is down. The holder went on giving out
+  the owner's last report, which later proved a single image of the third machine. `status` now withholds the command, and says to mend the network or restart the holder
+  (`no_word_is_asked_for_while_a_cut_off_holder_speaks_for_the_machine`). It cannot do so for a holder that it does not reach, of which the guide to operations now warns.
+- A deposed leader's long log of an old term passed for one with the entry that the witness had applied, if the witness also had an entry that it had not applied. So `status` asked for a word for an image that it could have
+  known to be old. It now compares terms too (`a_long_log_of_an_old_term_does_not_hide_an_image`).
+
+A replica's status has two more fields for these repairs, which have had no second reader. A witness that has logged a write, and never heard that it was committed, still shows nothing. Then only the operator's word protects that write.

@@ -283,9 +283,13 @@ pub struct ReplicaStatus {
     pub has_forked_mate: bool,
     /// The other voters that its machine does not hear. `None` if that has only just started, and cannot tell yet.
     pub silent_voters: Option<Vec<MachineId>>,
+    /// The members that left their tokens with it as they stopped, and have not come back to it with them.
+    pub holds_tokens_of: Vec<MachineId>,
     pub voters: Vec<MachineId>,
     pub learners: Vec<MachineId>,
     pub applied: Index,
+    /// The term of the last entry that it has applied.
+    pub applied_term: Term,
     /// The last entry of its log.
     pub last_logged: Position,
     /// How its log ends, if its group has been removed.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use rightlink_census::diagnosis::{Advice, advice, problems};
 use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::roster::FIRST_GROUP;
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, Fault, Injury, Setup, World};
 use rightlink_wire::{Op, Write};
@@ -86,4 +87,95 @@ fn no_word_is_asked_for_an_image_that_the_witness_shows_to_be_old() -> Result {
         world.check_history()?;
     }
     Ok(())
+}
+
+/// The laggard led before, and logged much that was never committed. The witness has an entry that it has not applied.
+#[test]
+fn a_long_log_of_an_old_term_does_not_hide_an_image() -> Result {
+    let mut world = cluster()?;
+    let laggard = world.leader_of(FIRST_GROUP).expect("it has just written");
+    world.inject(Fault::Isolate(laggard))?;
+    log_in_vain(&mut world, laggard, 20)?;
+    world.run_for(3 * SECOND)?;
+    let witness = world.leader_of(FIRST_GROUP).expect("the other two have elected one");
+    let restored =
+        world.machines().into_iter().find(|id| ![laggard, witness].contains(id)).expect("of three");
+    world.inject(Fault::Backup(restored))?;
+    assert!(is_written(&mut world, &[restored, witness])?);
+    world.inject(Fault::Reconnect)?;
+    world.inject(Fault::Isolate(witness))?;
+    world.inject(Fault::Crash(restored, Crash::PowerCut))?;
+    log_in_vain(&mut world, witness, 1)?;
+    world.inject(Fault::Injure(restored, Injury::RestoreWithWatermark))?;
+    world.inject(Fault::Restart(restored))?;
+    world.run_for(5 * SECOND)?;
+
+    let said = problems(&world.status(World::run_for)?).join("\n");
+    follow_advice(&mut world)?;
+    read(&mut world, &[restored, laggard])?;
+    world.check_history()?;
+    assert!(said.contains(&format!("Do not vouch for {restored}.")), "{said}");
+    Ok(())
+}
+
+/// The word would be true of the disk. But the holder would go on giving out the owner's last report, and that would prove
+/// an image of the third machine.
+#[test]
+fn no_word_is_asked_for_while_a_cut_off_holder_speaks_for_the_machine() -> Result {
+    for [owner, holder, third] in CASTS {
+        let mut world = cluster()?;
+        world.inject(Fault::Crash(third, Crash::Kill))?;
+        world.run_for(2 * SECOND)?;
+        world.stop(&[owner])?;
+        world.inject(Fault::Crash(owner, Crash::PowerCut))?;
+        world.inject(Fault::Isolate(holder))?;
+        world.inject(Fault::Backup(third))?;
+        world.inject(Fault::Restart(third))?;
+        world.inject(Fault::Restart(owner))?;
+        world.run_for(5 * SECOND)?;
+
+        let said = problems(&world.status(World::run_for)?).join("\n");
+        if !follow_advice(&mut world)? {
+            assert!(said.contains(&format!("restart `rightlink node` on {holder}")), "{said}");
+            world.inject(Fault::Crash(holder, Crash::Kill))?;
+            world.inject(Fault::Restart(holder))?;
+            world.run_for(5 * SECOND)?;
+            assert!(follow_advice(&mut world)?);
+        }
+        assert!(is_written(&mut world, &[owner, third])?);
+
+        world.inject(Fault::Crash(third, Crash::PowerCut))?;
+        world.inject(Fault::Injure(third, Injury::RestoreWithWatermark))?;
+        world.inject(Fault::Reconnect)?;
+        world.inject(Fault::Isolate(owner))?;
+        world.inject(Fault::Restart(third))?;
+        world.run_for(5 * SECOND)?;
+        read(&mut world, &[holder, third])?;
+        world.check_history()?;
+    }
+    Ok(())
+}
+
+/// Has a leader that was just cut off log writes of another key, each in an entry of its own.
+fn log_in_vain(world: &mut World, leader: MachineId, writes: usize) -> Result {
+    for n in 0..writes {
+        let client = world.add_client(ClientKind::Local(leader));
+        let write = Write::Put { key: "other".into(), value: format!("{leader} {n}").into() };
+        world.call(client, Op::Write { id: None, write }, Duration::from_millis(10))?;
+    }
+    Ok(())
+}
+
+fn read(world: &mut World, through: &[MachineId]) -> Result {
+    let client = world.add_client(ClientKind::Smart(through.into()));
+    world.call(client, Op::Get { key: "key".into() }, 3 * SECOND).map(drop)
+}
+
+/// Gives the word that `status` asks for, and returns whether it asked for one.
+fn follow_advice(world: &mut World) -> Result<bool> {
+    let advice = advice(&world.status(World::run_for)?);
+    let Some(Advice::Vouch { machines }) = advice.first() else { return Ok(false) };
+    machines.iter().for_each(|&machine| world.tell(machine, &AdminRequest::Vouch));
+    world.run_for(3 * SECOND)?;
+    Ok(true)
 }

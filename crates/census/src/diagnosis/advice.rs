@@ -53,8 +53,9 @@ pub fn advice(census: &Census) -> Vec<Advice> {
             Remedy::AcceptLoss => lost.push(group),
         }
     }
-    let suspects = partition::suspects(census);
-    vouchable.retain(|machine| !suspects.contains(machine));
+    let mut withheld = partition::suspects(census);
+    withheld.extend(partition::owners_and_cut_off_holders(census).into_iter().map(|(owner, _)| owner));
+    vouchable.retain(|machine| !withheld.contains(machine));
     let down = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::Down));
     let down: Vec<_> = down.map(|(&machine, _)| machine).collect();
     // The word for a disk is also one for its machine's roster, and one machine's proof of that reaches all the others.

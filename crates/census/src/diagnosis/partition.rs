@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rightlink_protocol::MachineId;
-use rightlink_protocol::admin::{ProofStatus, ReplicaStatus};
+use rightlink_protocol::admin::{Position, ProofStatus, ReplicaStatus};
 
 use super::addresses;
 use crate::{Census, Group};
@@ -68,11 +68,40 @@ pub fn suspects(census: &Census) -> BTreeSet<MachineId> {
 
 fn lacks_applied_entry(replica: &ReplicaStatus, witness: &ReplicaStatus) -> bool {
     replica.last_logged.index < witness.applied
-        || (!witness.has_unapplied && replica.last_logged < witness.last_logged)
+        || replica.last_logged < Position { term: witness.applied_term, index: witness.applied }
 }
 
 fn lacks_election(replica: &ReplicaStatus, witness: &ReplicaStatus) -> bool {
     replica.term < if witness.leader.is_some() { witness.term } else { witness.last_logged.term }
+}
+
+/// Each unproven machine whose token is with a holder that does not hear it, and that holder.
+///
+/// If the owner went on by an operator's word, the holder would not learn of it. It would still confirm the token and give out
+/// the owner's last report, either of which could prove an old disk.
+pub fn owners_and_cut_off_holders(census: &Census) -> BTreeSet<(MachineId, MachineId)> {
+    let mut pairs = BTreeSet::new();
+    for group in census.groups() {
+        for &(owner, _) in group.replicas.iter().filter(|(_, replica)| replica.proof != ProofStatus::Proven) {
+            let holders = group.replicas.iter().filter(|(_, replica)| {
+                replica.holds_tokens_of.contains(&owner)
+                    && replica.silent_voters.as_ref().is_some_and(|silent| silent.contains(&owner))
+            });
+            pairs.extend(holders.map(|&(holder, _)| (owner, holder)));
+        }
+    }
+    pairs
+}
+
+/// Says why no word is asked for those owners yet.
+pub fn cut_off_holders(census: &Census) -> impl Iterator<Item = String> {
+    owners_and_cut_off_holders(census).into_iter().map(|(owner, holder)| {
+        let (owner, holder) = (census.address(owner), census.address(holder));
+        format!(
+            "Do not vouch for {owner} yet. {holder} holds the token of its clean stop, and does not hear it. Mend the network, \
+             or restart `rightlink node` on {holder}, so that it forgets the token, and run `status` again."
+        )
+    })
 }
 
 /// Says why no word is asked for the [`suspects`].

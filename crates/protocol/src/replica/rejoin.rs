@@ -195,6 +195,11 @@ impl Proof {
         found.or(self.departure.as_ref().map(|departure| departure.token))
     }
 
+    /// The members for which this replica holds a token that they have not come back with.
+    pub fn holds_tokens_of(&self) -> Vec<MachineId> {
+        self.deposits.awaited_owners()
+    }
+
     /// Ends a proven replica's part in its group with a token, if it will need one to return.
     pub fn leave_token(&mut self, roll_call: RollCall, core: &mut Core, env: &mut Env) {
         if self.ability() == Ability::Proven {

@@ -41,7 +41,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// For this long after such a pause, a holder takes no token, since the message may have waited throughout the pause. An owner that
 /// is stopping now sends its token again, and waits for longer than this.
 const TIME_TO_READ_BACKLOG: Duration = Duration::from_secs(1);
-/// A gap between ticks counts toward that time for no more than this, since a holder that is paused again reads nothing.
+/// A longer gap between ticks does not count toward that time, since a holder that is paused again reads nothing.
 const LONGEST_TICK: Duration = Duration::from_millis(200);
 
 /// What a clean stop writes to the disk, for one group.
@@ -196,7 +196,9 @@ impl Deposits {
     /// Forgets every token after a long pause, as a restart would. Call this on each tick, and before any other method.
     pub fn note_time(&mut self, now: Time) {
         let gap = now - std::mem::replace(&mut self.last_ran_at, now);
-        self.backlog_time = self.backlog_time.saturating_sub(gap.min(LONGEST_TICK));
+        if gap <= LONGEST_TICK {
+            self.backlog_time = self.backlog_time.saturating_sub(gap);
+        }
         if gap >= LONGEST_PAUSE && !planted!(PausedHolderKeepsToken) {
             self.by_owner.clear();
             self.backlog_time = TIME_TO_READ_BACKLOG;
@@ -233,6 +235,11 @@ impl Deposits {
     /// The token that the present incarnation of `owner` may use.
     pub fn reserved_for(&self, owner: MachineId) -> Option<Token> {
         self.by_owner.get(&owner).filter(|deposit| deposit.report.is_none()).map(|deposit| deposit.token)
+    }
+
+    /// The owners whose tokens are not spent, as far as the holder has heard.
+    pub fn awaited_owners(&self) -> Vec<MachineId> {
+        self.by_owner.iter().filter(|(_, deposit)| !deposit.was_shown).map(|(&owner, _)| owner).collect()
     }
 
     /// The last reports of the members that are still stopped.

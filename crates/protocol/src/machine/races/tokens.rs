@@ -73,6 +73,35 @@ fn a_holder_takes_no_such_token_if_it_is_paused_again_before_it_reads_it() {
     });
 }
 
+/// The holder ticks once between pauses, so it has run for a few milliseconds when it reads the token.
+#[test]
+fn a_holder_takes_no_such_token_however_often_it_is_paused_again() {
+    meet_image_after_waking(|trio, holder, owner| {
+        trio.suspend(owner);
+        for _ in 0..10 {
+            trio.run_ms(1);
+            let paused = trio.replace_by_image(holder);
+            trio.wake(holder, paused, Duration::from_secs(2));
+        }
+        trio.resume(owner);
+    });
+}
+
+/// Expected to fail (bug 5). Pauses this short pass for the time between ticks, so the token seems to have been sent just now.
+#[test]
+#[should_panic(expected = "old")]
+fn known_05_a_holder_takes_a_token_that_it_reads_after_a_second_of_ticks() {
+    meet_image_after_waking(|trio, holder, owner| {
+        trio.suspend(owner);
+        for _ in 0..10 {
+            trio.run_ms(1);
+            let paused = trio.replace_by_image(holder);
+            trio.wake(holder, paused, Duration::from_millis(150));
+        }
+        trio.resume(owner);
+    });
+}
+
 fn meet_image_after_waking(before_reading: fn(&mut Trio, MachineId, MachineId)) {
     let mut trio = Trio::new();
     let [holder, owner, absent] = trio.roles();
