@@ -6,6 +6,9 @@ Status: no fix is possible
 
 One member is down, and a second loses power and returns. The group refuses until the first is back or an operator vouches.
 
+A later check of the promises met the same wait with no power cut: a member was stopped cleanly while all were up, and rebooted while another came back on an old disk. Such a stop leaves no token,
+and [no token could help](../docs/correctness.md#two-sound-disks-of-three-serve).
+
 ## Cause
 
 The two that run cannot tell this from [an image that was restored](bug-05-restored-image.md) while the third, which has later writes, is only paused. Both runs leave the same bits on them.
@@ -17,7 +20,7 @@ None by default. With `--trust-watermark` the operator rules out the image, and 
 
 ## Test
 
-`tests/known-issues/64-majority-refuses-after-power-loss.py` is expected to fail, and its control has the flag. `rule9-watermark-any-two-serve` and the seeds hold the flag to D22.
+`tests/known-issues/64-majority-refuses-after-power-loss.py` is expected to fail, and its control has the flag. So is `64-majority-refuses-after-a-clean-reboot.py`, in whose control the stop leaves a token. `rule9-watermark-any-two-serve` and the seeds hold the flag to D22.
 
 ## Cost
 
