@@ -163,5 +163,5 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [86](bug-86-copies-of-queued-requests.md) | Requests that waited in an overloaded machine's queue were sent again | fixed |
 | [87](bug-87-no-advice-beside-a-cut-off-voter.md) | `status` gave no `vouch` while the third member was cut off | fixed |
 | [88](bug-88-searches-keep-asking-a-dead-leader.md) | Searches kept asking a leader that had died just after a pause | fixed |
-| [89](bug-89-queues-that-outlast-the-timeout.md) | Slow machines serve little when their queues outlast the timeout | open |
+| [89](bug-89-queues-that-outlast-the-timeout.md) | Slow machines serve little when their queues outlast the timeout | partly fixed |
 | [90](bug-90-reading-outlasts-the-deadline.md) | The simulator took one node that moved during a long reading for two | fixed |

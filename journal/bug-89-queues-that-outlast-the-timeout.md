@@ -1,6 +1,6 @@
 # Bug 89: slow machines serve little when their queues outlast the timeout
 
-Status: open (partly fixed: the throughput now comes back, but still falls when the overload begins)
+Status: open (partly fixed: the throughput is higher on average, but still falls to almost nothing for long spells)
 
 ## How it showed
 
@@ -18,7 +18,7 @@ What the clients had in flight took about as long to serve as their timeout, and
 
 ## Fix
 
-The limit applies to a silent machine that owes four answers or more, which are enough to probe for it. It lasts until it has not been reached for 5 s.
+The limit applies to a silent machine that owes four answers or more, which are enough to probe for it. It lasts for 5 s after it was last reached while answers were slow.
 
 A machine whose own queue holds requests for a second says so, by `queue_is_full` on its successful responses. If such a response has taken over half its time, the limit begins at once, and allows a third of the timeout.
 A slow disk or link keeps nothing in that queue, so bug 60 does not return.
@@ -37,6 +37,7 @@ These are the operations served per second, in each 4 s of the case above. The c
 ## What is left
 
 The clients have sent all that they may before the first slow answer arrives. So almost nothing is served for 4 to 8 s early in the overload, and the throughput is uneven for half a minute. About 2% of the failures are not clean refusals.
+[Later runs](#an-independent-reading) had longer gaps, and not only at the start.
 
 One run that began the limit at a quarter of the timeout had no such gap. We did not take that, because it would refuse requests whenever a healthy pipeline queues for 1.25 s.
 We suspect that closing a clogged connection lengthens the gap, since a slow machine takes seconds to accept the next, and requests are forwarded meanwhile.
@@ -61,5 +62,27 @@ It refused two requests in five of a cluster that was not overloaded, for as lon
 
 - A caller whose requests wait in a machine's queue for over half their timeout now has some refused unsent, although they might have been served just in time. With the defaults, that is one client that keeps 16,384 in flight to a machine
   that serves under 6,500 a second. A longer timeout or a lower `max_in_flight` avoids it.
+- The limit can outlast an overload by a few seconds, and refuses bursts meanwhile. If answers go on taking over a second and half the timeout, it lasts as long as they do, now even for a caller that pauses between bursts.
 - If a machine dies while its connection is at the limit, new operations for it are refused until the client has found that out.
 - `queue_is_full` has a meaning on a successful response. No format changes, and a client may ignore it.
+
+## An independent reading
+
+A second reader found no way for a write that may take effect to be called refused: the limit refuses only an operation that has never been sent. Both tests fail without the fix, and no older test was loosened.
+But the fix, as first made in `928a64dd`, had a client go on refusing a cluster that could serve it, in four cases. Each now has a test in `client/tests/pressure.rs`, which fails at that commit, and passes before it and with the repair.
+
+- Every burst that reached the limit prolonged it, while a trickle between the bursts kept the measured pace low. Long after an overload, 7,176 of a burst of 10,000 were refused.
+- So it was for bursts with a timeout of 100 ms on a link of 60 ms. Reaching the limit now prolongs it only while answers take a second and a quarter of the timeout.
+- One call with a short timeout in a long queue began a limit for all the others, which had ample time. The limit of a third now spares an operation that has twice the time of the slowest answer.
+- A machine that had once called its queue long was limited for as long as its link was slow, which was bug 60 again. What it says now counts for 5 s.
+
+`a_client_with_mixed_timeouts_is_served_in_full_after_an_overload`, in `crates/sim/tests/goodput.rs`, checks the history of an overload in which a leader may die. It passes with and without the repair.
+
+The reader also ran three real nodes on a core with 40 busy processes, at 40,000 operations a second from eight pipelined clients for 44 s. The builds were debug builds, and the computer was busy. No answer was wrong, and up to 3.4% of the failures were not clean refusals.
+
+| Client | Served a second, in each run | Longest spell under 200 a second |
+|---|---|---|
+| `928a64dd` | 5,987, 2,736, 6,664, 4,733, 2,578 | 20 s, which began after 16 s of good service |
+| With the repair | 2,619, 2,088, 3,258, 3,077, 5,067, 7,261 | The last 24 s of a run |
+
+The mean is 14% lower with the repair, but the runs vary too much to show whether it costs throughput.

@@ -41,6 +41,7 @@ The p99 of the heavy loads and the stall after a freeze vary so much between run
 
 Not measured are the fixes after `4bb2668`, the cost of dispersing a light load over several groups (bug 66), and the failover after a silent cut, since that machine lacked `nft`.
 In an overload, a request that is served now waits behind all that its clients have in flight: 1.6 s in one simulated case, where it waited 25 ms (bug 60).
+The same fix caused [bug 89](bug-89-queues-that-outlast-the-timeout.md), which is only partly fixed. Three overloaded nodes on a crowded core serve 2,100 to 7,300 operations a second, averaged over a run, with spells of almost none. They served a steady 6,800.
 
 ## Availability
 
@@ -56,11 +57,12 @@ These now wait for a machine to return or for an operator, where they used to se
 - Puts to a group with a member whose `--cache-mb` has no room for more leaves (bug 71).
 
 A group that commits nothing for five seconds is refused (bug 55), and a node whose files are removed stops (bug 21). Each node keeps up to 256 MiB of its disk in reserve (bug 62).
+A client whose requests wait in a machine's queue for over half their timeout refuses some unsent, although they might have been served in time. It may also refuse for a few seconds after an overload has ended (bug 89).
 
 ## Formats and interfaces
 
 - The machines' format is 6. **There is no rolling upgrade from `61b4a9f`**: its directories are refused untouched, and its data comes over by [backup and restore](../docs/operations.md#from-format-5-or-earlier).
 - Every node keeps a watermark outside its data directory, and mirrors of three small files inside it.
 - Messages and files changed several times under that number, so the builds between `61b4a9f` and this one cannot share a cluster or a directory with it.
-- The client protocol gained fields, and lost `commit_wait` (bug 60).
+- The client protocol gained fields, and lost `commit_wait` (bug 60). On a successful response, `queue_is_full` now says that the queue is long (bug 89).
 - `bench` exits with 4 if any request failed. A passing fault at a start exits with 1, and no longer with 2. A leap second in a key is refused.

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use rightlink_protocol::Limits;
 use rightlink_protocol::admin::Chore;
 use rightlink_protocol::roster::{FIRST_GROUP, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::load::Load;
-use rightlink_sim::world::{Costs, Crash, DiskHealth, Fault, Setup, World};
+use rightlink_sim::world::{ClientKind, Costs, Crash, DiskHealth, Fault, Setup, World};
+use rightlink_wire::{Op, Write};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -235,4 +237,48 @@ fn overload_does_not_feed_itself_on_slow_cores() -> Result<(), Violation> {
         assert!(report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0, "{reports:#?}");
     }
     world.check_history()
+}
+
+/// The history shows whether a refused write took effect. Afterwards nothing of the client's limit may be left (bug 89).
+#[test]
+fn a_client_with_mixed_timeouts_is_served_in_full_after_an_overload() -> Result<(), Violation> {
+    for (seed, kills_leader) in [(1, false), (2, true)] {
+        let mut world = World::new(Setup { seed, costs: Some(Costs::on_cores(3)), ..Setup::default() });
+        world.await_groups()?;
+        let client = world.add_client(ClientKind::Smart(world.machines()));
+        let mut puts = 0;
+        // Submits pairs of a put and a lookup of its key, and returns how many operations have failed meanwhile.
+        let mut offer = |world: &mut World, pairs: u32, gap: Duration, timeouts: &[Duration]| {
+            for _ in 0..pairs {
+                puts += 1;
+                let (key, timeout) =
+                    (Bytes::from(format!("{:03}", puts % 997)), timeouts[puts % timeouts.len()]);
+                let write = Write::Put { key: key.clone(), value: Bytes::from(puts.to_string()) };
+                world.submit(client, Op::Write { id: None, write }, timeout);
+                world.submit(client, Op::Get { key }, timeout);
+                world.run_for(gap)?;
+            }
+            Ok::<_, Violation>(world.take_all_ended().iter().filter(|end| end.result.is_err()).count())
+        };
+        let (mixed, patient) = ([SECOND / 5, 2 * SECOND, 5 * SECOND, 5 * SECOND], [5 * SECOND]);
+        for machine in world.machines() {
+            world.inject(Fault::Starve(machine, 20))?;
+        }
+        assert!(offer(&mut world, 10_000, SECOND / 500, &mixed)? > 0, "there is no overload");
+        if kills_leader {
+            let leader = world.leader_of(FIRST_GROUP).unwrap();
+            world.inject(Fault::Crash(leader, Crash::Kill))?;
+            offer(&mut world, 2500, SECOND / 500, &mixed)?;
+        }
+        for machine in world.machines() {
+            world.inject(Fault::Starve(machine, 1))?;
+        }
+        for round in 0..6 {
+            let failed = offer(&mut world, 1000, Duration::ZERO, &patient)?
+                + offer(&mut world, 400, SECOND / 100, &patient)?;
+            assert!(round < 3 || failed == 0, "seed {seed}, round {round}: {failed}");
+        }
+        world.check_history()?;
+    }
+    Ok(())
 }

@@ -24,6 +24,8 @@ const MAX_MEASURE: Duration = Duration::from_secs(2);
 const CLOG: Duration = Duration::from_secs(1);
 /// The pace is kept for this long after that, or after the limit was reached, although the queue is short.
 const REFILL: Duration = Duration::from_secs(5);
+/// Reaching the limit prolongs it only while answers take this long, and a quarter of the timeout.
+const SLOW_ANSWER: Duration = Duration::from_secs(1);
 /// A pipeline that has emptied keeps the memory for this many requests.
 const KEPT_CAPACITY: usize = 1024;
 
@@ -54,7 +56,7 @@ struct Pace {
     span: Duration,
     /// The longest that an answer has taken meanwhile. An operation with more time than that has nothing to fear.
     longest_delay: Duration,
-    /// When the machine last said that its own queue is long. Then every operation has something to fear.
+    /// When the machine last said that its own queue is long. For a while, twice that time is needed to fear nothing.
     long_queue_at: Option<Time>,
 }
 
@@ -63,7 +65,9 @@ impl Pipeline {
     pub fn handle_sent(&mut self, now: Time, request: u64, deadline: Time) {
         self.ahead.push_back(Sent { request, at: now, deadline });
         // A queue that is short only because requests are being refused would be refilled at once without the limit.
-        if self.is_too_long_for(deadline - now) {
+        // But if answers are prompt, the pace is only that of what the limit lets through, and must be allowed to end.
+        let time_left = deadline - now;
+        if self.delay >= SLOW_ANSWER.max(time_left / 4) && self.is_too_long_for(time_left) {
             self.keeps_pace_until = now + REFILL;
         }
     }
@@ -87,7 +91,8 @@ impl Pipeline {
             self.pace = Some(Pace { longest_delay: self.delay, ..Pace::default() });
         }
         if is_queue_long && (self.pace.is_some() || self.delay > (deadline - at) / 2) {
-            self.pace.get_or_insert_default().long_queue_at = Some(now);
+            let pace = self.pace.get_or_insert(Pace { longest_delay: self.delay, ..Pace::default() });
+            pace.long_queue_at = Some(now);
         }
     }
 
@@ -117,10 +122,14 @@ impl Pipeline {
 
     /// Whether a new request has reason to fear the queue, and would need too much of its time.
     pub fn is_too_long_for(&self, time_left: Duration) -> bool {
-        let allowed = match &self.pace {
-            Some(Pace { long_queue_at: Some(at), .. }) if self.moved_at < *at + REFILL => time_left / 3,
-            Some(pace) if pace.long_queue_at.is_some() || pace.longest_delay >= time_left => time_left / 2,
-            _ => return false,
+        let Some(pace) = &self.pace else { return false };
+        let is_queue_long = pace.long_queue_at.is_some_and(|at| self.moved_at < at + REFILL);
+        let allowed = if is_queue_long && pace.longest_delay > time_left / 2 {
+            time_left / 3
+        } else if pace.longest_delay >= time_left {
+            time_left / 2
+        } else {
+            return false;
         };
         self.served_in(allowed).is_some_and(|served| self.ahead.len() >= served)
     }

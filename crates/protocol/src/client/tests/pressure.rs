@@ -36,6 +36,7 @@ struct Rig {
     reports_queue: bool,
     max_in_flight: usize,
     network_ms: u64,
+    timeout_ms: u64,
     now_ms: u64,
     /// An operation's tag is the time of its submission.
     router: Router<u64>,
@@ -70,6 +71,7 @@ impl Rig {
             reports_queue: false,
             max_in_flight: MAX_IN_FLIGHT,
             network_ms: 1,
+            timeout_ms: TIMEOUT_MS,
             now_ms: 0,
             router,
             backlog,
@@ -112,13 +114,16 @@ impl Rig {
                 );
             }
             for _ in 0..count((self.router.in_flight() + self.backlog.len()) as u64) {
-                self.backlog.push(now, at(self.now_ms + TIMEOUT_MS), self.now_ms);
+                self.backlog.push(now, at(self.now_ms + self.timeout_ms), self.now_ms);
             }
             while let Some(turn) = self.backlog.next(now, self.router.in_flight(), self.max_in_flight) {
                 match turn {
-                    Turn::Send(began) => {
-                        self.router.submit(now, Op::Get { key: "k".into() }, at(began + TIMEOUT_MS), began)
-                    }
+                    Turn::Send(began) => self.router.submit(
+                        now,
+                        Op::Get { key: "k".into() },
+                        at(began + self.timeout_ms),
+                        began,
+                    ),
                     Turn::Refuse(began) => self.record.refused.push(self.now_ms - began),
                 }
             }
@@ -447,4 +452,55 @@ fn a_burst_that_meets_a_stall_is_served_if_there_is_still_time() {
         backlog.handle_served(at(ms), 1);
         assert_eq!(backlog.next(at(ms), 0, 1), Some(Turn::Send(call)));
     }
+}
+
+/// Between the bursts the connection is always busy with a trickle, so its pace is that of the trickle (bug 89).
+#[test]
+fn bursts_are_not_refused_for_good_after_an_overload() {
+    let mut rig = Rig { capacity: 1, ..Rig::warm() };
+    rig.offer(10, 20_000);
+    rig.capacity = 10 * CAPACITY;
+    for round in 0..15 {
+        let records = [rig.offer(10_000, 1), rig.offer(1, 4000)];
+        let refused: usize = records.iter().map(|record| record.refused.len()).sum();
+        assert!(round < 3 || refused == 0, "round {round}: {refused}");
+    }
+}
+
+/// The link takes over half of these callers' time, so any limit that outlasts the overload keeps shrinking (bug 89).
+#[test]
+fn nor_are_those_of_hasty_callers_on_a_slow_link() {
+    let mut rig = Rig { timeout_ms: 100, network_ms: 60, capacity: 1, ..Rig::warm() };
+    rig.offer(2, 5000);
+    rig.capacity = CAPACITY;
+    for round in 0..100 {
+        let records = [rig.offer(100, 1), rig.offer(0, 200)];
+        let served: usize = records.iter().map(|record| record.served.len()).sum();
+        assert!(round < 50 || served == 100, "round {round}: {served}");
+    }
+}
+
+/// The queue takes 2.25 s, which is over half the time of one call, and under half that of all the others (bug 89).
+#[test]
+fn a_hasty_call_in_a_long_queue_gets_no_other_call_refused() {
+    let mut rig = Rig { capacity: 4, reports_queue: true, ..Rig::warm() };
+    rig.run(5000, |unfinished| 9000 - unfinished);
+    rig.router.submit(at(rig.now_ms), Op::Get { key: "k".into() }, at(rig.now_ms + 3000), HASTY);
+    let record = rig.run(20_000, |unfinished| 9000_u64.saturating_sub(unfinished));
+    assert_eq!((record.refused.len(), record.timed_out), (0, 0));
+}
+
+/// The machine's queue is long only just after the stall, and no answer misses its deadline (bugs 60 and 89).
+#[test]
+fn a_stall_behind_a_slow_link_is_not_held_against_it_for_good() {
+    let mut rig = Rig { capacity: 2, network_ms: 3000, reports_queue: true, ..Rig::warm() };
+    rig.offer(1, 5000);
+    rig.capacity = 0;
+    rig.offer(1, 1500);
+    rig.capacity = 1;
+    rig.offer(1, 3500);
+    rig.capacity = CAPACITY;
+    rig.offer(1, 30_000);
+    let after = rig.offer(1, 10_000);
+    assert_eq!((after.refused.len(), after.timed_out), (0, 0));
 }
