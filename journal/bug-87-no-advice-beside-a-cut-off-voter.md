@@ -29,7 +29,7 @@ Both tests of `crates/sim/tests/cut_off_witness.rs` fail without the fix. The se
 
 A replica's status has one more field, so `status` and the nodes must be of the same build. For a moment after a partition or a pause ends, `status` may still ask for a word that is no longer needed.
 
-## Last reading
+## Second reading
 
 An independent reader confirmed that both tests fail without the fix, and found two runs in which following the new advice forked a group's history. Both are repaired, and have tests in `cut_off_witness.rs` that failed before.
 
@@ -39,4 +39,14 @@ An independent reader confirmed that both tests fail without the fix, and found 
 - A deposed leader's long log of an old term passed for one with the entry that the witness had applied, if the witness also had an entry that it had not applied. So `status` asked for a word for an image that it could have
   known to be old. It now compares terms too (`a_long_log_of_an_old_term_does_not_hide_an_image`).
 
-A replica's status has two more fields for these repairs, which have had no second reader. A witness that has logged a write, and never heard that it was committed, still shows nothing. Then only the operator's word protects that write.
+A replica's status has two more fields for these repairs. A witness that has logged a write, and never heard that it was committed, still shows nothing. Then only the operator's word protects that write.
+
+## Reading of those two repairs
+
+Another reader confirmed that both new tests fork a history without the repairs. That reader found no further fork, no sound cluster whose disks are called old, and no case with no way forward: mending the network ends the wait,
+and so does a word after the holder's restart, clean or not. The advice had two faults, which are repaired, with tests that failed before. These two changes only take advice away, and have had no second reader.
+
+- With the owner's word withheld, `status` still gave a command for the third machine or its roster, which could make no majority. It now asks for no word for a group unless those that it may ask for suffice
+  (`no_word_is_asked_for_that_is_useless_without_a_withheld_one`).
+- It said "Do not vouch yet", and to restart the holder, where no word could follow: for an empty disk, for one that the line before called old, and for an owner that was itself cut off while the holder's groups served
+  (`no_restart_of_the_holder_is_asked_for_unless_a_word_would_follow`).

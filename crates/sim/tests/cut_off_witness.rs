@@ -156,6 +156,72 @@ fn no_word_is_asked_for_while_a_cut_off_holder_speaks_for_the_machine() -> Resul
     Ok(())
 }
 
+/// Only both words together would make a majority, so the one that is not withheld would change nothing.
+#[test]
+fn no_word_is_asked_for_that_is_useless_without_a_withheld_one() -> Result {
+    for crash in [Crash::Kill, Crash::PowerCut] {
+        for cast @ [owner, holder, third] in CASTS {
+            let mut world = reboot_beside_partition(cast, crash, None, holder)?;
+            assert_eq!(advice(&world.status(World::run_for)?), []);
+
+            world.inject(Fault::Crash(holder, Crash::Kill))?;
+            world.inject(Fault::Restart(holder))?;
+            world.run_for(5 * SECOND)?;
+            assert!(follow_advice(&mut world)?);
+            assert!(is_written(&mut world, &[owner, third])?);
+            world.check_history()?;
+        }
+    }
+    Ok(())
+}
+
+/// No word can follow for an old or an empty disk. If the owner is the one cut off, the restart would stop a group that serves.
+#[test]
+fn no_restart_of_the_holder_is_asked_for_unless_a_word_would_follow() -> Result {
+    let mut needless = Vec::new();
+    for cast @ [owner, holder, _] in CASTS {
+        for (injury, cut_off) in
+            [(Some(Injury::RestoreWithWatermark), holder), (Some(Injury::Wipe), holder), (None, owner)]
+        {
+            let mut world = reboot_beside_partition(cast, Crash::Kill, injury, cut_off)?;
+            let said = problems(&world.status(World::run_for)?).join("\n");
+            if said.contains("restart `rightlink node`") {
+                needless.push((owner, injury));
+            }
+            world.heal();
+            world.run_for(5 * SECOND)?;
+            assert!(is_written(&mut world, &cast)?);
+            world.check_history()?;
+        }
+    }
+    assert!(needless.is_empty(), "{needless:?}");
+    Ok(())
+}
+
+/// The owner stops cleanly while the third machine is down. Both return after one machine has been cut off.
+fn reboot_beside_partition(
+    [owner, holder, third]: [MachineId; 3],
+    crash_of_third: Crash,
+    injury_of_owner: Option<Injury>,
+    cut_off: MachineId,
+) -> Result<World> {
+    let mut world = cluster()?;
+    world.inject(Fault::Crash(third, crash_of_third))?;
+    world.run_for(2 * SECOND)?;
+    world.inject(Fault::Backup(owner))?;
+    assert!(is_written(&mut world, &[owner, holder])?);
+    world.stop(&[owner])?;
+    world.inject(Fault::Crash(owner, Crash::PowerCut))?;
+    if let Some(injury) = injury_of_owner {
+        world.inject(Fault::Injure(owner, injury))?;
+    }
+    world.inject(Fault::Isolate(cut_off))?;
+    world.inject(Fault::Restart(third))?;
+    world.inject(Fault::Restart(owner))?;
+    world.run_for(5 * SECOND)?;
+    Ok(world)
+}
+
 /// Has a leader that was just cut off log writes of another key, each in an entry of its own.
 fn log_in_vain(world: &mut World, leader: MachineId, writes: usize) -> Result {
     for n in 0..writes {

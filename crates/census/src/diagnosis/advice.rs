@@ -42,20 +42,22 @@ pub enum Advice {
 /// It depends only on the present state of the cluster. So after a command that was run only in part, it asks for the rest.
 pub fn advice(census: &Census) -> Vec<Advice> {
     let stopped = stopped_groups(census);
+    let mut withheld = partition::suspects(census);
+    withheld.extend(partition::owners_and_cut_off_holders(census).into_iter().map(|(owner, _)| owner));
     let (mut vouchable, mut all_unsure, mut lost) = (BTreeSet::new(), Vec::new(), Vec::new());
     for group in &stopped {
         match Remedy::of(group, census) {
             Remedy::Wait => {}
-            Remedy::Vouch { disks, unsure } => {
-                vouchable.extend(disks);
-                all_unsure.extend(unsure);
+            Remedy::Vouch { mut disks, disks_needed, unsure } => {
+                disks.retain(|machine| !withheld.contains(machine));
+                if disks.len() >= disks_needed {
+                    vouchable.extend(disks);
+                    all_unsure.extend(unsure);
+                }
             }
             Remedy::AcceptLoss => lost.push(group),
         }
     }
-    let mut withheld = partition::suspects(census);
-    withheld.extend(partition::owners_and_cut_off_holders(census).into_iter().map(|(owner, _)| owner));
-    vouchable.retain(|machine| !withheld.contains(machine));
     let down = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::Down));
     let down: Vec<_> = down.map(|(&machine, _)| machine).collect();
     // The word for a disk is also one for its machine's roster, and one machine's proof of that reaches all the others.
@@ -73,6 +75,12 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     [vouch, loss, spare, delete, restart].into_iter().flatten().collect()
 }
 
+/// Whether a word for this machine's disk would help a stopped group, if it were not withheld.
+pub(super) fn needs_word(census: &Census, machine: MachineId) -> bool {
+    let mut remedies = stopped_groups(census).into_iter().map(|group| Remedy::of(&group, census));
+    remedies.any(|remedy| matches!(remedy, Remedy::Vouch { disks, .. } if disks.contains(&machine)))
+}
+
 /// The groups that take no writes: those with no leader, and those whose leader could commit only with a hung disk.
 pub fn stopped_groups(census: &Census) -> Vec<Group<'_>> {
     let needs_hung_disk = |group: &Group| {
@@ -87,7 +95,8 @@ enum Remedy {
     /// Enough of its voters count already, or will without help.
     Wait,
     /// These disks need an operator's word, or these machines proof that they have missed no recovery, or both.
-    Vouch { disks: Vec<MachineId>, unsure: Vec<MachineId> },
+    /// A word for fewer than `disks_needed` of the disks makes no majority.
+    Vouch { disks: Vec<MachineId>, disks_needed: usize, unsure: Vec<MachineId> },
     /// Too few of its voters still have their data.
     AcceptLoss,
 }
@@ -122,9 +131,9 @@ impl Remedy {
         if unaided >= group.majority() {
             Remedy::Wait
         } else if unaided + unsure.len() >= group.majority() {
-            Remedy::Vouch { disks: Vec::new(), unsure }
+            Remedy::Vouch { disks: Vec::new(), disks_needed: 0, unsure }
         } else if unaided + unsure.len() + disks.len() >= group.majority() {
-            Remedy::Vouch { disks, unsure }
+            Remedy::Vouch { disks, disks_needed: group.majority() - unaided - unsure.len(), unsure }
         } else {
             Remedy::AcceptLoss
         }

@@ -93,9 +93,14 @@ pub fn owners_and_cut_off_holders(census: &Census) -> BTreeSet<(MachineId, Machi
     pairs
 }
 
-/// Says why no word is asked for those owners yet.
-pub fn cut_off_holders(census: &Census) -> impl Iterator<Item = String> {
-    owners_and_cut_off_holders(census).into_iter().map(|(owner, holder)| {
+/// Says why no word is asked for those owners yet. It leaves out any for which none would be asked after the holder's restart.
+pub fn cut_off_holders(
+    census: &Census,
+    needs_word: impl Fn(MachineId) -> bool,
+) -> impl Iterator<Item = String> {
+    let mut pairs = owners_and_cut_off_holders(census);
+    pairs.retain(|&(owner, _)| needs_word(owner) && !suspects(census).contains(&owner));
+    pairs.into_iter().map(|(owner, holder)| {
         let (owner, holder) = (census.address(owner), census.address(holder));
         format!(
             "Do not vouch for {owner} yet. {holder} holds the token of its clean stop, and does not hear it. Mend the network, \
