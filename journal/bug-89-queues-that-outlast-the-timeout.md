@@ -1,6 +1,6 @@
 # Bug 89: slow machines serve little when their queues outlast the timeout
 
-Status: open (partly fixed: the throughput is higher on average, but still falls to almost nothing for long spells)
+Status: open (partly fixed: the throughput is higher on average, but still falls to almost nothing for long spells, and the client's limit can outlast the overload)
 
 ## How it showed
 
@@ -62,7 +62,8 @@ It refused two requests in five of a cluster that was not overloaded, for as lon
 
 - A caller whose requests wait in a machine's queue for over half their timeout now has some refused unsent, although they might have been served just in time. With the defaults, that is one client that keeps 16,384 in flight to a machine
   that serves under 6,500 a second. A longer timeout or a lower `max_in_flight` avoids it.
-- The limit can outlast an overload by a few seconds, and refuses bursts meanwhile. If answers go on taking over a second and half the timeout, it lasts as long as they do, now even for a caller that pauses between bursts.
+- The limit can outlast an overload by a few seconds, or until an idle client's next burst, and refuses bursts meanwhile. If answers go on taking over a second and half the timeout, it lasts as long as they do,
+  now even for a caller that pauses between bursts. [Such a caller may have almost nothing served](#a-reading-of-the-repair).
 - If a machine dies while its connection is at the limit, new operations for it are refused until the client has found that out.
 - `queue_is_full` has a meaning on a successful response. No format changes, and a client may ignore it.
 
@@ -86,3 +87,40 @@ The reader also ran three real nodes on a core with 40 busy processes, at 40,000
 | With the repair | 2,619, 2,088, 3,258, 3,077, 5,067, 7,261 | The last 24 s of a run |
 
 The mean is 14% lower with the repair, but the runs vary too much to show whether it costs throughput.
+
+## A reading of the repair
+
+A third reader tried to break `f96e5978`, and compared it with the client before the fix, `7ea64a33`. All figures below come from the model of one machine in `client/tests/pressure.rs`, and none from real nodes.
+
+The four tests of the repair fail with the client of `928a64dd`, and the two tests of the fix fail with that of `7ea64a33`.
+The reader found no way for a write that may take effect to be called refused: the limit is consulted in one place, for an operation that has had no attempt.
+
+But **the client can still refuse a machine that could serve it.** Each case follows an overload in which answers missed their deadlines, and has a test named `known_89_*` in that file, which is expected to fail.
+
+| After the overload | Served | Before the fix |
+|---|---|---|
+| The client is idle for a minute or an hour, and then sends a burst on a fast link. Only an answer ends the limit. | 3,907 of 10,000, and all of each later burst | All |
+| A burst comes every 10 s, and a round trip takes 2.75 s of a timeout of 5 s. Each burst renews the limit. | 842 of the thirtieth burst of 4,000 | All |
+| The same, with 1.1 s of 2 s. The first answer to each burst makes the rest look clogged, so the connection is closed. Writes would end as unknown. | 1 of the thirtieth burst of 4,000 | All |
+| The load is steady, and a round trip takes 110 ms of 200 ms. | About 440 of 8,000 after 44 s, and fewer later | The same after 44 s |
+| A stalled range gets 1,000 requests a second, which the machine holds for all their time. A healthy range on that connection gets one in 3 s. | None of the healthy range's ten, in the second half of a minute | The same, with another timeout |
+
+The second and third cases end when the link is fast again, which `what_a_slow_link_has_kept_of_the_limit_ends_with_it` checks. A stall can begin the fourth too: on a link of 3 s with a timeout of 5 s, a stall of 2.5 s
+left a third of a steady load refused two minutes later, and a quarter before the fix.
+
+The last case showed in one of 36 combinations of timeout, overload and load, with either client. If answers for the stalled range came after their deadlines, it showed once more, with the new client alone.
+A real machine should end it within seconds, since it then [refuses such a range at once](../docs/correctness.md#a-group-without-a-majority-refuses-and-the-others-keep-serving). We have not tried that.
+
+The reader also ran 288 combinations: timeouts from 0.2 to 5 s, round trips of 1 ms, 20 ms, 30% and 55% of the timeout, three overloads and four shapes of load. This is how many still had failures 44 s or more after the overload.
+
+| Round trip | With both clients | Only before the fix | Only now |
+|---|---|---|---|
+| 1 or 20 ms | 0 | 0 | 0 |
+| 30% of the timeout | 12 | 6 | 0 |
+| 55% of the timeout | 27 | 10 | 8 |
+
+**The fix stays.** Its new lasting faults need a round trip of over a second and over half the timeout, where the older client often failed too. This bug needs only an overload of slow machines, with the default settings.
+The gain is modest, and on real nodes it rests on the noisy runs above, of which only one is without the fix.
+
+The lasting faults have one cause. The pace is measured from what the limit lets through, so the client cannot tell a slow answer from a queue. A further condition is unlikely to cure that.
+A cure would have to subtract the round trip of an empty queue, or test now and then whether a higher limit serves more.

@@ -17,6 +17,8 @@ const MAX_IN_FLIGHT: usize = 16 * 1024;
 const TIGHT_LIMIT: usize = 50 * CAPACITY as usize;
 /// The tag of an operation that is left out of the record.
 const HASTY: u64 = u64::MAX;
+/// The machine holds a lookup of this key, outside its queue, for all the time that the request has. Then it refuses it.
+const STALLED_KEY: &str = "stalled";
 
 fn at(ms: u64) -> Time {
     Time::from_micros(1000 * ms)
@@ -43,6 +45,8 @@ struct Rig {
     backlog: Backlog<u64>,
     queue: VecDeque<(ConnectionId, u64)>,
     answers: VecDeque<(u64, ConnectionId, u64)>,
+    /// The lookups of [`STALLED_KEY`], each with the time of its refusal.
+    held: VecDeque<(Time, ConnectionId, u64)>,
     record: Record,
 }
 
@@ -77,10 +81,23 @@ impl Rig {
             backlog,
             queue,
             answers,
+            held: VecDeque::new(),
             record,
         };
         assert!(rig.offer(CAPACITY / 2, 1000).refused.is_empty());
         rig
+    }
+
+    /// Returns a rig whose machine was overloaded tenfold for `span_ms`, and has just become a hundred times as fast.
+    fn after_overload(timeout_ms: u64, reports_queue: bool, span_ms: u64) -> Rig {
+        let mut rig = Rig { capacity: 1, timeout_ms, reports_queue, ..Rig::warm() };
+        rig.offer(10, span_ms);
+        Rig { capacity: 10 * CAPACITY, ..rig }
+    }
+
+    /// Submits a burst of lookups, and returns how many are served in the next ten seconds.
+    fn serve_burst(&mut self, lookups: u64) -> usize {
+        self.offer(lookups, 1).served.len() + self.offer(0, 10_000).served.len()
     }
 
     /// Submits `per_ms` lookups in each of `span_ms` milliseconds.
@@ -113,6 +130,11 @@ impl Rig {
                     Response { queue_is_full, ..Response::plain(id, outcome) },
                 );
             }
+            let due = self.held.iter().take_while(|held| held.0 <= now).count();
+            for (_, connection, id) in self.held.drain(..due) {
+                let outcome = Outcome::failed(FailureKind::Unavailable, "the range has stalled");
+                self.router.handle_response(now, connection, Response::plain(id, outcome));
+            }
             for _ in 0..count((self.router.in_flight() + self.backlog.len()) as u64) {
                 self.backlog.push(now, at(self.now_ms + self.timeout_ms), self.now_ms);
             }
@@ -143,6 +165,11 @@ impl Rig {
                 Effect::Connect(connection, _) => self.router.handle_connected(now, connection),
                 Effect::Send(connection, Request { id, op: Op::Ping, .. }) => {
                     self.router.handle_response(now, connection, Response::plain(id, Outcome::Pong))
+                }
+                Effect::Send(connection, Request { id, op: Op::Get { key }, time_left: Some(left), .. })
+                    if key == STALLED_KEY =>
+                {
+                    self.held.push_back((now + left, connection, id))
                 }
                 Effect::Send(connection, request) => {
                     if self.queue.len() < self.queue_limit {
@@ -503,4 +530,71 @@ fn a_stall_behind_a_slow_link_is_not_held_against_it_for_good() {
     rig.offer(1, 30_000);
     let after = rig.offer(1, 10_000);
     assert_eq!((after.refused.len(), after.timed_out), (0, 0));
+}
+
+/// Expected to fail (bug 89). Only an answer ends the limit, so it outlasts any time in which the client is idle.
+#[test]
+#[should_panic(expected = "the burst was not served")]
+fn known_89_a_burst_is_served_a_minute_after_an_overload() {
+    let mut rig = Rig::after_overload(TIMEOUT_MS, true, 20_000);
+    rig.offer(0, 60_000);
+    let served = rig.serve_burst(10_000);
+    assert!(served == 10_000, "the burst was not served: {served}");
+}
+
+/// Expected to fail (bug 89). Each burst renews the limit, and the link keeps the measured pace below the machine's.
+#[test]
+#[should_panic(expected = "the burst was not served")]
+fn known_89_bursts_on_a_slow_link_are_served_again_after_an_overload() {
+    let mut rig = Rig { network_ms: 2750, ..Rig::after_overload(TIMEOUT_MS, false, 12_300) };
+    let served = (0..30).map(|_| rig.serve_burst(4000)).fold(0, |_, latest| latest);
+    assert!(served == 4000, "the burst was not served: {served}");
+}
+
+/// Expected to fail (bug 89). The first answer to each burst makes the rest look clogged, so the connection is closed.
+#[test]
+#[should_panic(expected = "the burst was not served")]
+fn known_89_bursts_on_a_slow_link_are_not_taken_for_a_clog() {
+    let mut rig = Rig { network_ms: 1100, ..Rig::after_overload(2000, true, 7000) };
+    let served = (0..30).map(|_| rig.serve_burst(4000)).fold(0, |_, latest| latest);
+    assert!(served == 4000, "the burst was not served: {served}");
+}
+
+/// The two faults above need the slow link, and do not outlast it (bug 89).
+#[test]
+fn what_a_slow_link_has_kept_of_the_limit_ends_with_it() {
+    for (timeout_ms, reports_queue, span_ms) in [(TIMEOUT_MS, false, 12_300), (2000, true, 7000)] {
+        let mut rig = Rig {
+            network_ms: timeout_ms * 55 / 100,
+            ..Rig::after_overload(timeout_ms, reports_queue, span_ms)
+        };
+        (0..12).for_each(|_| _ = rig.serve_burst(4000));
+        rig.network_ms = 1;
+        let served: Vec<_> = (0..5).map(|_| rig.serve_burst(4000)).collect();
+        assert_eq!(served[2..], [4000; 3], "{timeout_ms}: {served:?}");
+    }
+}
+
+/// Expected to fail (bug 89). The link takes over half the timeout, so the limit never lets the queue become short.
+#[test]
+#[should_panic(expected = "the load is still refused")]
+fn known_89_a_steady_load_on_a_slow_link_is_served_again_after_an_overload() {
+    let mut rig = Rig { network_ms: 110, ..Rig::after_overload(200, true, 7000) };
+    rig.offer(2, 60_000);
+    let refused = rig.offer(2, 4000).refused.len();
+    assert!(refused == 0, "the load is still refused: {refused}");
+}
+
+/// Expected to fail (bug 89). The stalled range's requests take every place, so no prompt answer comes to end the limit.
+#[test]
+#[should_panic(expected = "the healthy range is refused")]
+fn known_89_a_healthy_range_is_served_beside_a_stalled_one_after_an_overload() {
+    let (mut rig, mut refused) = (Rig::after_overload(3000, false, 12_300), 0);
+    for ms in 0..60_000 {
+        let (now, deadline) = (at(rig.now_ms), at(rig.now_ms + rig.timeout_ms));
+        rig.router.submit(now, Op::Get { key: STALLED_KEY.into() }, deadline, HASTY);
+        let record = rig.offer(u64::from(ms % 3000 == 7), 1);
+        refused += if ms >= 30_000 { record.refused.len() } else { 0 };
+    }
+    assert!(refused == 0, "the healthy range is refused: {refused}");
 }
