@@ -62,8 +62,8 @@ It refused two requests in five of a cluster that was not overloaded, for as lon
 
 - A caller whose requests wait in a machine's queue for over half their timeout now has some refused unsent, although they might have been served just in time. With the defaults, that is one client that keeps 16,384 in flight to a machine
   that serves under 6,500 a second. A longer timeout or a lower `max_in_flight` avoids it.
-- The limit can outlast an overload by a few seconds, or until an idle client's next burst, and refuses bursts meanwhile. If answers go on taking over a second and half the timeout, it lasts as long as they do,
-  now even for a caller that pauses between bursts. [Such a caller may have almost nothing served](#a-reading-of-the-repair).
+- The limit can outlast an overload by a few seconds, and refuses bursts meanwhile. If answers go on taking over a second and half the timeout, it lasts as long as they do,
+  now even for a caller that pauses for under five seconds between bursts. [Such a caller may have almost nothing served](#a-reading-of-the-repair).
 - If a machine dies while its connection is at the limit, new operations for it are refused until the client has found that out.
 - `queue_is_full` has a meaning on a successful response. No format changes, and a client may ignore it.
 
@@ -95,7 +95,7 @@ A third reader tried to break `f96e5978`, and compared it with the client before
 The four tests of the repair fail with the client of `928a64dd`, and the two tests of the fix fail with that of `7ea64a33`.
 The reader found no way for a write that may take effect to be called refused: the limit is consulted in one place, for an operation that has had no attempt.
 
-But **the client can still refuse a machine that could serve it.** Each case follows an overload in which answers missed their deadlines, and has a test named `known_89_*` in that file, which is expected to fail.
+But **the client can still refuse a machine that could serve it.** Each case follows an overload in which answers missed their deadlines, and has a test in that file. The first three have [been repaired since](#an-idle-connection). The others are named `known_89_*`, and are expected to fail.
 
 | After the overload | Served | Before the fix |
 |---|---|---|
@@ -124,3 +124,8 @@ The gain is modest, and on real nodes it rests on the noisy runs above, of which
 
 The lasting faults have one cause. The pace is measured from what the limit lets through, so the client cannot tell a slow answer from a queue. A further condition is unlikely to cure that.
 A cure would have to subtract the round trip of an empty queue, or test now and then whether a higher limit serves more.
+
+## An idle connection
+
+The three cases above that were new with the fix had a simpler cause in common: only an answer could end the limit, so it outlasted any pause. A request that finds the queue empty now ends it too, by the same rule as an answer that empties it.
+Their tests, which failed without that, now pass with their loads and assertions unchanged. The table of 288 combinations is from before this repair.

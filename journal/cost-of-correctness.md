@@ -57,8 +57,8 @@ These now wait for a machine to return or for an operator, where they used to se
 - Puts to a group with a member whose `--cache-mb` has no room for more leaves (bug 71).
 
 A group that commits nothing for five seconds is refused (bug 55), and a node whose files are removed stops (bug 21). Each node keeps up to 256 MiB of its disk in reserve (bug 62).
-A client whose requests wait in a machine's queue for over half their timeout refuses some unsent, although they might have been served in time. It may also refuse for a few seconds after an overload has ended, or in its next burst after an idle time.
-If round trips take over a second and half the timeout, it may fail nearly all of every burst for as long as they do (bug 89).
+A client whose requests wait in a machine's queue for over half their timeout refuses some unsent, although they might have been served in time. It may also refuse for a few seconds after an overload has ended.
+If round trips take over a second and half the timeout, it may fail nearly everything for as long as they do, unless its load pauses for five seconds (bug 89).
 
 ## Formats and interfaces
 

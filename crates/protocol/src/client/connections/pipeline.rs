@@ -63,6 +63,8 @@ struct Pace {
 impl Pipeline {
     /// Notes a request. Their ids must ascend.
     pub fn handle_sent(&mut self, now: Time, request: u64, deadline: Time) {
+        // No answer comes to end the limit of an idle connection.
+        self.pace.take_if(|_| self.ahead.is_empty() && now >= self.keeps_pace_until);
         self.ahead.push_back(Sent { request, at: now, deadline });
         // A queue that is short only because requests are being refused would be refilled at once without the limit.
         // But if answers are prompt, the pace is only that of what the limit lets through, and must be allowed to end.

@@ -532,35 +532,32 @@ fn a_stall_behind_a_slow_link_is_not_held_against_it_for_good() {
     assert_eq!((after.refused.len(), after.timed_out), (0, 0));
 }
 
-/// Expected to fail (bug 89). Only an answer ends the limit, so it outlasts any time in which the client is idle.
+/// The limit must end although no answer comes while the client is idle (bug 89).
 #[test]
-#[should_panic(expected = "the burst was not served")]
-fn known_89_a_burst_is_served_a_minute_after_an_overload() {
+fn a_burst_is_served_a_minute_after_an_overload() {
     let mut rig = Rig::after_overload(TIMEOUT_MS, true, 20_000);
     rig.offer(0, 60_000);
     let served = rig.serve_burst(10_000);
     assert!(served == 10_000, "the burst was not served: {served}");
 }
 
-/// Expected to fail (bug 89). Each burst renews the limit, and the link keeps the measured pace below the machine's.
+/// If each burst renewed the limit, the link would keep the measured pace below the machine's (bug 89).
 #[test]
-#[should_panic(expected = "the burst was not served")]
-fn known_89_bursts_on_a_slow_link_are_served_again_after_an_overload() {
+fn bursts_on_a_slow_link_are_served_again_after_an_overload() {
     let mut rig = Rig { network_ms: 2750, ..Rig::after_overload(TIMEOUT_MS, false, 12_300) };
     let served = (0..30).map(|_| rig.serve_burst(4000)).fold(0, |_, latest| latest);
     assert!(served == 4000, "the burst was not served: {served}");
 }
 
-/// Expected to fail (bug 89). The first answer to each burst makes the rest look clogged, so the connection is closed.
+/// By the pace of the overload, the first answer to each burst would make the rest look clogged (bug 89).
 #[test]
-#[should_panic(expected = "the burst was not served")]
-fn known_89_bursts_on_a_slow_link_are_not_taken_for_a_clog() {
+fn bursts_on_a_slow_link_are_not_taken_for_a_clog() {
     let mut rig = Rig { network_ms: 1100, ..Rig::after_overload(2000, true, 7000) };
     let served = (0..30).map(|_| rig.serve_burst(4000)).fold(0, |_, latest| latest);
     assert!(served == 4000, "the burst was not served: {served}");
 }
 
-/// The two faults above need the slow link, and do not outlast it (bug 89).
+/// Nor is anything left of the limit once the link is fast again (bug 89).
 #[test]
 fn what_a_slow_link_has_kept_of_the_limit_ends_with_it() {
     for (timeout_ms, reports_queue, span_ms) in [(TIMEOUT_MS, false, 12_300), (2000, true, 7000)] {
