@@ -76,3 +76,27 @@ The tests of the repair, of the backlog and of searches failed with their fixes 
 
 A further reader checked the sharing of searches' memory. Its two tests failed with one sum for all groups, and a search that is refused has sent nothing, so its `BUSY` is true.
 One suspicion was not run. A new write is compared with the searches that wait for the group which it would try first. If that group is dead, and the survey leads all of them on to another that is slow, they may not count against it.
+
+## The margin was too thin
+
+With all of the above, the story `swamped-disk` once saw a node with a cache of 64 MiB take 321 MiB, where 320 are allowed, and 312 in the next run.
+
+**Cause.** In traced runs the peak was on the node that led most groups, and not on the one with the slowest disk. Beside its full cache it had up to 113 MiB of pages that waited for the disk.
+The lower limits of point 4 applied only once the cache had shrunk to a quarter, and by then the process already held 264 MiB or more. Shrinking did not stop its growth:
+in one run the heap's blocks fell from 222 to 158 MiB while resident memory rose from 262 to 286. We take it that the gaps left by evicted leaves were too small for batches of entries and pages.
+
+**Fix.** A machine counts as short of memory 64 MiB earlier (`RESERVE_BYTES` in `persist/cache.rs`). With a cache of 64 MiB, that is when all else takes 184 MiB, where it was 248. The cache itself gives way as before.
+
+**Test.** `a_machine_lets_little_wait_for_the_disk_while_it_still_has_memory_for_three_copies_of_that`, in `protocol/src/machine/races/memory.rs`. Without the fix, all 40 MiB were taken.
+
+These are all the runs of the story with release builds and seed 66107, three at a time on ten cores that also compiled or ran tests. The two runs above came before them.
+
+| | Largest peak of the three nodes, MiB | Writes that failed, of 12,000 |
+|---|---|---|
+| Before | 265, 282, 297, 303, 283, 276 | 4,111, 3,211, 3,251, 2,773, 2,976, 3,812 |
+| After | 283, 262, 270, 252, 266, 269, 264, 265, 255 | 2,860, 3,905, 5,214, 3,641, 3,908, 3,644, 3,515, 3,509, 4,348 |
+
+A peak of about 264 is intended, since a node touches memory ahead up to its cache and 200 MiB. The bound still rests on a measurement ten times a second, and not on a count of every allocation.
+
+**Cost.** In this overload about an eighth more writes failed, by the medians, though the runs vary by more than that. A machine that is short of memory for any reason, such as one near its limit of leaves (bug 71),
+reaches the lower limits sooner: it takes checkpoints more often, holds fewer large writes in searches, and keeps no long log for a member that takes a snapshot. We did not measure that case. No format or protocol changed.

@@ -11,6 +11,9 @@ use crate::admin::MetadataUse;
 /// every leaf. Whatever goes beyond this is taken from the cache. It leaves a margin below the 256 MiB that are
 /// promised, since the cache is a little late to give way.
 const OVERHEAD_BYTES: usize = 200 << 20;
+/// Writes are held back this far before the machine runs out of memory that the cache can give up. What it has accepted
+/// by then still grows, as entries become leaves and pages, and few of those fit the gaps left by evicted leaves.
+const RESERVE_BYTES: usize = 64 << 20;
 /// The cache keeps at least one part in so many. With less, the machine would only read the same leaves again.
 const LEAST_SHARE: usize = 4;
 /// Bounds a poll's work when the limit has just fallen, or when every leaf in the queue has a second chance.
@@ -27,6 +30,7 @@ pub struct Cache {
     /// As the operator set it.
     size: usize,
     limit: usize,
+    is_squeezed: bool,
     admitted_since_trim: usize,
     metadata_bytes: usize,
 }
@@ -38,6 +42,7 @@ impl Cache {
             bytes: 0,
             size,
             limit: size,
+            is_squeezed: false,
             admitted_since_trim: 0,
             metadata_bytes: 0,
         }
@@ -49,13 +54,14 @@ impl Cache {
 
     /// `in_use` is all the memory of the process, this cache's included.
     pub fn handle_memory(&mut self, in_use: usize) {
-        let excess = in_use.saturating_sub(self.bytes + OVERHEAD_BYTES);
-        self.limit = self.size.saturating_sub(excess).max(self.size / LEAST_SHARE);
+        let (others, least) = (in_use.saturating_sub(self.bytes), self.size / LEAST_SHARE);
+        self.limit = self.size.saturating_sub(others.saturating_sub(OVERHEAD_BYTES)).max(least);
+        self.is_squeezed = others + least + RESERVE_BYTES >= self.size + OVERHEAD_BYTES;
     }
 
-    /// Whether it has given up all that it can.
+    /// Whether other uses of memory are within `RESERVE_BYTES` of all that the cache can leave them.
     pub fn is_squeezed(&self) -> bool {
-        self.limit < self.size && self.limit == self.size / LEAST_SHARE
+        self.is_squeezed
     }
 
     /// The memory that writes may fill while they wait for the disk, if the cache gives way to them.

@@ -86,6 +86,17 @@ fn a_machine_at_its_bound_lets_little_wait_for_the_disk() {
     assert!((16..=32).contains(&taken), "{taken} MiB were taken");
 }
 
+/// Up to 32 MiB that it accepts are in memory as entries, as leaves and as pages.
+#[test]
+fn a_machine_lets_little_wait_for_the_disk_while_it_still_has_memory_for_three_copies_of_that() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, ..] = trio.roles();
+    hold_writes(&mut trio, true);
+    trio.roles().into_iter().for_each(|id| trio.machine_mut(id).handle_memory(BOUND_BYTES - 3 * 32 * MIB));
+    let taken = fill(&mut trio, leader, 0, 40);
+    assert!((16..=32).contains(&taken), "{taken} MiB were taken");
+}
+
 #[test]
 fn a_machine_at_its_bound_holds_few_large_writes_for_a_leader_that_takes_none() {
     let mut trio = Trio::with(Settings::default());
