@@ -15,11 +15,11 @@ A watermark stood in for the word of a voter that was silent or had forgotten, a
 
 A watermark makes a disk a sound witness, and excuses no other voter (`replica/trust.rs`, `replica/rejoin.rs`). Beside a voter that may have forgotten, one of the disks for which only a watermark speaks counts as
 forgetful too, unless that voter is catching up and some log is as new as its goal. An operator whose machines are never restored from images can have the old rule with `--trust-watermark`.
-The holder of a token forgets it after a pause of five seconds.
+The holder of a token forgets it after a pause of five seconds, and takes none that was sent before it woke: the message must repeat a nonce that the holder has drawn since (`replica/token.rs`).
 
 A first fix had marks record what was committed, so that a lost disk's watermark gave the image away. Readers broke it three times: by a clean stop, by a start that waited in vain, and by a machine with no replica.
 It also missed the last write, and a watermark that was lost too. The present rule needs no such record, which was taken out. So was the rule by which a start on an empty directory spoiled the real disk's proof when it witnessed
-a replacement: no replacement can now succeed on its word. The models have neither the new rule nor the pause.
+a replacement: no replacement can now succeed on its word. The models have neither the new rule, nor the pause, nor the nonce.
 
 No fix is possible for two images, or for an image beside a replaced holder that noticed no pause. [The arguments](../docs/correctness.md#what-no-proof-covers) set B17 against D24 and B7.
 `tests/known-issues/05-two-images-are-believed.py` and the two scripts `known-05-*` show them.
@@ -32,6 +32,7 @@ No fix is possible for two images, or for an image beside a replaced holder that
 | `rule9-image-and-lost-disk`, and the three `rule9-image-and-late-mount` | With `WatermarkExcusesLostDisk`, the group goes on without the write |
 | `an_image_is_not_believed_beside_a_machine_that_has_no_replica` | The old value is read |
 | `rule9-image-and-holder-that-wakes` | With `PausedHolderKeepsToken`, the two go on without the write |
+| `a_holder_takes_no_such_token_after_a_second_of_ticks`, and the three tests before it in `races/tokens.rs` | If the holder keeps its nonce through a pause, the old value is read |
 
 Seeds restore images, and start twins from them.
 
@@ -39,6 +40,7 @@ Seeds restore images, and start twins from them.
 
 Bug 64 stays open by default, and is wider (`known-64-power-cut-and-lost-disk`): a machine that loses power waits for `vouch` while another member is down, or is back on a disk that nothing speaks for (`rule9-power-cut-and-lost-disk`). D22 holds only with `--trust-watermark`.
 A clean reboot needs `vouch` if the holder of its token is paused for five seconds. Reports have two more fields, and a replica's status has one more state.
+The nonce adds a field to `Deposit` and the message `Challenge`. Leaving a token takes one more round trip, within the same two seconds, so over a link with a round trip near a second it may come too late, and the reboot then needs `vouch`.
 
 ## Last reading
 
@@ -49,18 +51,12 @@ The reader found no way for a replacement to succeed on a stand-in's word. The a
 `crates/sim/tests/no_operator.rs` now demands that crashes, reboots and power cuts which harm no disk need no `vouch`, also while machines join and leave.
 
 A further reader found no fault in the rule about goals, but got an old value past the rule about pauses. The holder hung after the roll call and before it had read the token, and was replaced. When it woke it forgot its tokens,
-then read this one from its socket, and confirmed it to an image of the owner. A holder now takes no token for a second after a long pause. An owner that is really stopping sends its token again, so such a stop takes up to a second longer.
-`a_holder_takes_no_token_that_arrived_while_it_was_paused` read the old value without that. A token that the network delays for longer is the case of a holder that was cut off, which remains.
+then read this one from its socket, and confirmed it to an image of the owner. Three repairs had the holder take no token for a second after it woke, and readers broke each: by a second pause, by many pauses with one tick
+between them, and by pauses short enough to pass for the time between ticks. No count of time can tell how long a message was on its way.
 
-Another reader got the old value past that second too. The holder woke, ticked once, and was paused again for two seconds before it read its socket. Only time in which the holder runs now counts
-(`a_holder_takes_no_such_token_if_it_is_paused_again_before_it_reads_it`).
-
-An independent reader confirmed that this test fails without that change, and then got the old value past it. Each further pause still counted for 200 ms, so repeated pauses, with one tick between them, used up the second.
-A gap of more than 200 ms between ticks now counts for nothing (`a_holder_takes_no_such_token_however_often_it_is_paused_again`). The cost is that a holder which has woken takes no token while every tick is that late, so its
-owner's reboot may need `vouch`. That repair has had no second reader.
-
-No count of time closes the gap. Shorter pauses, or a network that delays the token, still get it past the second, as `known_05_a_holder_takes_a_token_that_it_reads_after_a_second_of_ticks` shows. It is expected to fail.
-A fix is left to try: the token's message could repeat a number that the holder draws anew after each long pause, which changes the protocol.
+The nonce replaced that timer. The holder answers a `Deposit` that lacks its present nonce with a `Challenge` that names it, and the owner sends the token again at once. An owner that has exited cannot do that.
+`Deposit` is the only message that leaves a token or a last report. One that is delayed across a restart of the holder or of the owner was dropped already, because its envelope names both starts
+(`a_late_token_is_taken_only_if_neither_holder_nor_owner_has_restarted`). A last report that the holder passes on repeats the asker's own number. The nonce has had no second reader.
 
 ## Tests that changed
 
@@ -70,3 +66,4 @@ A fix is left to try: the token's message could repeat a number that the holder 
 - In the three scripts `rule12-stand-in-*`, and in `rule9-stand-in-spends-the-token`, an image replaced a machine beside an empty directory, and the old pair then had to refuse. They now demand that the image is never proven and that no write is taken.
 - `rule9-token-outlasts-a-late-mount` vouches for the third machine at its end, since that has rebooted beside a disk that went back.
 - `known-05-image-beside-a-process-that-wakes` stops the holder's clock too.
+- The four tests of a token that is read after a pause hold back the `Deposit` that repeats the nonce. The first one, which has none, would be refused even by a holder that kept its nonce.

@@ -44,11 +44,13 @@ pub enum RejoinMessage {
     Report(u64, Box<Report>),
     /// Tells the leader of this term how far an unproven replica's log goes. See [`receipt_for`].
     Receipt(Term, Index),
-    /// A replica that is stopping leaves its token and its last report with the holder.
-    Deposit(Token, Box<Report>),
+    /// A replica that is stopping leaves its token and its last report with the holder, and repeats the holder's nonce.
+    Deposit(Token, Box<Report>, Option<u64>),
     Deposited(Token),
     /// The holder answers an `Ask` on behalf of this stopped member.
     ReportFor(u64, MachineId, Box<Report>),
+    /// The holder takes this token only from a `Deposit` that repeats this nonce.
+    Challenge(Token, u64),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -278,9 +280,14 @@ impl Proof {
                     inquiry.conclude(core, env);
                 }
             }
-            (RejoinMessage::Deposit(token, report), _) if proven && !self.deposits.has_just_woken() => {
-                self.deposits.accept(from, token, report);
-                core.send(from, ReplicaMessage::Rejoin(RejoinMessage::Deposited(token)), env);
+            (RejoinMessage::Deposit(token, report, nonce), _) if proven => {
+                let answer = self.deposits.handle_deposit(from, token, report, nonce, env);
+                core.send(from, ReplicaMessage::Rejoin(answer), env);
+            }
+            (RejoinMessage::Challenge(token, nonce), _) => {
+                if let Some(departure) = &mut self.departure {
+                    departure.handle_challenge(token, nonce, core, env);
+                }
             }
             (RejoinMessage::Deposited(token), _) => {
                 self.departure.iter_mut().for_each(|departure| departure.handle_acknowledgment(token));

@@ -11,6 +11,7 @@
 //!
 //! 1. There is one holder. Two could each confirm the token to a different copy of the disk.
 //! 2. The holder keeps the token in memory only, so no restart and no restored disk can bring back a spent one.
+//!    Nor can a late message: it must repeat a nonce, which the holder draws anew after a restart or a long pause.
 //! 3. A replica with a token on its disk does not take part, even with a mark, until the holder has heard from it.
 //!    The holder may leave the group in the meantime, so a change of membership voids the token.
 //!
@@ -37,12 +38,6 @@ const ROLL_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A holder that has not run for this long may have been replaced, and its successor may have let the owner return.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
-
-/// For this long after such a pause, a holder takes no token, since the message may have waited throughout the pause. An owner that
-/// is stopping now sends its token again, and waits for longer than this.
-const TIME_TO_READ_BACKLOG: Duration = Duration::from_secs(1);
-/// A longer gap between ticks does not count toward that time, since a holder that is paused again reads nothing.
-const LONGEST_TICK: Duration = Duration::from_millis(200);
 
 /// What a clean stop writes to the disk, for one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,6 +123,8 @@ pub struct Departure {
     pub token: Token,
     /// The batch that holds the token. The holder must not speak for a replica that a crash would set free.
     logged_in: LogSeq,
+    /// The nonce that the holder last asked for.
+    nonce: Option<u64>,
     is_delivered: bool,
 }
 
@@ -155,14 +152,21 @@ impl Departure {
         let logged_in = env.log.append(&LogRecord::Token { group: core.state.group(), token: Some(token) });
         env.moments |= Moment::TokenLogged;
         env.pulse_now = true;
-        Some(Departure { token, logged_in, is_delivered: false })
+        Some(Departure { token, logged_in, nonce: None, is_delivered: false })
     }
 
     /// Sends the token to the holder once it is on the disk, and again on each tick until that is acknowledged.
     pub fn tick(&self, core: &Core, env: &mut Env) {
         if !self.is_delivered && self.logged_in <= env.log.synced() {
-            let deposit = RejoinMessage::Deposit(self.token, Box::new(Report::last(core, env)));
+            let deposit = RejoinMessage::Deposit(self.token, Box::new(Report::last(core, env)), self.nonce);
             core.send(self.token.holder, ReplicaMessage::Rejoin(deposit), env);
+        }
+    }
+
+    /// Sends the token again at once, if the holder asks for a nonce that has not been tried.
+    pub fn handle_challenge(&mut self, token: Token, nonce: u64, core: &Core, env: &mut Env) {
+        if token == self.token && self.nonce.replace(nonce) != Some(nonce) {
+            self.tick(core, env);
         }
     }
 
@@ -180,8 +184,8 @@ impl Departure {
 pub struct Deposits {
     by_owner: BTreeMap<MachineId, Deposit>,
     last_ran_at: Time,
-    /// For how much longer it must run before it takes a token.
-    backlog_time: Duration,
+    /// What a message must repeat for its token to be taken. It is drawn on demand, and dropped after a long pause.
+    nonce: Option<u64>,
 }
 
 struct Deposit {
@@ -193,24 +197,34 @@ struct Deposit {
 }
 
 impl Deposits {
-    /// Forgets every token after a long pause, as a restart would. Call this on each tick, and before any other method.
+    /// Forgets every token and the nonce after a long pause, as a restart would. Call this on each tick, and before any other method.
     pub fn note_time(&mut self, now: Time) {
         let gap = now - std::mem::replace(&mut self.last_ran_at, now);
-        if gap <= LONGEST_TICK {
-            self.backlog_time = self.backlog_time.saturating_sub(gap);
-        }
         if gap >= LONGEST_PAUSE && !planted!(PausedHolderKeepsToken) {
             self.by_owner.clear();
-            self.backlog_time = TIME_TO_READ_BACKLOG;
+            self.nonce = None;
         }
     }
 
-    /// Whether a token that is read now may have been sent before a long pause.
-    pub fn has_just_woken(&self) -> bool {
-        !self.backlog_time.is_zero()
+    /// Takes the token if its message repeats the nonce, and so was sent after this process's last long pause.
+    /// Returns the answer to the owner, which otherwise names the nonce.
+    pub fn handle_deposit(
+        &mut self,
+        owner: MachineId,
+        token: Token,
+        report: Box<Report>,
+        repeated: Option<u64>,
+        env: &mut Env,
+    ) -> RejoinMessage {
+        let nonce = *self.nonce.get_or_insert_with(|| env.rng.u64(..));
+        if repeated != Some(nonce) {
+            return RejoinMessage::Challenge(token, nonce);
+        }
+        self.accept(owner, token, report);
+        RejoinMessage::Deposited(token)
     }
 
-    pub fn accept(&mut self, owner: MachineId, token: Token, report: Box<Report>) {
+    fn accept(&mut self, owner: MachineId, token: Token, report: Box<Report>) {
         self.by_owner.insert(owner, Deposit { token, report: Some(report), was_shown: false });
     }
 

@@ -8,11 +8,20 @@ use super::trio::{Packet, Trio, found, get, put};
 use crate::MachineId;
 use crate::admin::AdminRequest;
 use crate::consensus::Kind;
-use crate::replica::ReplicaMessage;
+use crate::replica::{RejoinMessage, ReplicaMessage};
 
 /// The holder has asked nothing, so the only message of Rule 9 that it can be sent is a token.
 fn is_token_for(holder: MachineId, packet: &Packet) -> bool {
     packet.to == holder && matches!(packet.replica(), Some(ReplicaMessage::Rejoin(_)))
+}
+
+/// Whether this is a token that repeats the holder's nonce, and so would be taken if it arrived at once.
+fn is_token_with_nonce(packet: &Packet) -> bool {
+    matches!(packet.replica(), Some(ReplicaMessage::Rejoin(RejoinMessage::Deposit(_, _, Some(_)))))
+}
+
+fn is_acknowledgment(packet: &Packet) -> bool {
+    matches!(packet.replica(), Some(ReplicaMessage::Rejoin(RejoinMessage::Deposited(_))))
 }
 
 /// The holder speaks for the replica from then on, which it must not do for one that a crash would set free.
@@ -61,7 +70,7 @@ fn a_holder_takes_no_token_that_arrived_while_it_was_paused() {
     meet_image_after_waking(|_, _, _| {});
 }
 
-/// The second pause is too short to count by itself, but uses up the time in which the holder was to read its socket.
+/// The second pause is too short to count by itself.
 #[test]
 fn a_holder_takes_no_such_token_if_it_is_paused_again_before_it_reads_it() {
     meet_image_after_waking(|trio, holder, owner| {
@@ -87,10 +96,9 @@ fn a_holder_takes_no_such_token_however_often_it_is_paused_again() {
     });
 }
 
-/// Expected to fail (bug 5). Pauses this short pass for the time between ticks, so the token seems to have been sent just now.
+/// Pauses this short pass for the time between ticks, so no count of time could tell that the token is old.
 #[test]
-#[should_panic(expected = "old")]
-fn known_05_a_holder_takes_a_token_that_it_reads_after_a_second_of_ticks() {
+fn a_holder_takes_no_such_token_after_a_second_of_ticks() {
     meet_image_after_waking(|trio, holder, owner| {
         trio.suspend(owner);
         for _ in 0..10 {
@@ -102,16 +110,22 @@ fn known_05_a_holder_takes_a_token_that_it_reads_after_a_second_of_ticks() {
     });
 }
 
-fn meet_image_after_waking(before_reading: fn(&mut Trio, MachineId, MachineId)) {
+/// Returns the holder, the owner and the absent voter. The message that the holder would take is held back.
+fn with_token_on_its_way() -> (Trio, [MachineId; 3]) {
     let mut trio = Trio::new();
     let [holder, owner, absent] = trio.roles();
     trio.write(holder, "old");
     trio.suspend(absent);
     trio.run_ms(1000);
-    trio.hold(move |packet| is_token_for(holder, packet));
+    trio.hold(is_token_with_nonce);
     trio.leave_tokens(owner);
-    trio.run_until_sent(|packet| is_token_for(holder, packet));
+    trio.run_until_sent(is_token_with_nonce);
     trio.hold(|_| false);
+    (trio, [holder, owner, absent])
+}
+
+fn meet_image_after_waking(before_reading: fn(&mut Trio, MachineId, MachineId)) {
+    let (mut trio, [holder, owner, absent]) = with_token_on_its_way();
     let paused = trio.replace_by_image(holder);
     trio.disk(owner).reboot();
     let image = trio.disk(owner).clone();
@@ -124,10 +138,38 @@ fn meet_image_after_waking(before_reading: fn(&mut Trio, MachineId, MachineId)) 
     trio.restart(owner);
     trio.wake(holder, paused, Duration::from_secs(60));
     before_reading(&mut trio, holder, owner);
-    trio.release(|packet| is_token_for(holder, packet));
+    trio.release(is_token_with_nonce);
     trio.run_ms(5000);
     let outcome = trio.call(owner, get());
     assert!(matches!(outcome, Outcome::Failed(_)), "{outcome:?}");
+}
+
+/// An envelope names the starts of both machines, so a restart needs no nonce to stop a late token.
+#[test]
+fn a_late_token_is_taken_only_if_neither_holder_nor_owner_has_restarted() {
+    for restarted in [None, Some(0), Some(1)] {
+        let (mut trio, roles @ [_, owner, _]) = with_token_on_its_way();
+        trio.suspend(owner);
+        restarted.into_iter().for_each(|role| trio.restart(roles[role]));
+        trio.run_ms(1000);
+        trio.release(is_token_with_nonce);
+        trio.run_ms(100);
+        assert_eq!(trio.sent(is_acknowledgment).is_some(), restarted.is_none(), "{restarted:?}");
+    }
+}
+
+/// The owner has the nonce from before the pause, and is told the new one.
+#[test]
+fn a_token_reaches_a_holder_that_is_paused_during_the_stop() {
+    let (mut trio, [holder, owner, _]) = with_token_on_its_way();
+    let paused = trio.replace_by_image(holder);
+    trio.wake(holder, paused, Duration::from_secs(60));
+    trio.run_ms(200);
+    assert!(!trio.machine(owner).is_leaving_tokens());
+    trio.disk(owner).reboot();
+    trio.restart(owner);
+    trio.run_ms(5000);
+    assert_eq!(trio.call(owner, get()), found("old"));
 }
 
 /// The owner sends it again until it is acknowledged.
