@@ -41,6 +41,7 @@ Seeds restore images, and start twins from them.
 Bug 64 stays open by default, and is wider (`known-64-power-cut-and-lost-disk`): a machine that loses power waits for `vouch` while another member is down, or is back on a disk that nothing speaks for (`rule9-power-cut-and-lost-disk`). D22 holds only with `--trust-watermark`.
 A clean reboot needs `vouch` if the holder of its token is paused for five seconds. Reports have two more fields, and a replica's status has one more state.
 The nonce adds a field to `Deposit` and the message `Challenge`. Leaving a token takes one more round trip, within the same two seconds, so over a link with a round trip near a second it may come too late, and the reboot then needs `vouch`.
+So it does if the holder stops answering for those two seconds, although it reads the token afterwards.
 
 ## Last reading
 
@@ -56,7 +57,11 @@ between them, and by pauses short enough to pass for the time between ticks. No 
 
 The nonce replaced that timer. The holder answers a `Deposit` that lacks its present nonce with a `Challenge` that names it, and the owner sends the token again at once. An owner that has exited cannot do that.
 `Deposit` is the only message that leaves a token or a last report. One that is delayed across a restart of the holder or of the owner was dropped already, because its envelope names both starts
-(`a_late_token_is_taken_only_if_neither_holder_nor_owner_has_restarted`). A last report that the holder passes on repeats the asker's own number. The nonce has had no second reader.
+(`a_late_token_is_taken_only_if_neither_holder_nor_owner_has_restarted`). A last report that the holder passes on repeats the asker's own number.
+
+An independent reader of the nonce got no old value past it, and found no way to make a second holder or a stop that hangs. Its two tests in `races/tokens.rs` deliver copies of the messages after a pause, and lose, repeat
+and reorder them while the nonce changes. Several owners, several groups and a change of holder were checked only by reading: each replica has its own nonce, and a token names its holder before any message is sent.
+The reader found one cost that had not been recorded. A holder that is paused for only two seconds, just after the roll call, now takes no token ([bug 63](bug-63-refusal-after-a-clean-stop.md)).
 
 ## Tests that changed
 
@@ -67,3 +72,4 @@ The nonce replaced that timer. The holder answers a `Deposit` that lacks its pre
 - `rule9-token-outlasts-a-late-mount` vouches for the third machine at its end, since that has rebooted beside a disk that went back.
 - `known-05-image-beside-a-process-that-wakes` stops the holder's clock too.
 - The four tests of a token that is read after a pause hold back the `Deposit` that repeats the nonce. The first one, which has none, would be refused even by a holder that kept its nonce.
+  An independent reader found them as strict: their faults, waits and assertion are the same, and all four read the old value if the holder keeps its nonce through a pause. That reader's test of copies delivers the first `Deposit` too.

@@ -20,10 +20,13 @@ The replica leaves a token if one stays silent, has not synced or says that its 
 A start on a bare mount point no longer spends the token if the machine keeps a watermark, since that records whatever the stand-in promises. Without one it must (`rule9-stand-in-spends-the-token`).
 It no longer spoils the real disk's proof either, because the fix of [bug 5](bug-05-restored-image.md) lets no replacement succeed on its word.
 
-Two cases remain. Both end with the third member's return, and the first also with `vouch`:
+Three cases remain. All end with the third member's return, and the first two also with `vouch`:
 
 - The holder goes down before the owner returns, or is paused for five seconds (`tests/known-issues/63-holder-of-the-token-goes-down.py` and `known-63-holder-is-paused`). If the owner could return without it, the unspent token would later prove an image
   ([the argument](two-of-three.md#a-token-for-a-clean-stop)). So B7 conflicts with B17, as an independent reader confirmed.
+- The holder answers the roll call, and is then paused, or its messages are lost, until the owner has exited two seconds later. It reads the token, but nobody is left to repeat its nonce
+  (`known_63_a_holder_that_is_paused_until_the_owner_has_exited_takes_no_token`, which is expected to fail). The nonce of [bug 5](bug-05-restored-image.md) brought this case, and stays because that bug gave a wrong answer.
+  A fix is left to try: the holder's pulse could name the nonce, so that the first `Deposit` repeats it.
 - An abandoned claim fences a sound disk (`known-63-abandoned-claim`). The two that run cannot tell whether the claimant went on to acknowledge writes with the silent third, so they must refuse.
   `vouch` could be made to cover this, but `status` would then also advise it for a disk that really was replaced. We did not try that.
 

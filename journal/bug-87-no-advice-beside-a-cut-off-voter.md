@@ -44,9 +44,12 @@ A replica's status has two more fields for these repairs. A witness that has log
 ## Reading of those two repairs
 
 Another reader confirmed that both new tests fork a history without the repairs. That reader found no further fork, no sound cluster whose disks are called old, and no case with no way forward: mending the network ends the wait,
-and so does a word after the holder's restart, clean or not. The advice had two faults, which are repaired, with tests that failed before. These two changes only take advice away, and have had no second reader.
+and so does a word after the holder's restart, clean or not. The advice had two faults, which are repaired, with tests that failed before.
 
 - With the owner's word withheld, `status` still gave a command for the third machine or its roster, which could make no majority. It now asks for no word for a group unless those that it may ask for suffice
   (`no_word_is_asked_for_that_is_useless_without_a_withheld_one`).
 - It said "Do not vouch yet", and to restart the holder, where no word could follow: for an empty disk, for one that the line before called old, and for an owner that was itself cut off while the holder's groups served
   (`no_restart_of_the_holder_is_asked_for_unless_a_word_would_follow`).
+
+A further reader saw both tests fail without these two changes, and by reading found no word that they newly ask for a disk. Whenever they drop a command, a line "Do not vouch" remains, and says what to do.
+The line about a holder looks only at the owner's disk. So it can still ask for a restart that leads to no word, if another disk that the majority needs is called old. That was not reproduced.

@@ -20,6 +20,14 @@ fn is_token_with_nonce(packet: &Packet) -> bool {
     matches!(packet.replica(), Some(ReplicaMessage::Rejoin(RejoinMessage::Deposit(_, _, Some(_)))))
 }
 
+fn is_token_without_nonce(packet: &Packet) -> bool {
+    matches!(packet.replica(), Some(ReplicaMessage::Rejoin(RejoinMessage::Deposit(_, _, None))))
+}
+
+fn is_challenge(packet: &Packet) -> bool {
+    matches!(packet.replica(), Some(ReplicaMessage::Rejoin(RejoinMessage::Challenge(..))))
+}
+
 fn is_acknowledgment(packet: &Packet) -> bool {
     matches!(packet.replica(), Some(ReplicaMessage::Rejoin(RejoinMessage::Deposited(_))))
 }
@@ -170,6 +178,95 @@ fn a_token_reaches_a_holder_that_is_paused_during_the_stop() {
     trio.restart(owner);
     trio.run_ms(5000);
     assert_eq!(trio.call(owner, get()), found("old"));
+}
+
+/// Returns the holder, the owner and the absent voter, just before the owner is stopped.
+fn with_voter_away() -> (Trio, [MachineId; 3]) {
+    let mut trio = Trio::new();
+    let roles @ [holder, _, absent] = trio.roles();
+    trio.write(holder, "old");
+    trio.suspend(absent);
+    trio.run_ms(1000);
+    (trio, roles)
+}
+
+/// The holder took the token before its pause. Copies of both messages arrive after it, before the holder has heard of any restart.
+#[test]
+fn copies_of_its_messages_do_not_bring_back_a_token_that_the_holder_has_forgotten() {
+    let (mut trio, [holder, owner, absent]) = with_voter_away();
+    trio.leave_tokens(owner);
+    trio.run_until_sent(is_acknowledgment);
+    let copies = [is_token_without_nonce, is_token_with_nonce].map(|kind| trio.sent(kind).unwrap().clone());
+    let paused = trio.replace_by_image(holder);
+    trio.disk(owner).reboot();
+    let image = trio.disk(owner).clone();
+    [owner, absent].into_iter().for_each(|id| trio.restart(id));
+    trio.run_ms(5000);
+    trio.write(owner, "new");
+
+    trio.suspend(absent);
+    *trio.disk(owner) = image;
+    trio.restart(owner);
+    trio.wake(holder, paused, Duration::from_secs(5));
+    copies.iter().cycle().take(4).for_each(|copy| trio.deliver(copy.clone()));
+    trio.run_ms(5000);
+    let outcome = trio.call(owner, get());
+    assert!(matches!(outcome, Outcome::Failed(_)), "{outcome:?}");
+}
+
+/// For a second, each message of the exchange is lost, or arrives late and any number of times. The holder changes its nonce meanwhile.
+#[test]
+fn a_token_is_left_although_its_messages_are_lost_repeated_and_reordered() {
+    let kinds = [is_token_without_nonce, is_challenge, is_token_with_nonce, is_acknowledgment];
+    for seed in 0..8 {
+        let (mut trio, [holder, owner, _]) = with_voter_away();
+        let (mut rng, mut sent) = (fastrand::Rng::with_seed(seed), Vec::new());
+        trio.leave_tokens(owner);
+        let mut has_paused = false;
+        for _ in 0..200 {
+            trio.hold(move |packet| kinds.iter().any(|kind| kind(packet)));
+            trio.run_ms(5);
+            sent.extend(kinds.iter().filter_map(|kind| trio.sent(kind).cloned()));
+            if !has_paused && sent.iter().any(is_challenge) {
+                let paused = trio.replace_by_image(holder);
+                trio.wake(holder, paused, Duration::from_secs(5));
+                has_paused = true;
+            }
+            rng.choice(&sent).into_iter().for_each(|packet| trio.deliver(packet.clone()));
+        }
+        trio.hold(|_| false);
+        trio.run_ms(200);
+        assert!(has_paused && !trio.machine(owner).is_leaving_tokens(), "seed {seed}");
+        trio.disk(owner).reboot();
+        trio.restart(owner);
+        trio.run_ms(5000);
+        assert_eq!(trio.call(owner, get()), found("old"), "seed {seed}");
+    }
+}
+
+/// Expected to fail (bug 63). The holder is paused for three seconds just after the roll call, and the stop waits for only two.
+/// When the holder reads the token, nobody is left to repeat its nonce.
+#[test]
+#[should_panic(expected = "the group refuses")]
+fn known_63_a_holder_that_is_paused_until_the_owner_has_exited_takes_no_token() {
+    let (mut trio, [holder, owner, _]) = with_voter_away();
+    trio.hold(move |packet| is_token_for(holder, packet));
+    trio.leave_tokens(owner);
+    trio.run_until_sent(|packet| is_token_for(holder, packet));
+    trio.suspend(holder);
+    trio.run_ms(2000);
+    trio.suspend(owner);
+
+    trio.hold(|_| false);
+    trio.resume(holder);
+    let paused = trio.replace_by_image(holder);
+    trio.wake(holder, paused, Duration::from_secs(3));
+    trio.release(|packet| is_token_for(holder, packet));
+    trio.run_ms(100);
+    trio.disk(owner).reboot();
+    trio.restart(owner);
+    trio.run_ms(5000);
+    assert_eq!(trio.call(owner, get()), found("old"), "the group refuses");
 }
 
 /// The owner sends it again until it is acknowledged.

@@ -312,7 +312,8 @@ impl Trio {
         }
     }
 
-    fn deliver(&mut self, packet: Packet) {
+    /// Hands a message to its receiver, unless that is suspended. A test may do so with a copy of one that was sent.
+    pub fn deliver(&mut self, packet: Packet) {
         if let Some(host) = self.hosts.get_mut(&packet.to).filter(|host| !host.is_suspended) {
             host.machine.handle_envelope(host.now, packet.envelope);
         }
