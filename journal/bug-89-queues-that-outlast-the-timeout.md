@@ -63,7 +63,8 @@ It refused two requests in five of a cluster that was not overloaded, for as lon
 - A caller whose requests wait in a machine's queue for over half their timeout now has some refused unsent, although they might have been served just in time. With the defaults, that is one client that keeps 16,384 in flight to a machine
   that serves under 6,500 a second. A longer timeout or a lower `max_in_flight` avoids it.
 - The limit can outlast an overload by a few seconds, and refuses bursts meanwhile. If answers go on taking over a second and half the timeout, it lasts as long as they do,
-  now even for a caller that pauses for under five seconds between bursts. [Such a caller may have almost nothing served](#a-reading-of-the-repair).
+  now even for a caller that pauses between bursts, unless five seconds pass with nothing in flight. [Such a caller may have almost nothing served](#a-reading-of-the-repair).
+- A longer pause ends the limit even if the machine is still slow, so [the excess of the next burst times out](#an-idle-connection) instead of being refused unsent.
 - If a machine dies while its connection is at the limit, new operations for it are refused until the client has found that out.
 - `queue_is_full` has a meaning on a successful response. No format changes, and a client may ignore it.
 
@@ -129,3 +130,7 @@ A cure would have to subtract the round trip of an empty queue, or test now and 
 
 The three cases above that were new with the fix had a simpler cause in common: only an answer could end the limit, so it outlasted any pause. A request that finds the queue empty now ends it too, by the same rule as an answer that empties it.
 Their tests, which failed without that, now pass with their loads and assertions unchanged. The table of 288 combinations is from before this repair.
+
+A fourth reader saw those three tests fail without the change, and found in the same model that it alters neither the number served nor the number failed in 90 unbroken overloads, which included stalls, slow reconnections and a machine that refuses everything.
+But a pause now ends the limit on a machine that is still slow: with six bursts of 15,000, 10 s apart, after an overload of a machine that serves 1,000 a second, the run served 36,644 where it had served 24,978, and 64,678 timed out where 9,669 had (`known_89_the_excess_of_a_burst_is_refused_unsent_after_a_pause_in_an_overload`).
+The change stays, because such bursts have more served than before, while without it a machine that has recovered can be refused nearly everything for as long as its link is slow.

@@ -58,7 +58,8 @@ These now wait for a machine to return or for an operator, where they used to se
 
 A group that commits nothing for five seconds is refused (bug 55), and a node whose files are removed stops (bug 21). Each node keeps up to 256 MiB of its disk in reserve (bug 62).
 A client whose requests wait in a machine's queue for over half their timeout refuses some unsent, although they might have been served in time. It may also refuse for a few seconds after an overload has ended.
-If round trips take over a second and half the timeout, it may fail nearly everything for as long as they do, unless its load pauses for five seconds (bug 89).
+If round trips take over a second and half the timeout, it may fail nearly everything for as long as they do, unless it has nothing in flight to that machine for five seconds (bug 89).
+Such a pause ends the limit even if the machine is still slow, so the excess of the next burst times out instead of being refused unsent.
 A node whose disk is behind refuses writes 64 MiB before its cache has given way as far as it can (bug 65). With swamped disks and a cache of 64 MiB, a median of 3,644 of 12,000 large writes failed, against 3,231 without that reserve.
 
 ## Formats and interfaces

@@ -595,3 +595,17 @@ fn known_89_a_healthy_range_is_served_beside_a_stalled_one_after_an_overload() {
     }
     assert!(refused == 0, "the healthy range is refused: {refused}");
 }
+
+/// Expected to fail (bug 89). The pause ends the limit although the machine is as slow as before, so the burst is sent whole.
+#[test]
+#[should_panic(expected = "the excess was not refused")]
+fn known_89_the_excess_of_a_burst_is_refused_unsent_after_a_pause_in_an_overload() {
+    let mut rig = Rig { capacity: 1, reports_queue: true, ..Rig::warm() };
+    rig.offer(4, 15_000);
+    rig.offer(0, 10_000);
+    let records = [rig.offer(15_000, 1), rig.offer(0, 10_000)];
+    let served: usize = records.iter().map(|record| record.served.len()).sum();
+    let timed_out: usize = records.iter().map(|record| record.timed_out).sum();
+    assert!(served >= 1500, "only {served} were served");
+    assert!(timed_out == 0, "the excess was not refused: {timed_out} timed out, and {served} were served");
+}
