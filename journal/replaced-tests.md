@@ -575,3 +575,9 @@ A second reader found it as strict. The wait comes before any fault, and fails t
 `World::settle` failed a cluster that had settled 13 s before the deadline, because a node had moved during a reading that ended after it. It now reads the replicas once more in that case, and accepts the result only if no entry has been applied and no copy has changed since the deadline, and no work is left.
 A second reader confirmed that the check was at fault and not the store, but found the first version of the change **weaker** than the old check. It passed a follower that never caught up, and copies that converged after the deadline.
 That reader added the conditions on copies and on work left, which can only turn a pass into a failure. [The bug's file](bug-90-reading-outlasts-the-deadline.md) has the details.
+
+## The machine for whose roster the simulated operator vouches (bug 91)
+
+`World::vouch_for_bare_machines` gave its word to the first running machine, which in seed 75000125 had been removed from the cluster. It now gives the word only if `status` asks for it, and to the machine that `status` names.
+It may do so under the same conditions as before, and the time that `status` takes counts against the same deadline. So a run now also fails if `status` names a machine whose word does not help.
+[The bug's file](bug-91-word-for-a-drained-machine.md) has the details. This change has not yet had a second reader.

@@ -227,6 +227,33 @@ fn a_dead_machine_that_has_just_been_drained_is_not_waited_for() -> Result {
     Ok(())
 }
 
+/// The drained machine runs on, since no leader can tell it that its replicas are elsewhere. It waits for proof too, but
+/// no member asks it, so a word for its roster would reach nobody.
+#[test]
+fn the_word_for_a_roster_goes_to_a_member_and_not_to_a_drained_machine() -> Result {
+    let mut setup = with_trusted_watermarks();
+    setup.settings.repair_after = 5 * SECOND;
+    let (mut world, ..) = cluster_with(setup)?;
+    let all = world.machines();
+    let (drained, bare, members) = (all[0], all[1], &all[1..]);
+    kill(&mut world, &[drained])?;
+    world.run_for(30 * SECOND)?;
+    world.tell(bare, &AdminRequest::Drain(drained));
+    assert!(world.run_until(60 * SECOND, |world| world.roster().has_removed_machine(drained))?);
+    world.run_for(5 * SECOND)?;
+    members.iter().try_for_each(|&machine| world.inject(Fault::Crash(machine, Crash::PowerCut)))?;
+    for injury in [Injury::Wipe, Injury::LoseWatermark] {
+        world.inject(Fault::Injure(bare, injury))?;
+    }
+    restart(&mut world, &all)?;
+    assert!(!first_group_elects(&mut world)?);
+    let straggler = world.machine(drained).expect("the drained machine still runs");
+    assert!(straggler.roster().has_removed_machine(drained) && straggler.status().lacks_roster_proof);
+    world.vouch_for_bare_machines()?;
+    assert!(first_group_elects(&mut world)?);
+    world.await_drains()
+}
+
 #[test]
 fn one_machine_that_has_kept_running_is_proof_enough() -> Result {
     let (mut world, pair, others) = cluster(9)?;

@@ -65,7 +65,9 @@ impl World {
 
     /// Gives the word for a roster in the one case in which a cluster needs it with all its machines up: all have restarted,
     /// and those that are waited for have lost their data, their marks and their watermarks.
-    pub(super) fn vouch_for_bare_machines(&mut self) {
+    ///
+    /// The word is given only if `status` asks for it, and only to the machine that it names.
+    pub fn vouch_for_bare_machines(&mut self) -> Result<(), Violation> {
         // A replica that catches up later does not bring back the recoveries that the disk may have forgotten.
         let is_bare = |id: &MachineId| {
             self.hosts.get(id).is_some_and(|host| {
@@ -76,12 +78,14 @@ impl World {
             let status = machine.status();
             status.lacks_roster_proof && status.unheard.iter().all(is_bare)
         };
-        let first = self.running().map(|(id, _)| id).next();
-        if let Some(first) =
-            first.filter(|_| self.running().all(|(_, machine)| waits_only_for_those(machine)))
-        {
-            self.tell(first, &AdminRequest::VouchForRoster);
+        let can_ask = self.machines().into_iter().any(|id| self.answering(id).is_some());
+        if can_ask && self.running().all(|(_, machine)| waits_only_for_those(machine)) {
+            let advice = diagnosis::advice(&self.status(World::run_for)?);
+            if let Some(&Advice::VouchForRoster { machine }) = advice.first() {
+                self.tell(machine, &AdminRequest::VouchForRoster);
+            }
         }
+        Ok(())
     }
 
     fn demand_lack_of_proof(&mut self, id: MachineId) -> Result<(), Violation> {
