@@ -580,4 +580,4 @@ That reader added the conditions on copies and on work left, which can only turn
 
 `World::vouch_for_bare_machines` gave its word to the first running machine, which in seed 75000125 had been removed from the cluster. It now gives the word only if `status` asks for it, and to the machine that `status` names.
 It may do so under the same conditions as before, and the time that `status` takes counts against the same deadline. So a run now also fails if `status` names a machine whose word does not help.
-[The bug's file](bug-91-word-for-a-drained-machine.md) has the details. This change has not yet had a second reader.
+[The bug's file](bug-91-word-for-a-drained-machine.md) has the details. A second reader of the change found it as strict: it gives a word in no case in which the old one gave none.
