@@ -1,6 +1,6 @@
 # Bug 65: memory passed its bound
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -100,3 +100,20 @@ A peak of about 264 is intended, since a node touches memory ahead up to its cac
 
 **Cost.** In this overload about an eighth more writes failed, by the medians, though the runs vary by more than that. A machine that is short of memory for any reason, such as one near its limit of leaves (bug 71),
 reaches the lower limits sooner: it takes checkpoints more often, holds fewer large writes in searches, and keeps no long log for a member that takes a snapshot. We did not measure that case. No format or protocol changed.
+
+## What is left
+
+An independent reader ran release builds against the reserve, several clusters at a time on ten cores that also compiled. Its test fails with `RESERVE_BYTES` at zero.
+`swamped-disk` peaked at 258 and 260 MiB with two other seeds. Copies of it with caches of 16 to 1,024 MiB and values of 4 to 60 KB kept to the bound with eight clients, though by as little as 14 MiB.
+Healthy clusters refused nothing of 400 values of 32 KB a second (caches of 16, 64 and 1,024 MiB) or of 30,000 standard operations a second (16 and 64 MiB). With 16 and 64 MiB, that also held from eight seconds after an overload.
+
+**A heavier flood passed the bound.** Three nodes had caches of 128 MiB, and so may take 384. Two disks took 30 ms for a sync, and the third 300 ms. The load was
+`bench --rate=3000 --connections=64 --duration=25s --value-bytes=60000 --mix=100/0/0 --depots=50`. One node took 553 MiB, in a run with many elections. Four further runs of 20 s peaked at 383, 362, 347 and 366.
+
+That run was not traced, so its cause is not known. These are not held to the memory that is left:
+- The values in searches are not counted until a reading shows that memory is short. The expected failure `known_65_large_writes_that_arrive_between_two_readings_fit_the_memory_that_was_left`,
+  in `protocol/src/machine/races/memory.rs`, shows a machine that takes 160 MiB of them with 128 left.
+- An election can let in all that a follower lacks ([bounds](../docs/bounds.md#in-the-log)). This has no test.
+- One party's requests under way may take 192 MiB before its large ones are refused ([security](../docs/security.md)). This has no test either.
+
+No repair has been tried. The next step is to trace that load, and then to count what it finds as it is taken on, and not at the next reading.

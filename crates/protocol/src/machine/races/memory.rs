@@ -113,6 +113,24 @@ fn a_machine_at_its_bound_holds_few_large_writes_for_a_leader_that_takes_none() 
     assert!(!trio.is_answered(small));
 }
 
+/// Bug 65, expected to fail. Nothing counts the values in searches until a reading shows that memory is short.
+#[test]
+#[should_panic(expected = "more than the memory that was left")]
+fn known_65_large_writes_that_arrive_between_two_readings_fit_the_memory_that_was_left() {
+    const LEFT_BYTES: usize = 128 * MIB;
+    let mut trio = Trio::with(Settings::default());
+    let [leader, forwarder, _] = trio.roles();
+    assert_eq!(fill(&mut trio, forwarder, 0, 2), 2);
+    trio.machine_mut(forwarder).handle_memory(BOUND_BYTES - LEFT_BYTES);
+
+    trio.hold(move |packet| packet.to == leader && matches!(packet.message(), Message::Query { .. }));
+    let large = || Op::Write { id: None, write: Write::Put { key: "key".into(), value: VALUE[..].into() } };
+    let requests: Vec<_> = (0..160 * 16).map(|_| trio.submit(forwarder, large())).collect();
+    trio.run_ms(2);
+    let held = requests.into_iter().filter(|&request| !trio.is_answered(request)).count() * VALUE.len();
+    assert!(held <= LEFT_BYTES, "it holds {} MiB, more than the memory that was left", held / MIB);
+}
+
 /// Rule 5.
 #[test]
 fn a_machine_at_its_bound_forwards_large_writes_to_one_group_while_another_takes_none() {
