@@ -109,6 +109,7 @@ Healthy clusters refused nothing of 400 values of 32 KB a second (caches of 16, 
 
 **A heavier flood passed the bound.** Three nodes had caches of 128 MiB, and so may take 384. Two disks took 30 ms for a sync, and the third 300 ms. The load was
 `bench --rate=3000 --connections=64 --duration=25s --value-bytes=60000 --mix=100/0/0 --depots=50`. One node took 553 MiB, in a run with many elections. Four further runs of 20 s peaked at 383, 362, 347 and 366.
+Without the reserve, seven runs peaked at 358 to 388, so that load passed the bound before too. These runs are too few to say whether the reserve changes how often or how far.
 
 That run was not traced, so its cause is not known. These are not held to the memory that is left:
 - The values in searches are not counted until a reading shows that memory is short. The expected failure `known_65_large_writes_that_arrive_between_two_readings_fit_the_memory_that_was_left`,
