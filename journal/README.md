@@ -166,3 +166,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [89](bug-89-queues-that-outlast-the-timeout.md) | Slow machines serve little when their queues outlast the timeout | partly fixed |
 | [90](bug-90-reading-outlasts-the-deadline.md) | The simulator took one node that moved during a long reading for two | fixed |
 | [91](bug-91-word-for-a-drained-machine.md) | The simulated operator vouched for the roster of a drained machine | fixed |
+| [92](bug-92-probe-of-an-overloaded-cluster.md) | The simulator demanded that an overloaded cluster refuse nothing | fixed |

@@ -581,3 +581,9 @@ That reader added the conditions on copies and on work left, which can only turn
 `World::vouch_for_bare_machines` gave its word to the first running machine, which in seed 75000125 had been removed from the cluster. It now gives the word only if `status` asks for it, and to the machine that `status` names.
 It may do so under the same conditions as before, and the time that `status` takes counts against the same deadline. So a run now also fails if `status` names a machine whose word does not help.
 [The bug's file](bug-91-word-for-a-drained-machine.md) has the details. A second reader of the change found it as strict: it gives a word in no case in which the old one gave none.
+
+## Probes of a cluster that its workload overloads (bug 92)
+
+`Probe::demand_service` failed any refusal by a healthy leaf, even where the plan gave sound disks more than they could write. It now accepts `Overloaded` for a put if the simulated disk of the leaf's leader was sound, at work
+and past its limit for more than half of the put's time. It then demands that the leaf takes a put once the workload has paused, while the fault lasts. Every other refusal fails as before.
+With two planted bugs that refuse too early, it failed the same seeds as the old check. [The bug's file](bug-92-probe-of-an-overloaded-cluster.md) has the details. No second reader has checked this change yet.

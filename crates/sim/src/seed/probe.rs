@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use fastrand::Rng;
-use rightlink_protocol::MachineId;
 use rightlink_protocol::client::{Cause, Error};
+use rightlink_protocol::{MachineId, Time};
 use rightlink_tree::{Fact, Level, MAX_KEY_BYTES};
 use rightlink_wire::{FailureKind, Op};
 
@@ -17,6 +17,8 @@ use crate::{Broken, Violation};
 pub const GRACE: Duration = Duration::from_millis(1500);
 const TIMEOUT: Duration = Duration::from_secs(5);
 const PROBES: usize = 12;
+/// A put may be refused as overload only if its leader's disk was overrun for this share of the time that it took.
+const OVERRUN_SHARE: f64 = 0.5;
 
 pub fn leaves(world: &mut World) -> Result<Vec<Fact>, Violation> {
     world.check_tree()?;
@@ -48,23 +50,78 @@ impl Probe<'_> {
         }
     }
 
+    /// Every healthy leaf must serve, and a lost one must refuse. Where the workload overruns a sound disk, a put may be
+    /// refused as overload instead (D27). It must then be served once the workload pauses, while the fault still lasts.
     pub fn demand_service(&mut self, healthy: &[Fact], lost: &[Fact]) -> Result<(), Violation> {
         let mut probes = Vec::new();
         for (leaves, count, should_serve) in [(healthy, PROBES, true), (lost, 1, false)] {
             for leaf in self.rng.choose_multiple(leaves.iter(), count) {
                 let key = Bytes::copy_from_slice(&leaf.fences.low);
                 let op = if self.rng.bool() { self.workload.put(key) } else { Op::Get { key } };
-                probes.push((leaf, should_serve, self.submit(op)));
+                probes.push((leaf, should_serve, self.world.leader_of(leaf.group), self.submit(op)));
             }
         }
-        for (leaf, should_serve, ticket) in probes {
-            match (should_serve, self.wait(ticket)?.result) {
+        let (sent_at, mut refused) = (self.world.now(), Vec::new());
+        for (leaf, should_serve, leader, ticket) in probes {
+            let ended = self.wait(ticket)?;
+            if should_serve && self.is_true_overload(&ended, sent_at, leaf, leader)? {
+                refused.push(leaf);
+                continue;
+            }
+            match (should_serve, ended.result) {
                 (true, Ok(_)) | (false, Err(Error::Refused(_))) => {}
                 (_, result) => {
                     let state = if should_serve { "healthy" } else { "dead" };
                     return Err(Broken::Availability
                         .by(format!("a {state} leaf gave {result:?}: {ticket:?}, {leaf:?}")));
                 }
+            }
+        }
+        self.demand_service_at_rest(&refused)
+    }
+
+    /// Whether a put was refused as overload, and the disk of the leaf's leader bears that out. The leaf or the lead may
+    /// have moved since `first_leader` had them.
+    fn is_true_overload(
+        &mut self,
+        ended: &Ended,
+        sent_at: Time,
+        leaf: &Fact,
+        first_leader: Option<MachineId>,
+    ) -> Result<bool, Violation> {
+        let (Op::Write { .. }, Err(Error::Refused(Cause::Failed(failure)))) = (&ended.op, &ended.result)
+        else {
+            return Ok(false);
+        };
+        if failure.kind != FailureKind::Overloaded {
+            return Ok(false);
+        }
+        let node = self.world.node_at(Level::LEAF, &leaf.fences.low)?;
+        let leaders = [first_leader, node.and_then(|node| self.world.leader_of(node.fact.group))];
+        let span = sent_at..sent_at + ended.took;
+        let overrun = leaders.into_iter().flatten().map(|id| self.world.time_overrun(id, &span)).max();
+        let overrun = overrun.unwrap_or_default();
+        self.world.remark(format_args!(
+            "a probe was refused in {:?}, with a disk overrun for {overrun:?}",
+            ended.took
+        ));
+        Ok(overrun > ended.took.mul_f64(OVERRUN_SHARE))
+    }
+
+    /// Pauses the workload, and demands that each leaf takes a put.
+    fn demand_service_at_rest(&mut self, leaves: &[&Fact]) -> Result<(), Violation> {
+        if leaves.is_empty() {
+            return Ok(());
+        }
+        self.workload.drain(self.world)?;
+        self.world.run_for(GRACE)?;
+        for leaf in leaves {
+            let put = self.workload.put(Bytes::copy_from_slice(&leaf.fences.low));
+            let ticket = self.submit(put);
+            if let Err(error) = self.world.wait(ticket)?.result {
+                return Err(Broken::Availability.by(format!(
+                    "after an overload, a put to a healthy leaf was {error}: {ticket:?}, {leaf:?}"
+                )));
             }
         }
         Ok(())
@@ -112,6 +169,62 @@ impl Probe<'_> {
             }
             self.workload.run_for(Duration::from_millis(50), self.world)?;
         }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_protocol::Limits;
+
+    use super::*;
+    use crate::seed::Mix;
+    use crate::world::{DiskHealth, Fault, Setup};
+
+    /// Runs a workload on three machines whose disks are in this `health`, and returns how they then fail `demand`.
+    fn failure(
+        limits: Limits,
+        health: DiskHealth,
+        demand: impl Fn(&mut Probe, &Fact) -> Result<(), Violation>,
+    ) -> Result<String, Violation> {
+        let limits = Limits { backlog_bytes: 40_000, ..limits };
+        let (mut world, mut rng) = (World::new(Setup { limits, ..Setup::default() }), Rng::with_seed(0));
+        world.await_groups()?;
+        let mut workload = Workload::new(Mix::draw(&mut rng), &mut world, rng.fork());
+        for machine in world.machines() {
+            world.inject(Fault::Disk(machine, health))?;
+        }
+        workload.run_for(TIMEOUT, &mut world)?;
+        let (leaf, doors) = (leaves(&mut world)?.remove(0), vec![world.machines()]);
+        let mut probe = Probe { world: &mut world, workload: &mut workload, doors, rng: &mut rng };
+        Ok(demand(&mut probe, &leaf).expect_err("the refusal was accepted").to_string())
+    }
+
+    fn demand_service(probe: &mut Probe, leaf: &Fact) -> Result<(), Violation> {
+        probe.demand_service(&vec![leaf.clone(); PROBES], &[])
+    }
+
+    /// With no room for sessions, a leader refuses every put as overload.
+    #[test]
+    fn a_refusal_as_overload_fails_if_the_disk_keeps_up() -> Result<(), Violation> {
+        let limits = Limits { session_bytes: 0, ..Limits::default() };
+        let failure = failure(limits, DiskHealth::Sound, demand_service)?;
+        assert!(failure.contains("a healthy leaf gave") && failure.contains("Overloaded"), "{failure}");
+        Ok(())
+    }
+
+    #[test]
+    fn a_refusal_as_overload_fails_if_the_backlog_is_that_of_a_faulty_disk() -> Result<(), Violation> {
+        let failure = failure(Limits::default(), DiskHealth::StoreHung, demand_service)?;
+        assert!(failure.contains("a healthy leaf gave") && failure.contains("Overloaded"), "{failure}");
+        Ok(())
+    }
+
+    #[test]
+    fn a_backlog_that_outlasts_the_workload_fails() -> Result<(), Violation> {
+        let at_rest = |probe: &mut Probe, leaf: &Fact| probe.demand_service_at_rest(&[leaf]);
+        let failure = failure(Limits::default(), DiskHealth::StoreHung, at_rest)?;
+        assert!(failure.contains("after an overload") && failure.contains("more work than"), "{failure}");
         Ok(())
     }
 }

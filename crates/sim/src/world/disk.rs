@@ -345,6 +345,16 @@ impl Disk {
         }
     }
 
+    /// Whether the disk is sound and at work, and yet more than `backlog_bytes` of log wait for the checkpoint that it is
+    /// writing, or more than half as much for a sync.
+    pub fn is_overrun(&self, backlog_bytes: usize) -> bool {
+        let unsynced: usize = self.appends.iter().map(|batch| batch.bytes.len()).sum();
+        let uncovered = || unsynced + self.image.log.iter().map(Bytes::len).sum::<usize>();
+        let is_checkpointing = self.stores.iter().any(|write| write.covers.is_some());
+        self.health == DiskHealth::Sound
+            && (unsynced > backlog_bytes / 2 || (is_checkpointing && uncovered() > backlog_bytes))
+    }
+
     /// Returns a time within which a sound disk finishes any job.
     pub fn longest_job(&self) -> Duration {
         6 * self.sync_time

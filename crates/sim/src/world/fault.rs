@@ -232,6 +232,7 @@ impl World {
         host.refuses = crash == Crash::Kill;
         host.disk.mark.take_if(|_| crash == Crash::PowerCut);
         host.disk.crash(&mut self.rng)?;
+        host.overruns.note(self.now, false);
         if let Some(start) = start.filter(|_| crash == Crash::Kill) {
             self.machines()
                 .into_iter()

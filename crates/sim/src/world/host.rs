@@ -16,6 +16,7 @@ use super::agenda::Event;
 use super::clients::ConnectionNo;
 use super::disk::{Disk, Image, Job};
 use super::operator::OPERATOR;
+use super::overrun::Overruns;
 use super::processor::Thread;
 use super::{Crash, Fault, Party, World, trace};
 use crate::{Broken, Violation};
@@ -29,6 +30,7 @@ const FIRST_TIME_OF_DAY: TimeOfDay = TimeOfDay(1_798_761_600_000_000);
 pub struct Host {
     pub address: Address,
     pub disk: Disk,
+    pub overruns: Overruns,
     pub backup: Option<Image>,
     /// The real disk, while the machine runs on an empty directory in its place.
     pub unmounted: Option<Image>,
@@ -134,6 +136,7 @@ impl Host {
         Host {
             address,
             disk,
+            overruns: Overruns::default(),
             backup: None,
             unmounted: None,
             has_claimed: false,
@@ -427,6 +430,7 @@ impl World {
         while let Some((start, (span, job))) = host.start().zip(host.disk.begin(&mut self.rng)) {
             self.agenda.add(self.now + span, Event::Disk(id, start, job));
         }
+        self.watch_for_overrun(id);
     }
 
     pub(super) fn finish_disk_job(&mut self, id: MachineId, start: Start, job: Job) -> Result<(), Violation> {

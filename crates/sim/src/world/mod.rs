@@ -19,6 +19,7 @@ mod fault;
 mod host;
 mod network;
 mod operator;
+mod overrun;
 mod processor;
 mod recovery;
 mod settle;
