@@ -586,4 +586,5 @@ It may do so under the same conditions as before, and the time that `status` tak
 
 `Probe::demand_service` failed any refusal by a healthy leaf, even where the plan gave sound disks more than they could write. It now accepts `Overloaded` for a put if the simulated disk of the leaf's leader was sound, at work
 and past its limit for more than half of the put's time. It then demands that the leaf takes a put once the workload has paused, while the fault lasts. Every other refusal fails as before.
-With two planted bugs that refuse too early, it failed the same seeds as the old check. [The bug's file](bug-92-probe-of-an-overloaded-cluster.md) has the details. No second reader has checked this change yet.
+With two planted bugs that refuse too early, it failed the same seeds as the old check. [The bug's file](bug-92-probe-of-an-overloaded-cluster.md) has the details.
+A second reader, who only read the change, accepted it. It is looser in just the case in which the old demand contradicted D27, and in such a run the later probes follow a pause in the workload.
