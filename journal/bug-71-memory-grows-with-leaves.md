@@ -45,3 +45,14 @@ A pulse and a machine's status have one more field.
 
 The reader filled three real nodes to their limit, and tried the ways out. Puts were taken again within eight seconds of deleting a range, of adding one machine, and of adding three. No put was seen to be refused below the limit.
 Only a leaf that has become empty is merged away, so deleting scattered records wins back nothing. The operations guide now says so.
+
+## Repair stops near the limit
+
+A torture run with seed 60211 ended after ten minutes with "a dead node was not replaced". Its history was linearizable. Torture's nodes have a cache of 8 MiB and leaves of 8 records, and it had written 1.1 million keys.
+A run with only that fault and four times the rate failed in the same way at 1.05 million keys, and the roster then listed three of the four living machines as having no room. The disk had gigabytes free.
+
+This is a cost of the fix: the planner gives no replica to a machine that lacks the memory for one and a half times its own largest. The group then stays at two copies until an operator adds a machine or enlarges a cache, which is against D40.
+It also means that torture cannot pass once it has written about a million keys. We have not changed its limits, and have not tried a fix.
+Seating the replica regardless would restore the third copy, but could take that machine to its limit, where all its groups refuse puts. The fix stays, because without it such a machine passes its bound with no warning.
+
+`known_71_a_dead_machine_is_replaced_while_the_others_are_near_their_limit_of_leaves`, in `crates/sim/tests/repair_and_memory.rs`, is expected to fail. Its control passes with the default limit.

@@ -54,7 +54,7 @@ These now wait for a machine to return or for an operator, where they used to se
 - Writes, while a cluster that has grown from one machine to three has only one copy (bug 20).
 - A recovery whose survivor cannot read a leaf, or holds less than it did (bugs 15 and 16). A replica that a recovery did not read, or that has another history, keeps its disk space until `rightlink remains` (bugs 3 and 17).
 - `init`, while a machine that a founder's `--join` names does not answer or is no founder, or while another cluster still calls a founder (bug 38).
-- Puts to a group with a member whose `--cache-mb` has no room for more leaves (bug 71).
+- Puts to a group with a member whose `--cache-mb` has no room for more leaves (bug 71). Nor is a dead machine replaced while no other has the memory for one and a half times its own largest replica.
 
 A group that commits nothing for five seconds is refused (bug 55), and a node whose files are removed stops (bug 21). Each node keeps up to 256 MiB of its disk in reserve (bug 62).
 A client whose requests wait in a machine's queue for over half their timeout refuses some unsent, although they might have been served in time. It may also refuse for a few seconds after an overload has ended.
