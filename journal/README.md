@@ -167,3 +167,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [90](bug-90-reading-outlasts-the-deadline.md) | The simulator took one node that moved during a long reading for two | fixed |
 | [91](bug-91-word-for-a-drained-machine.md) | The simulated operator vouched for the roster of a drained machine | fixed |
 | [92](bug-92-probe-of-an-overloaded-cluster.md) | The simulator demanded that an overloaded cluster refuse nothing | fixed |
+| [93](bug-93-old-copy-of-a-retired-group.md) | A machine restored from an old copy kept its replica of a retired group until an operator came | partly fixed |

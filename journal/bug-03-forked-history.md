@@ -60,5 +60,5 @@ Format and protocol: about 12 bytes more in each Raft message, each line of a pu
 The roster keeps two endings for each machine and 64 more, which is at most about 330 KB among 300 machines. Moving replicas or leaves adds none.
 The roster gets an edition after each reboot of a member of its group.
 
-Availability: a kept replica, and a machine that has stood aside, need an operator. So does a machine that was replaced, and returns after 512 further elections, or after 32 if its group has been removed, or after the roster has forgotten that group's ending. A machine that stands aside counts as down,
+Availability: a kept replica, and a machine that has stood aside, need an operator. So does a machine that was replaced, and returns after 512 further elections, or after 32 if its group has been removed (more since [bug 93](bug-93-old-copy-of-a-retired-group.md)), or after the roster has forgotten that group's ending. A machine that stands aside counts as down,
 so a mate that loses power meanwhile needs `vouch` (bug 64). After a start, a follower's facts reach the copies up to a second later.

@@ -69,5 +69,6 @@ A node whose disk is behind refuses writes 64 MiB before its cache has given way
 - Messages and files changed several times under that number, so the builds between `61b4a9f` and this one cannot share a cluster or a directory with it.
 - A token's message repeats a nonce of its holder, which a new message gives out (bug 5). So a clean stop that leaves a token takes one more round trip, within the same wait of two seconds. Over a link
   with a round trip near a second, the token may now come too late, and the reboot then needs `vouch`. So it does if the holder is paused for those two seconds (bug 63).
+- The roster keeps up to 4,096 more terms of the groups that were retired last, which is about 50 KB at most (bug 93). No format changed. A replica that is older than those still waits for `rightlink remains`.
 - The client protocol gained fields, and lost `commit_wait` (bug 60). On a successful response, `queue_is_full` now says that the queue is long (bug 89).
 - `bench` exits with 4 if any request failed. A passing fault at a start exits with 1, and no longer with 2. A leap second in a key is refused.

@@ -19,8 +19,8 @@ use crate::{Index, codec};
 /// How many terms are remembered from before the entries that every member has. A former member that has missed more
 /// cannot be compared.
 const TERMS_KEPT: usize = 512;
-/// How many terms an [`Ending`] has. Every roster carries those of the groups that were removed last.
-const TERMS_IN_ENDING: usize = 32;
+/// How many terms an [`Ending`] keeps when it is shortened. Every roster carries those of the groups that were removed last.
+const TERMS_IN_SHORT_ENDING: usize = 32;
 
 /// Names the entries of a log up to an index. The default is the empty prefix, with which every log begins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,8 +117,20 @@ impl Ending {
             last = last.next();
             terms.apply(last, &entry);
         }
-        terms.0.drain(..terms.0.len().saturating_sub(TERMS_IN_ENDING));
+        terms.0.drain(..terms.0.len().saturating_sub(TERMS_KEPT));
         Ending { last, terms }
+    }
+
+    /// Forgets the oldest terms, so that at most `extra` are left beyond those of a short ending. Returns how many are.
+    pub(crate) fn shorten(&mut self, extra: usize) -> usize {
+        let terms = &mut self.terms.0;
+        terms.drain(..terms.len().saturating_sub(TERMS_IN_SHORT_ENDING + extra));
+        terms.len().saturating_sub(TERMS_IN_SHORT_ENDING)
+    }
+
+    pub(crate) fn into_short(mut self) -> Ending {
+        self.shorten(0);
+        self
     }
 
     /// Whether the log is known to have begun with these entries.

@@ -46,7 +46,8 @@ impl Replica {
             applied: consensus.applied().index,
             applied_term: consensus.applied().term,
             last_logged: consensus.last(),
-            ending: self.is_halted().then(|| consensus.ending()),
+            // A recovery sends the endings of all its groups in one request.
+            ending: self.is_halted().then(|| consensus.ending().into_short()),
             nodes: state.nodes.count_by_level(),
             records: state.nodes.total().records as u64,
             bytes: state.nodes.total().bytes as u64,

@@ -15,6 +15,8 @@ use crate::consensus::{Ending, Prefix};
 
 /// The roster has room for an ending of each group that its machines can have, and for so many more.
 const SPARE_ENDINGS: usize = 64;
+/// The latest endings share so many terms beyond those of a short one, so that an old copy of a disk can be compared too.
+const EXTRA_TERMS: usize = 4096;
 
 /// The latest endings, oldest first. Each run of a recovery may add one for a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,8 +51,13 @@ impl Endings {
         self.keep_latest(total);
     }
 
+    /// What is left of an ending depends only on the later ones, so it is the same however many editions are taken at once.
     fn keep_latest(&mut self, count: usize) {
         self.0.drain(..self.0.len().saturating_sub(count));
+        let mut extra = EXTRA_TERMS;
+        for noted in self.0.iter_mut().rev() {
+            extra -= noted.ending.shorten(extra);
+        }
     }
 
     fn of(&self, group: GroupId) -> impl Iterator<Item = &NotedEnding> {
@@ -99,6 +106,30 @@ mod tests {
         for group in (100..200).map(GroupId) {
             assert!(!roster.accounts_for(lost, committed), "before the removal of {group}");
             roster.note_ending(group, Ending::default());
+        }
+    }
+
+    #[test]
+    fn the_older_of_many_long_endings_are_shortened_alike_by_rosters_that_are_amended() {
+        let at = |index| codec::decode::<Prefix>(&codec::encode(&(Index(index), index))).unwrap();
+        let terms: Vec<_> = (10..=509).map(at).collect();
+        let long: Ending = codec::decode(&codec::encode(&(Index(509), terms))).unwrap();
+        let mut roster = roster_of_one();
+        let mut editions = vec![roster.clone()];
+        for group in (100..120).map(GroupId) {
+            let before = roster.clone();
+            roster.note_ending(group, long.clone());
+            roster.publish(&before, Default::default());
+            editions.push(roster.clone());
+        }
+        let terms_of =
+            |group| (10..=509).filter(|&index| roster.accounts_for(GroupId(group), at(index))).count();
+        assert_eq!([100, 110, 111, 112, 119].map(terms_of), [32, 32, 384, 500, 500]);
+        assert_eq!((100..120).map(terms_of).sum::<usize>(), 20 * 32 + EXTRA_TERMS);
+        for (since, own) in [(0, 0), (0, 12), (12, 12), (12, 19)] {
+            let mut behind = editions[own].clone();
+            assert!(behind.amend(roster.amendment_since(editions[since].edition).unwrap()));
+            assert_eq!(behind, roster);
         }
     }
 

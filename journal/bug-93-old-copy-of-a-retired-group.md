@@ -1,0 +1,51 @@
+# Bug 93: a machine restored from an old copy kept its replica of a retired group until an operator came
+
+Status: partly fixed. No record was lost, and no request was refused.
+
+## How it showed
+
+`rightlink-torture --duration 15m --seed 60211` ended after six minutes with "node 4 is not proven in GroupId(10): AwaitingWord { from: [MachineId(6), MachineId(7)], forgetful: true }".
+The history was linearizable. Node 4 had just been restored from a copy of its disk that was minutes old. It dropped three stale replicas, and kept that of group 10.
+
+The run does not repeat exactly, and we had only its log. So the cause below was shown in the simulator, which gives the same message. It fits the log, in which groups had reached terms between 11 and 102, and three drains had come
+since the same node last recovered from a restore.
+
+## Cause
+
+A drain retires some groups. A replica that returns after that is halted, and is dropped only if the roster's *ending* of the group shows that its entries were in the group's log ([bug 3](bug-03-forked-history.md)).
+An ending had the hashes of the last 32 terms. A replica that had missed more could not be compared, and so was kept as unsalvaged, as one with another history is. A live group remembers 512 terms, and 32 elections take only minutes under faults.
+
+`AwaitingWord` misleads here. A halted replica asks nobody, and merely shows the voters that were on the old disk.
+
+## What an operator sees
+
+- `status` does not say that all is well. Its one problem is that the machine "keeps what is left of 1 removed group", with the `rightlink remains` command that saves or discards it. That command ends the problem.
+- Every range is served, and the machine does its part in its live groups.
+- `/readyz` looks only at groups that the roster lists, so the machine becomes ready. That was read in the code, and not run.
+- The machine can be drained. It leaves the roster's machines, but does not erase itself or stop until that command has been run.
+
+## Fix
+
+A retiring group now reports up to 512 terms, as many as it would have compared while it lived. The roster keeps 32 of each ending as before, and the latest endings share 4,096 more, so its size stays bounded.
+The rule for dropping a replica is unchanged: its hash must be found in the ending. The endings of groups that a recovery gives up still have 32 terms, since they all travel in one request.
+
+## What is left
+
+A replica is still kept if it has missed 512 terms, or 32 once later endings have used up the shared terms, or if the roster has forgotten its group, or if it has missed 32 terms of a group that was lost.
+A roster of bounded size cannot remember every term, and without the hash the replica cannot be told from one that has another history.
+
+We did not drop such a replica merely because it is known to be an old copy. If the rest of its group went back further still, it is the last copy of the writes in between.
+
+## Test
+
+`crates/sim/tests/old_copies.rs` copies a disk, holds elections, retires the group by a drain, and restores the copy.
+
+- `a_replica_of_a_retired_group_is_dropped_after_a_hundred_elections` fails without the fix, with the message above. Its control with five elections passes either way.
+- `known_93_a_replica_of_a_retired_group_is_dropped_after_six_hundred_elections` is expected to fail.
+- `a_replica_that_is_too_old_to_compare_is_kept_until_an_operator_saves_it` shows what the operator sees in that case.
+
+`the_older_of_many_long_endings_are_shortened_alike_by_rosters_that_are_amended`, in `roster/endings.rs`, checks the bound, and that all machines come to the same roster.
+
+## Cost
+
+The roster grows by at most 4,096 terms of about 12 bytes, and only after groups with more than 32 terms have retired. The report of a retirement grows by up to 6 KB. No format changed.
