@@ -49,6 +49,10 @@ We did not drop such a replica merely because it is known to be an old copy. If 
 With the fix, the same torture command recovered from all of its 13 restores, and its history was linearizable. It did not pass: after 627 s it ended with "a dead node was not replaced", for a group that found no machine to take the seat.
 By then 1.1 million keys had been used. That is how [bug 71](bug-71-memory-grows-with-leaves.md) shows when the other machines are near their limit of leaves, but the log does not say whether they were.
 
+An independent reader saw the test of a hundred elections fail without the fix, and added `a_disk_that_has_missed_sixty_terms_keeps_a_retired_group_only_if_it_has_another_history`, in which the last copy of a write is still kept.
+Rosters with endings of random lengths came out equal after each of 30,000 amendments, and trimming them again changed nothing.
+With every ending in use, the roster measured 350 to 400 KB among 300 machines and 0.99 to 1.13 MB among 1,000 (0.94 to 1.07 MB with 32 terms each), so after about 2,000 retirements there it can pass the 1 MiB request in which a recovery sends it, as it could before.
+
 ## Cost
 
 The roster grows by at most 4,096 terms of about 12 bytes, and only after groups with more than 32 terms have retired. The report of a retirement grows by up to 6 KB. No format changed.

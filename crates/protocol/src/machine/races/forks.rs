@@ -210,6 +210,16 @@ fn with_key_on_a_spare(spare: MachineId) -> (Trio, GroupId) {
 /// Only the retired group ever differed. A disk that has merely been away has nothing to report, and can be erased.
 #[test]
 fn a_disk_that_returns_after_a_drain_keeps_a_retired_group_if_it_has_another_history() {
+    return_after_a_drain(1);
+}
+
+/// The disk's last term is then among those that only the latest endings have (bug 93).
+#[test]
+fn a_disk_that_has_missed_sixty_terms_keeps_a_retired_group_only_if_it_has_another_history() {
+    return_after_a_drain(60);
+}
+
+fn return_after_a_drain(elections: usize) {
     let spare = MachineId(4);
     for is_forked in [true, false] {
         let ((mut trio, retired), four) = (with_key_on_a_spare(spare), [ALL[0], ALL[1], ALL[2], spare]);
@@ -220,8 +230,10 @@ fn a_disk_that_returns_after_a_drain_keeps_a_retired_group_if_it_has_another_his
         if is_forked {
             four.into_iter().zip(images).for_each(|(id, image)| *trio.disk(id) = image);
         }
-        four.into_iter().for_each(|id| trio.restart(id));
-        trio.run_ms(3000);
+        for _ in 0..elections {
+            four.into_iter().for_each(|id| trio.restart(id));
+            trio.run_ms(3000);
+        }
         trio.suspend(spare);
         trio.ask(ALL[0], &AdminRequest::Drain(spare)).unwrap();
         trio.run_ms(30_000);
