@@ -40,3 +40,8 @@ We did not look into the fourth.
 
 A second reader took the fix out, and saw `slow_handoffs.rs` count 105 restarts. By its reading, a search that keeps its trail still ends after 1.2 s, pauses as long between rounds, and turns to a survey after as many, so it holds its place no longer than before.
 It did not look into the fall in goodput after a machine's return, which may be [bug 84](bug-84-overload-during-handoffs.md).
+
+## The size of the roster
+
+A reader of [bug 93](bug-93-old-copy-of-a-retired-group.md) measured that a roster of 1,000 machines with every ending in use can pass the 1 MiB request in which a recovery sends it. We have not run such a recovery, nor tried a fix.
+`known_73_the_roster_of_1000_machines_fits_a_frame`, in `crates/protocol/src/roster/endings.rs`, is expected to fail. Its control has 300 machines.

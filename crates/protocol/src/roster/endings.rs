@@ -133,6 +133,37 @@ mod tests {
         }
     }
 
+    /// Returns whether the request in which a recovery sends the roster fits a frame, once every ending is in use by a
+    /// group that had 32 terms and three billion entries.
+    fn fits_a_frame_after_many_retirements(machines: usize) -> bool {
+        let applicant = |n| Applicant {
+            address: format!("rightlink-{n}.parcels.example:7400").into(),
+            zone: format!("hall-{}", n % 3),
+            start: Start(0),
+        };
+        let applicants: Vec<_> = (0..machines).map(applicant).collect();
+        let mut roster = Roster::found(ClusterId(1), Default::default(), &applicants);
+        let mut rng = fastrand::Rng::with_seed(0);
+        let terms: Vec<_> = (1..=32).map(|term| (Index(term * 100_000_000), rng.u64(..))).collect();
+        let ending: Ending = codec::decode(&codec::encode(&(Index(3_300_000_000), terms))).unwrap();
+        (10_000..20_000)
+            .take(3 * machines)
+            .for_each(|group| roster.note_ending(GroupId(group), ending.clone()));
+        codec::encode(&roster).len() <= rightlink_wire::frame::MAX_CLIENT_FRAME
+    }
+
+    #[test]
+    fn the_roster_of_300_machines_fits_a_frame() {
+        assert!(fits_a_frame_after_many_retirements(300));
+    }
+
+    /// Expected to fail (bug 73).
+    #[test]
+    #[should_panic(expected = "the roster is too large")]
+    fn known_73_the_roster_of_1000_machines_fits_a_frame() {
+        assert!(fits_a_frame_after_many_retirements(1000), "the roster is too large");
+    }
+
     #[test]
     fn the_oldest_endings_are_forgotten_alike_by_rosters_that_are_amended() {
         let mut roster = roster_of_one();
