@@ -8,7 +8,7 @@ use rightlink_protocol::MachineId;
 use rightlink_protocol::admin::AdminRequest;
 use rightlink_protocol::roster::FIRST_GROUP;
 use rightlink_sim::Violation;
-use rightlink_sim::world::{ClientKind, Crash, Fault, Injury, Setup, World};
+use rightlink_sim::world::{ClientKind, Crash, Fault, Injury, Party, Setup, World};
 use rightlink_wire::{Op, Write};
 
 type Result<T = ()> = std::result::Result<T, Violation>;
@@ -122,13 +122,25 @@ fn a_long_log_of_an_old_term_does_not_hide_an_image() -> Result {
 /// an image of the third machine.
 #[test]
 fn no_word_is_asked_for_while_a_cut_off_holder_speaks_for_the_machine() -> Result {
-    for [owner, holder, third] in CASTS {
+    follow_advice_and_restore_the_third(|[_, holder, _]| Fault::Isolate(holder))
+}
+
+/// The holder hears the owner's new process. But its challenge is lost, so it takes the stopped one for the present start.
+#[test]
+fn no_word_is_asked_for_while_a_holder_that_is_cut_off_one_way_speaks_for_the_machine() -> Result {
+    follow_advice_and_restore_the_third(|[owner, holder, third]| {
+        Fault::CutOneWay(vec![Party::Machine(holder)], vec![Party::Machine(owner), Party::Machine(third)])
+    })
+}
+
+fn follow_advice_and_restore_the_third(cut_off_holder: fn([MachineId; 3]) -> Fault) -> Result {
+    for cast @ [owner, holder, third] in CASTS {
         let mut world = cluster()?;
         world.inject(Fault::Crash(third, Crash::Kill))?;
         world.run_for(2 * SECOND)?;
         world.stop(&[owner])?;
         world.inject(Fault::Crash(owner, Crash::PowerCut))?;
-        world.inject(Fault::Isolate(holder))?;
+        world.inject(cut_off_holder(cast))?;
         world.inject(Fault::Backup(third))?;
         world.inject(Fault::Restart(third))?;
         world.inject(Fault::Restart(owner))?;
