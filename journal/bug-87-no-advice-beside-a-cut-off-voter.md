@@ -53,3 +53,9 @@ and so does a word after the holder's restart, clean or not. The advice had two 
 
 A further reader saw both tests fail without these two changes, and by reading found no word that they newly ask for a disk. Whenever they drop a command, a line "Do not vouch" remains, and says what to do.
 The line about a holder looks only at the owner's disk. So it can still ask for a restart that leads to no word, if another disk that the majority needs is called old. That was not reproduced.
+
+## A partition in one direction
+
+Another reader forked a history by following the advice beside a holder that heard the owner, and whose own messages were lost. A holder accepts a new process only once that has answered its challenge, so it went on giving out
+the owner's last report. But it did not call the owner silent, so `status` asked for the word. The word is now withheld unless each of the two is known to hear the other.
+`no_word_is_asked_for_while_a_holder_that_is_cut_off_one_way_speaks_for_the_machine` had two leaders in one term without that.

@@ -75,17 +75,20 @@ fn lacks_election(replica: &ReplicaStatus, witness: &ReplicaStatus) -> bool {
     replica.term < if witness.leader.is_some() { witness.term } else { witness.last_logged.term }
 }
 
-/// Each unproven machine whose token is with a holder that does not hear it, and that holder.
+/// Each unproven machine whose token is with a holder that it is not known to be in touch with, and that holder.
 ///
 /// If the owner went on by an operator's word, the holder would not learn of it. It would still confirm the token and give out
-/// the owner's last report, either of which could prove an old disk.
+/// the owner's last report, either of which could prove an old disk. It is not enough that the holder hears the owner, since
+/// it accepts a new process only once that has answered its challenge.
 pub fn owners_and_cut_off_holders(census: &Census) -> BTreeSet<(MachineId, MachineId)> {
+    let hears = |replica: &ReplicaStatus, voter| {
+        replica.silent_voters.as_ref().is_some_and(|silent| !silent.contains(&voter))
+    };
     let mut pairs = BTreeSet::new();
     for group in census.groups() {
-        for &(owner, _) in group.replicas.iter().filter(|(_, replica)| replica.proof != ProofStatus::Proven) {
-            let holders = group.replicas.iter().filter(|(_, replica)| {
-                replica.holds_tokens_of.contains(&owner)
-                    && replica.silent_voters.as_ref().is_some_and(|silent| silent.contains(&owner))
+        for &(owner, own) in group.replicas.iter().filter(|(_, own)| own.proof != ProofStatus::Proven) {
+            let holders = group.replicas.iter().filter(|&&(holder, replica)| {
+                replica.holds_tokens_of.contains(&owner) && !(hears(replica, owner) && hears(own, holder))
             });
             pairs.extend(holders.map(|&(holder, _)| (owner, holder)));
         }
@@ -103,8 +106,8 @@ pub fn cut_off_holders(
     pairs.into_iter().map(|(owner, holder)| {
         let (owner, holder) = (census.address(owner), census.address(holder));
         format!(
-            "Do not vouch for {owner} yet. {holder} holds the token of its clean stop, and does not hear it. Mend the network, \
-             or restart `rightlink node` on {holder}, so that it forgets the token, and run `status` again."
+            "Do not vouch for {owner} yet. {holder} holds the token of its clean stop, and is out of touch with it. Mend the \
+             network, or restart `rightlink node` on {holder}, so that it forgets the token, and run `status` again."
         )
     })
 }
