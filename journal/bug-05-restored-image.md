@@ -63,8 +63,20 @@ An independent reader of the nonce got no old value past it, and found no way to
 and reorder them while the nonce changes. Several owners, several groups and a change of holder were checked only by reading: each replica has its own nonce, and a token names its holder before any message is sent.
 The reader found one cost that had not been recorded. A holder that is paused for only two seconds, just after the roll call, now takes no token ([bug 63](bug-63-refusal-after-a-clean-stop.md)).
 
+## An image that only the holder knew of
+
+An independent reader got an old value with one image and no `vouch`. A machine was stopped while a member was down, and went on from an image on another computer, which its token proved. Only the holder recorded that claim.
+The holder then started before its volume was mounted. The original took that empty report for the end of its token, was trusted by its mark, and served with the member that had been down. On real processes, `status` said "All is well".
+The same happened to a stopped member whose last report had proved an image of the third machine.
+
+The rule for a holder that may have forgotten covered only machines without a watermark, because a copy of the data directory lacks that. An image does not. Now every disk with a token counts as a possible image, and is not trusted by its mark,
+until the holder has reported from a sound disk or the token is void (`Token::lacks_witness`). `rule12-image-uses-the-token` and `rule12-image-uses-a-last-report` fork the history without that.
+
+The cost is availability. If the holder loses its data or is replaced while the owner is stopped, the owner now needs `vouch` even if it has not rebooted ([bug 63](bug-63-refusal-after-a-clean-stop.md)). No format or message changed.
+
 ## Tests that changed
 
+- `rule12-token-does-not-prove-a-copy` ended with the very state in which `rule12-image-uses-the-token` must refuse, and demanded service. It now demands that `status` asks for the word for the original, and service after that word.
 - Those that had watermarks in order to serve without a silent voter now trust them: the scripts with `trust-watermarks=true`, `hung_witness.rs`, the seeds of `reboots.rs`, `reboots.rs` of the processes, torture's flag,
   and the five stories of `tools/audit` that hold D22.
 - While the simulator waits for a healed cluster to settle, it vouches for a machine whose replica has waited for that very reason, and only if another disk of that group was harmed in the run.

@@ -20,8 +20,9 @@ The replica leaves a token if one stays silent, has not synced or says that its 
 A start on a bare mount point no longer spends the token if the machine keeps a watermark, since that records whatever the stand-in promises. Without one it must (`rule9-stand-in-spends-the-token`).
 It no longer spoils the real disk's proof either, because the fix of [bug 5](bug-05-restored-image.md) lets no replacement succeed on its word.
 
-Three cases remain. All end with the third member's return, and the first two also with `vouch`:
+Four cases remain. All end with the third member's return on its own disk, and the first three also with `vouch`:
 
+- The holder loses its data before the owner returns (`known-63-holder-loses-its-disk`). Only its disk knew whether an image has gone on meanwhile, so B7 conflicts with B17 ([bug 5](bug-05-restored-image.md#an-image-that-only-the-holder-knew-of)).
 - The holder goes down before the owner returns, or is paused for five seconds (`tests/known-issues/63-holder-of-the-token-goes-down.py` and `known-63-holder-is-paused`). If the owner could return without it, the unspent token would later prove an image
   ([the argument](two-of-three.md#a-token-for-a-clean-stop)). So B7 conflicts with B17, as an independent reader confirmed.
 - The holder answers the roll call, and is then paused, or its messages are lost, until the owner has exited two seconds later. It reads the token, but nobody is left to repeat its nonce

@@ -588,3 +588,9 @@ It may do so under the same conditions as before, and the time that `status` tak
 and past its limit for more than half of the put's time. It then demands that the leaf takes a put once the workload has paused, while the fault lasts. Every other refusal fails as before.
 With two planted bugs that refuse too early, it failed the same seeds as the old check. [The bug's file](bug-92-probe-of-an-overloaded-cluster.md) has the details.
 A second reader, who only read the change, accepted it. It is looser in just the case in which the old demand contradicted D27, and in such a run the later probes follow a pause in the workload.
+
+## A token whose holder has lost its disk (bug 5)
+
+`rule12-token-does-not-prove-a-copy` ended with a token's owner, an empty holder and the third member, and demanded that they serve with no operator. Those three cannot tell that run from one in which the copy had its watermark and went on
+(`rule12-image-uses-the-token`). The script now demands that `status` asks for the word for the owner, gives it, and then demands what it did before. Its first half, which catches `TokenProvesACopy`, is unchanged.
+The old demand is now `known-63-holder-loses-its-disk`, which is expected to fail.

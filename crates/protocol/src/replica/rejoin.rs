@@ -416,7 +416,7 @@ impl Inquiry {
 
     fn own_report(&self, core: &Core, env: &Env) -> Report {
         let may_have_forgotten = self.may_have_forgotten();
-        let may_be_image = !may_have_forgotten && self.trust.may_be_image(env);
+        let may_be_image = !may_have_forgotten && self.trust.may_be_image(&self.reports, env);
         Report { may_be_image, goal: self.newest, ..Report::of(core, may_have_forgotten, env) }
     }
 

@@ -70,8 +70,13 @@ impl Token {
     /// Whether a copy of the disk may have gone on by this token with nobody left to say so. Without a watermark a copy can
     /// use it, and the holder is the only witness of that.
     pub fn may_have_been_used(&self, reports: &BTreeMap<MachineId, Report>) -> bool {
-        !self.needs_watermark
-            && reports.get(&self.holder).is_none_or(|report| report.may_have_forgotten)
+        !self.needs_watermark && self.lacks_witness(reports)
+    }
+
+    /// Whether the holder has not reported from a sound disk. Only that disk knows whether an image, watermark and all, has
+    /// replaced this machine by the token, or another member by this machine's last report.
+    pub fn lacks_witness(&self, reports: &BTreeMap<MachineId, Report>) -> bool {
+        reports.get(&self.holder).is_none_or(|report| report.may_have_forgotten)
             && !self.is_void(reports)
             && !planted!(ForgetfulHolderFreesToken)
             && !planted!(MarkIgnoresToken)

@@ -95,7 +95,7 @@ impl Trust {
             self.granted.get_or_insert((Ground::Token, env.now));
         } else if self.may_excuse_silence(env)
             && has_waited
-            && self.token.is_none_or(|token| token.is_spent(reports) && !token.may_have_been_used(reports))
+            && self.token.is_none_or(|token| token.is_spent(reports) && !token.lacks_witness(reports))
         {
             self.granted.get_or_insert((Ground::Mark, env.now));
         }
@@ -130,9 +130,12 @@ impl Trust {
         }
     }
 
-    /// Whether only a watermark speaks for the disk, and no operator for the watermark.
-    pub fn may_be_image(&self, env: &Env) -> bool {
-        self.evidence == Evidence::Watermark && !self.may_excuse_silence(env) && self.granted.is_none()
+    /// Whether only a watermark speaks for the disk, and no operator for the watermark. A disk with a token is no better
+    /// until its holder has shown that no image has gone on in the meantime, of which a mark says nothing.
+    pub fn may_be_image(&self, reports: &BTreeMap<MachineId, Report>, env: &Env) -> bool {
+        let has_only_watermark = self.evidence == Evidence::Watermark && !self.may_excuse_silence(env);
+        let may_have_missed_image = self.token.is_some_and(|token| token.lacks_witness(reports));
+        (has_only_watermark || may_have_missed_image) && self.granted.is_none()
     }
 
     /// Whether nothing speaks for the disk: no mark, no watermark, no token and no operator. A mark says nothing of a copy
