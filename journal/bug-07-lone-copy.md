@@ -22,6 +22,9 @@ No fix is possible for an image that includes the watermark, while it hears nobo
 Waiting for silent seeds would narrow it further, but a real cluster of one that names its future machines would then need an operator after every reboot.
 `tests/known-issues/07-*` show it, while the others are paused and after a drain. A last reader checked the argument, and it holds: the image's disk names no other machine, and no message reaches it.
 
+A further reader found that hearing a machine is not always enough (`known-07-image-of-a-cluster-of-two`). The second machine was admitted and went down before it was a voter, the image was taken, and a third joined.
+The image's only witness is then the second machine, which has nothing to show. That is a power cut of a cluster of two that is still growing, so the same promises conflict.
+
 ## Test
 
 The script `rule9-lone-copy-does-not-serve`. With the planted bug `UnmarkedDiskIsSound`, the copy answers with the old value. `rule9-lone-machine-reboots` shows that a real cluster of one still recovers.
