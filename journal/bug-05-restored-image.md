@@ -74,6 +74,13 @@ until the holder has reported from a sound disk or the token is void (`Token::la
 
 The cost is availability. If the holder loses its data or is replaced while the owner is stopped, the owner now needs `vouch` even if it has not rebooted ([bug 63](bug-63-refusal-after-a-clean-stop.md)). No format or message changed.
 
+The same reader showed three runs with one image and a `vouch` that is true of its disk:
+
+- The holder is out of the operator's reach when the owner is vouched for, and later confirms the token to an image of the owner (`known-05-image-of-an-owner-that-was-vouched-for`). To those two it is a clean reboot while a member is down,
+  so B17 conflicts with B7. Only the operator can know that the holder has stopped, and the advice of `status` does not ask for that yet.
+- The same holder gives the owner's last report to an image of the third machine (`known-05-image-beside-a-holder-that-missed-a-vouch`).
+- A last report proves an image, the holder goes down, and the stopped member is vouched for. It then serves with the image's original (`known-05-original-beside-a-vouched-member`).
+
 ## Tests that changed
 
 - `rule12-token-does-not-prove-a-copy` ended with the very state in which `rule12-image-uses-the-token` must refuse, and demanded service. It now demands that `status` asks for the word for the original, and service after that word.
