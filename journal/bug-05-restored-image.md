@@ -70,7 +70,7 @@ The holder then started before its volume was mounted. The original took that em
 The same happened to a stopped member whose last report had proved an image of the third machine.
 
 The rule for a holder that may have forgotten covered only machines without a watermark, because a copy of the data directory lacks that. An image does not. Now every disk with a token counts as a possible image, and is not trusted by its mark,
-until the holder has reported from a sound disk or the token is void (`Token::lacks_witness`). `rule12-image-uses-the-token` and `rule12-image-uses-a-last-report` fork the history without that.
+until the holder has reported from a sound disk or the token is void (`Token::lacks_witness`). `rule12-image-uses-the-token` forks the history without that.
 
 The cost is availability. If the holder loses its data or is replaced while the owner is stopped, the owner now needs `vouch` even if it has not rebooted ([bug 63](bug-63-refusal-after-a-clean-stop.md)). No format or message changed.
 
@@ -78,8 +78,11 @@ The same reader showed three runs with one image and a `vouch` that is true of i
 
 - The holder is out of the operator's reach when the owner is vouched for, and later confirms the token to an image of the owner (`known-05-image-of-an-owner-that-was-vouched-for`). To those two it is a clean reboot while a member is down,
   so B17 conflicts with B7. Only the operator can know that the holder has stopped, and the advice of `status` does not ask for that yet.
-- The same holder gives the owner's last report to an image of the third machine (`known-05-image-beside-a-holder-that-missed-a-vouch`).
-- A last report proves an image, the holder goes down, and the stopped member is vouched for. It then serves with the image's original (`known-05-original-beside-a-vouched-member`).
+- The same holder gives the owner's last report to an image of the third machine (`rule9-image-beside-a-holder-that-missed-a-vouch`).
+- A last report proves an image, the holder goes down, and the stopped member is vouched for. It then serves with the image's original (`rule12-last-report-does-not-prove-an-image`).
+
+The last two are fixed: a disk that may be an image no longer uses a last report. Both scripts fail without that. The cost is a row of the table of reboots, which D23 promises: a machine that went down
+with no token and has rebooted now needs `vouch` while another member is stopped, however cleanly (`known-64-reboot-beside-a-stopped-member`).
 
 ## Tests that changed
 

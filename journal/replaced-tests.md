@@ -594,3 +594,8 @@ A second reader, who only read the change, accepted it. It is looser in just the
 `rule12-token-does-not-prove-a-copy` ended with a token's owner, an empty holder and the third member, and demanded that they serve with no operator. Those three cannot tell that run from one in which the copy had its watermark and went on
 (`rule12-image-uses-the-token`). The script now demands that `status` asks for the word for the owner, gives it, and then demands what it did before. Its first half, which catches `TokenProvesACopy`, is unchanged.
 The old demand is now `known-63-holder-loses-its-disk`, which is expected to fail.
+
+## A last report after a reboot (bug 5)
+
+`rule9-token-holder-reports-for-the-stopped` demanded that a stopped member's last report proves a machine that has rebooted. That machine cannot be told from the image in `rule12-last-report-does-not-prove-an-image`.
+The old demand is now `known-64-reboot-beside-a-stopped-member`, which is expected to fail. `rule9-last-report-needs-a-word-after-a-reboot` has the same faults, and demands that `status` asks for a word which works.

@@ -268,8 +268,10 @@ impl Proof {
             }
             (RejoinMessage::ReportFor(number, owner, report), Some(inquiry)) if number == inquiry.number => {
                 // The stopped member records no claim. So a disk that may be replacing another must wait for it, or the
-                // holder would be the only one to know of that.
-                let may_use = !inquiry.may_have_forgotten() || planted!(RelayedReportServesAnyDisk);
+                // holder would be the only one to know of that. An image may be replacing its original.
+                let may_be_other_disk =
+                    inquiry.may_have_forgotten() || inquiry.trust.may_be_image(&inquiry.reports, env);
+                let may_use = !may_be_other_disk || planted!(RelayedReportServesAnyDisk);
                 if may_use
                     && inquiry.newest.is_none()
                     && owner != env.me

@@ -74,7 +74,7 @@ impl Token {
     }
 
     /// Whether the holder has not reported from a sound disk. Only that disk knows whether an image, watermark and all, has
-    /// replaced this machine by the token, or another member by this machine's last report.
+    /// replaced this machine by the token.
     pub fn lacks_witness(&self, reports: &BTreeMap<MachineId, Report>) -> bool {
         reports.get(&self.holder).is_none_or(|report| report.may_have_forgotten)
             && !self.is_void(reports)
