@@ -45,8 +45,10 @@ A further reader checked those, and found one fault. Two runs of a recovery can 
 be dropped. A group whose first ending is forgotten now accounts for nothing (`a_group_is_not_accounted_for_by_its_later_ending_once_the_earlier_is_forgotten`). That was shown on the roster alone, and not on a cluster.
 An honest disk had seemed not to be erased after a drain. The cause was the rig, which restarted the fourth machine with the founders' roster, so that it did not know its own address. The test now demands the erasure.
 
-Another reader saw the test of the first ending fail without its rule, and has one doubt, from reading only. An ending passes for a group's first if all its earlier ones have been forgotten by then.
-That takes several runs of one recovery, which between them note more endings than the roster keeps.
+Another reader saw the test of the first ending fail without its rule, and found a gap in it. An ending passed for a group's first if all its earlier ones had been forgotten by then.
+That takes several runs of one recovery, which between them note more endings than the roster keeps. The roster remembers for good which lost groups a run has read, so the ending of a later run is now never the first.
+Without that, `a_later_run_does_not_account_for_a_group_whose_earlier_endings_are_all_forgotten` finds a replica accounted for whose history was not salvaged. This too was shown on the roster alone.
+No format changed. In that case the group's replicas that hold records are now kept for an operator, whatever their history.
 
 ## Limits
 

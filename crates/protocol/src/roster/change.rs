@@ -143,8 +143,8 @@ impl Roster {
                 self.recoveries.remains.forget_keepers(|keeper, _| keeper == machine);
             }
             Change::NoteSalvage(read, endings) => {
-                self.recoveries.remains.note_salvage(read);
                 endings.into_iter().for_each(|(group, ending)| self.note_ending(group, ending));
+                self.recoveries.remains.note_salvage(read);
             }
             Change::Keeps(machine, address) => self.note_keeper(machine, address),
             Change::BeginRecovery(loss) => loss::begin(self, loss)?,

@@ -66,9 +66,12 @@ impl Endings {
 }
 
 impl Roster {
+    /// Call this before the roster notes how far the same log is salvaged.
     pub(crate) fn note_ending(&mut self, group: GroupId, ending: Ending) {
         if self.endings.of(group).all(|known| known.ending != ending) {
-            let is_first = self.endings.of(group).next().is_none();
+            // The ending that an earlier run noted may have been forgotten, but the roster remembers for good that it read a log.
+            let is_first =
+                self.endings.of(group).next().is_none() && !self.recoveries.remains.was_read(group);
             self.endings.0.push_back(NotedEnding { edition: self.edition + 1, group, is_first, ending });
             self.endings.keep_latest(GROUPS_LED_BY_EACH * self.machines.len() + SPARE_ENDINGS);
         }
@@ -85,9 +88,9 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::consensus::History;
-    use crate::roster::Applicant;
-    use crate::{ClusterId, Index, Start, codec};
+    use crate::consensus::{History, Position};
+    use crate::roster::{Applicant, Change, Draft};
+    use crate::{ClusterId, Index, Start, Term, codec};
 
     fn roster_of_one() -> Roster {
         let founder = Applicant { address: "m1".to_owned().into(), zone: String::new(), start: Start(0) };
@@ -106,6 +109,32 @@ mod tests {
         for group in (100..200).map(GroupId) {
             assert!(!roster.accounts_for(lost, committed), "before the removal of {group}");
             roster.note_ending(group, Ending::default());
+        }
+    }
+
+    /// The first run salvages the group from one history, and the second finds only a log of another. It adopts
+    /// nothing from that log, since the keys have an owner by then.
+    #[test]
+    fn a_later_run_does_not_account_for_a_group_whose_earlier_endings_are_all_forgotten() {
+        let at =
+            |index: u64, hash: u64| codec::decode::<Prefix>(&codec::encode(&(Index(index), hash))).unwrap();
+        let salvage = |roster: &mut Roster, group, last: Prefix| {
+            let ending = codec::decode(&codec::encode(&(last.index, vec![last]))).unwrap();
+            let read = Position { term: Term(2), index: last.index };
+            roster.recoveries.remains.note_lost(&[group]);
+            let (note, mut draft) =
+                (Change::NoteSalvage([(group, read)].into(), [(group, ending)].into()), Draft::default());
+            draft.apply(note, roster);
+            draft.publish(roster);
+        };
+        let (lost, first, other) = (GroupId(99), at(60, 1), at(50, 2));
+        for endings_between in [0, 100] {
+            let mut roster = roster_of_one();
+            salvage(&mut roster, lost, first);
+            assert!(roster.accounts_for(lost, first));
+            (100..100 + endings_between).for_each(|group| salvage(&mut roster, GroupId(group), first));
+            salvage(&mut roster, lost, other);
+            assert!(!roster.accounts_for(lost, other), "after {endings_between} other endings");
         }
     }
 

@@ -47,6 +47,11 @@ impl Remains {
         }
     }
 
+    /// Whether some run has said how far it reads the group's log.
+    pub fn was_read(&self, group: GroupId) -> bool {
+        self.salvaged.get(&group).is_some_and(Option::is_some)
+    }
+
     pub fn note_unfound(&mut self, replaced_at: Version, ranges: Ranges) {
         self.unfound.insert(replaced_at, ranges);
         if self.unfound.len() > MAX_UNFOUND_LISTS {
