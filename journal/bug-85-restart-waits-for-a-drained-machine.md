@@ -27,5 +27,6 @@ Each machine logs one whole roster for each removal. A drained machine may have 
 
 ## Second reading
 
-An independent reader saw the test with slow disks fail when the roster is sent at once, and looked for other ways in which the news travels. `handle_descent` sends a roster without waiting for the sync.
-It does so only between machines whose lineages differ, as when the drained machine has also missed a recovery. That case was read, and not run.
+An independent reader saw the test with slow disks fail when the roster is sent at once, and looked for other ways in which the news travels. `handle_descent` sent a roster without waiting for the sync.
+It does so between machines whose lineages differ, as when the drained machine has also missed a recovery. In `all_machines_lose_power_as_one_leaves_that_has_missed_a_recovery`, the restarted cluster then waited for that machine.
+Both places that send a roster to a peer now ask `Gossiper::may_send_roster`.

@@ -114,9 +114,14 @@ impl Gossiper {
         env.send(to, Message::Gossip(Gossip::of_roster(env)));
     }
 
+    /// Whether the roster may be sent to this machine now. A drained one erases itself on the news of its removal, so some
+    /// member's disk must have that first. It will ask again.
+    pub fn may_send_roster(to: MachineId, env: &Env) -> bool {
+        !env.roster.untold.contains_key(&to) || env.removal_logged_in <= env.log.synced()
+    }
+
     pub fn send_roster(to: MachineId, since: u64, env: &mut Env) {
-        // A drained machine erases itself on this news, so some member's disk must have it first. It will ask again.
-        if env.roster.untold.contains_key(&to) && env.log.synced() < env.removal_logged_in {
+        if !Gossiper::may_send_roster(to, env) {
             return;
         }
         let message = match env.roster.amendment_since(since) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::roster::{FIRST_GROUP, GroupEntry};
 use rightlink_protocol::{MachineId, Moment};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, Detail, DiskHealth, Fault, Setup, World};
@@ -202,6 +203,56 @@ fn all_machines_lose_power_as_one_leaves_and_their_disks_are_slow() {
         assert!(world.run_until(120 * SECOND, |world| !world.machines().contains(&drained))?);
         cut_all_power(world)
     });
+}
+
+/// The drained machine was down during a recovery, so it is sent the whole roster when the two compare their lineages.
+#[test]
+fn all_machines_lose_power_as_one_leaves_that_has_missed_a_recovery() -> Result {
+    for seed in 0..4 {
+        let (mut world, mut rng) =
+            (World::new(Setup { seed, machines: 5, ..Setup::default() }), Rng::with_seed(seed));
+        world.await_groups()?;
+        let [drained, scrapped] = [0, 1].map(|seat| world.roster().members_of(FIRST_GROUP)[seat]);
+        let mut others = world.machines();
+        others.retain(|machine| ![drained, scrapped].contains(machine));
+        let is_lost =
+            |entry: &GroupEntry| entry.members.iter().filter(|member| others.contains(member)).count() < 2;
+        let lost: Vec<_> = world
+            .roster()
+            .groups
+            .iter()
+            .filter(|(_, entry)| is_lost(entry))
+            .map(|(&group, _)| group)
+            .collect();
+        [drained, scrapped]
+            .into_iter()
+            .try_for_each(|machine| world.inject(Fault::Crash(machine, Crash::Kill)))?;
+        world.run_for(5 * SECOND)?;
+        world.accept_loss(&lost, &others)?.expect("the recovery succeeds");
+        world.tell(others[0], &AdminRequest::Drain(scrapped));
+        assert!(world.run_until(60 * SECOND, |world| world.roster().has_removed_machine(scrapped))?);
+        world.run_for(5 * SECOND)?;
+
+        world.inject(Fault::Isolate(drained))?;
+        world.inject(Fault::Restart(drained))?;
+        let slowness = SECOND.div_duration_f64(world.setup().sync_time) as u32;
+        others
+            .iter()
+            .try_for_each(|&machine| world.inject(Fault::Disk(machine, DiskHealth::Slow(slowness))))?;
+        world.tell(others[0], &AdminRequest::Drain(drained));
+        assert!(world.run_until(120 * SECOND, |world| world.roster().has_removed_machine(drained))?);
+        world.inject(Fault::Reconnect)?;
+        assert!(world.run_until(120 * SECOND, |world| !world.machines().contains(&drained))?);
+        for &machine in &others {
+            world.inject(Fault::Crash(machine, Crash::PowerCut))?;
+        }
+        for &machine in &others {
+            world.inject(Fault::Disk(machine, DiskHealth::Sound))?;
+            world.inject(Fault::Restart(machine))?;
+        }
+        demand_service(&mut world, &mut rng)?;
+    }
+    Ok(())
 }
 
 /// It has asked its peers for more patience than a search has, and its links are never seen to close.

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Machine;
 use crate::consensus::Payload;
+use crate::gossip::Gossiper;
 use crate::message::{Envelope, Message};
 use crate::roster::{Ancestry, Lineage};
 use crate::{MachineId, Start, Time};
@@ -153,7 +154,7 @@ impl Machine {
         let env = &mut self.env;
         let has_forked = env.roster.has_forked_from(theirs.edition, &theirs.ancestry);
         if !has_forked && !env.roster.is_rival_of(theirs.edition, &theirs.lineage) {
-            if env.roster.edition > theirs.edition {
+            if env.roster.edition > theirs.edition && Gossiper::may_send_roster(from, env) {
                 env.peers.send_to_start(from, start, Message::Roster(Box::new((*env.roster).clone())));
             }
             return;
