@@ -59,7 +59,7 @@ A machine that ran on through the restore also has the other history's facts in 
 ## Cost
 
 Format and protocol: about 12 bytes more in each Raft message, each line of a pulse and each rumour; 7 KiB or more in a group's row and in a snapshot; up to 3 KiB in the roster; one more kind of log record; up to 500 bytes in the roster for each group that was removed lately.
-The roster keeps two endings for each machine and 64 more, which is at most about 330 KB among 300 machines. Moving replicas or leaves adds none.
+The roster keeps two endings for each machine and 64 more, which is at most about 330 KB among 300 machines. [All but the latest 512 are shorter](bug-73-large-clusters.md#the-size-of-the-roster). Moving replicas or leaves adds none.
 The roster gets an edition after each reboot of a member of its group.
 
 Availability: a kept replica, and a machine that has stood aside, need an operator. So does a machine that was replaced, and returns after 512 further elections, or after 32 if its group has been removed (more since [bug 93](bug-93-old-copy-of-a-retired-group.md)), or after the roster has forgotten that group's ending. A machine that stands aside counts as down,

@@ -43,5 +43,22 @@ It did not look into the fall in goodput after a machine's return, which may be 
 
 ## The size of the roster
 
-A reader of [bug 93](bug-93-old-copy-of-a-retired-group.md) measured that a roster of 1,000 machines with every ending in use can pass the 1 MiB request in which a recovery sends it. We have not run such a recovery, nor tried a fix.
-`known_73_the_roster_of_1000_machines_fits_a_frame`, in `crates/protocol/src/roster/endings.rs`, is expected to fail. Its control has 300 machines.
+A reader of [bug 93](bug-93-old-copy-of-a-retired-group.md) measured that a roster of 1,000 machines with every ending in use could pass the 1 MiB request in which a recovery sends it. A machine would have refused that request, and the recovery could not have gone on.
+
+**Fix.** Only the latest 512 endings keep 32 terms or more, and older ones keep four (`roster/endings.rs`). An ending with fewer terms accounts for fewer replicas and for no others, so this can only keep a replica that would have been dropped.
+The request that notes a salvage could pass 1 MiB too, if nearly all groups of such a cluster were lost after tens of billions of entries each. It is now sent for 512 groups at a time, all before any leaf is adopted. No caller has a larger limit than before.
+
+| Request, on 1,000 machines | Before | Now | Test in `roster/endings.rs` |
+|---|---|---|---|
+| `KeepRoster`, with every ending in use | 1,119,854 bytes | 494,398 | `the_roster_of_1000_machines_fits_a_frame` |
+| The same, with 2,064 groups lost, and as many revoked names and ranges at risk as the roster takes | over 1,450,000 | 855,623 | `the_requests_of_a_recovery_of_every_group_of_1000_machines_fit_a_frame` |
+| `NoteSalvage`, for those groups | 1,075,108 | 266,783 at most | The same |
+
+These tests encode the requests. We have not run a recovery of that size.
+By reading, nothing else that carries a roster is near a limit. `Found` and `Draft` carry a first edition, which has no endings. A reply may have 16 MiB, and a large envelope between machines goes in pieces.
+The log, the store and the identity file take a roster of any such size.
+
+**Cost.** Only clusters of more than 224 machines keep more than 512 endings. There, a returning replica that has missed four terms of a group with such an old ending is kept for an operator, where it took 32 before. No format changed.
+But every machine trims the endings for itself, so in such a cluster two versions of the program would hold different rosters under one edition.
+
+**Limits.** The roster still grows with the number of machines and the length of their addresses, which were 34 bytes here, and by up to 15 bytes for each group that was ever lost.

@@ -27,11 +27,11 @@ An ending had the hashes of the last 32 terms. A replica that had missed more co
 ## Fix
 
 A retiring group now reports up to 512 terms, as many as it would have compared while it lived. The roster keeps 32 of each ending as before, and the latest endings share 4,096 more, so its size stays bounded.
-The rule for dropping a replica is unchanged: its hash must be found in the ending. The endings of groups that a recovery gives up still have 32 terms, since they all travel in one request.
+The rule for dropping a replica is unchanged: its hash must be found in the ending. The endings of groups that a recovery gives up still have 32 terms, since hundreds of them travel in one request.
 
 ## What is left
 
-A replica is still kept if it has missed 512 terms, or 32 once later endings have used up the shared terms, or if the roster has forgotten its group, or if it has missed 32 terms of a group that was lost.
+A replica is still kept if it has missed 512 terms, or 32 once later endings have used up the shared terms, or four once 512 later endings have been noted, or if the roster has forgotten its group, or if it has missed 32 terms of a group that was lost.
 A roster of bounded size cannot remember every term, and without the hash the replica cannot be told from one that has another history.
 
 We did not drop such a replica merely because it is known to be an old copy. If the rest of its group went back further still, it is the last copy of the writes in between.
@@ -52,6 +52,7 @@ By then 1.1 million keys had been used. That is how [bug 71](bug-71-memory-grows
 An independent reader saw the test of a hundred elections fail without the fix, and added `a_disk_that_has_missed_sixty_terms_keeps_a_retired_group_only_if_it_has_another_history`, in which the last copy of a write is still kept.
 Rosters with endings of random lengths came out equal after each of 30,000 amendments, and trimming them again changed nothing.
 With every ending in use, the roster measured 350 to 400 KB among 300 machines and 0.99 to 1.13 MB among 1,000 (0.94 to 1.07 MB with 32 terms each), so after about 2,000 retirements there it can pass the 1 MiB request in which a recovery sends it, as it could before.
+[That has been fixed since](bug-73-large-clusters.md#the-size-of-the-roster).
 
 ## Cost
 

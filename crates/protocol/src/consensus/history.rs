@@ -123,9 +123,14 @@ impl Ending {
 
     /// Forgets the oldest terms, so that at most `extra` are left beyond those of a short ending. Returns how many are.
     pub(crate) fn shorten(&mut self, extra: usize) -> usize {
+        self.keep_latest_terms(TERMS_IN_SHORT_ENDING + extra);
+        self.terms.0.len().saturating_sub(TERMS_IN_SHORT_ENDING)
+    }
+
+    /// Forgets all older terms. The ending then covers fewer prefixes, and no others.
+    pub(crate) fn keep_latest_terms(&mut self, count: usize) {
         let terms = &mut self.terms.0;
-        terms.drain(..terms.len().saturating_sub(TERMS_IN_SHORT_ENDING + extra));
-        terms.len().saturating_sub(TERMS_IN_SHORT_ENDING)
+        terms.drain(..terms.len().saturating_sub(count));
     }
 
     pub(crate) fn into_short(mut self) -> Ending {

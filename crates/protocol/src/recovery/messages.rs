@@ -11,6 +11,9 @@ use crate::consensus::{Ending, History, Position};
 use crate::roster::{Finding, Loss, RecoveryNumber, Roster, RunId, SpentGroups};
 use crate::state::SoundPart;
 
+/// The endings of so many groups take about a quarter of a frame.
+const GROUPS_PER_NOTE: usize = 512;
+
 /// A request of a recovery to one machine.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RecoveryRequest {
@@ -38,6 +41,20 @@ pub enum RecoveryRequest {
     SoundPart(GroupId, Fences),
     /// Asks which terms this machine's own replica of a group has applied.
     History(GroupId),
+}
+
+impl RecoveryRequest {
+    /// Returns the requests that note this salvage. The endings of a large cluster's groups do not fit in one frame.
+    pub(crate) fn note_salvage(
+        read: &BTreeMap<GroupId, Position>,
+        mut endings: BTreeMap<GroupId, Ending>,
+    ) -> Vec<RecoveryRequest> {
+        let note = |part: &[(GroupId, Position)]| {
+            let endings = part.iter().filter_map(|(group, _)| endings.remove_entry(group)).collect();
+            RecoveryRequest::NoteSalvage(part.iter().copied().collect(), endings)
+        };
+        Vec::from_iter(read.clone()).chunks(GROUPS_PER_NOTE).map(note).collect()
+    }
 }
 
 /// A request of a recovery to a live group.

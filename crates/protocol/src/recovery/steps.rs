@@ -217,9 +217,9 @@ impl Run {
             (group, logs.max().unwrap_or_default())
         };
         let read: BTreeMap<_, _> = recovery.lost.iter().copied().map(newest).collect();
-        self.link
-            .call(Call::new(&self.machines, RecoveryRequest::NoteSalvage(read.clone(), endings)))
-            .await?;
+        for note in RecoveryRequest::note_salvage(&read, endings) {
+            self.link.call(Call::new(&self.machines, note)).await?;
+        }
         let is_noted = |roster: &Roster| roster.has_noted_salvage(&read);
         self.keep_everywhere(&self.await_roster("the roster does not show the salvage", is_noted).await?)
             .await

@@ -46,7 +46,7 @@ impl Replica {
             applied: consensus.applied().index,
             applied_term: consensus.applied().term,
             last_logged: consensus.last(),
-            // A recovery sends the endings of all its groups in one request.
+            // A recovery sends the endings of hundreds of groups in one request.
             ending: self.is_halted().then(|| consensus.ending().into_short()),
             nodes: state.nodes.count_by_level(),
             records: state.nodes.total().records as u64,

@@ -17,6 +17,10 @@ use crate::consensus::{Ending, Prefix};
 const SPARE_ENDINGS: usize = 64;
 /// The latest endings share so many terms beyond those of a short one, so that an old copy of a disk can be compared too.
 const EXTRA_TERMS: usize = 4096;
+/// An ending that is followed by so many others keeps only [`TERMS_IN_OLD_ENDING`]. Otherwise the roster of 1,000 machines
+/// would not fit in the request in which a recovery sends it.
+const RECENT_ENDINGS: usize = 512;
+const TERMS_IN_OLD_ENDING: usize = 4;
 
 /// The latest endings, oldest first. Each run of a recovery may add one for a group.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,9 +59,11 @@ impl Endings {
     fn keep_latest(&mut self, count: usize) {
         self.0.drain(..self.0.len().saturating_sub(count));
         let mut extra = EXTRA_TERMS;
-        for noted in self.0.iter_mut().rev() {
+        let mut latest_first = self.0.iter_mut().rev();
+        for noted in latest_first.by_ref().take(RECENT_ENDINGS) {
             extra -= noted.ending.shorten(extra);
         }
+        latest_first.for_each(|noted| noted.ending.keep_latest_terms(TERMS_IN_OLD_ENDING));
     }
 
     fn of(&self, group: GroupId) -> impl Iterator<Item = &NotedEnding> {
@@ -87,10 +93,17 @@ impl Roster {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
+    use rightlink_tree::{Fences, Version};
+    use rightlink_wire::{MAX_CLIENT_FRAME, Op, Request};
+
     use super::*;
+    use crate::admin::AdminRequest;
     use crate::consensus::{History, Position};
-    use crate::roster::{Applicant, Change, Draft};
-    use crate::{ClusterId, Index, Start, Term, codec};
+    use crate::recovery::RecoveryRequest;
+    use crate::roster::{Applicant, Change, Draft, Ranges, RunId, loss};
+    use crate::{ClusterId, Index, MachineId, Start, Term, codec};
 
     fn roster_of_one() -> Roster {
         let founder = Applicant { address: "m1".to_owned().into(), zone: String::new(), start: Start(0) };
@@ -162,35 +175,110 @@ mod tests {
         }
     }
 
-    /// Returns whether the request in which a recovery sends the roster fits a frame, once every ending is in use by a
-    /// group that had 32 terms and three billion entries.
-    fn fits_a_frame_after_many_retirements(machines: usize) -> bool {
+    /// The ending of a group that had so many terms, each with so many entries.
+    fn ending_with(terms: u64, entries: u64, rng: &mut fastrand::Rng) -> Ending {
+        let firsts: Vec<_> = (1..=terms).map(|term| (Index(term * entries), rng.u64(..))).collect();
+        codec::decode(&codec::encode(&(Index((terms + 1) * entries), firsts))).unwrap()
+    }
+
+    /// Every ending is in use by a group that had 32 terms and three billion entries.
+    fn after_many_retirements(machines: usize) -> Roster {
+        let mut rng = fastrand::Rng::with_seed(0);
+        let ending = ending_with(32, 100_000_000, &mut rng);
         let applicant = |n| Applicant {
             address: format!("rightlink-{n}.parcels.example:7400").into(),
             zone: format!("hall-{}", n % 3),
-            start: Start(0),
+            start: Start(rng.u64(..)),
         };
         let applicants: Vec<_> = (0..machines).map(applicant).collect();
         let mut roster = Roster::found(ClusterId(1), Default::default(), &applicants);
-        let mut rng = fastrand::Rng::with_seed(0);
-        let terms: Vec<_> = (1..=32).map(|term| (Index(term * 100_000_000), rng.u64(..))).collect();
-        let ending: Ending = codec::decode(&codec::encode(&(Index(3_300_000_000), terms))).unwrap();
         (10_000..20_000)
             .take(3 * machines)
             .for_each(|group| roster.note_ending(GroupId(group), ending.clone()));
-        codec::encode(&roster).len() <= rightlink_wire::frame::MAX_CLIENT_FRAME
+        roster
+    }
+
+    fn fits_a_frame(request: RecoveryRequest) -> bool {
+        let (op, mut frame) = (Op::from(&AdminRequest::Recover(request)), Vec::new());
+        Request { id: u64::MAX, group: None, any_replica: false, time_left: None, op }
+            .encode_frame(&mut frame);
+        frame.len() <= MAX_CLIENT_FRAME
     }
 
     #[test]
     fn the_roster_of_300_machines_fits_a_frame() {
-        assert!(fits_a_frame_after_many_retirements(300));
+        assert!(fits_a_frame(RecoveryRequest::KeepRoster(after_many_retirements(300).into())));
     }
 
-    /// Expected to fail (bug 73).
     #[test]
-    #[should_panic(expected = "the roster is too large")]
-    fn known_73_the_roster_of_1000_machines_fits_a_frame() {
-        assert!(fits_a_frame_after_many_retirements(1000), "the roster is too large");
+    fn the_roster_of_1000_machines_fits_a_frame() {
+        assert!(
+            fits_a_frame(RecoveryRequest::KeepRoster(after_many_retirements(1000).into())),
+            "the roster is too large"
+        );
+    }
+
+    /// Every group has a long history and is being salvaged, and yet is still listed, as if it had been founded again. The
+    /// revoked names and the lists of keys are as long as they may be.
+    #[test]
+    fn the_requests_of_a_recovery_of_every_group_of_1000_machines_fit_a_frame() {
+        let (mut roster, mut rng) = (after_many_retirements(1000), fastrand::Rng::with_seed(1));
+        let lost: Vec<_> = (0..2064).map(|n| GroupId(4_000_000_001 + n)).collect();
+        let last = Position { term: Term(1000), index: Index(33 << 35) };
+        let read: BTreeMap<_, _> = lost.iter().map(|&group| (group, last)).collect();
+        let held = |groups: &[GroupId]| BTreeMap::from_iter(groups.iter().map(|&group| (group, last)));
+        let survivors = BTreeMap::from_iter((1..).map(MachineId).zip(lost.chunks(4).map(held)));
+        let keys = |n: u32| Fences::new(&(2 * n).to_be_bytes(), Some(&(2 * n + 1).to_be_bytes()));
+        let mut ranges = Ranges::default();
+        while codec::encoded_len(&ranges.list) < 16 << 10 {
+            ranges.list.push(keys(ranges.list.len() as u32));
+        }
+        for run in 1..=4 {
+            loss::conclude(&mut roster, RunId(run - 1));
+            roster.recoveries.remains.note_unfound(Version(run), ranges.clone());
+            let recovery = roster.open_recovery(RunId(run));
+            (recovery.at_risk, recovery.unreadable) = (ranges.clone(), ranges.clone());
+            recovery.lost.extend(&lost);
+            recovery.survivors = codec::decode(&codec::encode(&survivors)).unwrap();
+        }
+        roster.settings.revoked.extend((0..4096).map(|n| format!("scanner-{n:08}")));
+        roster.recoveries.remains.note_lost(&lost);
+        roster.publish(&roster_of_one(), Default::default());
+
+        let endings = lost.iter().map(|&group| (group, ending_with(32, 1 << 35, &mut rng))).collect();
+        let mut draft = Draft::default();
+        for request in RecoveryRequest::note_salvage(&read, endings) {
+            assert!(fits_a_frame(request.clone()), "a note of the salvage is too large");
+            let RecoveryRequest::NoteSalvage(read, endings) = request else { panic!("{request:?}") };
+            draft.apply(Change::NoteSalvage(read, endings), &mut roster);
+        }
+        assert!(roster.has_noted_salvage(&read));
+        assert!(lost.iter().all(|&group| roster.accounts_for(group, Prefix::default())));
+        (0..8).for_each(|n| roster.note_ending(GroupId(30_000 + n), ending_with(512, 1 << 35, &mut rng)));
+        assert!(fits_a_frame(RecoveryRequest::KeepRoster(roster.into())), "the roster is too large");
+    }
+
+    #[test]
+    fn all_but_the_latest_endings_are_cut_to_a_few_terms_alike_by_rosters_that_are_amended() {
+        let at = |index| codec::decode::<Prefix>(&codec::encode(&(Index(index), index))).unwrap();
+        let ending: Ending =
+            codec::decode(&codec::encode(&(Index(49), Vec::from_iter((10..50).map(at))))).unwrap();
+        let mut roster = after_many_retirements(300);
+        let mut editions = Vec::new();
+        for first in (100..700).step_by(100) {
+            let before = roster.clone();
+            (first..first + 100).for_each(|group| roster.note_ending(GroupId(group), ending.clone()));
+            roster.publish(&before, Default::default());
+            editions.push(roster.clone());
+        }
+        let terms_of =
+            |group| Vec::from_iter((10..50).filter(|&index| roster.accounts_for(GroupId(group), at(index))));
+        assert_eq!([187, 188, 699].map(terms_of), [46..50, 10..50, 10..50].map(Vec::from_iter));
+        for (since, own) in [(0, 0), (0, 3), (4, 4)] {
+            let mut behind = editions[own].clone();
+            assert!(behind.amend(roster.amendment_since(editions[since].edition).unwrap()));
+            assert_eq!(behind, roster);
+        }
     }
 
     #[test]
