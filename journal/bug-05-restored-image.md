@@ -41,7 +41,7 @@ Seeds restore images, and start twins from them.
 Bug 64 stays open by default, and is wider (`known-64-power-cut-and-lost-disk`): a machine that loses power waits for `vouch` while another member is down, or is back on a disk that nothing speaks for (`rule9-power-cut-and-lost-disk`). D22 holds only with `--trust-watermark`.
 A clean reboot needs `vouch` if the holder of its token is paused for five seconds. Reports have two more fields, and a replica's status has one more state.
 The nonce adds a field to `Deposit` and the message `Challenge`. Leaving a token takes one more round trip, within the same two seconds, so over a link with a round trip near a second it may come too late, and the reboot then needs `vouch`.
-So it does if the holder stops answering for those two seconds, although it reads the token afterwards.
+So it does if the holder stops answering for those two seconds, although it reads the token afterwards. The stop has since been given six seconds ([bug 63](bug-63-refusal-after-a-clean-stop.md)).
 
 ## Last reading
 
@@ -61,7 +61,7 @@ The nonce replaced that timer. The holder answers a `Deposit` that lacks its pre
 
 An independent reader of the nonce got no old value past it, and found no way to make a second holder or a stop that hangs. Its two tests in `races/tokens.rs` deliver copies of the messages after a pause, and lose, repeat
 and reorder them while the nonce changes. Several owners, several groups and a change of holder were checked only by reading: each replica has its own nonce, and a token names its holder before any message is sent.
-The reader found one cost that had not been recorded. A holder that is paused for only two seconds, just after the roll call, now takes no token ([bug 63](bug-63-refusal-after-a-clean-stop.md)).
+The reader found one cost that had not been recorded. A holder that is paused for only two seconds, just after the roll call, then took no token ([bug 63](bug-63-refusal-after-a-clean-stop.md)).
 
 ## An image that only the holder knew of
 

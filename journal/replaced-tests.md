@@ -599,3 +599,8 @@ The old demand is now `known-63-holder-loses-its-disk`, which is expected to fai
 
 `rule9-token-holder-reports-for-the-stopped` demanded that a stopped member's last report proves a machine that has rebooted. That machine cannot be told from the image in `rule12-last-report-does-not-prove-an-image`.
 The old demand is now `known-64-reboot-beside-a-stopped-member`, which is expected to fail. `rule9-last-report-needs-a-word-after-a-reboot` has the same faults, and demands that `status` asks for a word which works.
+## The holder that is paused during a stop (bug 63)
+
+`known_63_a_holder_that_is_paused_until_the_owner_has_exited_takes_no_token` let the owner exit after two seconds of a pause of three. A stop now waits for six, so that pause is served, and is an ordinary test with the same assertion:
+`a_holder_that_is_paused_for_up_to_five_seconds_after_the_roll_call_takes_the_token`. Both take the length of the stop from the constant that the server uses, and the expected failure keeps its holder silent for all of it.
+The simulator's `stop` uses that constant too. Nobody else has checked this change yet.

@@ -19,7 +19,7 @@ use crate::{LocalError, Settings, Signal, process};
 const SPONSORS: usize = 4;
 const SPAWNING_THREADS: usize = 8;
 /// How long nodes get to stop by themselves before they are killed.
-const GRACE: Duration = Duration::from_secs(5);
+const GRACE: Duration = Duration::from_secs(10);
 const LOG_LINES_QUOTED: usize = 5;
 /// Holds the watermarks, unless the settings name another place.
 const WATERMARKS: &str = "watermarks";

@@ -39,6 +39,10 @@ const ROLL_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A holder that has not run for this long may have been replaced, and its successor may have let the owner return.
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
+/// How long a planned stop waits at most for the holders to take its tokens. Only a running owner can repeat a holder's nonce,
+/// so this outlasts the roll call and any pause through which a holder would keep a token.
+pub const TOKEN_TIMEOUT: Duration = LONGEST_PAUSE.saturating_add(Duration::from_secs(1));
+
 /// What a clean stop writes to the disk, for one group.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Token {
@@ -112,10 +116,28 @@ impl RollCall {
             || !core.consensus.membership().voters.iter().any(is_awaited)
     }
 
+    /// Whether no voter could hold a token yet, and one that is silent may only be paused. The roll call then goes on for as
+    /// long as the stop waits, since without a token a reboot would need every voter.
+    pub fn awaits_holder(self, core: &Core, env: &Env) -> bool {
+        let voters = &core.consensus.membership().voters;
+        let others = || voters.iter().copied().filter(|&voter| voter != env.me);
+        let may_wake = |voter| self.heard(voter, core, env).is_none() && !env.peers.is_closed(voter);
+        voters.contains(&env.me)
+            && !others().any(|voter| self.can_hold(voter, core, env))
+            && others().any(may_wake)
+    }
+
+    fn can_hold(self, voter: MachineId, core: &Core, env: &Env) -> bool {
+        self.staying(voter, core, env).is_some_and(|mate| mate.ability == Ability::Proven)
+    }
+
     /// The standing of a voter that has been heard, and is not stopping too.
     fn staying<'a>(self, voter: MachineId, core: &'a Core, env: &Env) -> Option<&'a Standing> {
-        let heard = core.mates.live(voter, env).filter(|_| core.mates.was_heard_after(voter, self.began_at));
-        heard.filter(|mate| mate.condition != Condition::Stopping)
+        self.heard(voter, core, env).filter(|mate| mate.condition != Condition::Stopping)
+    }
+
+    fn heard<'a>(self, voter: MachineId, core: &'a Core, env: &Env) -> Option<&'a Standing> {
+        core.mates.live(voter, env).filter(|_| core.mates.was_heard_after(voter, self.began_at))
     }
 }
 
@@ -147,8 +169,7 @@ impl Departure {
         if !is_needed || core.consensus.coming_memberships().next().is_some() {
             return None;
         }
-        let can_hold =
-            |&voter: &MachineId| staying(voter).is_some_and(|mate| mate.ability == Ability::Proven);
+        let can_hold = |&voter: &MachineId| roll_call.can_hold(voter, core, env);
         let holder = others().filter(can_hold).min_by_key(|&voter| !can_report(voter))?;
         let needs_watermark = env.health.watermark != WatermarkPlace::Nowhere;
         let token =

@@ -2,14 +2,13 @@
 
 use std::time::Duration;
 
-use rightlink_protocol::{Machine, MachineId};
+use rightlink_protocol::{Machine, MachineId, TOKEN_TIMEOUT};
 
 use super::{Crash, Fault, World, trace};
 use crate::Violation;
 
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 const DRAIN: Duration = Duration::from_millis(100);
-const TOKEN_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl World {
     /// Tells the machines to stop, all at once, and runs until they have. Their marks stay.

@@ -5,10 +5,10 @@ use std::time::Duration;
 use rightlink_wire::Outcome;
 
 use super::trio::{Packet, Trio, found, get, put};
-use crate::MachineId;
 use crate::admin::AdminRequest;
 use crate::consensus::Kind;
 use crate::replica::{RejoinMessage, ReplicaMessage};
+use crate::{MachineId, TOKEN_TIMEOUT};
 
 /// The holder has asked nothing, so the only message of Rule 9 that it can be sent is a token.
 fn is_token_for(holder: MachineId, packet: &Packet) -> bool {
@@ -244,29 +244,135 @@ fn a_token_is_left_although_its_messages_are_lost_repeated_and_reordered() {
     }
 }
 
-/// Expected to fail (bug 63). The holder is paused for three seconds just after the roll call, and the stop waits for only two.
-/// When the holder reads the token, nobody is left to repeat its nonce.
-#[test]
-#[should_panic(expected = "the group refuses")]
-fn known_63_a_holder_that_is_paused_until_the_owner_has_exited_takes_no_token() {
+/// Stops the holder just after the roll call, for so long by the owner's clock and so long by its own. The owner exits if its stop
+/// has timed out by then. Returns what the owner reads after a reboot.
+fn reboot_beside_paused_holder(pause: Duration, noticed: Duration) -> Outcome {
     let (mut trio, [holder, owner, _]) = with_voter_away();
     trio.hold(move |packet| is_token_for(holder, packet));
+    let stop = trio.now(owner);
     trio.leave_tokens(owner);
     trio.run_until_sent(|packet| is_token_for(holder, packet));
     trio.suspend(holder);
-    trio.run_ms(2000);
-    trio.suspend(owner);
+    let time_left = TOKEN_TIMEOUT - (trio.now(owner) - stop);
+    trio.run_ms(pause.min(time_left).as_millis() as u32);
+    if pause >= time_left {
+        trio.suspend(owner);
+    }
 
     trio.hold(|_| false);
     trio.resume(holder);
     let paused = trio.replace_by_image(holder);
-    trio.wake(holder, paused, Duration::from_secs(3));
+    trio.wake(holder, paused, noticed);
     trio.release(|packet| is_token_for(holder, packet));
     trio.run_ms(100);
     trio.disk(owner).reboot();
     trio.restart(owner);
     trio.run_ms(5000);
+    trio.call(owner, get())
+}
+
+/// The stop outlasts the pause, so the owner is still there to repeat the nonce.
+#[test]
+fn a_holder_that_is_paused_for_up_to_five_seconds_after_the_roll_call_takes_the_token() {
+    for pause in [3000, 5000].map(Duration::from_millis) {
+        assert_eq!(reboot_beside_paused_holder(pause, pause), found("old"), "the group refuses");
+    }
+}
+
+/// Nobody answers the roll call at first, so it goes on until the holder does.
+#[test]
+fn a_holder_that_is_paused_as_the_stop_begins_takes_the_token() {
+    let (mut trio, [holder, owner, _]) = with_voter_away();
+    trio.suspend(holder);
+    trio.leave_tokens(owner);
+    trio.run_ms(4000);
+    trio.resume(holder);
+    let paused = trio.replace_by_image(holder);
+    trio.wake(holder, paused, Duration::from_secs(4));
+    trio.run_ms(1000);
+    assert!(!trio.machine(owner).is_leaving_tokens());
+    trio.disk(owner).reboot();
+    trio.restart(owner);
+    trio.run_ms(5000);
     assert_eq!(trio.call(owner, get()), found("old"), "the group refuses");
+}
+
+/// This is the last machine of a cluster that is being shut down.
+#[test]
+fn a_stop_does_not_wait_for_voters_whose_processes_are_gone() {
+    let (mut trio, [holder, owner, absent]) = with_voter_away();
+    trio.suspend(holder);
+    let now = trio.now(owner);
+    [holder, absent].into_iter().for_each(|id| trio.machine_mut(owner).handle_link_closed(now, id, None));
+    trio.leave_tokens(owner);
+    trio.run_ms(1);
+    assert!(!trio.machine(owner).is_leaving_tokens());
+}
+
+/// Expected to fail (bug 63). The holder is silent for the whole stop, although its clock shows only three seconds.
+/// When it reads the token, nobody is left to repeat its nonce.
+#[test]
+#[should_panic(expected = "the group refuses")]
+fn known_63_a_holder_that_is_paused_until_the_owner_has_exited_takes_no_token() {
+    assert_eq!(
+        reboot_beside_paused_holder(TOKEN_TIMEOUT, Duration::from_secs(3)),
+        found("old"),
+        "the group refuses"
+    );
+}
+
+/// To the holder and the owner's disk, this run is the same as the one above. But the holder is replaced during its pause, of
+/// which its clock shows three seconds, and the disk is an image. So whatever served there would give an old value here.
+#[test]
+fn a_holder_that_is_replaced_before_it_has_read_any_token_takes_none_although_its_pause_seems_short() {
+    let (mut trio, [holder, owner, absent]) = with_voter_away();
+    trio.hold(move |packet| is_token_for(holder, packet));
+    trio.leave_tokens(owner);
+    trio.run_until_sent(|packet| is_token_for(holder, packet));
+    trio.hold(|_| false);
+    let paused = trio.replace_by_image(holder);
+    trio.disk(owner).reboot();
+    let image = trio.disk(owner).clone();
+    [owner, absent].into_iter().for_each(|id| trio.restart(id));
+    trio.run_ms(2500);
+    trio.write(owner, "new");
+
+    [owner, absent].into_iter().for_each(|id| trio.suspend(id));
+    trio.wake(holder, paused, Duration::from_secs(3));
+    trio.release(|packet| is_token_for(holder, packet));
+    trio.run_ms(100);
+    *trio.disk(owner) = image;
+    trio.restart(owner);
+    trio.run_ms(5000);
+    let outcome = trio.call(owner, get());
+    assert!(matches!(outcome, Outcome::Failed(_)), "{outcome:?}");
+}
+
+/// The stop is long enough for the holder to be replaced. That takes the owner's report, so the owner heeds the old process no
+/// more, and an image of the owner from before the replacement finds no token there.
+#[test]
+fn an_owner_that_is_still_stopping_leaves_no_token_with_a_holder_that_has_been_replaced() {
+    let (mut trio, [holder, owner, absent]) = with_voter_away();
+    trio.hold(move |packet| is_token_for(holder, packet));
+    trio.leave_tokens(owner);
+    trio.run_until_sent(|packet| is_token_for(holder, packet));
+    trio.hold(|_| false);
+    let mut image = trio.disk(owner).clone();
+    image.reboot();
+    let paused = trio.replace_by_image(holder);
+    trio.restart(absent);
+    trio.run_ms(2500);
+    trio.write(absent, "new");
+
+    trio.suspend(absent);
+    trio.wake(holder, paused, Duration::from_secs(3));
+    trio.release(|packet| is_token_for(holder, packet));
+    trio.run_ms(2000);
+    *trio.disk(owner) = image;
+    trio.restart(owner);
+    trio.run_ms(5000);
+    let outcome = trio.call(owner, get());
+    assert!(matches!(outcome, Outcome::Failed(_)), "{outcome:?}");
 }
 
 /// The owner sends it again until it is acknowledged.

@@ -170,6 +170,11 @@ impl Trio {
         self.hosts.insert(id, Host { now: paused.now + pause, ..paused });
     }
 
+    /// The time on the machine's own clock.
+    pub fn now(&self, id: MachineId) -> Time {
+        self.hosts[&id].now
+    }
+
     pub fn disk(&mut self, id: MachineId) -> &mut Disk {
         &mut self.host(id).disk
     }
