@@ -25,6 +25,7 @@ use crate::routing::{Target, Whereabouts};
 use crate::storage::LogSeq;
 use crate::throttle::Throttle;
 use crate::twins::Twins;
+use crate::value_budget::HeldBytes;
 use crate::{ClientId, Limits, MachineId, Moments, Start, Time};
 
 /// The services that replicas and searches draw on. They never call each other: what one has for another
@@ -70,6 +71,8 @@ pub struct Env {
     pub log: Log,
     pub pages: Pages,
     pub cache: Cache,
+    /// The values of the writes that this machine's leaders have taken on and not answered.
+    pub held_by_leaders: HeldBytes,
 
     pub answered: Vec<(Query, Answer)>,
     pub replies: Vec<(ClientId, Response)>,
@@ -156,6 +159,10 @@ impl Env {
         match (&query.asker, answer) {
             (&Asker::Client { client, id, .. }, Answer::Done { outcome, found: None }) => {
                 self.reply(client, id, outcome)
+            }
+            // Many writes may be refused between two polls, and their values must not wait for the next.
+            (&Asker::Search { machine, ticket, .. }, answer) if query.ask.value_bytes() > 0 => {
+                self.send(machine, Message::Answer { ticket, answer })
             }
             (_, answer) => self.answered.push((query, answer)),
         }

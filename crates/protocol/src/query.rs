@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::admin::Move;
 use crate::recovery::{GroupRequest, Listing};
 use crate::roster::{Change, Roster};
+use crate::value_budget::Claim;
 use crate::{ClientId, MachineId, Time};
 
 #[derive(Debug)]
@@ -17,6 +18,7 @@ pub struct Query {
     pub arrived: Time,
     /// When its asker stops waiting. It may be [`Time::NEVER`].
     pub deadline: Time,
+    pub claim: Claim,
 }
 
 #[derive(Debug)]
@@ -113,6 +115,12 @@ pub struct Errand {
 pub struct ErrandId(pub u64);
 
 impl Ask {
+    /// The size of the value that it carries, if it is a put.
+    pub fn value_bytes(&self) -> usize {
+        let Ask::Op(Op::Write { write, .. }) = self else { return 0 };
+        write.value().map_or(0, Bytes::len)
+    }
+
     /// The place in the tree whose node must answer. The roster has none.
     pub fn place(&self) -> Option<(Level, Point<'_>)> {
         match self {

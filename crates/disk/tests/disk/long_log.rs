@@ -14,7 +14,7 @@ fn large_batch(seq: u64) -> bytes::Bytes {
     noise(seq, 1 << 20)
 }
 
-fn peak_mib() -> u64 {
+pub fn peak_mib() -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     line.trim().trim_end_matches(" kB").parse::<u64>().unwrap() >> 10

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::ops::RangeInclusive;
+use std::process::Command;
 use std::sync::atomic::Ordering::SeqCst;
 
 use rightlink_protocol::storage::*;
 
 use crate::crashes::{Cut, cuts_during};
+use crate::long_log::peak_mib;
 use crate::rig::*;
 
 /// The first round writes so much that a merge of it spans several of the later ones.
@@ -58,6 +60,59 @@ fn rows_are_as_they_were_last_set_and_their_file_stays_small() {
         assert!(!recovered.damaged && recovered.rows == rows_after(done), "after {done} rounds");
     }
     assert!(fs::metadata(rig.path("index")).unwrap().len() < 2 << 20, "{done} commits took 8 KB each");
+}
+
+/// A group's row holds the entries that it has not applied, so under a flood each checkpoint leaves a large one.
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads /proc")]
+fn a_sweep_does_not_hold_a_large_row_of_every_run_at_once() {
+    const TEST: &str = "merges::a_sweep_does_not_hold_a_large_row_of_every_run_at_once";
+    const CHILD_DIR: &str = "RIGHTLINK_LARGE_ROWS_DIR";
+    const RUNS: u64 = 7;
+    let rows = |nth: u64| {
+        let small = noise(nth, 100).to_vec();
+        [(vec![0, nth as u8], small.clone()), (vec![1], noise(nth, 8 << 20).to_vec()), (vec![2], small)]
+    };
+    // A start sweeps the runs as a merge does. It has a process to itself, so that its memory can be measured.
+    if let Some(dir) = std::env::var_os(CHILD_DIR) {
+        let before = peak_mib();
+        let (_open, recovered) = Rig::borrowed(dir.into()).open();
+        let taken = peak_mib() - before;
+        assert!(taken < RUNS * 8, "the start took {taken} MiB");
+        let newest: BTreeMap<_, _> = (1..=RUNS).flat_map(rows).collect();
+        assert!(!recovered.damaged && recovered.rows.into_iter().eq(newest));
+        return;
+    }
+    let rig = Rig::new();
+    let (open, _) = rig.open();
+    for nth in 1..=RUNS {
+        let rows = rows(nth).map(|(name, row)| (name, Some(row))).into();
+        open.store(covering(nth, StoreWrite { rows, ..StoreWrite::default() }));
+    }
+    drop(open);
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    let output = child.args([TEST, "--exact"]).env(CHILD_DIR, &rig.dir).output().unwrap();
+    let printed = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && printed.contains("1 passed"), "{printed}");
+}
+
+#[test]
+fn large_rows_are_as_they_were_last_set_after_merges() {
+    let (rig, mut luck, mut newest) = (Rig::in_memory(), fastrand::Rng::with_seed(1), BTreeMap::new());
+    let (open, _) = rig.open();
+    for nth in 1..=60 {
+        let mut change = |_| {
+            let row = luck.choice([None, Some(100), Some(300_000)]).unwrap();
+            (vec![luck.u8(..12)], row.map(|len| noise(luck.u64(..), len).to_vec()))
+        };
+        let rows: BTreeMap<_, _> = (0..4).map(&mut change).collect();
+        newest.extend(rows.clone());
+        open.store(covering(nth, StoreWrite { rows: rows.into_iter().collect(), ..StoreWrite::default() }));
+    }
+    drop(open);
+    let (_, recovered) = rig.open();
+    let expected = newest.into_iter().filter_map(|(name, row)| Some((name, row?)));
+    assert!(!recovered.damaged && recovered.rows.into_iter().eq(expected));
 }
 
 #[test]

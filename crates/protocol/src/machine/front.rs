@@ -9,6 +9,7 @@ use crate::env::Env;
 use crate::message::Message;
 use crate::query::{Answer, Ask, Asker, Found, Query};
 use crate::routing::{Finished, Owner};
+use crate::value_budget::Claim;
 use crate::{ClientId, MachineId, Time};
 
 impl Machine {
@@ -47,6 +48,7 @@ impl Machine {
             ask: Ask::Op(op),
             arrived: now,
             deadline,
+            claim: Claim::None,
         };
         let is_shared_read = any_replica && matches!(op, Op::Get { .. } | Op::Scan(_));
         // It is a search that gives a write its id, and that knows the path to a key.

@@ -150,6 +150,7 @@ impl Machine {
             log,
             pages,
             cache: Cache::new(cache_bytes),
+            held_by_leaders: Default::default(),
             answered: Vec::new(),
             replies: Vec::new(),
             errands: Vec::new(),

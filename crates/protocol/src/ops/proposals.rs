@@ -109,7 +109,9 @@ impl Proposals {
                     && log.room.claim(next.commands.len(), Purpose::Writes)
             })
         {
-            let Batch { commands, waiters } = self.unsent.pop_front().expect("just seen");
+            let Batch { mut commands, waiters } = self.unsent.pop_front().expect("just seen");
+            // The log's limits count an entry by its length, and a buffer that has grown may be twice as large.
+            commands.shrink_to_fit();
             let bytes = commands.len();
             let index = consensus.propose(Payload::Commands(commands.into())).expect("a leader may propose");
             self.sent.push_back((index, bytes, waiters));

@@ -14,9 +14,9 @@ use crate::env::Env;
 use crate::ops::{self, Command, Proposals};
 use crate::persist::Purpose;
 use crate::persist::checkpoint::Checkpoints;
-use crate::query::{Answer, Ask};
+use crate::query::{Answer, Ask, Query};
 use crate::recovery::GroupRequest;
-use crate::{Term, Time};
+use crate::{Term, Time, VALUE_BUDGET_BYTES};
 
 /// In milliseconds. A stamp from further ahead was not issued by this cluster, and would never expire.
 const STAMP_LEAD: u64 = 60_000;
@@ -26,6 +26,9 @@ const PENDING_BYTES_WHEN_FULL: usize = 32 << 10;
 /// Just after an election, a member that is alive may not have been heard yet. A follower whose disk is far behind
 /// waits this long for that news before it takes a long run of entries.
 const NEED_SETTLES: Duration = Duration::from_millis(10);
+/// A follower takes no more of its group's commands while this much of them waits for its disk. It is what a leader may have
+/// in flight. A checkpoint saves those entries in one row, which is in memory several times while it is written.
+const UNSYNCED_BYTES_A_GROUP: usize = VALUE_BUDGET_BYTES / 2;
 pub const STALLED: &str =
     "the group can commit nothing, since most of its replicas have stopped writing to their disks";
 const MEMORY_FULL: &str = "a machine of the key's group has as many leaves as its memory allows, and needs a larger \
@@ -56,13 +59,13 @@ impl Admission {
     #[inline]
     pub fn refusal(
         &self,
-        ask: &Ask,
+        query: &Query,
         rounds: &Rounds,
         proposals: &Proposals,
         core: &Core,
         env: &Env,
     ) -> Option<Answer> {
-        let is_overloaded = match ask {
+        let is_overloaded = match &query.ask {
             Ask::Op(Op::Write { id, write }) => {
                 if let Some((kind, reason)) = self.obstacle_to_write(*id, write, core, env) {
                     return Some(Answer::failed(kind, reason));
@@ -73,7 +76,7 @@ impl Admission {
                         "the group's disks are full, and take few deletes at once",
                     ));
                 }
-                proposals.is_backlog() || Checkpoints::is_backlog(env)
+                query.claim.is_denied() || proposals.is_backlog() || Checkpoints::is_backlog(env)
             }
             // A recovery's new nodes are records like any others, and come faster than any client sends them.
             Ask::Recover(_, request) if matches!(**request, GroupRequest::Adopt(_)) => {
@@ -173,6 +176,10 @@ impl FollowerAdmission {
         // A mere burst is no reason to drop anything: one group's bursts could come just before each of another's
         // appends, and starve it.
         let (bytes, is_behind) = (append.command_bytes(), Checkpoints::is_lasting_backlog(env));
+        // This holds for a new leader too. Only the group's own entries count, and they need nothing but the disk to go.
+        if bytes > 0 && core.consensus.unsynced_bytes() > UNSYNCED_BYTES_A_GROUP {
+            return false;
+        }
         let is_needed =
             core.consensus.last_committed().term < append.term && !core.mates.majority_can_commit(core, env);
         if !is_needed {

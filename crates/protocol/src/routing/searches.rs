@@ -16,6 +16,7 @@ use super::search::{Next, Search};
 use crate::env::Env;
 use crate::query::{Answer, Ask, ErrandId, Found, SearchId, Ticket};
 use crate::retry_budget::RetryBudget;
+use crate::value_budget::{self, VALUE_BUDGET_BYTES};
 use crate::{ClientId, MachineId, PartyId, Time};
 
 /// A search costs several times what a request does. Beyond this many of theirs, clients are told to try again, by when
@@ -24,9 +25,9 @@ const MAX_SEARCHES: usize = 4096;
 /// A party gets another search only while it has fewer than this many for each that is still free. So one alone can have
 /// seven eighths, and some are always left for the next.
 const HELD_PER_FREE: usize = 7;
-/// A machine that is short of memory holds about this much of values in its searches. Values up to `PETTY_VALUE_BYTES` are
-/// always taken, since all the searches that it may have could hold only as much of those.
-const VALUE_BYTES_WHEN_SHORT: usize = 8 << 20;
+/// A machine that is short of memory has this smaller budget for the values in its searches. Values up to
+/// `PETTY_VALUE_BYTES` are always taken, since all the searches that it may have could hold only as much of those.
+const VALUE_BYTES_WHEN_SHORT: usize = VALUE_BUDGET_BYTES / 2;
 const PETTY_VALUE_BYTES: usize = VALUE_BYTES_WHEN_SHORT / MAX_SEARCHES;
 /// So many of a group's oldest searches are looked at, to find one that has no query out.
 const CANDIDATES: usize = 16;
@@ -118,18 +119,13 @@ impl Searches {
     }
 
     /// A write stays in its search while its leader says that its disk is behind, so a swamped disk fills searches too.
-    /// Groups share the memory as parties share the places, and one for which nothing waits always gets a write. So a
-    /// group that serves nobody cannot keep writes from the others (Rule 5).
     fn has_memory_for(&self, newcomer: &Search, guide: &mut Guide<'_>) -> bool {
-        if !guide.env.cache.is_squeezed() || newcomer.value_bytes() <= PETTY_VALUE_BYTES {
+        if newcomer.value_bytes() <= PETTY_VALUE_BYTES {
             return true;
         }
-        let (group, mut own, mut free) = (newcomer.first_group(guide), 0, VALUE_BYTES_WHEN_SHORT);
-        for search in self.active.values() {
-            own += if search.last_group == group { search.value_bytes() } else { 0 };
-            free = free.saturating_sub(search.value_bytes());
-        }
-        own == 0 || own / HELD_PER_FREE < free
+        let budget = if guide.env.cache.is_squeezed() { VALUE_BYTES_WHEN_SHORT } else { VALUE_BUDGET_BYTES };
+        let group = newcomer.first_group(guide);
+        value_budget::admits(self.crowds.value_bytes_of(group), self.crowds.value_bytes(), budget)
     }
 
     /// Returns whether there is a place for a client's search. If its party has none left, the party's searches for one
@@ -207,7 +203,7 @@ impl Searches {
             for crowds in [&mut self.crowds, &mut *own] {
                 match next {
                     Next::End(..) => crowds.remove(id),
-                    _ => crowds.place(id, search.last_group),
+                    _ => crowds.place(id, search.last_group, search.value_bytes()),
                 }
             }
             if own.len() == 0 {

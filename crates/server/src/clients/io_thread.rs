@@ -13,6 +13,7 @@ use rightlink_wire::{FailureKind, Outcome, Request, Response};
 
 use super::PolledRoom;
 use super::lending::CpuMeter;
+use super::room::Backlog;
 use crate::mailbox::{EventLoop, Mailbox};
 use crate::pacer::{Pacer, Tempo};
 
@@ -29,6 +30,9 @@ pub struct Shared {
     pub requests: Mailbox<(ClientId, Request)>,
     /// Requests that the driver has taken from that mailbox and not yet looked at.
     pub taken: AtomicUsize,
+    /// The size of the large values in that mailbox, and of those that the driver has taken from it.
+    pub posted_bytes: AtomicUsize,
+    pub taken_bytes: AtomicUsize,
     /// The connections in rooms that are lent.
     pub connections: AtomicUsize,
     threads: usize,
@@ -38,8 +42,24 @@ pub struct Shared {
 
 impl Shared {
     pub fn new(driver: &EventLoop, threads: usize) -> Shared {
-        let (taken, connections, cpu_micros, work_micros) = Default::default();
-        Shared { requests: driver.mailbox(), taken, connections, threads, cpu_micros, work_micros }
+        let (taken, posted_bytes, taken_bytes, connections, cpu_micros, work_micros) = Default::default();
+        Shared {
+            requests: driver.mailbox(),
+            taken,
+            posted_bytes,
+            taken_bytes,
+            connections,
+            threads,
+            cpu_micros,
+            work_micros,
+        }
+    }
+
+    fn backlog(&self) -> Backlog {
+        Backlog {
+            requests: self.requests.backlog() + self.taken.load(Relaxed),
+            value_bytes: self.posted_bytes.load(Relaxed) + self.taken_bytes.load(Relaxed),
+        }
     }
 
     /// Returns the processor time that the I/O threads have used so far, between them.
@@ -154,8 +174,12 @@ fn serve_until_recalled(polled: &mut PolledRoom, inbox: &Inbox, shared: &Shared)
         inbox.recall.take_all(&mut recalls);
         polled.handle_events();
         // Requests first, so that the driver works on them while we write.
-        polled.room.read(&mut requests, shared.requests.backlog() + shared.taken.load(Relaxed));
+        let before = shared.backlog();
+        let mut backlog = before;
+        polled.room.read(&mut requests, &mut backlog);
         let read = requests.len();
+        // Before they are posted, so that the driver never takes off more than has been added.
+        shared.posted_bytes.fetch_add(backlog.value_bytes - before.value_bytes, Relaxed);
         shared.requests.post_all(&mut requests);
         inbox.replies.take_all(&mut responses);
         let bytes = responses.iter().map(|(_, response)| large_bytes(response)).sum();

@@ -24,8 +24,8 @@ pub use connection::Arrival;
 use io_thread::{IoThread, Shared};
 pub use lending::IoThreads;
 use lending::Lending;
+use room::{Backlog, MAX_ROOMS, Room, large_value_bytes};
 pub use room::{MAX_QUEUE, is_bound};
-use room::{MAX_ROOMS, Room};
 
 /// All the connections of clients.
 pub struct Clients {
@@ -117,12 +117,23 @@ impl Clients {
 
     /// Appends the requests that have arrived.
     pub fn receive(&mut self, queue: &mut VecDeque<(ClientId, Request)>) {
+        let bytes_from = |first, queue: &VecDeque<(ClientId, Request)>| -> usize {
+            queue.range(first..).map(|(_, request)| large_value_bytes(request)).sum()
+        };
+        // A long queue of small requests is not gone through in every turn.
+        let left_bytes = if self.shared.taken_bytes.load(Relaxed) > 0 { bytes_from(0, queue) } else { 0 };
+        let left = queue.len();
         self.shared.requests.take_all(queue);
+        let posted_bytes =
+            if self.shared.posted_bytes.load(Relaxed) > 0 { bytes_from(left, queue) } else { 0 };
+        let mut backlog = Backlog { requests: queue.len(), value_bytes: left_bytes + posted_bytes };
         for polled in &mut self.inline {
             polled.handle_events();
-            polled.room.read(queue, queue.len());
+            polled.room.read(queue, &mut backlog);
         }
         self.shared.taken.store(queue.len(), Relaxed);
+        self.shared.taken_bytes.store(backlog.value_bytes, Relaxed);
+        self.shared.posted_bytes.fetch_sub(posted_bytes, Relaxed);
     }
 
     pub fn reply(&mut self, client: ClientId, response: Response) {
@@ -200,6 +211,56 @@ mod tests {
                 input.extend_from_slice(&chunk[..len]);
             };
             assert_eq!(Response::decode(reply).unwrap().id, id);
+        }
+    }
+
+    /// Sends 48 MiB of puts, and a lookup on each connection, to a driver that serves none. Returns the bytes in its queue.
+    fn flood_with_large_values(io_threads: IoThreads) -> usize {
+        const PUTS: usize = 24;
+        const VALUE: &[u8] = &[7; 64 << 10];
+        let mut driver = EventLoop::new().unwrap();
+        let mut clients = Clients::new(io_threads, &driver, &Readings::default()).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let flood = |entrance: Mailbox<Arrival>| {
+            let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (accepted, _) = listener.accept().unwrap();
+            accepted.set_nonblocking(true).unwrap();
+            let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
+            entrance.post(Arrival { stream, future_cluster: None, wants_progress: false });
+            thread::spawn(move || {
+                let write = rightlink_wire::Write::Put { key: "key".into(), value: VALUE.into() };
+                let puts = std::iter::repeat_n(Op::Write { id: None, write }, PUTS);
+                let mut bytes = Vec::new();
+                for (id, op) in (1..).zip(puts.chain([Op::Get { key: Bytes::new() }])) {
+                    Request { id, group: None, any_replica: false, time_left: None, op }
+                        .encode_frame(&mut bytes);
+                }
+                socket.write_all(&bytes).map(|()| socket).unwrap()
+            })
+        };
+        let senders: Vec<_> = clients.entrances().into_iter().cycle().take(32).map(flood).collect();
+
+        let (mut queue, deadline) = (VecDeque::<(_, Request)>::new(), Instant::now() + PATIENCE);
+        while queue.iter().filter(|(_, request)| matches!(request.op, Op::Get { .. })).count() < senders.len()
+        {
+            assert!(Instant::now() < deadline, "a lookup was refused");
+            let mut loops: Vec<_> = clients.event_loops().chain([&mut driver]).collect();
+            EventLoop::sleep_on_all(&mut loops, Some(Duration::from_millis(1)));
+            clients.receive(&mut queue);
+            clients.flush();
+        }
+        let bytes = queue.drain(..).map(|(_, request)| large_value_bytes(&request)).sum();
+        clients.receive(&mut queue);
+        assert_eq!(clients.shared.posted_bytes.load(Relaxed) + clients.shared.taken_bytes.load(Relaxed), 0);
+        bytes
+    }
+
+    /// Beyond the budget of 16 MiB, each connection may add the four puts of a modest client.
+    #[test]
+    fn the_queue_holds_few_large_values_and_still_takes_lookups() {
+        for io_threads in [IoThreads::WhenBusy(0), IoThreads::Fixed(2)] {
+            let mib = flood_with_large_values(io_threads) >> 20;
+            assert!((15..=26).contains(&mib), "{mib} MiB wait");
         }
     }
 

@@ -165,19 +165,21 @@ impl Peers {
         }
     }
 
-    /// Gives each link that has something to say one turn, and hands over what has happened.
-    pub fn receive(&mut self, now: Instant) -> impl Iterator<Item = PeerEvent> {
+    /// Gives each link that has something to say one turn, and hands over what has happened. It does so after each read,
+    /// or all that every link has brought would be in memory at once.
+    pub fn receive(&mut self, now: Instant, mut handle: impl FnMut(PeerEvent)) {
         for slot in mem::take(&mut self.to_read) {
-            let mut result = self.read(now, slot);
-            for _ in 1..READS_PER_TURN {
+            let mut result = Ok(());
+            for _ in 0..READS_PER_TURN {
+                result = self.read(now, slot);
+                self.events.drain(..).for_each(&mut handle);
                 if result.is_err() || !self.links.get(slot).is_some_and(|link| link.stream.is_readable()) {
                     break;
                 }
-                result = self.read(now, slot);
             }
             self.settle(now, slot, result);
         }
-        self.events.drain(..)
+        self.events.drain(..).for_each(handle);
     }
 
     /// Queues an envelope on the newest link to the process `start` of that machine, or else on the newest of all. A

@@ -61,7 +61,7 @@ impl End {
                 _ => unreachable!(),
             }
         }
-        self.heard.extend(self.peers.receive(now));
+        self.peers.receive(now, |event| self.heard.push(event));
         self.peers.flush(now);
     }
 
@@ -99,6 +99,28 @@ fn linked_pair() -> (End, End) {
 fn one_link_carries_both_ways() {
     let (a, b) = linked_pair();
     assert_eq!((a.peers.links.len(), b.peers.links.len()), (1, 1));
+}
+
+#[test]
+fn what_one_link_brings_is_handed_over_before_the_next_is_read() {
+    let (mut a, mut b) = linked_pair();
+    let mut c = End::new(3);
+    c.send(b.name(), b"hello");
+    until([&mut b, &mut c], |[b, _]| b.heard == [frame(3, b"hello")]);
+    let name = b.name();
+    a.send(name.clone(), b"first");
+    a.peers.flush(Instant::now());
+    c.send(name.clone(), b"second");
+    c.peers.flush(Instant::now());
+    while b.peers.links.iter().any(|(_, link)| !link.stream.is_readable()) {
+        b.events.wait(Some(Duration::from_millis(1))).for_each(|event| b.peers.handle_event(event));
+    }
+    let socket = b.peers.links[b.peers.peers[&MachineId(3)].links[0]].stream.socket();
+    let (unread, mut heard) = (rustix::io::dup(socket).unwrap(), Vec::new());
+    b.peers.receive(Instant::now(), |event| {
+        heard.push((event, rustix::io::ioctl_fionread(&unread).unwrap() > 0))
+    });
+    assert_eq!(heard, [(frame(1, b"first"), true), (frame(3, b"second"), false)]);
 }
 
 #[test]

@@ -10,6 +10,9 @@ use crate::store::page;
 
 /// A sweep holds one block of each run.
 const BLOCK_BYTES: usize = 64 << 10;
+/// A block's last value can be of any size, and each checkpoint may have left a large one under the same key. So a sweep
+/// reads a value that is larger than this again when it comes to it, and holds only one of those at a time.
+const LARGE_VALUE_BYTES: usize = 4 * BLOCK_BYTES;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Run {
@@ -66,6 +69,8 @@ pub struct Sweep {
 struct Cursor {
     block: Records,
     position: usize,
+    /// Set while `block` lacks its last value: where the block is, and the size of that entry.
+    abridged: Option<(Place, usize)>,
     unread: std::vec::IntoIter<Place>,
 }
 
@@ -73,7 +78,9 @@ impl Sweep {
     /// `runs` are oldest first.
     pub fn new(runs: &[Run], file: &IndexFile) -> Result<Sweep> {
         let cursors = runs.iter().rev().map(|run| Cursor::new(run, file)).collect::<Result<Vec<_>>>()?;
-        Ok(Sweep { least: least(&cursors), cursors })
+        let mut sweep = Sweep { cursors, least: None };
+        sweep.find_least(file)?;
+        Ok(sweep)
     }
 
     pub fn peek(&self) -> Option<Record<'_>> {
@@ -89,20 +96,25 @@ impl Sweep {
             passed_bytes += cursor.advance(file)?;
         }
         passed_bytes += newest.advance(file)?;
-        self.least = least(&self.cursors);
+        self.find_least(file)?;
         Ok(passed_bytes)
+    }
+
+    fn find_least(&mut self, file: &IndexFile) -> Result<()> {
+        let keys = self.cursors.iter().enumerate().filter_map(|(nth, cursor)| Some((cursor.key()?, nth)));
+        self.least = keys.min().map(|(_, nth)| nth);
+        self.least.map_or(Ok(()), |least| self.cursors[least].complete_entry(file))
     }
 }
 
-fn least(cursors: &[Cursor]) -> Option<usize> {
-    let keys = cursors.iter().enumerate().filter_map(|(nth, cursor)| Some((cursor.key()?, nth)));
-    keys.min().map(|(_, nth)| nth)
+fn read_block(place: Place, file: &IndexFile) -> Result<Records> {
+    page::decode(&file.read(place)?).ok_or_else(|| file.corruption())
 }
 
 impl Cursor {
     fn new(run: &Run, file: &IndexFile) -> Result<Cursor> {
         let unread = run.blocks.clone().into_iter();
-        let mut cursor = Cursor { block: Records::default(), position: 0, unread };
+        let mut cursor = Cursor { block: Records::default(), position: 0, abridged: None, unread };
         cursor.refill(file)?;
         Ok(cursor)
     }
@@ -116,7 +128,10 @@ impl Cursor {
     }
 
     fn advance(&mut self, file: &IndexFile) -> Result<usize> {
-        let passed_bytes = self.block.at(self.position).packed_len();
+        let passed_bytes = match self.abridged_entry() {
+            Some((_, bytes)) => bytes,
+            None => self.block.at(self.position).packed_len(),
+        };
         self.position += 1;
         self.refill(file)?;
         Ok(passed_bytes)
@@ -126,8 +141,34 @@ impl Cursor {
         if self.position == self.block.len()
             && let Some(place) = self.unread.next()
         {
-            let block = page::decode(&file.read(place)?);
-            (self.block, self.position) = (block.ok_or_else(|| file.corruption())?, 0);
+            (self.block, self.position, self.abridged) = (read_block(place, file)?, 0, None);
+            self.abridge(place);
+        } else if self.position == self.block.len() {
+            (self.block, self.position, self.abridged) = (Records::default(), 0, None);
+        }
+        Ok(())
+    }
+
+    /// Lets go of the block's last value, if that is large.
+    fn abridge(&mut self, place: Place) {
+        let is_large = |entry: &Record<'_>| entry.value.is_some_and(|value| value.len() > LARGE_VALUE_BYTES);
+        let Some(last) = self.block.iter().next_back().filter(is_large) else { return };
+        let mut block = Records::default();
+        let others = self.block.iter().take(self.block.len() - 1);
+        others.chain([Record { value: None, ..last }]).for_each(|entry| _ = block.push(entry));
+        self.abridged = Some((place, last.packed_len()));
+        self.block = block;
+    }
+
+    /// Returns `abridged`, if the cursor is at that entry.
+    fn abridged_entry(&self) -> Option<(Place, usize)> {
+        self.abridged.filter(|_| self.position + 1 == self.block.len())
+    }
+
+    /// Reads the present entry's value again, if it was let go of.
+    fn complete_entry(&mut self, file: &IndexFile) -> Result<()> {
+        if let Some((place, _)) = self.abridged_entry() {
+            (self.block, self.abridged) = (read_block(place, file)?, None);
         }
         Ok(())
     }

@@ -2,11 +2,12 @@
 
 use bytes::Bytes;
 use rightlink_tree::{GroupId, Key, Level};
-use rightlink_wire::{FailureKind, Op, Outcome, Write};
+use rightlink_wire::{FailureKind, Op, Outcome, SessionId, Stamp, Write, WriteId};
 
 use super::trio::{GROUP, Trio, found, put};
 use crate::MachineId;
 use crate::admin::{AdminRequest, Move};
+use crate::consensus::{Entry, Kind, Payload};
 use crate::message::Message;
 use crate::replica::ReplicaMessage;
 use crate::roster::Settings;
@@ -113,10 +114,8 @@ fn a_machine_at_its_bound_holds_few_large_writes_for_a_leader_that_takes_none() 
     assert!(!trio.is_answered(small));
 }
 
-/// Bug 65, expected to fail. Nothing counts the values in searches until a reading shows that memory is short.
 #[test]
-#[should_panic(expected = "more than the memory that was left")]
-fn known_65_large_writes_that_arrive_between_two_readings_fit_the_memory_that_was_left() {
+fn large_writes_that_arrive_between_two_readings_fit_the_memory_that_was_left() {
     const LEFT_BYTES: usize = 128 * MIB;
     let mut trio = Trio::with(Settings::default());
     let [leader, forwarder, _] = trio.roles();
@@ -129,6 +128,69 @@ fn known_65_large_writes_that_arrive_between_two_readings_fit_the_memory_that_wa
     trio.run_ms(2);
     let held = requests.into_iter().filter(|&request| !trio.is_answered(request)).count() * VALUE.len();
     assert!(held <= LEFT_BYTES, "it holds {} MiB, more than the memory that was left", held / MIB);
+}
+
+/// A client that numbers its own writes needs no search.
+fn numbered_put(number: u64, value: &'static [u8]) -> Op {
+    let id = WriteId { session: SessionId(7), number, stamp: Stamp(1), settled_below: 1 };
+    Op::Write { id: Some(id), write: Write::Put { key: format!("{number:04}").into(), value: value.into() } }
+}
+
+#[test]
+fn a_new_leader_holds_few_large_writes_until_it_has_committed_an_entry() {
+    let mut trio = Trio::with(Settings::default());
+    let [old, ..] = trio.roles();
+    trio.hold(|packet| packet.is(Kind::AppendReply));
+    trio.suspend(old);
+    trio.run_until(|trio| trio.roles()[0] != old);
+    let [leader, ..] = trio.roles();
+    let requests: Vec<_> = (1..=160 * 16).map(|n| trio.submit(leader, numbered_put(n, &VALUE))).collect();
+    let small = trio.submit(leader, numbered_put(9000, b"small"));
+    trio.run_ms(2);
+    let (refused, held): (Vec<_>, Vec<_>) =
+        requests.into_iter().partition(|&request| trio.is_answered(request));
+    assert_eq!(held.len() * VALUE.len() / MIB, 14);
+    assert!(!trio.is_answered(small));
+    for request in refused {
+        assert!(matches!(trio.wait(request), Outcome::Failed(failure) if failure.kind == FailureKind::Busy));
+    }
+
+    trio.hold(|_| false);
+    trio.release(|packet| packet.to == leader);
+    assert_eq!(trio.wait(held[0]), Outcome::Written);
+    trio.run_ms(200);
+    assert_eq!(trio.call(leader, Op::Get { key: "2560".into() }), Outcome::Value(None));
+    assert_eq!(fill(&mut trio, leader, 0, 20), 20, "the memory is free again");
+}
+
+#[test]
+fn a_leader_lets_go_of_a_forwarded_value_as_it_refuses_it() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, forwarder, _] = trio.roles();
+    assert_eq!(fill(&mut trio, forwarder, 0, 1), 1);
+    trio.hold(move |packet| packet.to == leader && matches!(packet.message(), Message::Query { .. }));
+    let requests: Vec<_> = (1..=12 * 16).map(|n| trio.submit(forwarder, numbered_put(n, &VALUE))).collect();
+    trio.run_ms(1);
+    requests.iter().for_each(|_| trio.release(|_| true));
+    let answered = &trio.machine(leader).env.answered;
+    assert_eq!(answered.iter().map(|(query, _)| query.ask.value_bytes()).sum::<usize>(), 0);
+    let last = trio.wait(requests[12 * 16 - 1]);
+    assert!(matches!(last, Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded));
+}
+
+#[test]
+fn a_follower_takes_little_more_than_its_disk_has_synced_and_catches_up_when_that_goes_on() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, slow, other] = trio.roles();
+    trio.disk(slow).is_stalled = true;
+    assert_eq!(fill(&mut trio, leader, 0, 14), 14);
+    let unsynced = trio.machine(slow).env.log.unsynced_bytes();
+    assert!((8 * MIB..9 * MIB).contains(&unsynced), "{unsynced} bytes wait for the disk");
+
+    trio.suspend(other);
+    trio.disk(slow).is_stalled = false;
+    trio.run_ms(500);
+    assert_eq!(fill(&mut trio, leader, 14, 2), 2);
 }
 
 /// Rule 5.
@@ -180,6 +242,25 @@ fn a_leader_at_its_bound_keeps_no_long_log_for_a_member_that_takes_a_snapshot() 
     trio.machine_mut(leader).handle_memory(BOUND_BYTES);
     trio.run_ms(100);
     assert!(base(&trio) > kept_from);
+}
+
+/// The cache gives way only at the next reading, so a long log must leave most of the memory beside the cache free.
+#[test]
+fn a_leader_keeps_at_most_an_eighth_of_its_memory_for_a_member_that_takes_a_snapshot() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, slow, _] = trio.roles();
+    trio.suspend(slow);
+    assert_eq!(fill(&mut trio, leader, 0, 20), 20);
+    trio.run_ms(100);
+    trio.disk(slow).holds_writes = true;
+    trio.resume(slow);
+    trio.run_ms(2000);
+    assert_eq!(fill(&mut trio, leader, 20, 40), 40);
+    trio.run_ms(100);
+    let consensus = &trio.machine(leader).replicas.get(GROUP).unwrap().core().consensus;
+    let bytes = |entry: Entry| if let Payload::Commands(bytes) = entry.payload { bytes.len() } else { 0 };
+    let kept: usize = consensus.entries_after(consensus.base().index).map(bytes).sum();
+    assert!((16 * MIB..BOUND_BYTES / 8).contains(&kept), "it keeps {kept} bytes");
 }
 
 #[test]
