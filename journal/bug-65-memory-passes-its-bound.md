@@ -101,7 +101,7 @@ A peak of about 264 is intended, since a node touches memory ahead up to its cac
 **Cost.** In this overload about an eighth more writes failed, by the medians, though the runs vary by more than that. A machine that is short of memory for any reason, such as one near its limit of leaves (bug 71),
 reaches the lower limits sooner: it takes checkpoints more often, holds fewer large writes in searches, and keeps no long log for a member that takes a snapshot. We did not measure that case. No format or protocol changed.
 
-## What is left
+## A heavier flood
 
 An independent reader ran release builds against the reserve, several clusters at a time on ten cores that also compiled. Its test fails with `RESERVE_BYTES` at zero.
 `swamped-disk` peaked at 258 and 260 MiB with two other seeds. Copies of it with caches of 16 to 1,024 MiB and values of 4 to 60 KB kept to the bound with eight clients, though by as little as 14 MiB.
@@ -111,10 +111,59 @@ Healthy clusters refused nothing of 400 values of 32 KB a second (caches of 16, 
 `bench --rate=3000 --connections=64 --duration=25s --value-bytes=60000 --mix=100/0/0 --depots=50`. One node took 553 MiB, in a run with many elections. Four further runs of 20 s peaked at 383, 362, 347 and 366.
 Without the reserve, seven runs peaked at 358 to 388, so that load passed the bound before too. These runs are too few to say whether the reserve changes how often or how far.
 
-That run was not traced, so its cause is not known. These are not held to the memory that is left:
-- The values in searches are not counted until a reading shows that memory is short. The expected failure `known_65_large_writes_that_arrive_between_two_readings_fit_the_memory_that_was_left`,
-  in `protocol/src/machine/races/memory.rs`, shows a machine that takes 160 MiB of them with 128 left.
-- An election can let in all that a follower lacks ([bounds](../docs/bounds.md#in-the-log)). This has no test.
-- One party's requests under way may take 192 MiB before its large ones are refused ([security](../docs/security.md)). This has no test either.
+**Cause.** We traced that load with an allocator that recorded where each block of 16 KiB or more came from. The run of 553 MiB had many elections, so we also ran the load for 20 s on full caches,
+and paused the two faster nodes in turn, four times for 0.8 s. That passed the bound in five runs of six. In the first of those, a node that woke from its pause took in 277 MiB of its clients' frames within 0.4 s, and reached 549.
+Only the party's allowance limited them, since the driver's queue, the searches and a new leader's parked queries were each bounded by a number of requests. The trace does not say which of those held them.
 
-No repair has been tried. The next step is to trace that load, and then to count what it finds as it is taken on, and not at the next reading.
+| Where the bytes were | Most MiB before | Why |
+|---|---|---|
+| Clients' frames | 277 | As above |
+| A leader's entries | 95 | It kept a quarter of its memory for a member that took a snapshot, and an entry's buffer could be twice its length |
+| Frames from peers, and the values in them | 49, and 36 | A turn read up to 16 MiB from each link before it decoded any. A refused value stayed until the next poll |
+| Frames to peers | 48 | Every search sends its value again while its leader is `BUSY` |
+| A group's row in a checkpoint | 36, several times over | The row holds the entries that are not applied, and a slow follower took all that it was sent |
+| A merge of the index | 48 | It held such a row from each run |
+
+**Fix.** The three places in which a value waits [admit it by a budget in bytes](../docs/bounds.md#values-that-wait), whatever the last reading of memory said. A leader's count ends when the query is dropped, so no way of answering can miss it.
+The copies are bounded as follows.
+- A link's frames are handed over after each read, and a forwarded value is dropped as it is refused.
+- A follower drops a group's appends while 8 MiB of that group's commands are unsynced, even those of a new leader. Only its own disk has to make progress for that to end.
+- A leader keeps an eighth of its memory for a member that takes a snapshot, and an entry's buffer is cut to its length.
+- A sweep of the index reads a large row again when it comes to it, and so holds one at a time.
+
+**Tests.** Each was seen to fail with its part of the fix taken out. The cutting of an entry's buffer has no test.
+
+| Test | Without the fix |
+|---|---|
+| `large_writes_that_arrive_between_two_readings_fit_the_memory_that_was_left`, in `protocol/src/machine/races/memory.rs`, which was the expected failure | Searches held 160 MiB |
+| `a_new_leader_holds_few_large_writes_until_it_has_committed_an_entry`, there too | It parked more than its budget |
+| `a_leader_lets_go_of_a_forwarded_value_as_it_refuses_it`, there too | The values waited for the poll |
+| `a_follower_takes_little_more_than_its_disk_has_synced_and_catches_up_when_that_goes_on`, there too | It took 13 MiB |
+| `a_leader_keeps_at_most_an_eighth_of_its_memory_for_a_member_that_takes_a_snapshot`, there too | It kept 40 MiB |
+| `the_queue_holds_few_large_values_and_still_takes_lookups`, in `server/src/clients/mod.rs` | All 48 MiB waited |
+| `what_one_link_brings_is_handed_over_before_the_next_is_read`, in `server/src/peers/tests.rs` | Both links were read first |
+| `a_sweep_does_not_hold_a_large_row_of_every_run_at_once`, in `disk/tests/disk/merges.rs` | The start took 80 MiB |
+
+These are all the runs with the old and the final code. They used release builds with the tracing allocator, mostly two clusters at a time, on four cores that at times also compiled or ran tests. The bound is 384 MiB.
+
+| Load | | Largest peak of the three nodes, MiB | Median of the writes that failed |
+|---|---|---|---|
+| The flood | Before | 356, 365, 349, 344, 360, 347, **389** | 69,112 of 75,000 |
+| | After | 341, 325, 343, 342, 327, 344 | 68,680 |
+| With full caches and pauses | Before | **549**, 347, **401**, **388**, **530**, **489** | 56,003 of 60,000 |
+| | After | 337, 325, 323, 327, 345, 333 | 55,258 |
+
+A peak of about 328 is intended. With the budgets alone, before the limits on a follower, on the log for a snapshot and on a sweep, four runs of the flood peaked at 333 to 372. `swamped-disk` peaked at 249 of 320.
+
+**Cost.**
+- A burst of more than about 14 MiB of values for one group through one machine is refused in part, though the machine has memory to spare. The budgets are shared out by group and not by party, so a flood can get another caller's large writes to the same group refused.
+- A follower that is far behind catches up by at most 8 MiB a group for each sync, and a new leader that needs it waits for that.
+- With a cache of under 824 MiB, a leader keeps less log for a member that takes a snapshot, so that member may need a further one sooner.
+- A merge or a start reads a row of over 256 KiB twice. No format or protocol changed.
+
+## What is left
+
+**Connections can still take a node past the bound.** Each party may make it hold 256 MiB of half-sent requests and unread replies ([security](../docs/security.md)), and nothing limits the sum over parties.
+In `tests/known-issues/65-half-sent-requests-pass-the-bound.py`, three callers take a node that may have 288 MiB to 506. No repair has been tried. It needs one allowance for the machine, which parties share.
+
+The rest of the bound still rests on a reading ten times a second. A link may hold 16 MiB that its peer has not read, and a group 8 MiB of log, with no limit on the sum of either.

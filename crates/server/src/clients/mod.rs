@@ -260,7 +260,7 @@ mod tests {
     fn the_queue_holds_few_large_values_and_still_takes_lookups() {
         for io_threads in [IoThreads::WhenBusy(0), IoThreads::Fixed(2)] {
             let mib = flood_with_large_values(io_threads) >> 20;
-            assert!((15..=26).contains(&mib), "{mib} MiB wait");
+            assert!((8..=26).contains(&mib), "{mib} MiB wait");
         }
     }
 
