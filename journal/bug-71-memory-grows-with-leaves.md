@@ -16,7 +16,7 @@ Every leaf has its fences and the names of its pages in memory, whether it is ca
 Keeping that metadata on disk would make applying the log wait for reads, and was not tried. So it still grows with the leaves, but it is counted and has a limit.
 
 - Each node counts for 640 bytes and four times the length of its keys. A machine's nodes may take three quarters of its cache, which gives way to them, and 96 MiB.
-- From four fifths of that on, `status` names the machine and an alert fires. The planner gives it no replica that would not fit, unless a group is short of members and no machine has room.
+- From four fifths of that on, `status` names the machine and an alert fires. The planner gives it no replica that would not fit, unless a group lacks a copy and no machine has room.
 - At the limit, its groups refuse puts and take no ranges from others. One member is enough for that, since it must apply whatever the majority commits. Reads, deletes, expiry and recoveries go on.
 
 The default cache allows about 1.2 million leaves. Four billion records on 300 machines are about 180,000 for each.
@@ -46,13 +46,22 @@ A pulse and a machine's status have one more field.
 The reader filled three real nodes to their limit, and tried the ways out. Puts were taken again within eight seconds of deleting a range, of adding one machine, and of adding three. No put was seen to be refused below the limit.
 Only a leaf that has become empty is merged away, so deleting scattered records wins back nothing. The operations guide now says so.
 
-## Repair stops near the limit
+## Repair stopped near the limit
 
 A torture run with seed 60211 ended after ten minutes with "a dead node was not replaced". Its history was linearizable. Torture's nodes have a cache of 8 MiB and leaves of 8 records, and it had written 1.1 million keys.
 A run with only that fault and four times the rate failed in the same way at 1.05 million keys, and the roster then listed three of the four living machines as having no room. The disk had gigabytes free.
 
-This is a cost of the fix: the planner gives no replica to a machine that lacks the memory for one and a half times its own largest. The group then stays at two copies until an operator adds a machine or enlarges a cache, which is against D40.
-It also means that torture cannot pass once it has written about a million keys. We have not changed its limits, and have not tried a fix.
-Seating the replica regardless would restore the third copy, but could take that machine to its limit, where all its groups refuse puts. The fix stays, because without it such a machine passes its bound with no warning.
+The planner gave no replica to a machine that lacked the memory for one and a half times its own largest, and its last resort covered only new seats. So the group stayed at two copies, against D40.
+The roster had one flag for room, so it could not tell a full disk, which holds no copy, from memory that is merely short.
 
-`known_71_a_dead_machine_is_replaced_while_the_others_are_near_their_limit_of_leaves`, in `crates/sim/tests/repair_and_memory.rs`, is expected to fail. Its control passes with the default limit.
+A machine now says which it lacks, and if it is memory, what share of its limit it uses. When no machine has room by the old rule, the planner goes on:
+
+1. It takes a machine that would stay within its limit with one more replica of its average size. That is an estimate, since the roster does not know the sizes of groups. A living machine is drained only this far.
+2. For a group that lacks a copy, it takes the machine that would be least far beyond its limit.
+
+The second step chooses the data over availability. That machine's groups, old and new, then refuse puts, and `status` names it and the ways out. The copy is never refused, so the machine can pass its bound on memory by as much as the replicas that it took.
+
+`a_dead_machine_is_replaced_while_the_others_are_near_their_limit_of_leaves`, in `crates/sim/tests/repair_and_memory.rs`, was an expected failure and now passes. Two tests in `roster/planner/tests.rs` check which machine is chosen, and when a drain goes ahead.
+
+The flag in the roster became an enum whose first two variants are encoded as the flag was. So this build reads every earlier directory, but an earlier build cannot read a roster that lists a machine as short of memory.
+Such a machine changes the roster once for every five percent of its limit.

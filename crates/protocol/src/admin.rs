@@ -261,6 +261,10 @@ impl MetadataUse {
         self.bytes > self.limit_bytes
     }
 
+    pub fn percent_used(self) -> u32 {
+        u32::try_from(100 * self.bytes / self.limit_bytes.max(1)).unwrap_or(u32::MAX)
+    }
+
     /// Whether operators should be told.
     pub fn is_near_limit(self) -> bool {
         self.bytes > self.limit_bytes / 5 * 4

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rightlink_census::diagnosis::problems;
 use rightlink_protocol::admin::Chore;
-use rightlink_protocol::roster::{FIRST_GROUP, Settings};
+use rightlink_protocol::roster::{FIRST_GROUP, Room, Settings};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, ClientNo, Crash, DiskHealth, Fault, Setup, World};
 use rightlink_wire::{Op, Write};
@@ -129,7 +129,7 @@ fn nothing_is_copied_when_every_disk_is_full() -> Result {
     }
     cluster.world.run_for(5 * SECOND)?;
     // Each machine has said that it has no room, and nothing else has changed.
-    assert!(cluster.world.roster().machines.values().all(|entry| !entry.has_room));
+    assert!(cluster.world.roster().machines.values().all(|entry| entry.room == Room::LittleDisk));
     assert_eq!(cluster.world.roster().edition, edition + machines.len() as u64);
     Ok(())
 }

@@ -40,9 +40,7 @@ fn a_dead_machine_is_replaced_while_the_others_have_memory_to_spare() -> Result<
     replace_a_machine(Limits::default())
 }
 
-/// Expected to fail (bug 71). Every disk has room, but the planner gives no replica to a machine that is short of memory.
 #[test]
-#[should_panic(expected = "the dead machine was not replaced")]
-fn known_71_a_dead_machine_is_replaced_while_the_others_are_near_their_limit_of_leaves() {
-    replace_a_machine(Limits { metadata_bytes: 300_000, ..Limits::default() }).unwrap();
+fn a_dead_machine_is_replaced_while_the_others_are_near_their_limit_of_leaves() -> Result<(), Violation> {
+    replace_a_machine(Limits { metadata_bytes: 300_000, ..Limits::default() })
 }

@@ -15,11 +15,13 @@ use crate::message::Message;
 use crate::persist::LogRecord;
 use crate::query::Outlook;
 use crate::replica::Replica;
-use crate::roster::{Amendment, Change, Description, Roster, Stage};
+use crate::roster::{Amendment, Change, Description, Room, Roster, Stage};
 use crate::state::Nodes;
 use crate::{MachineId, Moment, Start, Time};
 
 const REPEAT: Duration = Duration::from_millis(250);
+/// A machine that is short of memory corrects its entry once that is wrong by this much.
+const PERCENT_WORTH_TELLING: u32 = 5;
 
 #[derive(Default)]
 pub struct Upkeep {
@@ -84,18 +86,28 @@ impl Upkeep {
     /// another would take. It asks for more before it says that it has room again, so that the entry does not flap.
     fn describe_machine(&self, replicas: &Replicas, env: &mut Env) {
         let Some(entry) = env.roster.machines.get(&env.me) else { return };
-        let needed = |size: fn(&Nodes) -> usize| {
+        let needed = |size: fn(&Nodes) -> usize, was_short: bool| {
             let largest =
                 replicas.iter().map(|replica| size(&replica.core().state.nodes)).max().unwrap_or(0) as u64;
-            if entry.has_room { largest + largest / 2 } else { 2 * largest }
+            if was_short { 2 * largest } else { largest + largest / 2 }
         };
+        let disk_needed = needed(|nodes| nodes.total().bytes, entry.room == Room::LittleDisk);
+        let memory_needed = needed(Nodes::metadata_bytes, entry.room != Room::Enough);
         let metadata = env.cache.metadata(&env.limits);
-        let has_room = !env.health.disk_full
-            && env.health.free_bytes.is_none_or(|free| free >= needed(|nodes| nodes.total().bytes))
-            && metadata.bytes + needed(Nodes::metadata_bytes) <= metadata.limit_bytes;
+        let room = if env.health.disk_full || env.health.free_bytes.is_some_and(|free| free < disk_needed) {
+            Room::LittleDisk
+        } else if metadata.bytes + memory_needed <= metadata.limit_bytes {
+            Room::Enough
+        } else if let Room::LittleMemory { percent_used } = entry.room
+            && percent_used.abs_diff(metadata.percent_used()) < PERCENT_WORTH_TELLING
+        {
+            entry.room
+        } else {
+            Room::LittleMemory { percent_used: metadata.percent_used() }
+        };
         let zone = self.zone.as_ref().unwrap_or(&entry.zone);
-        if (zone, has_room) != (&entry.zone, entry.has_room) {
-            env.petition(Change::Describe(env.me, Description { zone: zone.clone(), has_room }));
+        if (zone, room) != (&entry.zone, entry.room) {
+            env.petition(Change::Describe(env.me, Description { zone: zone.clone(), room }));
         }
     }
 

@@ -8,7 +8,7 @@ use rightlink_wire::{Address, FailureKind, Outcome};
 use serde::{Deserialize, Serialize};
 
 use super::planner::{self, Move};
-use super::{Applicant, Finding, Loss, Roster, RunId, Stage, drain, findings, growth, loss, repair};
+use super::{Applicant, Finding, Loss, Room, Roster, RunId, Stage, drain, findings, growth, loss, repair};
 use crate::admin::{AdminReply, Setting};
 use crate::consensus::{Ending, Position, Signature};
 use crate::replica::IncarnationDigest;
@@ -67,7 +67,7 @@ pub enum Change {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Description {
     pub zone: String,
-    pub has_room: bool,
+    pub room: Room,
 }
 
 /// Makes one edition of all the changes in a log entry. Planning looks at the whole roster, and when a zone is cut
@@ -119,10 +119,8 @@ impl Roster {
                 repair::note_present(self, machine);
                 growth::found_groups(self, machine, start);
             }
-            Change::Describe(machine, Description { zone, has_room }) => {
-                self.machines
-                    .entry(machine)
-                    .and_modify(|entry| (entry.zone, entry.has_room) = (zone, has_room));
+            Change::Describe(machine, Description { zone, room }) => {
+                self.machines.entry(machine).and_modify(|entry| (entry.zone, entry.room) = (zone, room));
             }
             Change::Replace { group, member, silent_for } => {
                 repair::note_overdue(self, group, member, silent_for)

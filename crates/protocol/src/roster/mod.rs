@@ -141,9 +141,20 @@ pub struct MachineEntry {
     pub missing: bool,
     /// It is to be removed once it is in no group.
     pub draining: bool,
-    /// By its own account, its disk could hold another replica.
-    pub has_room: bool,
+    pub room: Room,
     joined_as: Start,
+}
+
+/// Whether a machine could hold another replica, by its own account. The first two variants are encoded as `false` and
+/// `true` are, so rosters that were written with a flag can be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Room {
+    LittleDisk,
+    Enough,
+    /// Its disk has room, but a large replica might take it past its limit on leaves, of which it uses about this share.
+    LittleMemory {
+        percent_used: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -196,7 +207,7 @@ impl GroupEntry {
 impl MachineEntry {
     fn of(applicant: &Applicant) -> MachineEntry {
         let Applicant { address, zone, start } = applicant.clone();
-        MachineEntry { address, zone, missing: false, draining: false, has_room: true, joined_as: start }
+        MachineEntry { address, zone, missing: false, draining: false, room: Room::Enough, joined_as: start }
     }
 
     /// Whether it may be given a seat.

@@ -315,7 +315,8 @@ fn a_recovery_cancels_the_drain_of_a_survivor_that_was_still_taken_for_missing()
 /// others are still missing, and say that they have no room.
 fn successor_of_one_member() -> (Roster, GroupId) {
     let (mut roster, absent) = (cluster(3, 0), [MachineId(1), MachineId(2)]);
-    let no_room = |machine| Change::Describe(machine, Description { zone: String::new(), has_room: false });
+    let no_room =
+        |machine| Change::Describe(machine, Description { zone: String::new(), room: Room::LittleDisk });
     roster.apply_all(absent.map(no_room));
     roster.apply(Change::BeginRecovery(Loss {
         number: roster.recoveries().next(),

@@ -10,6 +10,7 @@ use crate::admin::{AdminRequest, Move};
 use crate::consensus::{Entry, Kind, Payload};
 use crate::message::Message;
 use crate::replica::ReplicaMessage;
+use crate::roster::Room;
 use crate::roster::Settings;
 use crate::state::{Leaf, Node};
 
@@ -285,7 +286,7 @@ fn a_group_stops_growing_while_any_member_has_no_memory_for_more_leaves() {
     let metadata = trio.machine(small).status().metadata;
     assert!(metadata.is_at_limit() && metadata.bytes < metadata.limit_bytes / 4 * 5, "{metadata:?}");
     assert!(!trio.machine(leader).status().metadata.is_near_limit());
-    assert!(!trio.machine(leader).roster().machines[&small].has_room);
+    assert!(matches!(trio.machine(leader).roster().machines[&small].room, Room::LittleMemory { .. }));
 
     assert_eq!(trio.call(leader, Op::Get { key: key(0) }), found("value"));
     for first in (0..taken / 2).step_by(100) {

@@ -7,7 +7,7 @@ use rightlink_tree::GroupId;
 use super::Move;
 use super::shares::{self, Zone};
 use crate::MachineId;
-use crate::roster::{REPLICAS, ROSTER_REPLICAS, Roster, Stage, is_roster_group};
+use crate::roster::{REPLICAS, ROSTER_REPLICAS, Room, Roster, Stage, is_roster_group};
 
 /// A machine that is receiving this many replicas is offered no more for the sake of an improvement.
 const ARRIVALS_A_MACHINE: usize = 2;
@@ -32,9 +32,23 @@ struct Machine {
     /// An index into the limits. A machine that names no zone is a zone of its own.
     zone: usize,
     is_usable: bool,
-    has_room: bool,
+    room: Room,
     groups: Vec<GroupId>,
     arrivals: usize,
+}
+
+impl Machine {
+    fn has_room(&self) -> bool {
+        self.room == Room::Enough
+    }
+
+    /// If it is short only of memory, returns the share of its limit that it would use with one more replica. Each that is
+    /// still to come is taken to be as large as its average one.
+    fn percent_used_with_another(&self) -> Option<u64> {
+        let Room::LittleMemory { percent_used } = self.room else { return None };
+        let held = self.groups.len().saturating_sub(self.arrivals).max(1);
+        Some(u64::from(percent_used) * (held + self.arrivals + 1) as u64 / held as u64)
+    }
 }
 
 impl<'a> Layout<'a> {
@@ -47,10 +61,8 @@ impl<'a> Layout<'a> {
             let is_usable = roster.may_seat(id);
             zones[zone].staying += usize::from(!entry.draining);
             zones[zone].usable += usize::from(is_usable);
-            machines.insert(
-                id,
-                Machine { zone, is_usable, has_room: entry.has_room, groups: Vec::new(), arrivals: 0 },
-            );
+            machines
+                .insert(id, Machine { zone, is_usable, room: entry.room, groups: Vec::new(), arrivals: 0 });
         }
         for (group, entry) in roster.tree_groups() {
             for member in &entry.members {
@@ -131,30 +143,45 @@ impl<'a> Layout<'a> {
 
     /// The machine to take the seat of `old`, or a new seat.
     ///
-    /// It must have room, unless the group is empty, or is short of members and no machine has room. Room is judged by
-    /// a machine's largest replica, and a short group may be far smaller. Beyond that, these are wanted in this order: that
-    /// it stays within its limit; a zone that the other members are not in; a copy that it has already; the fewest seats;
-    /// and the fewest new pairs of machines that share a group, since two failures stop a range only in such a pair.
+    /// Among those that have room, which an empty group does not need, these are wanted in this order: that it stays within
+    /// its limit; a zone that the other members are not in; a copy that it has already; the fewest seats; and the fewest
+    /// new pairs of machines that share a group, since two failures stop a range only in such a pair.
+    ///
+    /// Room is judged by a machine's largest replica, and with a margin. So if none has it, the seat goes to a machine
+    /// whose memory would hold an average replica. Failing that, a group that lacks a copy takes the machine with the most
+    /// memory left, although that may stop the puts of all its groups: the data comes first. A full disk would hold no
+    /// copy, so it is offered only a new seat, whose group may be very small.
     pub fn successor(&self, group: GroupId, old: Option<MachineId>) -> Option<MachineId> {
         let (entry, members) = (&self.roster.groups[&group], self.members(group));
         let mates: Vec<_> = members.iter().copied().filter(|&member| Some(member) != old).collect();
         let needs_room = entry.stage != Stage::Unborn && !is_roster_group(group);
         let usable =
             || self.machines.iter().filter(|(id, machine)| machine.is_usable && !members.contains(id));
-        let candidates = usable().filter(|(_, machine)| machine.has_room || !needs_room);
+        let candidates = usable().filter(|(_, machine)| machine.has_room() || !needs_room);
         let rank = |&(&id, machine): &(&MachineId, &Machine)| {
-            let fit = (self.excess_with(id, group), self.zone_mates(id, &mates), !machine.has_room);
+            let fit = (self.excess_with(id, group), self.zone_mates(id, &mates), !machine.has_room());
             let has_copy = entry.leaving().contains(&id);
             (fit, !has_copy, machine.groups.len(), self.strangers(id, mates.iter().copied(), group))
         };
-        let last_resort = || usable().filter(|_| old.is_none()).min_by_key(rank);
-        candidates.min_by_key(rank).or_else(last_resort).map(|(&id, _)| id)
+        let lacks_a_copy = old.is_none_or(|old| self.roster.is_missing(old));
+        let by_memory = || {
+            let ranked = usable().filter_map(|(&id, machine)| {
+                let (percent, has_copy) =
+                    (machine.percent_used_with_another()?, entry.leaving().contains(&id));
+                let excess = if has_copy { 0 } else { percent.saturating_sub(100) };
+                (excess == 0 || lacks_a_copy)
+                    .then(|| (excess, self.zone_mates(id, &mates), !has_copy, percent, id))
+            });
+            ranked.min().map(|(.., id)| id)
+        };
+        let last_resort = || usable().filter(|_| old.is_none()).min_by_key(rank).map(|(&id, _)| id);
+        candidates.min_by_key(rank).map(|(&id, _)| id).or_else(by_memory).or_else(last_resort)
     }
 
     /// The machines that an improvement may give a seat to: the least loaded of each zone, those with fewer seats first.
     pub fn takers(&self) -> Vec<MachineId> {
         let is_free = |machine: &Machine| {
-            machine.is_usable && machine.has_room && machine.arrivals < ARRIVALS_A_MACHINE
+            machine.is_usable && machine.has_room() && machine.arrivals < ARRIVALS_A_MACHINE
         };
         let mut takers: Vec<_> = self.machines.iter().filter(|(_, machine)| is_free(machine)).collect();
         takers.sort_by_key(|(_, machine)| machine.groups.len());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::roster::{Applicant, Change, Description, Roster, Settings, is_roster_group};
+use crate::roster::{Applicant, Change, Description, Room, Roster, Settings, is_roster_group};
 use crate::{ClusterId, MachineId, Start};
 
 struct History {
@@ -37,7 +37,7 @@ impl History {
             1 => _ = self.roster.apply(Change::Drain(machine)),
             2 => {
                 let zone = self.rng.choice(&self.zones).unwrap().clone();
-                self.roster.apply(Change::Describe(machine, Description { zone, has_room: true }));
+                self.roster.apply(Change::Describe(machine, Description { zone, room: Room::Enough }));
             }
             3 => self.lose(&[machine]),
             4 => {
@@ -179,11 +179,50 @@ fn no_zone_holds_a_majority_after_the_repair_of_the_smallest_zone_of_four() {
 #[test]
 fn a_machine_without_room_is_given_no_replica() {
     let mut history = history_of(cluster(&[("a", 2), ("b", 2), ("c", 2)]));
-    history.roster.apply(Change::Describe(MachineId(6), Description { zone: "c".into(), has_room: false }));
+    history
+        .roster
+        .apply(Change::Describe(MachineId(6), Description { zone: "c".into(), room: Room::LittleDisk }));
     history.lose(&[MachineId(5)]);
     history.roster.finish_moves();
     let seats = seats_by_machine(&history.roster);
     assert_eq!((seats[&MachineId(5)], seats[&MachineId(6)]), (0, 6), "{seats:?}");
+}
+
+/// Returns five machines, of which all but the first are short of memory.
+fn short_of_memory(percents_used: [u32; 4]) -> History {
+    let mut history = history_of(cluster(&[("", 5)]));
+    history.roster.apply_all((2..).zip(percents_used).map(|(machine, percent_used)| {
+        let room = Room::LittleMemory { percent_used };
+        Change::Describe(MachineId(machine), Description { zone: String::new(), room })
+    }));
+    history
+}
+
+#[test]
+fn a_dead_machines_seats_go_where_they_fit_and_otherwise_where_there_is_most_memory() {
+    for percents_used in [[45, 45, 45, 99], [100, 100, 100, 250]] {
+        let mut history = short_of_memory(percents_used);
+        let before = seats_by_machine(&history.roster);
+        history.lose(&[MachineId(1)]);
+        history.roster.finish_moves();
+        let seats = seats_by_machine(&history.roster);
+        assert_eq!((seats[&MachineId(1)], seats[&MachineId(5)]), (0, before[&MachineId(5)]), "{seats:?}");
+    }
+}
+
+#[test]
+fn a_living_machine_is_drained_only_if_its_replicas_seem_to_fit_elsewhere() {
+    for (percent_used, fits) in [(60, true), (95, false)] {
+        let roster = short_of_memory([percent_used; 4]).roster;
+        assert_eq!(roster.after_draining([MachineId(1)]).has_removed_machine(MachineId(1)), fits);
+    }
+}
+
+#[test]
+fn a_roster_that_was_written_with_a_flag_for_room_can_be_read() {
+    for (flag, room) in [(false, Room::LittleDisk), (true, Room::Enough)] {
+        assert_eq!(crate::codec::encode(&flag), crate::codec::encode(&room));
+    }
 }
 
 #[test]
