@@ -17,7 +17,8 @@ pub struct Limits {
     pub checkpoint_interval: Duration,
     /// With this much log and no checkpoint of it, a machine takes on no more.
     pub backlog_bytes: usize,
-    /// The memory that the metadata of a machine's nodes may take, besides all that its cache can give up.
+    /// The memory that the metadata of a machine's nodes may take, besides all that its cache can give up. It is the part
+    /// of a machine's allowance that is not kept in reserve for writes.
     pub metadata_bytes: usize,
     /// Pages that no checkpoint is about to take are written once they come to this much.
     pub stage_bytes: usize,
@@ -82,7 +83,7 @@ impl Default for Limits {
             checkpoint_bytes: 64 << 20,
             checkpoint_interval: Duration::from_secs(5),
             backlog_bytes: 256 << 20,
-            metadata_bytes: 96 << 20,
+            metadata_bytes: 136 << 20,
             stage_bytes: 1 << 20,
             quiet_entries: 16,
             frame_bytes: 1 << 20,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rightlink_protocol::Limits;
-use rightlink_protocol::roster::{FIRST_GROUP, Settings, is_roster_group};
+use rightlink_protocol::roster::{FIRST_GROUP, MachineEntry, Room, Settings, is_roster_group};
 use rightlink_sim::Violation;
 use rightlink_sim::world::{ClientKind, Crash, Fault, Setup, World};
 use rightlink_wire::{Op, Write};
@@ -11,7 +11,8 @@ use rightlink_wire::{Op, Write};
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Offers four machines the same puts, kills one, and demands that its replicas are made again.
-fn replace_a_machine(limits: Limits) -> Result<(), Violation> {
+/// Returns how many machines were short of memory before that.
+fn replace_a_machine(limits: Limits) -> Result<usize, Violation> {
     let settings = Settings { leaf_records: 2, repair_after: 2 * SECOND, ..Settings::default() };
     let mut world =
         World::new(Setup { machines: 4, settings, limits, cache_bytes: 4000, ..Setup::default() });
@@ -22,6 +23,8 @@ fn replace_a_machine(limits: Limits) -> Result<(), Violation> {
         world.call(client, Op::Write { id: None, write }, SECOND)?;
         world.run_for(SECOND / 20)?;
     }
+    let is_short = |entry: &&MachineEntry| matches!(entry.room, Room::LittleMemory { .. });
+    let short = world.roster().machines.values().filter(is_short).count();
     let dead = world.roster().members_of(FIRST_GROUP)[0];
     world.inject(Fault::Crash(dead, Crash::Kill))?;
     let is_replaced = |world: &World| {
@@ -32,15 +35,18 @@ fn replace_a_machine(limits: Limits) -> Result<(), Violation> {
             .all(|(&group, entry)| is_roster_group(group) || entry.holders().all(|id| id != dead))
     };
     assert!(world.run_until(60 * SECOND, is_replaced)?, "the dead machine was not replaced");
-    Ok(())
+    Ok(short)
 }
 
 #[test]
 fn a_dead_machine_is_replaced_while_the_others_have_memory_to_spare() -> Result<(), Violation> {
-    replace_a_machine(Limits::default())
+    assert_eq!(replace_a_machine(Limits::default())?, 0);
+    Ok(())
 }
 
 #[test]
 fn a_dead_machine_is_replaced_while_the_others_are_near_their_limit_of_leaves() -> Result<(), Violation> {
-    replace_a_machine(Limits { metadata_bytes: 300_000, ..Limits::default() })
+    let short = replace_a_machine(Limits { metadata_bytes: 300_000, ..Limits::default() })?;
+    assert!(short >= 3, "only {short} machines were short of memory");
+    Ok(())
 }

@@ -4,15 +4,30 @@ use std::borrow::Borrow;
 use std::cmp::Ordering;
 use std::fmt;
 use std::ops::Deref;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ref_cast::RefCast;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use smallvec::SmallVec;
+
+/// Enough for a scan's depot and time, and two bytes of its parcel.
+const INLINE_BYTES: usize = 14;
 
 /// A key that serves as a fence. Splits choose short ones, so most are stored inline.
-#[derive(Default, PartialEq, Eq)]
-pub struct Key(SmallVec<[u8; 16]>);
+///
+/// A machine holds six keys for each leaf on its disk. So a key takes only 16 bytes, and so does a [`High`](crate::High).
+#[derive(Clone)]
+pub struct Key(Stored);
+
+#[derive(Clone)]
+enum Stored {
+    Inline {
+        len: u8,
+        bytes: [u8; INLINE_BYTES],
+    },
+    /// The box keeps the length out of the pointer.
+    Shared(Arc<Box<[u8]>>),
+}
 
 impl Key {
     /// The empty key, which sorts before all others.
@@ -22,10 +37,11 @@ impl Key {
 
     /// The least key that sorts after `key`.
     pub fn after(key: &[u8]) -> Key {
-        let mut next = SmallVec::with_capacity(key.len() + 1);
-        next.extend_from_slice(key);
-        next.push(0);
-        Key(next)
+        if key.len() < INLINE_BYTES {
+            Key(Stored::Inline { len: key.len() as u8 + 1, bytes: first_bytes(key) })
+        } else {
+            Key(Stored::Shared(Arc::new([key, &[0]].concat().into())))
+        }
     }
 
     /// The shortest key in `(left, right]`.
@@ -33,25 +49,36 @@ impl Key {
         assert!(left < right);
         Key::from(&right[..=shared_len(left, right)])
     }
+
+    /// Roughly what it takes of the heap. Its clones share that.
+    pub fn heap_bytes(&self) -> usize {
+        match &self.0 {
+            Stored::Inline { .. } => 0,
+            Stored::Shared(bytes) => 4 * size_of::<usize>() + bytes.len().next_multiple_of(16),
+        }
+    }
 }
 
-/// Copies the bytes all at once. The derived implementation would copy them one by one.
-impl Clone for Key {
-    #[inline]
-    fn clone(&self) -> Key {
-        Key(SmallVec::from_slice(self))
+impl Default for Key {
+    fn default() -> Key {
+        Key::from(&[][..])
     }
 }
 
 impl From<&[u8]> for Key {
+    #[inline]
     fn from(bytes: &[u8]) -> Key {
-        Key(SmallVec::from_slice(bytes))
+        if bytes.len() <= INLINE_BYTES {
+            Key(Stored::Inline { len: bytes.len() as u8, bytes: first_bytes(bytes) })
+        } else {
+            Key(Stored::Shared(Arc::new(bytes.into())))
+        }
     }
 }
 
 impl From<Key> for Bytes {
     fn from(key: Key) -> Bytes {
-        key.0.into_vec().into()
+        Bytes::copy_from_slice(&key)
     }
 }
 
@@ -59,9 +86,21 @@ impl Deref for Key {
     type Target = [u8];
     #[inline]
     fn deref(&self) -> &[u8] {
-        &self.0
+        match &self.0 {
+            Stored::Inline { len, bytes } => &bytes[..usize::from(*len)],
+            Stored::Shared(bytes) => bytes,
+        }
     }
 }
+
+impl PartialEq for Key {
+    #[inline]
+    fn eq(&self, other: &Key) -> bool {
+        self[..] == other[..]
+    }
+}
+
+impl Eq for Key {}
 
 impl Borrow<[u8]> for Key {
     fn borrow(&self) -> &[u8] {
@@ -153,5 +192,22 @@ impl PartialOrd for Bytewise {
     #[inline]
     fn partial_cmp(&self, other: &Bytewise) -> Option<Ordering> {
         Some(self.cmp(other))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_its_bytes_whether_it_is_inline_or_not() {
+        for len in 0..3 * INLINE_BYTES {
+            let bytes: Vec<u8> = (1..=len as u8).collect();
+            let (key, next) = (Key::from(&bytes[..]), [&bytes[..], &[0]].concat());
+            assert_eq!((&key[..], &Key::after(&key)[..]), (&bytes[..], &next[..]));
+            assert_eq!(Key::after(&key), Key::from(&next[..]));
+            assert!(key < Key::after(&key) && key != Key::after(&key));
+            assert_eq!(Bytes::from(key), bytes);
+        }
     }
 }

@@ -108,6 +108,7 @@ impl<V> KeyMap<V> {
             self.chunks = vec![Chunk { heads: Vec::new(), entries: Vec::new() }];
         }
         let chunk = &mut self.chunks[index];
+        chunk.make_room();
         chunk.heads.insert(at, head_of(&key));
         chunk.entries.insert(at, (key, value));
         self.heads[index] = chunk.heads[0];
@@ -200,6 +201,15 @@ fn parts<V>((key, value): &(Key, V)) -> (&Key, &V) {
 }
 
 impl<V> Chunk<V> {
+    /// Grows a full chunk by only a little. Most are never added to again, and doubling would leave them half empty.
+    fn make_room(&mut self) {
+        if self.entries.len() == self.entries.capacity() {
+            let more = (self.entries.len() / 8).max(2);
+            self.heads.reserve_exact(more);
+            self.entries.reserve_exact(more);
+        }
+    }
+
     fn shrink(&mut self) {
         self.heads.shrink_to_fit();
         self.entries.shrink_to_fit();

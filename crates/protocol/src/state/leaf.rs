@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use rightlink_tree::{Fences, Record, Records};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::Index;
 use crate::persist::{Page, Pages, Unread};
@@ -22,7 +23,7 @@ const EDGE_ROOM: usize = 256 << 10;
 #[derive(Clone, Debug)]
 pub struct Leaf {
     /// Oldest first. If there are none, `image` is the only copy.
-    layers: Vec<Layer<Page>>,
+    layers: Layers,
     /// Changes that are in no layer yet.
     patch: Option<Arc<Records>>,
     /// The layers and the patch, combined.
@@ -38,6 +39,9 @@ pub struct Leaf {
     /// How many bytes of the image the cache has counted.
     cached: u32,
 }
+
+/// Most leaves have one page, which then needs no allocation of its own.
+type Layers = SmallVec<[Layer<Page>; 1]>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Layer<P> {
@@ -114,7 +118,7 @@ impl Leaf {
     }
 
     pub fn new(image: Arc<Records>) -> Leaf {
-        Leaf { size: Size::of(&image), image: Some(image), ..Leaf::stacked(Vec::new(), Size::default()) }
+        Leaf { size: Size::of(&image), image: Some(image), ..Leaf::stacked(Layers::new(), Size::default()) }
     }
 
     /// A leaf that goes straight to disk.
@@ -133,7 +137,7 @@ impl Leaf {
         Leaf { merged_at: row.merged_at, ..Leaf::stacked(layers.collect(), row.size) }
     }
 
-    fn stacked(layers: Vec<Layer<Page>>, size: Size) -> Leaf {
+    fn stacked(layers: Layers, size: Size) -> Leaf {
         let merged_at = Index::default();
         Leaf { layers, patch: None, image: None, upper: None, size, merged_at, used: false, cached: 0 }
     }
@@ -334,7 +338,7 @@ impl Leaf {
     /// Gives up the pages if the image can stand in for them, so that the next save writes it whole.
     pub fn flatten(&mut self) {
         if self.image.is_some() {
-            self.layers.clear();
+            self.layers = Layers::new();
             (self.patch, self.upper) = (None, None);
         }
     }
@@ -366,7 +370,8 @@ impl Leaf {
     pub fn mend(&mut self, sound: &Page, fences: Fences, as_of: Index) {
         let replaced = self.layers.partition_point(|layer| layer.as_of <= as_of);
         self.upper = None;
-        self.layers.splice(..replaced, [Layer { page: sound.clone(), clip: Some(Box::new(fences)), as_of }]);
+        self.layers.drain(..replaced);
+        self.layers.insert(0, Layer { page: sound.clone(), clip: Some(Box::new(fences)), as_of });
     }
 
     /// The memory that the cache could win back from this leaf, and has not counted yet. Growth is offered only once it

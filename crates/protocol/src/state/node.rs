@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rightlink_tree::{FactMap, Fences, Header, High, Key, Records};
+use rightlink_tree::{FactMap, Fences, Header, Key, Records};
 use serde::{Deserialize, Serialize};
 
 use super::{Leaf, NodeKey};
@@ -11,10 +11,11 @@ use crate::persist::{Pages, Unread};
 
 /// How many leaves to ask the disk for at once, when many are read in turn.
 const READ_AHEAD: usize = 32;
-/// What a node with short keys takes at a start, when its row is in memory too. We measured about 600 bytes.
-const METADATA_BYTES: usize = 640;
-/// A node's keys are also in its row, in the map of nodes and in its parent.
-const COPIES_OF_A_KEY: usize = 4;
+/// What a node with short keys takes, with its entries in the map of nodes, in its parent and in the disk's directory of
+/// pages. The journal of bug 71 has the measurements.
+const METADATA_BYTES: usize = 464;
+/// A node's fences are also in its parent, and at a start in its row.
+const COPIES_OF_A_FENCE: usize = 3;
 
 /// `L` is the form that a leaf's records take: live, written out whole, or as the names of pages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,11 +126,9 @@ impl Node {
 
     /// Roughly the memory that it takes besides its records, which no cache can win back.
     pub fn metadata_bytes(&self) -> usize {
-        let key_bytes = |fences: &Fences| {
-            fences.low.len() + if let High::Key(high) = &fences.high { high.len() } else { 0 }
-        };
-        METADATA_BYTES
-            + COPIES_OF_A_KEY * (key_bytes(self.fences()) + self.undated.as_deref().map_or(0, key_bytes))
+        let key_bytes = |fences: &Fences| fences.bounds().map(Key::heap_bytes).sum::<usize>();
+        let undated_bytes = self.undated.as_deref().map_or(0, |span| size_of::<Fences>() + key_bytes(span));
+        METADATA_BYTES + COPIES_OF_A_FENCE * key_bytes(self.fences()) + undated_bytes
     }
 
     /// Roughly what it takes to send this node.

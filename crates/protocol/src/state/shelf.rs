@@ -51,3 +51,7 @@ impl Shelf {
         self.slots.at_mut(finger).map(|slot| &mut **slot)
     }
 }
+
+/// The allocator's next size is 224 bytes. What a node is counted for rests on these sizes.
+#[cfg(target_pointer_width = "64")]
+const _: () = assert!(size_of::<Slot>() <= 192 && size_of::<rightlink_tree::Fact>() <= 48);
