@@ -308,8 +308,9 @@ impl Replicas {
             }
         }
         let bytes = self.iter().map(|replica| replica.core().state.nodes.total().bytes).sum();
-        env.cache
-            .handle_metadata(self.iter().map(|replica| replica.core().state.nodes.metadata_bytes()).sum());
+        let nodes = || self.iter().map(|replica| &replica.core().state.nodes);
+        let of_pages = env.pages.metadata_bytes_beyond(nodes().map(|nodes| nodes.leaf_count()).sum());
+        env.cache.handle_metadata(nodes().map(|nodes| nodes.metadata_bytes()).sum::<usize>() + of_pages);
         env.gauge.tick(env.now, bytes, env.me, &env.loads, &env.limits);
         env.gauge.burden.rate = env.loads.rate_of(env.me);
         self.iter_mut().filter(|replica| !replica.is_halted()).for_each(|replica| replica.tick(env));

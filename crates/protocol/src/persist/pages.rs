@@ -21,6 +21,8 @@ const RETRIES_PER_INTERVAL: usize = 1024;
 const READ_HANGS_AFTER: Duration = Duration::from_secs(2);
 /// Snapshots and repairs pull no more while this much waits in memory for the store.
 const BEHIND_BYTES: usize = 16 << 20;
+/// What a page takes in memory unless it is its leaf's first: a claim, a layer, and an entry in the disk's directory.
+const FURTHER_PAGE_BYTES: usize = 144;
 
 /// A claim on a page. When the last one is dropped, the next checkpoint frees the page.
 #[derive(Clone, Debug)]
@@ -99,6 +101,13 @@ impl Pages {
     pub fn adopt(&mut self, id: PageId) -> Page {
         self.last_id = self.last_id.max(id.0);
         Page(Arc::new(Claim { id, released: self.released.clone() }))
+    }
+
+    /// Roughly the memory that keeps track of the pages that are claimed, beyond one for each of so many `leaves`.
+    pub fn metadata_bytes_beyond(&self, leaves: usize) -> usize {
+        // Each claim holds the list to which it will be released.
+        let claimed = Arc::strong_count(&self.released) - 1;
+        claimed.saturating_sub(leaves) * FURTHER_PAGE_BYTES
     }
 
     pub fn save(&mut self, records: Arc<Records>) -> Page {

@@ -12,8 +12,8 @@ use crate::persist::{Pages, Unread};
 /// How many leaves to ask the disk for at once, when many are read in turn.
 const READ_AHEAD: usize = 32;
 /// What a node with short keys takes, with its entries in the map of nodes, in its parent and in the disk's directory of
-/// pages. The journal of bug 71 has the measurements.
-const METADATA_BYTES: usize = 464;
+/// pages. A leaf's first page is included. The journal of bug 71 has the measurements.
+const METADATA_BYTES: usize = 432;
 /// A node's fences are also in its parent, and at a start in its row.
 const COPIES_OF_A_FENCE: usize = 3;
 

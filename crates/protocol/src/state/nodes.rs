@@ -186,6 +186,10 @@ impl Nodes {
         self.levels.iter().map(|shelf| shelf.slots.len() as u64).collect()
     }
 
+    pub fn leaf_count(&self) -> usize {
+        self.levels.first().map_or(0, |leaves| leaves.slots.len())
+    }
+
     /// The size of all the leaves that are not leaving.
     pub fn total(&self) -> Size {
         self.index.total

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use indicatif::HumanBytes;
 use rightlink_census::Census;
 use rightlink_protocol::MachineId;
-use rightlink_protocol::roster::{REPLICAS, Roster};
+use rightlink_protocol::roster::{REPLICAS, Room, Roster};
 
 use crate::output::{count, list};
 
@@ -78,8 +78,12 @@ fn room(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
     let stuck = leaving.iter().find(|&&id| !after.has_removed_machine(id) && after.recovery().is_none());
     if let Some(&stuck) = stuck {
         let address = census.address(stuck);
+        let lacks_memory =
+            after.machines.values().any(|entry| matches!(entry.room, Room::LittleMemory { .. }));
+        let remedy =
+            if lacks_memory { "Restart the others with a larger --cache-mb" } else { "Free some space" };
         return Some(format!(
-            "no machine has room for the replicas on {address}. Free some space, or add a machine"
+            "no machine has room for the replicas on {address}. {remedy}, or add a machine"
         ));
     }
     let groups = census.tree_groups();

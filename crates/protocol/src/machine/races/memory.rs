@@ -300,3 +300,20 @@ fn a_group_stops_growing_while_any_member_has_no_memory_for_more_leaves() {
     trio.run_ms(200);
     assert_eq!(trio.call(leader, put(taken)), Outcome::Written);
 }
+
+/// A late upload gives a leaf a second page, and the machine keeps track of that too.
+#[test]
+fn pages_beyond_one_for_each_leaf_count_toward_the_limit_until_they_are_released() {
+    let mut trio = Trio::new();
+    let [leader, ..] = trio.roles();
+    let counted = |trio: &mut Trio| {
+        trio.run_ms(200);
+        trio.machine(leader).status().metadata.bytes
+    };
+    let before = counted(&mut trio);
+    let pages: Vec<_> =
+        (0..1000).map(|_| trio.machine_mut(leader).env.pages.save(Default::default())).collect();
+    assert!(counted(&mut trio) > before + 100_000);
+    drop(pages);
+    assert_eq!(counted(&mut trio), before);
+}

@@ -7,7 +7,10 @@ use crate::env::Env;
 use crate::state::{GroupState, NodeKey, Tally};
 use crate::{MachineId, codec};
 
-/// One page of a group's report. Nearly every report has only one.
+/// Every group may have a page on its way to the surveyor at once. This holds about a thousand extents.
+const PAGE_BYTES: usize = 32 << 10;
+
+/// One page of a group's report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holdings {
     /// The machine to ask for the next page.
@@ -20,11 +23,11 @@ pub struct Holdings {
 }
 
 impl Holdings {
-    /// Returns the page that begins at `from`. It has at least one extent, and ends when it fills half a frame.
+    /// Returns the page that begins at `from`. It has at least one extent, and ends when it is full or fills half a frame.
     pub fn of(state: &GroupState, from: Option<NodeKey>, env: &Env) -> Holdings {
         let mut rest = state.nodes.extents_from(from.clone().unwrap_or((Level::LEAF, Key::first())));
         let (mut extents, mut bytes) = (Vec::new(), 0);
-        while bytes < env.limits.frame_bytes / 2
+        while bytes < PAGE_BYTES.min(env.limits.frame_bytes / 2)
             && let Some(extent) = rest.next()
         {
             bytes += codec::encoded_len(&extent);

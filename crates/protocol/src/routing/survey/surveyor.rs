@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use rightlink_tree::{Fact, FactMap, Fences, GroupId, Level, Point, Version};
+use rightlink_tree::{Fact, Fences, GroupId, Level, Point, RunMap, Version};
 
 use super::report::{Holdings, combine_tallies};
 use super::{Finding, SurveyMessage, Topic, Way, send};
@@ -31,6 +31,8 @@ const FEW: usize = 32;
 /// They are then reminded so many at a time, and given this long to elect.
 const REMINDERS: usize = 4;
 const TIME_TO_ELECT: Duration = Duration::from_secs(2);
+/// A page of a report is merged in parts, so that it is never in memory twice.
+const EXTENTS_A_MERGE: usize = 256;
 /// Stands for nobody, since it holds no part of the tree.
 const NOBODY: GroupId = GroupId(0);
 
@@ -39,9 +41,10 @@ pub struct Surveyor {
     /// The dead groups that the survey takes into account, or that the next one will.
     causes: BTreeSet<Option<GroupId>>,
     has_new_cause: bool,
-    /// Of this survey and the earlier ones. Versions here count the reports, so the latest wins.
-    holders: BTreeMap<Level, FactMap>,
-    reports: u64,
+    /// Of this survey and the earlier ones. Each page of a report counts as a move in the versions here, so the latest
+    /// wins. They are packed as a machine's copies are, since there are about as many.
+    holders: BTreeMap<Level, RunMap>,
+    latest: Version,
     /// For each group, the versions of the first page of its latest report, and of its latest whole one. What it reported
     /// before that, and has not reported again, it no longer holds.
     begun_at: BTreeMap<GroupId, Version>,
@@ -74,7 +77,7 @@ impl Surveyor {
             (self.life, self.shortest_life) = ((self.life * 2).min(LONGEST_LIFE), Duration::ZERO);
             self.begin(env);
         }
-        let Fact { fences, group, version, .. } = self.holders_on(topic.level).covering(point)?.clone();
+        let Fact { fences, group, version, .. } = self.holders_on(topic.level).covering(point)?;
         let is_valid = self.valid_from.get(&group).is_none_or(|&from| version >= from);
         let holder = (group != NOBODY && is_valid).then_some(group);
         if holder.is_some() && holder == topic.disowner && !env.roster.has_removed_group(group) {
@@ -94,9 +97,12 @@ impl Surveyor {
         now - self.began_at
     }
 
-    fn holders_on(&mut self, level: Level) -> &mut FactMap {
-        let unheld = Fact { level, fences: Fences::all(), version: Version(0), group: NOBODY };
-        self.holders.entry(level).or_insert_with(|| [unheld].into_iter().collect())
+    fn holders_on(&mut self, level: Level) -> &mut RunMap {
+        self.holders.entry(level).or_insert_with(|| {
+            let mut runs = RunMap::new(level);
+            runs.merge(&Fact { level, fences: Fences::all(), version: Version(1), group: NOBODY });
+            runs
+        })
     }
 
     fn begin(&mut self, env: &mut Env) {
@@ -152,13 +158,9 @@ impl Surveyor {
         }
         // If it dies again, that is a new cause.
         self.causes.remove(&Some(group));
-        self.reports += 1;
-        let version = Version(self.reports);
+        let version = self.note_extents(group, &holdings.extents);
         if holdings.from.is_none() {
             self.begun_at.insert(group, version);
-        }
-        for (level, fences) in holdings.extents {
-            self.holders_on(level).merge(&Fact { level, fences, version, group });
         }
         let tally = match self.partial.remove(&group) {
             Some((_, earlier)) => combine_tallies(earlier, holdings.tally),
@@ -173,6 +175,19 @@ impl Surveyor {
             self.valid_from.extend(self.begun_at.remove_entry(&group));
             self.reconcile(group, tally, &env.roster);
         }
+    }
+
+    /// Takes `group` for the holder of `extents`, at a version above all earlier ones, which it returns.
+    fn note_extents(&mut self, group: GroupId, extents: &[(Level, Fences)]) -> Version {
+        self.latest = self.latest.after_move().next();
+        let version = self.latest;
+        let by_level = extents.chunk_by(|(left, _), (right, _)| left == right);
+        for extents in by_level.flat_map(|extents| extents.chunks(EXTENTS_A_MERGE)) {
+            let fact = |(level, fences): (Level, Fences)| Fact { level, fences, version, group };
+            let facts: Vec<Fact> = extents.iter().cloned().map(fact).collect();
+            self.holders_on(facts[0].level).merge_all(&facts);
+        }
+        version
     }
 
     fn next_page(&self, group: GroupId) -> Option<NodeKey> {
@@ -247,5 +262,33 @@ impl Surveyor {
                 send(member, self.reminder(group), env);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_takes_a_few_bytes_and_belongs_to_whoever_reported_it_last() {
+        const RANGES: u64 = 20_000;
+        let key = |n: u64| [&(n as u32 / 2).to_be_bytes()[..], &(n * 1_000_003).to_be_bytes()].concat();
+        let extent = |n| (Level::LEAF, Fences::new(&key(n), Some(&key(n + 1))));
+        let mut surveyor = Surveyor::default();
+        // No group reports every fifth range.
+        for group in 1..5 {
+            let extents: Vec<_> = (u64::from(group)..RANGES).step_by(5).map(extent).collect();
+            surveyor.note_extents(GroupId(group), &extents);
+        }
+        let latest = surveyor.note_extents(GroupId(1), &[extent(4)]);
+
+        let holders = surveyor.holders_on(Level::LEAF);
+        let holder = |n| holders.covering(Point::At(&key(n))).expect("every key has a holder, or nobody");
+        assert_eq!(
+            holder(4),
+            Fact { level: Level::LEAF, fences: extent(4).1, version: latest, group: GroupId(1) }
+        );
+        assert!((5..RANGES).all(|n| holder(n).group == GroupId(n as u32 % 5)));
+        assert!(holders.bytes() < 25 * RANGES as usize, "{} bytes", holders.bytes());
     }
 }
