@@ -15,13 +15,13 @@ Every leaf has its fences and the names of its pages in memory, whether it is ca
 
 Keeping that metadata on disk would make applying the log wait for reads, and was not tried. So it still grows with the leaves, but it is counted and has a limit.
 
-- Each node counts for 640 bytes and four times the length of its keys. A machine's nodes may take three quarters of its cache, which gives way to them, and 96 MiB.
+- Each node counts for 432 bytes, and more if its fences are longer than 14 bytes. Each page of a leaf beyond the first counts for 144. A machine's nodes may take three quarters of its cache, which gives way to them, and 136 MiB.
 - From four fifths of that on, `status` names the machine and an alert fires. The planner gives it no replica that would not fit, unless a group lacks a copy and no machine has room.
 - At the limit, its groups refuse puts and take no ranges from others. One member is enough for that, since it must apply whatever the majority commits. Reads, deletes, expiry and recoveries go on.
 
-The default cache allows about 1.2 million leaves. Four billion records on 300 machines are about 180,000 for each.
+The default cache allows about 2 million leaves. Four billion records on 300 machines are about 180,000 for each.
 
-**Still open.** A machine can have more leaves than its limit: if its cache is made smaller, or if it copies a replica that is too large for it or that grew while it was away. It then passes its bound, since refusing
+**Still open.** A machine can have more leaves than its limit: if its cache is made smaller, if it stands in for a dead machine when no other has the memory, or if it copies a replica that grew while it was away. It then passes its bound, since refusing
 to start or to copy would cost a replica. The survey's memory has no limit either. Only the cache gives way to it.
 
 ## Test
@@ -65,3 +65,40 @@ The second step chooses the data over availability. That machine's groups, old a
 
 The flag in the roster became an enum whose first two variants are encoded as the flag was. So this build reads every earlier directory, but an earlier build cannot read a roster that lists a machine as short of memory.
 Such a machine changes the roster once for every five percent of its limit.
+
+## Less memory for each leaf
+
+At first a node counted for about 730 bytes, and the limit was three quarters of the cache and 96 MiB. With torture's cache that was 146,000 nodes. Half an hour of torture makes about 335,000,
+and one machine can hold over nine tenths of them, since groups are spread by number and not by size. Three changes made a leaf smaller, and none changes what is stored or sent:
+
+- A key takes 16 bytes and not 24, and a high key 16 and not 32. Up to 14 bytes are inline, where 16 were. A longer key is shared between its clones.
+- A leaf's first page is inline. It had a vector with room for four.
+- A chunk of a `KeyMap` grows by an eighth, and no longer doubles.
+
+We loaded one node twice, with leaves of 8 records and a fan-out of 16, and divided the difference in resident memory by the difference in nodes:
+
+| Bytes for each node | Before | After |
+|---|---|---|
+| Counted | 730 | 432 |
+| Running | 572 | 412 |
+| After a restart | 543 | 434 |
+| At the peak of that restart | 543 | 491 |
+
+The peak comes while the cache is empty, so the quarter that the cache keeps covers it. The old figure had a margin that covered a second page. Now such pages are counted, which
+`pages_beyond_one_for_each_leaf_count_toward_the_limit_until_they_are_released` checks. An assertion in `state/shelf.rs` stops the build if a node or a fact grows.
+
+The share of the allowance rose from 96 MiB to 136, which is all that the cache does not keep in reserve for writes. We did not let it follow free memory, since leaves cannot give back what they have taken.
+A machine with torture's cache now has room for 345,000 nodes.
+
+`rightlink-torture --duration 30m --seed 60211` then passed, with 456 faults, 2.9 million keys and 2.1 million records left. That is one run, and the margin is small: the fullest machine was seen at 128 MiB of its 142.
+A longer run would reach the limit, and would fail because the healed cluster refuses puts.
+
+**Cost.** A machine at its limit has about 45 MiB less for everything else, so it holds writes back sooner, and a flood has less far to go to pass the bound (bug 65).
+A key of 15 bytes or more takes two allocations where it took one, or none up to 16 bytes. We measured neither a flood near the limit nor the speed.
+
+## The survey
+
+The surveyor now keeps the ranges in a `RunMap`, as a machine keeps its copies, and a page of a report ends at 32 KiB and not at half a frame. A group with more than about a thousand ranges therefore takes several round trips to report.
+In `71-survey-keeps-every-range.py`, a lookup cost one machine 5.7 and 6.0 MB before, and at most 1.06 MB in six runs after. With five times the ranges it cost 31 MB before, and 8.7 MB after.
+The map itself takes under 25 bytes a range, which `a_range_takes_a_few_bytes_and_belongs_to_whoever_reported_it_last` checks. We have not found what takes the rest.
+The script allows 1 MB, so it still fails sometimes, and the survey still has no limit.
