@@ -91,7 +91,8 @@ The share of the allowance rose from 96 MiB to 136, which is all that the cache 
 A machine with torture's cache now has room for 345,000 nodes.
 
 `rightlink-torture --duration 30m --seed 60211` then passed, with 456 faults, 2.9 million keys and 2.1 million records left. That is one run, and the margin is small: the fullest machine was seen at 128 MiB of its 142.
-A longer run would reach the limit, and would fail because the healed cluster refuses puts.
+The faster case, `--duration 10m --seed 60211 --faults replace --rate 16000`, had failed after 201 s. It now passed with 75 replacements and 3.7 million keys, although machines went past their limit on the way, to 153 MiB.
+The highest peak of resident memory that we sampled was 238 MiB, of 264 allowed. A run fails if a machine is still at its limit when the healed cluster is tested, since that demands puts.
 
 **Cost.** A machine at its limit has about 45 MiB less for everything else, so it holds writes back sooner, and a flood has less far to go to pass the bound (bug 65).
 A key of 15 bytes or more takes two allocations where it took one, or none up to 16 bytes. We measured neither a flood near the limit nor the speed.
