@@ -1,6 +1,6 @@
 # Bug 66: every depot's edge could sit in one group
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -29,10 +29,7 @@ In the simulator, with equally busy depots, the worst pair came to hold this sha
 
 ## What it does not do
 
-- It divides requests, and not depots. Where depots differ greatly, many quiet ones can share a group.
-- An edge that is written less than about once a second seldom shows in the samples, and moves only with the cold data around it. A new cluster with only such depots stays in one group until it has a few dozen leaves.
-  With 60 depots and leaves of 32 records, the worst pair held 51% after 36 s of 20 inserts a second, and 66% after 102 s of 5 a second.
-- The margin for noise grows as the load falls. With 16 depots and 40 inserts a second, the worst pair kept a half.
+- It divides requests, and not depots. It does not see an edge that is written less than about once a second, and its margin for noise grows as the load falls. [Quiet depots](#quiet-depots) have a rule of their own.
 - Two groups can choose the same machines at the same moment. The excess is dispersed again some seconds later.
 
 ## Tests
@@ -58,9 +55,39 @@ A second reader ran clusters of 4 to 30 simulated machines, with and without zon
 
 With eight unequal depots on four or five machines, balancing had not always come to rest after 25 s: the next 40 s had up to 15 handoffs.
 
-**Quiet depots are still open.** On twelve real nodes, 16 depots that each stored a scan every two seconds were all in one group after 40 s, and two deaths stopped them all. With scans of 2 kB, cold data had taken them to four sets of machines by then.
-The other ranges keep serving, so this keeps the letter of the promise, but it is the harm that the bug describes. `tests/known-issues/66-quiet-depots-in-one-group.py` is expected to fail.
-We did not attempt a fix. It would need samples that go back minutes, and cuts between depots that share a leaf.
+**Quiet depots were still open.** On twelve real nodes, 16 depots that each stored a scan every two seconds were all in one group after 40 s, and two deaths stopped them all. With scans of 2 kB, cold data had taken them to four sets of machines by then.
+The other ranges keep serving, so this keeps the letter of the promise, but it is the harm that the bug describes. [The last section](#quiet-depots) has the fix.
 
 A third reader saw two tests of `dispersal.rs` fail without the two repairs, and four without the whole fix. In 24 simulated clusters of 4 to 7 machines it killed a machine, cut its power or cut it off. No request failed, and after 25 s no edge was in one of that machine's groups.
 [Two tests of gathering depend on their seed](replaced-tests.md#edges-are-dispersed-bug-66).
+
+## Quiet depots
+
+Each leader now also remembers its last 512 writes, whatever their age, and at most one a second of each depot (`replica/balance/trickle.rs`). It reports their rate, the group's *trickle*, and those are added up for each pair of machines.
+
+- A group with fewer than 100 writes a second, whose pair has clearly more than a third of all trickles, gives leaves to the quiet group whose machines are least exposed. A leaf that several depots share is first cut between two of them.
+- A decision takes at least 48 writes since the group's last move, the last of them just now. So an idle cluster makes no such move. Each must be a clear gain, so a steady load comes to rest.
+- Only a place to which writes keep returning is moved. A single depot stays where it is.
+- Between quiet groups, neither gathering nor moving on may undo this. Nor may it undo the dispersal of requests.
+
+In the simulator, with one seed each and the default leaves, the worst pair of machines held so many depots:
+
+| Machines, depots, inserts a second | 20 s | 60 s | 3 min | 10 min | Handoffs in all |
+|---|---|---|---|---|---|
+| 12, 16, 8 | 8 | 4 | 4 | 4 | 3 |
+| 12, 16, 1 | 16 | 10 | 6 | 6 | 2 |
+| 4, 16, 8 | 16 | 12 | 9 | 9 | 5 |
+| 12, 200, 20 | 106 | 54 | 54 | 54 | 3 |
+| 30, 100, 10 | 50 | 31 | 31 | 31 | 3 |
+
+Of 15 such clusters, none made a handoff in the second minute after its writes had stopped. On twelve real nodes, two deaths stopped 7 of the 16 depots, where they had stopped all.
+
+Two simpler versions failed. When every write counted, one depot with ten writes a second left 16 quiet ones in one group. When busy groups were left out of the sums, a load of 200 a second on five or six machines was moved to and fro.
+
+**What it does not do.** Quiet depots that share a group with a load of 100 writes a second or more are dispersed only once that has moved on. Beside a depot with 300 a second, the worst pair had up to 16 of 17 depots in the first 90 s, and 5 to 11 afterwards.
+Keys that name no depot are dispersed by their writes, and not by depots.
+
+**Tests.** Five more tests of `dispersal.rs` fail with the trickles turned off, and `a_single_quiet_depot_is_not_dispersed` guards the other side. `tests/known-issues/fixed/66-quiet-depots-in-one-group.py` is the case that showed it.
+
+**Cost.** A quiet cluster makes a few handoffs of single leaves, during each of which that leaf's requests wait. A leader keeps up to 512 keys, and looks once more at each window's samples; we have not measured that.
+A group's report has two new fields, `trickle` and `is_quiet`, and an offer has a new reason. None is stored, but this build cannot run in one cluster with an earlier one.

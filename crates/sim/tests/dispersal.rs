@@ -26,7 +26,11 @@ struct Depots {
 
 impl Depots {
     fn new(machines: u32, count: usize) -> Result<Depots, Violation> {
-        let settings = Settings { leaf_records: 32, ..Settings::default() };
+        Depots::with_leaves(machines, count, 32)
+    }
+
+    fn with_leaves(machines: u32, count: usize, leaf_records: u32) -> Result<Depots, Violation> {
+        let settings = Settings { leaf_records, ..Settings::default() };
         let mut world = World::new(Setup { machines, settings, ..Setup::default() });
         world.await_groups()?;
         let client = world.add_client(ClientKind::Smart(world.machines()));
@@ -55,6 +59,11 @@ impl Depots {
         }
         assert!(self.world.take_all_ended().iter().all(|ended| ended.result.is_ok()));
         Ok(())
+    }
+
+    fn handoffs(&self) -> u64 {
+        let machines = self.world.machines().into_iter().filter_map(|id| self.world.machine(id));
+        machines.map(|machine| machine.status().counters.handoffs).sum()
     }
 
     /// Returns the two machines whose loss would stop the most depots, and how many those are.
@@ -142,4 +151,70 @@ fn reads_of_old_keys_do_not_hide_where_the_edges_are() -> Result<(), Violation> 
     let mut depots = Depots::new(12, 16)?;
     depots.old_reads = 5;
     depots.demand_at_most(10, 100)
+}
+
+/// Each depot stores a scan every two seconds, and at first they all share one leaf. Once they are dispersed, nothing
+/// moves, whether the writes go on or stop.
+#[test]
+fn quiet_depots_are_dispersed_and_then_left_alone() -> Result<(), Violation> {
+    let mut depots = Depots::with_leaves(12, 16, u32::MAX)?;
+    depots.work(8, 90)?;
+    let (pair, stopped) = depots.worst_pair()?;
+    assert!(stopped <= 8, "the loss of {pair:?} would stop {stopped} of 16 depots");
+    let handoffs = depots.handoffs();
+    depots.work(8, 45)?;
+    depots.world.run_for(45 * SECOND)?;
+    assert_eq!(depots.handoffs(), handoffs);
+    Ok(())
+}
+
+/// Any two groups of four machines share a pair, so the first move leaves that pair as exposed as it was.
+#[test]
+fn quiet_depots_are_dispersed_among_four_machines() -> Result<(), Violation> {
+    let mut depots = Depots::with_leaves(4, 16, u32::MAX)?;
+    depots.work(8, 180)?;
+    let (pair, stopped) = depots.worst_pair()?;
+    assert!(stopped <= 12, "the loss of {pair:?} would stop {stopped} of 16 depots");
+    Ok(())
+}
+
+/// Each depot writes about four times a minute.
+#[test]
+fn depots_that_seldom_write_are_dispersed_too() -> Result<(), Violation> {
+    let mut depots = Depots::with_leaves(6, 16, u32::MAX)?;
+    depots.work(1, 150)?;
+    let (pair, stopped) = depots.worst_pair()?;
+    assert!(stopped <= 11, "the loss of {pair:?} would stop {stopped} of 16 depots");
+    Ok(())
+}
+
+/// Its writes would be as great a risk elsewhere, and the leaves that it has filled get no more.
+#[test]
+fn a_single_quiet_depot_is_not_dispersed() -> Result<(), Violation> {
+    let mut depots = Depots::new(6, 1)?;
+    depots.work(8, 60)?;
+    assert_eq!(depots.world.coverage().reached.get(&Moment::SpotOffered), None);
+    Ok(())
+}
+
+/// The busy depot has more than half of the writes, so all the others together are a small share.
+#[test]
+fn a_busy_depot_does_not_hide_where_the_quiet_ones_are() -> Result<(), Violation> {
+    let mut depots = Depots::with_leaves(12, 17, u32::MAX)?;
+    for _ in 0..90 {
+        (0..16).for_each(|_| depots.insert(0));
+        depots.work(8, 1)?;
+    }
+    let (pair, stopped) = depots.worst_pair()?;
+    assert!(stopped <= 11, "the loss of {pair:?} would stop {stopped} of 17 depots");
+    Ok(())
+}
+
+/// Each fills a leaf in eight seconds, so most of their remembered writes are in leaves that get no more.
+#[test]
+fn two_quiet_depots_are_parted_at_their_edges() -> Result<(), Violation> {
+    let mut depots = Depots::new(12, 2)?;
+    depots.work(8, 90)?;
+    assert_eq!(depots.worst_pair()?.1, 1);
+    Ok(())
 }

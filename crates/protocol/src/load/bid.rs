@@ -48,6 +48,8 @@ pub enum Reason {
     Scatter,
     /// The run is an edge, and too many edges depend on two of the giver's machines.
     Disperse,
+    /// The run is where some of a quiet group's writes land, and too many such writes depend on two of its machines.
+    Trickle,
 }
 
 /// Why a giver offers a run, and what would go with it.
@@ -65,6 +67,14 @@ impl Bid {
     pub fn is_for_spot(&self) -> bool {
         matches!(self.reason, Reason::Gather | Reason::Spread | Reason::MoveOn | Reason::Disperse)
             && self.bytes == 0.0
+    }
+
+    /// Returns how much of the giver's trickle goes with the run.
+    pub fn trickle(&self) -> f32 {
+        match self.reason {
+            Reason::Trickle => self.rate,
+            _ => self.giver.trickle * (self.rate / self.giver.rate.max(f32::MIN_POSITIVE)).min(1.0),
+        }
     }
 }
 
@@ -122,6 +132,7 @@ impl Scale {
             }
             Reason::Spread => receiver.takes_edges && is_clear_gain(giver.strain(), strain_after),
             Reason::Disperse => receiver.takes_edges && strain_after <= self.batch_rate,
+            Reason::Trickle => receiver.takes_edges && receiver.is_quiet,
             Reason::MoveOn => {
                 let is_idle = receiver.leader != giver.leader && receiver.burden.rate <= giver.rate / 2.0;
                 // In a small cluster every leader has edges, and one of those is safer than a group that lacks a member.

@@ -41,6 +41,10 @@ pub struct Load {
     pub rate: f32,
     /// Those of them that read leaves in which nothing has lately been written. Only a group with edges counts them.
     pub old_reads: f32,
+    /// Its writes a second over the last few hundred, of which each depot counts for at most one.
+    pub trickle: f32,
+    /// Whether it has so few writes that its edges may not show, and are placed by the trickle.
+    pub is_quiet: bool,
     /// Whether its writes arrive at right edges, or it has agreed to take some.
     pub has_edges: bool,
     /// Of the leader's machine.
@@ -93,6 +97,12 @@ impl Loads {
     pub fn promise(&mut self, group: GroupId, bid: &Bid) {
         self.shift(group, bid.rate, bid.bytes);
         self.by_group.entry(group).and_modify(|load| load.has_edges |= bid.is_for_spot());
+        self.shift_trickle(group, bid.trickle());
+    }
+
+    /// Allows for a change in the group's trickle, before any report shows it.
+    pub fn shift_trickle(&mut self, group: GroupId, rate: f32) {
+        self.by_group.entry(group).and_modify(|load| load.trickle = (load.trickle + rate).max(0.0));
     }
 
     /// Drops old reports, and the oldest of too many. Those of `me` are kept up to date, and stay.
@@ -206,6 +216,8 @@ pub mod tests {
             leader,
             rate,
             old_reads: 0.0,
+            trickle: 0.0,
+            is_quiet: false,
             has_edges,
             burden,
             fullness,

@@ -8,7 +8,8 @@
 //! - **Spread.** A leader under more than [`Limits::most_strain`] gives edges to active leaders that have room, and
 //!   then to idle ones.
 //! - **Disperse.** However light the load, a leader gives edges to groups of other machines while the loss of two of its
-//!   own group's would stop too many ([`Exposure`]). Neither gathering nor moving on may bring that about again.
+//!   own group's would stop too many ([`Exposure`]). Neither gathering nor moving on may bring that about again. Edges
+//!   that are too quiet to be found are dispersed in the same way, by where the group's last writes landed.
 //! - **Move on.** A leader gives all its edges to an idle group, for one of the causes in [`Departure`].
 //!
 //! Under a steady load the first three come to rest. Gathering moves an edge only to a busier leader, and stops well short
@@ -26,7 +27,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_tree::GroupId;
 
-use self::exposure::Exposure;
+use self::exposure::{Exposure, is_clearly_less};
 use super::{Bid, Load, Loads, Reason, SPREAD_ABOVE, Scale};
 use crate::roster::{REPLICAS, Roster};
 use crate::{Limits, MachineId};
@@ -60,6 +61,7 @@ pub struct Placement<'a> {
     /// The groups that have edges. They are in descending order of their machines' rates.
     active: Vec<Load>,
     exposure: Exposure<'a>,
+    trickles: Exposure<'a>,
 }
 
 impl<'a> Placement<'a> {
@@ -67,12 +69,14 @@ impl<'a> Placement<'a> {
         let mut active: Vec<Load> = loads.iter().filter(|load| load.has_edges).collect();
         active.sort_by(|a, b| b.burden.rate.total_cmp(&a.burden.rate));
         let exposure = Exposure::new(&active, roster);
-        Placement { loads, roster, scale, active, exposure }
+        Placement { loads, roster, scale, active, exposure, trickles: Exposure::to_trickles(loads, roster) }
     }
 
     /// Returns whether `receiver` should take what `bid` offers, by its load and by what two failures would then stop.
     pub fn favours(&self, bid: &Bid, receiver: &Load) -> bool {
-        self.scale.favours(bid, receiver) && self.exposure.allows(bid, receiver.group)
+        self.scale.favours(bid, receiver)
+            && self.exposure.allows(bid, receiver.group)
+            && self.trickles.allows_trickle(bid, receiver)
     }
 
     /// Returns one group for each active leader that should keep its edges, if each has `room_in` it for others'.
@@ -154,6 +158,24 @@ impl<'a> Placement<'a> {
         (roomy().filter(|load| load.has_edges).max_by(safest))
             .or_else(|| self.best_idle(roomy(), None, rng))
             .or_else(|| willing.iter().copied().max_by(safest))
+    }
+
+    /// Returns whether too much of the groups' trickles depends on two of the machines of `own`. With `evidence`, the number
+    /// of writes on which its rate rests, that has to be clear.
+    pub fn has_excessive_trickle(&self, own: &Load, evidence: Option<usize>) -> bool {
+        let (exposure, limit) = (self.trickles.of_group(own.group), self.trickles.limit);
+        evidence.map_or(exposure > limit, |writes| is_clearly_less(limit, exposure, own, writes))
+    }
+
+    /// Chooses where a part of a trickle goes: to the quiet group whose machines are least exposed, if that is a clear gain.
+    pub fn trickle_refuge(&self, bid: &Bid, evidence: usize, rng: &mut Rng) -> Option<Load> {
+        let ranked = self.loads.iter().filter(|load| self.favours(bid, load)).filter_map(|load| {
+            let (before, after) = self.trickles.before_and_after(bid.giver.group, load.group, bid.rate)?;
+            // A pair that the two groups share is not relieved.
+            let worst = after.max(self.trickles.of_group(load.group));
+            is_clearly_less(after, before, &bid.giver, evidence).then(|| (worst, rng.u32(..), load))
+        });
+        ranked.min_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1))).map(|(.., load)| load)
     }
 
     /// Chooses the group to which all the edges of `own` go, if `cause` holds and some group would cure it.

@@ -90,6 +90,8 @@ impl Cluster {
                 leader,
                 rate: edges.map_or(0.0, |(rates, _)| rates.iter().sum()),
                 old_reads: 0.0,
+                trickle: 0.0,
+                is_quiet: false,
                 has_edges: edges.is_some(),
                 burden: Burden {
                     rate: machine_rates.get(&leader).copied().unwrap_or(0.0),

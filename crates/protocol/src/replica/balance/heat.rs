@@ -108,6 +108,18 @@ impl Heat {
         requests as f32 / elapsed.as_secs_f32()
     }
 
+    /// Returns the writes that were sampled in the window that has ended, each with how many it stands for.
+    pub fn last_writes(&self) -> impl Iterator<Item = (&Key, f32)> {
+        let last = &self.samples[self.samples.partition_point(|sample| sample.age > 1)..];
+        last.iter().filter(|sample| sample.is_write).map(|write| (&write.key, write.weight))
+    }
+
+    /// Returns the writes a second.
+    pub fn write_rate(&self, window: Duration) -> f32 {
+        let writes = self.samples.iter().filter(|sample| sample.is_write);
+        writes.map(|write| write.weight).sum::<f32>() / (MEMORY * window).as_secs_f32()
+    }
+
     /// Shares out the group's requests over the places that it still serves.
     pub fn map(&self, load: &Load, window: Duration, in_a_hurry: bool, nodes: &Nodes) -> HeatMap {
         let long_ago = if in_a_hurry { LONG_AGO_IN_A_HURRY } else { LONG_AGO };

@@ -14,6 +14,7 @@ mod runs;
 mod scatter;
 mod tenure;
 mod transit;
+mod trickle;
 
 use std::time::Duration;
 
@@ -27,6 +28,7 @@ use self::scatter::BulkRanges;
 pub use self::scatter::Scatterer;
 use self::tenure::Tenure;
 use self::transit::{ArrivingEdges, LeavingEdges};
+use self::trickle::Trickle;
 use super::Core;
 use crate::Time;
 use crate::admin::Chore;
@@ -75,6 +77,7 @@ struct Pending {
 pub struct Balancer {
     window_began: Time,
     heat: Heat,
+    trickle: Trickle,
     dealer: Dealer,
     tour: Tour,
     tenure: Tenure,
@@ -96,6 +99,7 @@ impl Balancer {
         Balancer {
             window_began: now,
             heat: Heat::new(),
+            trickle: Trickle::default(),
             dealer: Dealer::default(),
             tour: Tour::new(),
             tenure: Tenure::new(now),
@@ -168,6 +172,7 @@ impl Balancer {
             self.tenure.take(bid, env);
             self.arriving.add(bid.rate, env.now);
         }
+        self.trickle.shift(bid.trickle(), env.now);
         self.intake_bytes += bid.bytes;
         env.loads.promise(group, bid);
         true
@@ -229,6 +234,7 @@ impl Balancer {
                 }
                 return is_awaited;
             }
+            self.trickle.shift(-bid.trickle(), env.now);
             if let Some(spot) = spot {
                 self.leaving.add(spot, &run.fences, *receiver, env.now, window);
             }
@@ -265,6 +271,9 @@ impl Balancer {
         let has_edges = !self.arriving.is_empty() || self.heat.has_edges(&core.state.nodes);
         let old_reads = if has_edges { self.heat.old_reads(env.limits.balance_window) } else { 0.0 };
         let is_sound = members.iter().all(is_fit);
+        let edge_rate = if has_edges { rate - old_reads } else { 0.0 };
+        let is_quiet = edge_rate.max(self.heat.write_rate(env.limits.balance_window)) < env.limits.warm_rate;
+        self.trickle.end_window(self.heat.last_writes(), is_quiet, env.now);
         // A backlog fills the batches, however few requests the machine gets through.
         let is_well_batched = env.gauge.has_backlog(env.now)
             || rate * env.gauge.burden.handicap >= WELL_BATCHED * env.limits.batch_rate;
@@ -285,6 +294,8 @@ impl Balancer {
             leader,
             rate,
             old_reads,
+            trickle: self.trickle.rate(env.now),
+            is_quiet,
             has_edges,
             burden,
             fullness,
@@ -341,6 +352,9 @@ impl Balancer {
         }
         if let Some(successor) = self.tenure.successor() {
             planner.move_edges_on(&self.heat_map(false, &planner), successor);
+        }
+        if own.is_quiet && planner.offers.is_empty() && self.pending.is_empty() && !self.tenure.is_moving() {
+            planner.disperse_trickle(&self.trickle);
         }
 
         // What follows copies data, and so waits for the disk to have time. Gathering is what gives it time.

@@ -4,6 +4,7 @@ use rightlink_tree::{Fences, GroupId, Level};
 
 use super::heat::{HeatMap, Spot};
 use super::runs::{self, Candidate, RunFinder};
+use super::trickle::Trickle;
 use crate::Moment;
 use crate::env::Env;
 use crate::load::{Bid, Departure, Load, Placement, Reason, Scale, is_worth_spreading};
@@ -84,6 +85,31 @@ impl Planner<'_> {
                 self.give_spot(edge, receiver.group, bid);
             }
         }
+    }
+
+    /// Gives away places to which a quiet group's writes keep returning, if too many depend on two of its machines.
+    pub fn disperse_trickle(&mut self, trickle: &Trickle) {
+        let Some(evidence) = trickle.evidence(self.env.now) else { return };
+        if !self.has_excessive_trickle(Some(evidence)) {
+            return;
+        }
+        let mut places = trickle.places(&self.state.nodes, self.env.now);
+        self.env.rng.shuffle(&mut places);
+        for (rate, place) in places {
+            if self.offers.len() == SPOTS_PER_WINDOW || !self.has_excessive_trickle(None) {
+                break;
+            }
+            let bid = self.bid(Reason::Trickle, rate, 0);
+            let placement = Placement::new(&self.env.loads, &self.env.roster, &self.scale);
+            if let Some(receiver) = placement.trickle_refuge(&bid, evidence, &mut self.env.rng) {
+                self.offer(place.clone(), receiver.group, bid, Some(place));
+            }
+        }
+    }
+
+    fn has_excessive_trickle(&self, evidence: Option<usize>) -> bool {
+        Placement::new(&self.env.loads, &self.env.roster, &self.scale)
+            .has_excessive_trickle(&self.own(), evidence)
     }
 
     /// Gives every edge to `successor`.
@@ -181,12 +207,13 @@ impl Planner<'_> {
         self.env.moments |= match bid.reason {
             Reason::Gather => Moment::EdgeOfferedToGather,
             Reason::MoveOn => Moment::EdgeOfferedToSuccessor,
-            Reason::Disperse => Moment::SpotOffered,
+            Reason::Disperse | Reason::Trickle => Moment::SpotOffered,
             Reason::Spread if spot.is_some() => Moment::SpotOffered,
             Reason::Spread => Moment::WarmRunOffered,
             Reason::Fuller | Reason::Following | Reason::Scatter => Moment::ColdRunOffered,
         };
         self.env.loads.shift(self.state.group(), -bid.rate, -bid.bytes);
+        self.env.loads.shift_trickle(self.state.group(), -bid.trickle());
         self.env.loads.promise(receiver, &bid);
         self.offers.push(Offer { run: Run { level: Level::LEAF, fences }, receiver, bid, spot });
     }

@@ -4,7 +4,7 @@ the three machines that hold the most right edges die. At least a third of the d
 In the control, each depot stores ten scans a second.
 """
 
-# fails always
+# passes
 # passes: control
 
 import collections
