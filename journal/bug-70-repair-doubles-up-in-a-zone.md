@@ -15,34 +15,42 @@ The planner ranked a machine's limit on seats above its zone, and a dead zone ke
 
 Zones that are down give up their part at once if they have, together, no more machines than the smallest zone that is up (`planner/shares.rs`). No zone's part can then more than double.
 
-## What is left
+After the loss of a larger zone, real room decides:
 
-After the loss of a larger zone, the smallest one still takes only one and a half times the mean, and the other groups have two members in one zone until the lost machines return or are drained.
+- **A repair is as it was,** and keeps each machine within its limit on seats, so that the third copy is made on many machines at once.
+- **Afterwards the planner spreads the groups,** beyond that limit if need be, and one seat at a time. It does so only to a machine whose disk and memory have room for two and a half times the largest group: one replica, and the margin that any machine keeps.
+  Groups now report their sizes by gossip, since a machine's own replicas may be much smaller (`machine/surplus.rs`). The disk's reserve does not count as room.
+- **A machine that is beyond its limit and runs short of room gives those seats up,** one at a time. Otherwise it would fill and be replaced in every group, or stop the puts of them all at its limit on leaves.
 
-We tried to put the zone first in every case (`65ddd6c`), and undid it. One machine whose zone was misspelt was given every group once a real zone was lost: 26 seats, where the others had 6 or 7. If its disk was too small,
-a group stayed at two copies, since the copy filled the disk, was dropped and began again. The planner cannot tell that machine from a small zone with a large disk, because the roster does not have the sizes of groups.
-D43 (no zone holds a majority, whatever the sizes) conflicts with D40 (a machine that stays down is replaced) only where the small zone has no room for a copy of everything. There we prefer three copies in two zones to two copies.
-**Where it has room, no promises conflict, and a fix is possible.**
+## What is promised
 
-A second attempt left repairs as they are, and spread the groups afterwards. Each machine told the roster whether it had room for one and a half times what the fullest machine holds, which gossip tells it and which bounds any replica.
-While it had, it was given seats beyond its limit, one at a time. In the planner's tests, with three zones of 2, 4 or 10 machines and a lone fourth, every group was then in three zones if that machine had such room, and not if it had none.
-It was not run on real processes, so it is not known whether it keeps a small disk from filling.
+D43 says that with three zones or more, of any sizes, no zone holds a majority. The operator's guide adds that with exactly three, each holds a whole copy, however few machines it has. D40 says that a dead machine is replaced.
+Nothing promises that a machine has no more than its share, and the planner cannot tell a misspelt zone from a small one. So a lone machine in the third zone must have a seat in every group if it has the room.
+`a_lone_machine_does_not_inherit_a_lost_zone` demanded the opposite whatever its room, and was [replaced](replaced-tests.md#a-lone-machine-and-a-lost-zone-bug-70).
 
-That attempt was not kept. It fails `a_lone_machine_does_not_inherit_a_lost_zone`, since a machine with a misspelt zone and a large disk again gets 26 seats where the others have 6 or 7. Every complete fix must fail that test:
-D43 demands that the only machine of a third zone has a seat in every group. The test guards no documented promise. So what is left is to give that test up, and to try the second attempt on real disks.
+## What cannot be fixed
+
+If the third zone has no room for a group, three copies in three zones do not exist. The group can have two copies, which breaks D40 and stops at the loss of either zone, or three in two zones, which breaks D43 and stops at the loss of only one. We choose the second.
+"No room" includes the margin above, so a zone that could only just hold everything is not given the last groups. Until the planner has spread them, and for longer while a drain or another repair is under way, repaired groups also have two members in one zone.
+
+## Earlier attempts
+
+We first put the zone before the limit in every case (`65ddd6c`), and undid it. If the lone machine's disk was too small, a group stayed at two copies, since the copy filled the disk, was dropped and began again.
+A second attempt asked for room for one and a half times all that the fullest machine holds. That grows with what the lone machine itself takes, it ignored memory, and it gave nothing back.
 
 ## Test
 
-`no_zone_holds_a_majority_after_the_repair_of_the_smallest_zone_of_four`, among the planner's tests. Without the fix a group had two members in one zone. `a_lone_machine_does_not_inherit_a_lost_zone` guards the other side.
-`tests/known-issues/70-repair-doubles-up-in-a-zone.py` now loses the larger zone, and is expected to fail.
+Among the planner's tests are `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four`, which fails without the fix, and tests of giving and giving up seats one at a time. `sim/tests/small_zones.rs` runs whole machines. Its `known_70_*` has too little memory, and is expected to fail.
+
+In `tests/known-issues/fixed`, `70-repair-doubles-up-in-a-zone.py` is the case that showed the bug. `70-small-disk-in-a-small-zone.py` loses one of three zones of four real nodes, with 160 MB of records. A lone machine with a disk of 600 MiB took all 26 seats.
+One with 200 MiB stayed at 13 and kept 41% free, and every group had three copies.
 
 ## Cost
 
-The machines of a small zone may get twice the seats that they had.
+- The machines of a small zone may come to hold a copy of everything, and so take part in every write. That includes one whose zone is misspelt. Some groups are copied twice.
+- A disk that is within half of its largest replica of counting as full now takes no replica, even if its reserve is larger than that.
+- A group's report has two new fields, which are not stored, and a machine's entry in the roster has a new value, `NoSurplus`. Older directories can be read, but this build cannot run in one cluster with an earlier one.
 
-## A reading of this fix, and of the argument
+## A reading of the first part of the fix
 
 An independent reader had the planner found 1,500 random clusters of four to six zones, and lose the smallest zone, at once or a machine at a time. No zone was left with a majority, and no machine had more than 2.2 times its former seats.
-
-The argument does not show that no fix is possible. D43 and D40 conflict only where the small zone has no room for a copy of everything, and in the expected-to-fail test it has room. What it shows is that one real attempt failed.
-The bug is rightly open, and a planner that knows the groups' sizes is a fix that is left to try. "What is left" now says so.

@@ -604,3 +604,9 @@ The old demand is now `known-64-reboot-beside-a-stopped-member`, which is expect
 `known_63_a_holder_that_is_paused_until_the_owner_has_exited_takes_no_token` let the owner exit after two seconds of a pause of three. A stop now waits for six, so that pause is served, and is an ordinary test with the same assertion:
 `a_holder_that_is_paused_for_up_to_five_seconds_after_the_roll_call_takes_the_token`. Both take the length of the stop from the constant that the server uses, and the expected failure keeps its holder silent for all of it.
 The simulator's `stop` uses that constant too. Nobody else has checked this change yet.
+## A lone machine and a lost zone (bug 70)
+
+`a_lone_machine_does_not_inherit_a_lost_zone` lost one of three zones of four machines, and demanded that the only machine of a fourth had 13 seats of 26. The other 13 groups then have two members in one zone although three are up, which
+[contradicts D43](bug-70-repair-doubles-up-in-a-zone.md#what-is-promised). What it guarded against was a machine that is given more than it can hold.
+`a_lone_machine_without_ample_room_does_not_inherit_a_lost_zone` has the same cluster, loss and assertion, for a machine that has said that it has no room to spare. With such room, `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four` demands D43 of that cluster.
+`70-small-disk-in-a-small-zone.py` demands of real nodes that a small disk is not filled. No second reader has checked this yet.

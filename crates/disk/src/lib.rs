@@ -149,6 +149,11 @@ impl Disk {
         self.context.room.free_bytes()
     }
 
+    /// Returns how much more the disk could then take before it would count as full. Never blocks.
+    pub fn headroom_bytes(&self) -> Option<u64> {
+        self.context.room.headroom_bytes()
+    }
+
     /// What the disk had found by its last commit. Never waits for the device.
     pub fn trouble(&self) -> FileTrouble {
         *self.context.trouble.lock().unwrap()

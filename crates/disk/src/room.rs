@@ -71,6 +71,12 @@ impl Room {
         Some(self.free_bytes.load(Ordering::Relaxed)).filter(|&bytes| bytes != u64::MAX)
     }
 
+    /// Returns how much more the disk can take before it counts as full.
+    pub fn headroom_bytes(&self) -> Option<u64> {
+        self.free_bytes()?;
+        Some(self.unreserved_bytes().saturating_sub(self.reserve_bytes.load(Ordering::Relaxed)))
+    }
+
     /// Whether a checkpoint of so many bytes would have to draw on the ballast, or one already has.
     pub fn is_exhausted(&self, unsaved_bytes: u64) -> bool {
         self.ballast.is_short() || (self.unreserved_bytes() < unsaved_bytes && self.is_full())

@@ -66,6 +66,8 @@ pub enum Symptom {
 pub struct Health {
     pub disk_full: bool,
     pub free_bytes: Option<u64>,
+    /// How much more the disk can take before it counts as full.
+    pub headroom_bytes: Option<u64>,
     pub watermark: WatermarkPlace,
     /// The operator has said that the watermark is never restored together with the data.
     pub trusts_watermark: bool,

@@ -49,6 +49,9 @@ pub struct Load {
     pub has_edges: bool,
     /// Of the leader's machine.
     pub burden: Burden,
+    /// What one replica of it takes: of a disk, and of a machine's limit on leaves.
+    pub bytes: f32,
+    pub metadata_bytes: f32,
     /// The bytes on a member's disk, of all its groups, as a mean over the members.
     pub fullness: f32,
     /// The same for the fullest member. Groups overlap, so one member may have been filled by another group.
@@ -220,6 +223,8 @@ pub mod tests {
             is_quiet: false,
             has_edges,
             burden,
+            bytes: 0.0,
+            metadata_bytes: 0.0,
             fullness,
             fullest: fullness,
             is_open,

@@ -17,6 +17,7 @@ mod recovery;
 mod replicas;
 mod rivals;
 mod roll_call;
+mod surplus;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -300,7 +301,12 @@ impl Machine {
         self.env.health.free_bytes = bytes;
     }
 
-    /// What the disk has found of its own files. It too is only reported.
+    /// Notes how much more the disk can take before it counts as full.
+    pub fn note_headroom(&mut self, bytes: Option<u64>) {
+        self.env.health.headroom_bytes = bytes;
+    }
+
+    /// What the disk has found of its own files. It is only reported.
     pub fn note_file_trouble(&mut self, trouble: FileTrouble) {
         self.file_trouble = trouble;
     }

@@ -9,6 +9,7 @@ use rightlink_tree::GroupId;
 use super::Machine;
 use super::farewell::{Departure, Herald};
 use super::replicas::Replicas;
+use super::surplus::Surplus;
 use crate::env::Env;
 use crate::health::Condition;
 use crate::message::Message;
@@ -30,6 +31,7 @@ pub struct Upkeep {
     content_with: u64,
     unborn_since: BTreeMap<GroupId, Time>,
     herald: Herald,
+    surplus: Surplus,
     pub departure: Departure,
     wants_confirmation: bool,
     /// The zone with which this process was started, if its driver has said.
@@ -84,7 +86,7 @@ impl Upkeep {
 
     /// Corrects the roster's entry for this machine. Groups are of much the same size, so its own replicas show how much room
     /// another would take. It asks for more before it says that it has room again, so that the entry does not flap.
-    fn describe_machine(&self, replicas: &Replicas, env: &mut Env) {
+    fn describe_machine(&mut self, replicas: &Replicas, env: &mut Env) {
         let Some(entry) = env.roster.machines.get(&env.me) else { return };
         let needed = |size: fn(&Nodes) -> usize, was_short: bool| {
             let largest =
@@ -92,12 +94,18 @@ impl Upkeep {
             if was_short { 2 * largest } else { largest + largest / 2 }
         };
         let disk_needed = needed(|nodes| nodes.total().bytes, entry.room == Room::LittleDisk);
-        let memory_needed = needed(Nodes::metadata_bytes, entry.room != Room::Enough);
+        let memory_needed = needed(Nodes::metadata_bytes, !entry.room.takes_replicas());
         let metadata = env.cache.metadata(&env.limits);
-        let room = if env.health.disk_full || env.health.free_bytes.is_some_and(|free| free < disk_needed) {
+        // A disk counts as full while it still has a reserve, which may be larger than any replica.
+        let is_nearly_full = env.health.headroom_bytes.is_some_and(|headroom| headroom < disk_needed / 3);
+        let has_surplus = self.surplus.exists(entry.room == Room::Enough, env);
+        let room = if env.health.disk_full
+            || is_nearly_full
+            || env.health.free_bytes.is_some_and(|free| free < disk_needed)
+        {
             Room::LittleDisk
         } else if metadata.bytes + memory_needed <= metadata.limit_bytes {
-            Room::Enough
+            if has_surplus { Room::Enough } else { Room::NoSurplus }
         } else if let Room::LittleMemory { percent_used } = entry.room
             && percent_used.abs_diff(metadata.percent_used()) < PERCENT_WORTH_TELLING
         {

@@ -155,6 +155,14 @@ pub enum Room {
     LittleMemory {
         percent_used: u32,
     },
+    /// It could hold another replica like its own, but has too little room to be given any beyond its share.
+    NoSurplus,
+}
+
+impl Room {
+    pub fn takes_replicas(self) -> bool {
+        matches!(self, Room::Enough | Room::NoSurplus)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 use rightlink_tree::GroupId;
 
 use super::planner::{self, Move};
-use super::{GROUPS_LED_BY_EACH, GroupEntry, Room, Roster, Settings};
+use super::{GROUPS_LED_BY_EACH, GroupEntry, Roster, Settings};
 use crate::MachineId;
 
 const LONGEST_UNREPORTED: Duration = Duration::from_secs(5);
@@ -72,7 +72,7 @@ impl Roster {
     pub(crate) fn has_room_outside(&self, group: GroupId) -> bool {
         let members = self.members_of(group);
         let mut others = self.machines.iter().filter(|(machine, _)| !members.contains(machine));
-        others.any(|(_, entry)| entry.room == Room::Enough && !entry.missing && !entry.draining)
+        others.any(|(_, entry)| entry.room.takes_replicas() && !entry.missing && !entry.draining)
     }
 
     /// Whether some machine could take the seat of `member`.

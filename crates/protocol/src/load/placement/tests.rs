@@ -97,6 +97,8 @@ impl Cluster {
                     rate: machine_rates.get(&leader).copied().unwrap_or(0.0),
                     ..Burden::default()
                 },
+                bytes: 0.0,
+                metadata_bytes: 0.0,
                 fullness: bytes.clone().sum::<f32>() / 3.0,
                 fullest: bytes.fold(0.0, f32::max),
                 is_open: true,

@@ -298,6 +298,8 @@ impl Balancer {
             is_quiet,
             has_edges,
             burden,
+            bytes: core.state.nodes.total().bytes as f32,
+            metadata_bytes: core.state.nodes.metadata_bytes() as f32,
             fullness,
             fullest,
             is_open,

@@ -22,6 +22,8 @@ pub struct Layout<'a> {
     machines: BTreeMap<MachineId, Machine>,
     /// The most seats that one machine of each zone should have.
     limits: Vec<usize>,
+    /// Enough zones are up that none need hold a majority of a group.
+    can_spread: bool,
     /// The members of each group that a planned move changes.
     changed: BTreeMap<GroupId, Vec<MachineId>>,
     moving: BTreeSet<GroupId>,
@@ -39,7 +41,7 @@ struct Machine {
 
 impl Machine {
     fn has_room(&self) -> bool {
-        self.room == Room::Enough
+        self.room.takes_replicas()
     }
 
     /// If it is short only of memory, returns the share of its limit that it would use with one more replica. Each that is
@@ -75,7 +77,8 @@ impl<'a> Layout<'a> {
         let limits = shares::seat_limits(&zones, roster.tree_groups().count());
         let moving = roster.groups.iter().filter(|(_, entry)| entry.reseating.is_some());
         let moving = moving.map(|(&group, _)| group).collect();
-        Layout { roster, machines, limits, changed: BTreeMap::new(), moving, moves: Vec::new() }
+        let can_spread = zones.iter().filter(|zone| zone.usable > 0).count() >= REPLICAS;
+        Layout { roster, machines, limits, can_spread, changed: BTreeMap::new(), moving, moves: Vec::new() }
     }
 
     pub fn into_moves(self) -> Vec<Move> {
@@ -102,6 +105,26 @@ impl<'a> Layout<'a> {
     pub fn excess_with(&self, machine: MachineId, group: GroupId) -> usize {
         let Machine { zone, groups, .. } = &self.machines[&machine];
         if is_roster_group(group) { 0 } else { (groups.len() + 1).saturating_sub(self.limits[*zone]) }
+    }
+
+    /// Whether an improvement may give `machine` a seat beyond its limit. It is given one such
+    /// seat at a time, so that it can say after each whether it has room for more.
+    pub fn may_exceed_limit(&self, machine: MachineId) -> bool {
+        let Machine { room, arrivals, .. } = self.machines[&machine];
+        self.can_spread && room == Room::Enough && arrivals == 0
+    }
+
+    /// The machines that are beyond their limits and short of room, with their groups.
+    pub fn overdrawn(&self) -> Vec<(MachineId, Vec<GroupId>)> {
+        let is_overdrawn = |machine: &Machine| {
+            machine.is_usable && !machine.has_room() && machine.groups.len() > self.limits[machine.zone]
+        };
+        let overdrawn = self.machines.iter().filter(|(_, machine)| is_overdrawn(machine));
+        overdrawn.map(|(&id, machine)| (id, machine.groups.clone())).collect()
+    }
+
+    pub fn has_room(&self, machine: MachineId) -> bool {
+        self.machines[&machine].has_room()
     }
 
     pub fn share_a_zone(&self, one: MachineId, other: MachineId) -> bool {

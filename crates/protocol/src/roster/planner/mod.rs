@@ -9,8 +9,10 @@
 //! 1. A group that has too few members or too many, or whose new member has died before it got a copy.
 //! 2. A member that its group has given up on. The groups that can bear the fewest further failures come first.
 //! 3. A member that is being drained.
-//! 4. A move that spreads a group over more zones, or narrows a gap between two machines' seats. Each lowers one of two
-//!    sums without raising the first, so such moves come to an end.
+//! 4. A machine that has seats beyond its limit, and has run short of room.
+//! 5. A move that spreads a group over more zones, or narrows a gap between two machines' seats. Each lowers one of two
+//!    sums without raising the first, so such moves come to an end. They go beyond a machine's limit only while it has
+//!    ample room.
 
 mod layout;
 mod shares;
@@ -54,6 +56,7 @@ pub fn plan(roster: &Roster) -> Vec<Move> {
             && roster.staying() == roster.machines.len()
             && roster.groups.values().all(|entry| entry.stage == Stage::Open);
         if is_steady {
+            relieve(&mut layout, roster);
             improve(&mut layout, roster);
         }
     }
@@ -122,6 +125,24 @@ fn vacate(layout: &mut Layout<'_>, roster: &Roster) {
     }
 }
 
+/// A machine that fills up is replaced in all its groups, and one that runs out of memory stops their puts. So before that,
+/// it gives up the seats that are beyond its limit, one at a time, even to a zone that has a member already.
+fn relieve(layout: &mut Layout<'_>, roster: &Roster) {
+    for (old, groups) in layout.overdrawn() {
+        if roster.groups.values().any(|entry| entry.leaving().contains(&old)) {
+            continue;
+        }
+        let is_whole = |group| !layout.members(group).iter().any(|&member| roster.is_missing(member));
+        let movable = groups.into_iter().filter(|&group| !layout.is_moving(group) && is_whole(group));
+        let relief = movable
+            .filter_map(|group| Some((group, layout.successor(group, Some(old))?)))
+            .find(|&(group, new)| layout.has_room(new) && layout.excess_with(new, group) == 0);
+        if let Some((group, new)) = relief {
+            layout.make(Move { group, old: Some(old), new: Some(new) });
+        }
+    }
+}
+
 fn improve(layout: &mut Layout<'_>, roster: &Roster) {
     while layout.groups_moving() < MOST_MOVES_TO_IMPROVE.min(roster.machines.len() / 2)
         && let Some(improvement) = best_improvement(layout, roster)
@@ -149,8 +170,8 @@ fn best_improvement(layout: &Layout<'_>, roster: &Roster) -> Option<Move> {
             let zone_mates_then = mates().filter(|&mate| layout.share_a_zone(new, mate)).count();
             let zones_gained = layout.zone_mates(old, members).checked_sub(zone_mates_then)?;
             let narrows_a_gap = !is_roster_group(group) && layout.seats(old) > layout.seats(new) + 1;
-            let is_gain = narrows_a_gap || (zones_gained > 0 && layout.excess_with(new, group) == 0);
-            (is_gain && !members.contains(&new)).then(|| {
+            let fits = layout.excess_with(new, group) == 0 || layout.may_exceed_limit(new);
+            ((narrows_a_gap || zones_gained > 0) && fits && !members.contains(&new)).then(|| {
                 let strangers = |machine| layout.strangers(machine, mates(), group) as isize;
                 (
                     Reverse(zones_gained),

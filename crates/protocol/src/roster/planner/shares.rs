@@ -6,6 +6,9 @@
 //! A zone's missing machines count toward its part until they are drained. Were that not so, the loss of one of three
 //! large zones would hand all of its seats to any lone machine in a fourth, such as one whose zone is misspelt.
 //! The exception is a loss that any other zone can make up for by at most doubling its part.
+//!
+//! These limits go by numbers alone. Where they would leave a zone with a majority, the planner goes beyond them on
+//! machines that say that they have the room.
 
 use std::cmp::Reverse;
 

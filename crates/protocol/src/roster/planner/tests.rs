@@ -149,13 +149,99 @@ fn history_of(roster: Roster) -> History {
     History { roster, rng: Rng::with_seed(0), zones: Vec::new() }
 }
 
-#[test]
-fn a_lone_machine_does_not_inherit_a_lost_zone() {
+const LONE: MachineId = MachineId(13);
+
+impl History {
+    fn describe(&mut self, machine: MachineId, room: Room) {
+        let zone = self.roster.machines[&machine].zone.clone();
+        self.roster.apply(Change::Describe(machine, Description { zone, room }));
+    }
+
+    fn lose_zone(&mut self, zone: &str) {
+        let in_zone = self.roster.machines.iter().filter(|(_, entry)| entry.zone == zone);
+        self.lose(&in_zone.map(|(&id, _)| id).collect::<Vec<_>>());
+        self.roster.finish_moves();
+    }
+}
+
+/// Returns three zones of four machines and a lone machine with so much room, after the repair of one of the three.
+fn lone_survivor(room: Room) -> History {
     let mut history = history_of(cluster(&[("a", 4), ("b", 4), ("c", 4), ("misspelt", 1)]));
-    history.lose(&[9, 10, 11, 12].map(MachineId));
+    history.describe(LONE, room);
+    history.lose_zone("c");
+    history
+}
+
+fn assert_spread(roster: &Roster, story: &str) {
+    for (group, entry) in &roster.groups {
+        let zones: Vec<_> = entry.members.iter().map(|id| &roster.machines[id].zone).collect();
+        let inside = |zone| zones.iter().filter(|&other| other == zone).count();
+        let is_whole = !entry.members.iter().any(|&id| roster.is_missing(id));
+        let is_spread = zones.iter().all(|zone| 2 * inside(zone) < zones.len());
+        assert!(is_whole && is_spread, "{story}: group {group} is in {zones:?}");
+    }
+}
+
+#[test]
+fn a_lone_machine_without_ample_room_does_not_inherit_a_lost_zone() {
+    let seats = seats_by_machine(&lone_survivor(Room::NoSurplus).roster);
+    assert_eq!((seats[&MachineId(9)], seats[&LONE]), (0, 13), "{seats:?}");
+}
+
+#[test]
+fn no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four() {
+    for sizes in [[2, 2, 2, 1], [4, 4, 4, 1], [10, 10, 10, 1], [10, 10, 3, 2], [30, 30, 30, 2], [7, 1, 1, 1]]
+    {
+        let zones: Vec<_> = ["a", "b", "c", "d"].into_iter().zip(sizes).collect();
+        for &(lost, _) in &zones {
+            let mut history = history_of(cluster(&zones));
+            history.lose_zone(lost);
+            assert_spread(&history.roster, &format!("zones {sizes:?} without {lost}"));
+        }
+    }
+}
+
+/// Its zone is up, and it is the only machine there that could take the dead one's seats.
+#[test]
+fn a_machine_with_ample_room_makes_up_for_a_full_one_in_its_zone() {
+    let mut history = history_of(cluster(&[("a", 6), ("b", 6), ("c", 6)]));
+    (14..=17).for_each(|full| history.describe(MachineId(full), Room::LittleDisk));
+    history.lose(&[MachineId(13)]);
     history.roster.finish_moves();
-    let seats = seats_by_machine(&history.roster);
-    assert_eq!((seats[&MachineId(9)], seats[&MachineId(13)]), (0, 13), "{seats:?}");
+    assert_spread(&history.roster, "after the repair");
+}
+
+#[test]
+fn seats_beyond_the_limit_are_given_one_at_a_time() {
+    let mut history = lone_survivor(Room::NoSurplus);
+    history.describe(LONE, Room::Enough);
+    history.describe(LONE, Room::NoSurplus);
+    history.roster.finish_moves();
+    assert_eq!(seats_by_machine(&history.roster)[&LONE], 14);
+}
+
+#[test]
+fn seats_beyond_the_limit_are_given_up_one_at_a_time_while_room_is_short() {
+    for room in [Room::LittleDisk, Room::LittleMemory { percent_used: 95 }] {
+        let mut history = lone_survivor(Room::Enough);
+        let mut seats_after = |rooms: &[Room]| {
+            rooms.iter().for_each(|&room| history.describe(LONE, room));
+            history.roster.finish_moves();
+            seats_by_machine(&history.roster)[&LONE]
+        };
+        assert_eq!(seats_after(&[Room::NoSurplus]), 26);
+        assert_eq!(seats_after(&[room, Room::NoSurplus]), 25);
+        assert_eq!(seats_after(&[room]), 13);
+    }
+}
+
+#[test]
+fn a_lone_machine_returns_to_its_share_with_the_lost_zone() {
+    let mut history = lone_survivor(Room::Enough);
+    history.roster.apply_all((9..=12).map(|id| Change::Present(MachineId(id), Start(id.into()))));
+    history.roster.finish_moves();
+    check(&history.roster, "after the return");
+    assert!(seats_by_machine(&history.roster)[&LONE] <= 7);
 }
 
 #[test]

@@ -1,11 +1,10 @@
 """Seven machines are in four zones, of 2, 2, 2 and 1. A zone of two dies and is repaired. Three zones are
-left, all with room, but the planner puts two members of some groups into one zone, and leaves them there. The loss
-of that zone then stops those groups.
+left, all with room, so none may hold two members of a group.
 
 In the control, the lone machine dies instead.
 """
 
-# fails always
+# passes
 # passes: control
 
 import glob

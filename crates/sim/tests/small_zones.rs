@@ -1,0 +1,62 @@
+//! A lone machine takes over from a lost zone as far as its memory allows (bug 70).
+
+use std::time::Duration;
+
+use rightlink_protocol::roster::{Settings, is_roster_group};
+use rightlink_protocol::{Limits, MachineId};
+use rightlink_sim::Violation;
+use rightlink_sim::world::{ClientKind, Crash, Fault, Setup, World};
+use rightlink_wire::{Op, Write};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Fills seven machines in zones of 2, 2, 2 and 1, and kills a zone of two. Returns how many groups are
+/// then in fewer than three zones, once the planner has come to rest, and the most memory that a machine
+/// then needs for its leaves.
+fn lose_a_zone(limits: Limits) -> Result<(usize, u64), Violation> {
+    let settings = Settings { leaf_records: 2, repair_after: SECOND, ..Settings::default() };
+    let setup = Setup { machines: 7, zones: 4, settings, limits, cache_bytes: 4000, ..Setup::default() };
+    let mut world = World::new(setup);
+    world.await_groups()?;
+    let client = world.add_client(ClientKind::Smart(world.machines()));
+    for n in 0..2000 {
+        let write = Write::Put { key: format!("{:04}", n * 37 % 2000).into(), value: "v".into() };
+        world.call(client, Op::Write { id: None, write }, SECOND)?;
+        world.run_for(SECOND / 50)?;
+    }
+    let zone_of = |world: &World, id: MachineId| world.roster().machines[&id].zone.clone();
+    let dead: Vec<_> = world.machines().into_iter().filter(|&id| zone_of(&world, id) == "z1").collect();
+    dead.iter().try_for_each(|&id| world.inject(Fault::Crash(id, Crash::Kill)))?;
+    world.run_for(30 * SECOND)?;
+    assert!(world.roster().groups.values().all(|entry| entry.holders().all(|id| !dead.contains(&id))));
+    let groups = world.roster().groups.clone();
+    world.run_for(10 * SECOND)?;
+    assert_eq!(world.roster().groups, groups, "seats are still moving");
+    let is_doubled_up = |members: &[MachineId]| {
+        members.iter().any(|&one| {
+            members.iter().any(|&other| one < other && zone_of(&world, one) == zone_of(&world, other))
+        })
+    };
+    let doubled_up =
+        groups.iter().filter(|&(&group, entry)| !is_roster_group(group) && is_doubled_up(&entry.members));
+    let needs =
+        world.machines().into_iter().filter_map(|id| Some(world.machine(id)?.status().metadata.bytes));
+    Ok((doubled_up.count(), needs.max().unwrap_or(0)))
+}
+
+#[test]
+fn a_lone_machine_with_the_memory_for_it_holds_a_replica_of_every_group() -> Result<(), Violation> {
+    assert_eq!(lose_a_zone(Limits::default())?.0, 0);
+    Ok(())
+}
+
+/// Expected to fail (bug 70). A copy of everything would take the machine past its limit on leaves. The groups
+/// must still be repaired and come to rest, or else the test fails with another message.
+#[test]
+#[should_panic(expected = "groups have a majority in one zone")]
+fn known_70_no_zone_holds_a_majority_although_the_smallest_is_short_of_memory() {
+    let (_, everything) = lose_a_zone(Limits::default()).unwrap();
+    let metadata_bytes = (everything - everything / 16) as usize;
+    let (doubled_up, _) = lose_a_zone(Limits { metadata_bytes, ..Limits::default() }).unwrap();
+    assert!(doubled_up == 0, "{doubled_up} groups have a majority in one zone");
+}
