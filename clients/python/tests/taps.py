@@ -46,3 +46,40 @@ class Taps:
                     sink.sendall(data)
         with suppress(OSError):
             sink.shutdown(socket.SHUT_RDWR)
+
+
+class LossyRelay:
+    """Loses every answer of one machine between `lose_answers` and `mend`. Unlike `Taps`, it works with TLS."""
+
+    def __init__(self, machine: str) -> None:
+        self._loses_answers = False
+        self._callers: list[socket.socket] = []
+        listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{listener.getsockname()[1]}"
+        threading.Thread(target=self._accept, args=(listener, machine), daemon=True).start()
+
+    def lose_answers(self) -> None:
+        self._loses_answers = True
+
+    def mend(self) -> None:
+        """Ends the connections that have lost answers, and lets new ones work."""
+        while self._callers:
+            with suppress(OSError):
+                self._callers.pop().shutdown(socket.SHUT_RDWR)
+        self._loses_answers = False
+
+    def _accept(self, listener: socket.socket, machine: str) -> None:
+        host, port = machine.split(":")
+        while True:
+            outer, inner = listener.accept()[0], socket.create_connection((host, int(port)))
+            self._callers.append(outer)
+            threading.Thread(target=self._relay, args=(outer, inner, False), daemon=True).start()
+            threading.Thread(target=self._relay, args=(inner, outer, True), daemon=True).start()
+
+    def _relay(self, source: socket.socket, sink: socket.socket, is_answer: bool) -> None:
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                if not (is_answer and self._loses_answers):
+                    sink.sendall(data)
+        with suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)

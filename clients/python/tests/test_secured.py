@@ -2,6 +2,7 @@
 
 import shutil
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -10,8 +11,9 @@ import pytest
 from cluster import PATIENCE_S, Cluster, rightlink, until
 from grpc import StatusCode
 from plain import REFUSED, Plain, failure, plain
+from taps import LossyRelay
 
-from rightlink import Client, Denied, Incomplete, Key, Refused
+from rightlink import Client, Denied, Incomplete, Key, OutcomeUnknown, Refused
 from rightlink import store_pb2 as pb
 
 OWN, FOREIGN = Key(17, 1, "P"), Key(18, 1, "P")
@@ -112,3 +114,31 @@ def test_a_secured_client_outlasts_its_machine() -> None:
         cluster.kill(cluster.serving(client))
         client.put(OWN, b"after")
         assert client.get(OWN) == b"after"
+
+
+@pytest.mark.parametrize("successor", ["gate", "gate-2"])
+def test_a_write_in_doubt_is_sent_again_only_under_the_same_name(
+    secured: Cluster, tmp_path: Path, successor: str
+) -> None:
+    """Each name has write ids of its own, so a retry under another would be a second write."""
+    key, other, relay = Key(21, 1, successor), secured.client(), LossyRelay(secured.addresses[0])
+    shutil.copytree(secured.issue("gate", "scanner:21"), tmp_path, dirs_exist_ok=True)
+    client = Client(relay.address, timeout=PATIENCE_S, tls=tmp_path)
+    client.put(key, b"before")
+    relay.lose_answers()
+    with ThreadPoolExecutor() as pool:
+        put = pool.submit(client.put, key, b"first")
+        until("the put is stored", lambda: other.get(key) == b"first")
+        other.put(key, b"second")
+        shutil.copytree(secured.issue(successor, "scanner:21"), tmp_path, dirs_exist_ok=True)
+        # A client reads its files before it dials, and may just have read the old ones.
+        until("the client has read them", lambda: (tmp_path / "cert.pem").read_bytes() in credentials_of(client))
+        relay.mend()
+        failed = put.exception()
+    assert other.get(key) == b"second", "the put was applied twice"
+    assert failed is None if successor == "gate" else isinstance(failed, OutcomeUnknown)
+    client.put(key, b"after")
+
+
+def credentials_of(client: Client) -> list[bytes]:
+    return client._machines._all[0].credentials

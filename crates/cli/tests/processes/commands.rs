@@ -108,6 +108,18 @@ fn a_check_names_the_replicas_that_it_could_not_verify() {
     assert!(partial["unverified"].as_str().unwrap().starts_with(&gap), "{partial}");
 }
 
+/// A script takes exit code 1 to mean that there is no such record, or that the tree or the backup is unsound.
+#[test]
+fn output_that_cannot_be_written_is_no_negative_answer() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("put 17/1/P stored").succeeds();
+    let backup = cluster.dir().join("backup").display().to_string();
+    for words in ["get 17/1/P", "check", &format!("backup {backup}"), &format!("backup --verify {backup}")] {
+        let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+        run(cluster.command(words).stdout(full), "").fails(4, "cannot write the output");
+    }
+}
+
 #[test]
 fn a_reader_that_leaves_early_is_no_error() {
     let cluster = Cluster::up(3, "");

@@ -7,6 +7,7 @@ mod proxies;
 mod renewal;
 mod revocation;
 mod roles;
+mod successors;
 
 use std::path::PathBuf;
 
