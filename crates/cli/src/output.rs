@@ -20,7 +20,8 @@ pub fn write(bytes: &[u8]) -> Result<Reader> {
     match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
         Ok(()) => Ok(Reader::Present),
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(Reader::Gone),
-        Err(error) => Err(Exit::Negative.because(format!("cannot write the output: {error}"))),
+        // The command may have done its work. Exit code 1 would say that a key is absent, or that a check has failed.
+        Err(error) => Err(Exit::Unknown.because(format!("cannot write the output: {error}"))),
     }
 }
 

@@ -45,8 +45,8 @@ pub fn run(target: &Target, Args { dir, partial, parallel, verify }: Args) -> Re
     Archive::check_is_local(&dir)?;
     let crew = Crew::new(target, parallel);
     if verify {
-        return check(&Archive::open(&dir)?, &crew)
-            .map_err(|failure| Exit::Negative.because(failure.message));
+        let verdict = check(&Archive::open(&dir)?, &crew);
+        return output::line(verdict.map_err(|failure| Exit::Negative.because(failure.message))?);
     }
     let (cuts, served, census) = block_on(async {
         let fleet = target.fleet()?;
@@ -73,11 +73,12 @@ fn advise(failure: Failure, partial: bool) -> Failure {
     }
 }
 
-fn check(archive: &Archive, crew: &Crew) -> Result {
+/// Returns what to say of a backup that is whole and sound.
+fn check(archive: &Archive, crew: &Crew) -> Result<String> {
     let (origin, parts) = archive.finished()?;
     archive.verify(&parts, crew, |_| ())?;
     require_whole(origin, &parts)?;
-    output::line(format!("The {origin} is sound. It holds {}.", contents(&parts)))
+    Ok(format!("The {origin} is sound. It holds {}.", contents(&parts)))
 }
 
 /// Fails if the backup leaves keys out, so that no script takes it for a whole one.
