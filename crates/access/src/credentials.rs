@@ -16,7 +16,7 @@ use rustls::{ClientConfig, ClientConnection, RootCertStore, ServerConfig, Server
 
 use crate::session::NATIVE_PROTOCOL;
 use crate::short_chains::ShortChains;
-use crate::{AccessError, Certificate, Role, Session};
+use crate::{AccessError, Certificate, Identity, Role, Session};
 
 pub(crate) const TRUSTED_FILE: &str = "ca.pem";
 pub(crate) const CERTIFICATE_FILE: &str = "cert.pem";
@@ -100,13 +100,19 @@ impl Credentials {
 
     /// Begins a session with the machine at `address`, in the native protocol.
     pub fn dial(&self, address: &str) -> io::Result<Session> {
+        Ok(self.dial_with_identity(address)?.0)
+    }
+
+    /// Does the same, and also returns the identity that the session shows.
+    pub fn dial_with_identity(&self, address: &str) -> io::Result<(Session, Identity)> {
         // A machine has a thread for this, and reports what is wrong. A client makes do with the earlier files.
         if self.0.listener.is_none() {
             let _ = self.refresh();
         }
         let edition = self.current();
         let connection = ClientConnection::new(edition.client.clone(), host_of(address)?);
-        Ok(Session::new(connection.map_err(io::Error::other)?.into(), edition.number))
+        let session = Session::new(connection.map_err(io::Error::other)?.into(), edition.number);
+        Ok((session, edition.certificate.identity.clone()))
     }
 
     /// Begins a session with a caller, who must show a certificate.

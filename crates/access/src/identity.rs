@@ -34,11 +34,16 @@ impl Identity {
         // A machine or a proxy passes on writes that have been through here already. Moving their ids again would
         // make a retry that takes another way look like a second write.
         if let Op::Write { id: Some(id), .. } = op
-            && !self.role.serves_clients()
+            && self.owner_of_ids().is_some()
         {
             id.session = self.own_session(id.session);
         }
         Ok(())
+    }
+
+    /// Returns the name to which this caller's write ids belong. A retry is recognised only under the same one.
+    pub fn owner_of_ids(&self) -> Option<&str> {
+        Some(&self.name[..]).filter(|name| !name.is_empty() && !self.role.serves_clients())
     }
 
     /// Clients choose their sessions. One that could name another's could use up its write ids, and the

@@ -5,7 +5,7 @@ use std::pin::{Pin, pin};
 use std::task::{Context, Poll, ready};
 
 use bytes::{Bytes, BytesMut};
-use rightlink_access::{Credentials, Session};
+use rightlink_access::{Credentials, Identity, Session};
 use rightlink_wire::{Hello, MAX_PEER_FRAME, Request, Response, frame};
 use tokio::io::{AsyncReadExt, AsyncWrite};
 use tokio::net::TcpStream;
@@ -20,6 +20,8 @@ pub struct Connection {
     stream: TcpStream,
     /// With what has been read and is still encrypted.
     tls: Option<Box<(Session, BytesMut)>>,
+    /// The name to which the ids of the writes on this connection belong, if they belong to one.
+    pub owner_of_ids: Option<String>,
     inbox: BytesMut,
     /// How many bytes have been read from the socket since the last frame was taken.
     read_since_frame: usize,
@@ -52,11 +54,11 @@ impl Connection {
     ) -> io::Result<(Connection, Hello)> {
         let stream = TcpStream::connect(address).await?;
         stream.set_nodelay(true)?;
-        let tls =
-            tls.map(|tls| tls.dial(address)).transpose()?.map(|session| Box::new((session, BytesMut::new())));
+        let (session, identity) = tls.map(|tls| tls.dial_with_identity(address)).transpose()?.unzip();
         let mut connection = Connection {
             stream,
-            tls,
+            tls: session.map(|session| Box::new((session, BytesMut::new()))),
+            owner_of_ids: identity.as_ref().and_then(Identity::owner_of_ids).map(String::from),
             inbox: BytesMut::new(),
             read_since_frame: 0,
             outbox: Vec::new(),

@@ -33,8 +33,12 @@ def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) 
     """Writes must have their ids, since those that fail are sent again, to other machines."""
     outcomes: list[Outcome] = [None] * len(batch)
     pending = {place: Setbacks(writes=not operation.HasField("get")) for place, operation in enumerate(batch)}
-    trouble = Trouble()
+    trouble, subject = Trouble(), b""
     for retries, (machine, patience) in enumerate(machines.attempts(deadline, trouble)):
+        # Under a certificate of another name, a write that has been applied would be applied again.
+        if machine.own_subject != subject and any(setbacks.in_doubt for setbacks in pending.values()):
+            break
+        subject = machine.own_subject
         results = ask(machine, [batch[place] for place in pending], patience)
         if retries and not any(result.HasField("failure") for result in results):
             machines.budget.refund()

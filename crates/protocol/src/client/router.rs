@@ -173,6 +173,12 @@ impl<T> Router<T> {
         }
     }
 
+    /// Makes no further attempt of any write that may have been applied. Call this when later attempts would not be recognised
+    /// as repeats, because the client has got a certificate of another name.
+    pub fn stop_repeating_writes(&mut self) {
+        self.operations.iter_mut().for_each(|(_, operation)| operation.stop_if_it_may_have_written());
+    }
+
     /// The connection was refused, failed its Hello, broke or was closed by the machine.
     pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
         if !self.connections.is_current(connection) {
