@@ -50,8 +50,8 @@ impl Probe<'_> {
         }
     }
 
-    /// Every healthy leaf must serve, and a lost one must refuse. Where the workload overruns a sound disk, a put may be
-    /// refused as overload instead (D27). It must then be served once the workload pauses, while the fault still lasts.
+    /// Every healthy leaf must serve, and a lost one must refuse. Where a workload of long keys overruns a sound disk, a put
+    /// may be refused as overload instead (D27). It must then be served once the workload pauses, while the fault still lasts.
     pub fn demand_service(&mut self, healthy: &[Fact], lost: &[Fact]) -> Result<(), Violation> {
         let mut probes = Vec::new();
         for (leaves, count, should_serve) in [(healthy, PROBES, true), (lost, 1, false)] {
@@ -93,7 +93,8 @@ impl Probe<'_> {
         else {
             return Ok(false);
         };
-        if failure.kind != FailureKind::Overloaded {
+        // No other workload is known to overrun a disk, so there an overrun means that the store writes too much.
+        if failure.kind != FailureKind::Overloaded || !self.workload.has_long_keys() {
             return Ok(false);
         }
         let node = self.world.node_at(Level::LEAF, &leaf.fences.low)?;
@@ -176,21 +177,28 @@ impl Probe<'_> {
 #[cfg(test)]
 mod tests {
     use rightlink_protocol::Limits;
+    use rightlink_wire::Failure;
 
     use super::*;
     use crate::seed::Mix;
+    use crate::seed::sizes::Sizes;
     use crate::world::{DiskHealth, Fault, Setup};
 
-    /// Runs a workload on three machines whose disks are in this `health`, and returns how they then fail `demand`.
+    const SHORT_AND_LONG: [usize; 2] = [0, MAX_KEY_BYTES];
+
+    /// Runs a workload with keys of `key_bytes` on three machines whose disks are in this `health`, and returns how they then
+    /// fail `demand`.
     fn failure(
         limits: Limits,
+        key_bytes: usize,
         health: DiskHealth,
         demand: impl Fn(&mut Probe, &Fact) -> Result<(), Violation>,
     ) -> Result<String, Violation> {
         let limits = Limits { backlog_bytes: 40_000, ..limits };
         let (mut world, mut rng) = (World::new(Setup { limits, ..Setup::default() }), Rng::with_seed(0));
         world.await_groups()?;
-        let mut workload = Workload::new(Mix::draw(&mut rng), &mut world, rng.fork());
+        let mix = Mix::draw(&mut rng).with_sizes(Sizes { key_bytes, ..Sizes::default() });
+        let mut workload = Workload::new(mix, &mut world, rng.fork());
         for machine in world.machines() {
             world.inject(Fault::Disk(machine, health))?;
         }
@@ -208,23 +216,51 @@ mod tests {
     #[test]
     fn a_refusal_as_overload_fails_if_the_disk_keeps_up() -> Result<(), Violation> {
         let limits = Limits { session_bytes: 0, ..Limits::default() };
-        let failure = failure(limits, DiskHealth::Sound, demand_service)?;
-        assert!(failure.contains("a healthy leaf gave") && failure.contains("Overloaded"), "{failure}");
+        for key_bytes in SHORT_AND_LONG {
+            let failure = failure(limits, key_bytes, DiskHealth::Sound, demand_service)?;
+            assert!(failure.contains("a healthy leaf gave") && failure.contains("Overloaded"), "{failure}");
+        }
         Ok(())
     }
 
     #[test]
     fn a_refusal_as_overload_fails_if_the_backlog_is_that_of_a_faulty_disk() -> Result<(), Violation> {
-        let failure = failure(Limits::default(), DiskHealth::StoreHung, demand_service)?;
-        assert!(failure.contains("a healthy leaf gave") && failure.contains("Overloaded"), "{failure}");
+        for key_bytes in SHORT_AND_LONG {
+            let failure = failure(Limits::default(), key_bytes, DiskHealth::StoreHung, demand_service)?;
+            assert!(failure.contains("a healthy leaf gave") && failure.contains("Overloaded"), "{failure}");
+        }
+        Ok(())
+    }
+
+    /// Any write overruns a disk with this limit, as it would at the seeds' limit if the store logged far too much.
+    #[test]
+    fn an_overrun_disk_excuses_a_refusal_only_if_the_keys_are_long() -> Result<(), Violation> {
+        for key_bytes in SHORT_AND_LONG {
+            let limits = Limits { backlog_bytes: 10, ..Limits::default() };
+            let setup = Setup { limits, sync_time: Duration::from_millis(8), ..Setup::default() };
+            let (mut world, mut rng) = (World::new(setup), Rng::with_seed(0));
+            world.await_groups()?;
+            let (leaf, doors) = (leaves(&mut world)?.remove(0), vec![world.machines()]);
+            let mix = Mix::draw(&mut rng).with_sizes(Sizes { key_bytes, ..Sizes::default() });
+            let mut workload = Workload::new(mix, &mut world, rng.fork());
+            let (op, sent_at, leader) =
+                (workload.put("key".into()), world.now(), world.leader_of(leaf.group));
+            let mut probe = Probe { world: &mut world, workload: &mut workload, doors, rng: &mut rng };
+            let ticket = probe.submit(op);
+            let refusal = Cause::Failed(Box::new(Failure::new(FailureKind::Overloaded, "too much work")));
+            let ended = Ended { result: Err(Error::Refused(refusal)), ..probe.wait(ticket)? };
+            assert_eq!(probe.is_true_overload(&ended, sent_at, &leaf, leader)?, key_bytes > 0);
+        }
         Ok(())
     }
 
     #[test]
     fn a_backlog_that_outlasts_the_workload_fails() -> Result<(), Violation> {
         let at_rest = |probe: &mut Probe, leaf: &Fact| probe.demand_service_at_rest(&[leaf]);
-        let failure = failure(Limits::default(), DiskHealth::StoreHung, at_rest)?;
-        assert!(failure.contains("after an overload") && failure.contains("more work than"), "{failure}");
+        for key_bytes in SHORT_AND_LONG {
+            let failure = failure(Limits::default(), key_bytes, DiskHealth::StoreHung, at_rest)?;
+            assert!(failure.contains("after an overload") && failure.contains("more work than"), "{failure}");
+        }
         Ok(())
     }
 }

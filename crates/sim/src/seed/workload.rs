@@ -125,6 +125,10 @@ impl Workload {
         }
     }
 
+    pub(super) fn has_long_keys(&self) -> bool {
+        self.mix.sizes.key_bytes > 0
+    }
+
     pub fn clients(&self) -> &[ClientNo] {
         &self.clients
     }
