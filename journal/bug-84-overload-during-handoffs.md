@@ -29,6 +29,9 @@ It also declines edges that others would gather on it. Edges are still spread, d
 Without the fix they keep about 65%. The queues in that test are full, and no test has one that is only long. `overload_does_not_feed_itself` is as it was before the window went. It now passes with each of 64 seeds, and the worst serves 89%. Its other limit, of 1.2 hops, has little room:
 the retries of the first second of an overload bring it to between 1.12 and 1.20.
 
+Of 256 seeds, [two pass that limit](replaced-tests.md#a-reading-of-the-checks-of-bugs-84-91-and-92-and-of-the-tests-of-gathering), with 1.201 and 1.207 hops, and none serves under 88%.
+`overload_does_not_feed_itself_with_any_seed` runs them all. It is ignored, since it takes half an hour.
+
 ## Cost
 
 Edges stay spread for 30 s after an overload, or after a stall that leaves a backlog. A move that has another cause still costs its forwards: one seed served 89% of its peak for three seconds, because a busy edge was dispersed just as the overload began.

@@ -20,6 +20,7 @@ A clean refusal is what D27 promises in that state. But `Probe::demand_service` 
 The simulated disk now records when it is *overrun*: it is sound, and either more than `backlog_bytes` of log wait for a checkpoint that it is writing, or more than half as much wait for a sync. That takes no word from the machine.
 A probe may be refused only if all of these hold:
 
+- The plan has long keys.
 - It is a put, and the refusal is `Overloaded`.
 - The disk of the leaf's leader was overrun for more than half of the time that the put took. In the two seeds it was 69%, and 89% twice.
 - Once the workload has paused for 1.5 s, the leaf takes a put, with the fault still in place.
@@ -29,10 +30,11 @@ With the real limit no disk counts as overrun. No plan, limit or workload has ch
 ## Test
 
 Both seeds are in `failed-seeds.txt`. Three tests in `crates/sim/src/seed/probe.rs` show that the check still fails a refusal by a leader whose disk keeps up, a refusal that is due to a faulty disk, and a backlog that outlasts the workload.
+A fourth shows that an overrun disk excuses nothing where the keys are short.
 
 We also planted two bugs: a leader that refuses a write whenever another is pending, and one that refuses at an eighth of its limit. On the plans with the small limit among the first 290 seeds for one bug and 377 for the other,
 the old and the new check failed the same seeds with the same messages. For each bug, five of those failures came from this check.
 
 ## Cost
 
-None to the store. The check cannot tell whether the store logs more than it needs to. `Probe::demand_split` still accepts no refusal, so such a plan may yet fail there.
+None to the store. Where the keys are long, the check cannot tell whether the store logs more than it needs to. `Probe::demand_split` still accepts no refusal, so such a plan may yet fail there.

@@ -538,7 +538,7 @@ The reasons are in the entries of [bug 60](bug-60-window-and-slow-disks.md#tests
 | `a_write_that_would_be_answered_too_late_is_refused_unsent` replaces the test that filled the window | It demands the same of the refusal that is left |
 | `those_that_meet_an_overload_keep_them` has slow refusals, and its old load moves to `until_it_has_lasted_and_they_are_refused` | It demanded that puts still wait for retries after two seconds of overload, which starved the machines of work. The two still forbid setting any aside, now at every moment, and demand exact counts |
 | The expected-to-fail scripts of bugs 56, 60 and 69 are gone | Ordinary tests take their cases over |
-| The expected-to-fail test of [bug 84](bug-84-overload-during-handoffs.md), which tried seeds until one failed, is gone | `edges_are_not_gathered_from_leaders_that_cannot_keep_up` brings the cause about directly, with the same bar of 85%. No second reader has checked that. `overload_does_not_feed_itself` is unchanged |
+| The expected-to-fail test of [bug 84](bug-84-overload-during-handoffs.md), which tried seeds until one failed, is gone | `edges_are_not_gathered_from_leaders_that_cannot_keep_up` brings the cause about directly, with the same bar of 85%. A second reader found the removal **weaker**, and [restored the sweep](#a-reading-of-the-checks-of-bugs-84-91-and-92-and-of-the-tests-of-gathering). `overload_does_not_feed_itself` is unchanged |
 
 A reader who did not write the other changes has judged them:
 
@@ -610,3 +610,45 @@ The simulator's `stop` uses that constant too. Nobody else has checked this chan
 [contradicts D43](bug-70-repair-doubles-up-in-a-zone.md#what-is-promised). What it guarded against was a machine that is given more than it can hold.
 `a_lone_machine_without_ample_room_does_not_inherit_a_lost_zone` has the same cluster, loss and assertion, for a machine that has said that it has no room to spare. With such room, `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four` demands D43 of that cluster.
 `70-small-disk-in-a-small-zone.py` demands of real nodes that a small disk is not filled. No second reader has checked this yet.
+## A reading of the checks of bugs 84, 91 and 92, and of the tests of gathering
+
+A reader who wrote none of them ran these checks, and planted faults in the store.
+
+**The operator of bug 91 is as strict.** We planted three faults: `status` gives no advice about a roster, it names the removed machine, and a machine ignores the word. Each failed both seed 75000125 and the bug's test.
+The old operator never asked `status`, so it could not have noticed the first two.
+
+**The probe of bug 92 was weaker, and still is where the keys are long.** A store that logs too much overruns a sound disk by its own fault, and serves again once the workload pauses.
+We planted that by logging each batch of entries several times, and ran outages with the small limit and syncs of 8 ms:
+
+| Keys | Copies of each batch | Plans | Plans with a refusal that only the old check fails |
+|---|---|---|---|
+| Long | 1 (no fault) | 33 | 0 |
+| Long | 4 | 33 | 1 |
+| Long | 20 | 33 | 5. The run as a whole still failed 5 plans, by other checks |
+| Short | 30 | 33 | 0 |
+| Short | 300 | 33 | 1 |
+
+Only plans with long keys are known to overrun a sound store, so **a refusal is now excused only in those,** which are a tenth of all. The others have exactly the old check.
+`an_overrun_disk_excuses_a_refusal_only_if_the_keys_are_long` fails without that, and the three older tests of the probe now run with long keys as well as short ones. No second reader has checked this change.
+For long keys we know no stricter rule: the disk cannot show who is to blame for its bytes, and service after the overload is demanded already.
+
+Checkpoints that begin too late failed 30 of 132 outages, and no refusal of theirs was excused. Neither the old check nor the new one noticed, in those outages, a leader that keeps its lead while its disk is behind,
+one that calls a burst an overload, or one that refuses at a third of its limit.
+
+`Probe::demand_split` is unchanged, and so accepts no refusal. It could fail a sound store in the same way, and it did fail four of the plans with 20 copies. Without a fault it passed 104 outages with long keys, leaves of two records,
+the small limit and syncs of 8 ms. We left it as strict as it is.
+
+**Removing the sweep of bug 84 was weaker, because the sweep still fails.** All 256 seeds serve at least 88% of their peak, where 85% is demanded, and none has an election. So the bug's own harm is gone.
+But seeds 78 and 118 take 1.207 and 1.201 hops in the first overload, and the limit is 1.2. The other seeds take 1.10 to 1.20 there, and no later overload takes more than 1.005. We did not change the limit, and did not try to lower the hops.
+The sweep is back as `overload_does_not_feed_itself_with_any_seed`, with its old demands. It takes 7 s for each seed, so it is ignored.
+
+**The two tests of gathering fail other seeds because they count the wrong things, and we found no fault of the store there.** Of seeds 1 to 24, the test of a flood failed twelve, and the test of moving on three. No request failed in any of those runs.
+
+| Seeds | The demand that fails | What happened |
+|---|---|---|
+| 1, 12, 19 | At most 2 handoffs in 20 steady seconds | There were 3 to 5, all of interior nodes. No edge moved |
+| 2, 14, 15, 17, 23 | At least 5 leaders in the flood | Four leaders are enough, since each may have 1,700 of the 6,000 requests a second. The busiest had about 1,680 to 1,780 in the second that was sampled |
+| 9, 11, 13, 24 | At least 5 leaders 12 s after the flood | There were four. In each run some edges had moved on to another group, and some were gathered. The 30 s of quiet bind only a leader that was itself busy |
+| 9, 17, 18 | Over 40 handoffs as edges move on | There were 30 to 40. The demands on forwards and on even disks held |
+
+We left both tests as they are, since bounds that every seed meets would be looser. In longer runs of seeds 2 and 11, an edge was still dispersed or gathered about once a minute under a steady load, so balancing does not always come quite to rest.

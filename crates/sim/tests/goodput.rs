@@ -35,11 +35,23 @@ fn the_cost_model_limits_what_a_leader_serves() -> Result<(), Violation> {
 
 #[test]
 fn overload_does_not_feed_itself() -> Result<(), Violation> {
+    overload_one_core(Setup::default().seed)
+}
+
+/// This showed bug 84. It still fails, since two seeds pass the limit on hops by under 1% (see journal/replaced-tests.md).
+#[test]
+#[ignore = "takes half an hour"]
+fn overload_does_not_feed_itself_with_any_seed() -> Result<(), Violation> {
+    (0..256).try_for_each(overload_one_core)
+}
+
+fn overload_one_core(seed: u64) -> Result<(), Violation> {
     /// The core could handle 26,667 requests a second if nothing else cost anything.
     const NEAR_PEAK: u32 = 16_000;
     let (settings, costs) =
         (Settings { leaf_records: 64, ..Settings::default() }, Costs::on_cores(1).divided_by(4));
-    let mut world = World::new(Setup { machines: 12, settings, costs: Some(costs), ..Setup::default() });
+    let mut world =
+        World::new(Setup { seed, machines: 12, settings, costs: Some(costs), ..Setup::default() });
     world.await_groups()?;
     let mut load = Load::new(&mut world, 8);
     load.offer(&mut world, 1000, 6 * SECOND)?;
@@ -50,7 +62,10 @@ fn overload_does_not_feed_itself() -> Result<(), Violation> {
     // Batches grow with the load, so the peak may well come at one of the overloads.
     let peak = reports.iter().map(|report| report.goodput).fold(0.0, f64::max);
     for report in &reports[1..] {
-        assert!(report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0, "{reports:#?}");
+        assert!(
+            report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0,
+            "seed {seed}: {reports:#?}"
+        );
     }
     world.check_history()
 }
