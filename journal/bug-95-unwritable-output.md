@@ -1,4 +1,4 @@
-# `get` said "no such record" when it could not write its output
+# Bug 95: `get` said "no such record" when it could not write its output
 
 Status: fixed
 

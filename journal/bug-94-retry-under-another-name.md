@@ -1,4 +1,4 @@
-# A write was applied twice when its client's certificate got another name
+# Bug 94: a write was applied twice when its client's certificate got another name
 
 Status: fixed
 
