@@ -1,7 +1,7 @@
 """A cluster with TLS. The gateway asks the store as a machine, so nothing but its own checks hold a caller back."""
 
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -121,23 +121,59 @@ def test_a_write_in_doubt_is_sent_again_only_under_the_same_name(
     secured: Cluster, tmp_path: Path, successor: str
 ) -> None:
     """Each name has write ids of its own, so a retry under another would be a second write."""
-    key, other, relay = Key(21, 1, successor), secured.client(), LossyRelay(secured.addresses[0])
-    shutil.copytree(secured.issue("gate", "scanner:21"), tmp_path, dirs_exist_ok=True)
-    client = Client(relay.address, timeout=PATIENCE_S, tls=tmp_path)
+
+    def install(name: str) -> None:
+        shutil.copytree(secured.issue(name, "scanner:21"), tmp_path, dirs_exist_ok=True)
+
+    failed = put_across_a_change(secured, Key(21, 1, successor), tmp_path, install, "gate", successor)
+    assert failed is None if successor == "gate" else isinstance(failed, OutcomeUnknown)
+
+
+@pytest.mark.parametrize(
+    "before, after, is_confirmed",
+    [
+        ("scanner:22", "proxy:22", False),
+        ("machine", "admin", False),
+        ("proxy", "scanner:22", False),
+        ("scanner:22", "admin", True),
+        ("proxy:22", "machine", True),
+    ],
+)
+def test_a_write_in_doubt_is_not_sent_again_under_a_role_with_other_ids(
+    secured: Cluster, tmp_path: Path, before: str, after: str, is_confirmed: bool
+) -> None:
+    """The ids of a proxy's or a machine's writes are taken as they come, and those of any other role belong to its name."""
+
+    def install(role: str) -> None:
+        host = ["--host", "127.0.0.1"] if role.startswith(("proxy", "machine")) else []
+        issued = rightlink("cert", "issue", "reissued", "--role", role, *host, "--dir", secured.dir / "certs")
+        shutil.copytree(issued.strip(), tmp_path, dirs_exist_ok=True)
+
+    failed = put_across_a_change(secured, Key(22, 1, before), tmp_path, install, before, after)
+    assert failed is None if is_confirmed else isinstance(failed, OutcomeUnknown)
+
+
+def put_across_a_change(
+    cluster: Cluster, key: Key, tls: Path, install: Callable[[str], object], before: str, after: str
+) -> BaseException | None:
+    """Loses a put's answer, overwrites its key and replaces the client's files. Returns how the put failed, if it did."""
+    other, relay = cluster.client(), LossyRelay(cluster.addresses[0])
+    install(before)
+    client = Client(relay.address, timeout=PATIENCE_S, tls=tls)
     client.put(key, b"before")
     relay.lose_answers()
     with ThreadPoolExecutor() as pool:
         put = pool.submit(client.put, key, b"first")
         until("the put is stored", lambda: other.get(key) == b"first")
         other.put(key, b"second")
-        shutil.copytree(secured.issue(successor, "scanner:21"), tmp_path, dirs_exist_ok=True)
+        install(after)
         # A client reads its files before it dials, and may just have read the old ones.
-        until("the client has read them", lambda: (tmp_path / "cert.pem").read_bytes() in credentials_of(client))
+        until("the client has read them", lambda: (tls / "cert.pem").read_bytes() in credentials_of(client))
         relay.mend()
         failed = put.exception()
     assert other.get(key) == b"second", "the put was applied twice"
-    assert failed is None if successor == "gate" else isinstance(failed, OutcomeUnknown)
     client.put(key, b"after")
+    return failed
 
 
 def credentials_of(client: Client) -> list[bytes]:

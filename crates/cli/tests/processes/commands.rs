@@ -120,6 +120,17 @@ fn output_that_cannot_be_written_is_no_negative_answer() {
     }
 }
 
+/// Rust's own `Stdout` reports success for a descriptor that is not open for writing.
+#[test]
+fn output_to_a_file_that_is_only_open_for_reading_is_no_success() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("put 17/1/P stored").succeeds();
+    for words in ["get 17/1/P", "scan"] {
+        let read_only = std::fs::File::open("/dev/null").unwrap();
+        run(cluster.command(words).stdout(read_only), "").fails(4, "cannot write the output");
+    }
+}
+
 #[test]
 fn a_reader_that_leaves_early_is_no_error() {
     let cluster = Cluster::up(3, "");

@@ -4,13 +4,16 @@
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 use std::thread;
+use std::time::{Duration, Instant};
 
+use rightlink_bench::{ClusterDriver, Driver, Share, Ticket};
 use rightlink_client::{Client, Credentials, Error, Options};
 
-use super::issue;
+use super::{issue, put};
 use crate::support::{Cluster, PATIENCE, eventually, until};
 
 /// A key of depot 17.
@@ -61,6 +64,13 @@ impl Relay {
     }
 }
 
+fn install(cluster: &Cluster, name: &str, dir: &Path) {
+    let issued = issue(cluster, name, "scanner:17");
+    for file in ["ca.pem", "cert.pem", "key.pem"] {
+        fs::copy(issued.join(file), dir.join(file)).unwrap();
+    }
+}
+
 /// A put of `gate` is stored and then overwritten, and its answer is lost. The client's files are then replaced with those of
 /// `successor`. Demands that the put is not applied again and that the client goes on, and returns how the put ended.
 async fn put_across_a_change_to(successor: &str) -> Result<(), Error> {
@@ -68,13 +78,7 @@ async fn put_across_a_change_to(successor: &str) -> Result<(), Error> {
     // A proxy teaches no routes, so the client cannot go round the relay.
     let proxy = cluster.proxy(0, Some(&issue(&cluster, "proxy", "proxy --host 127.0.0.1"))).await;
     let (relay, dir) = (Arc::new(Relay::default()), tempfile::tempdir().unwrap());
-    let install = |name: &str| {
-        let issued = issue(&cluster, name, "scanner:17");
-        for file in ["ca.pem", "cert.pem", "key.pem"] {
-            fs::copy(issued.join(file), dir.path().join(file)).unwrap();
-        }
-    };
-    install("gate");
+    install(&cluster, "gate", dir.path());
     let tls = Credentials::load(dir.path()).unwrap();
     let options = Options { timeout: PATIENCE, tls: Some(tls.clone()), ..Options::default() };
     let client = Client::connect(&[relay.start(proxy.address())], options).await.unwrap();
@@ -86,7 +90,7 @@ async fn put_across_a_change_to(successor: &str) -> Result<(), Error> {
     eventually("the put is stored", async || other.get(KEY).await.unwrap().filter(|value| value == "first"))
         .await;
     other.put(KEY, "second").await.unwrap();
-    install(successor);
+    install(&cluster, successor, dir.path());
     until("the new files are in use", || tls.refresh().is_ok() && tls.edition() > 0).await;
     relay.mend();
 
@@ -104,4 +108,38 @@ async fn a_write_in_doubt_is_not_sent_again_under_another_name() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_write_in_doubt_is_confirmed_under_a_renewed_certificate() {
     put_across_a_change_to("gate").await.unwrap();
+}
+
+/// `rightlink bench` has connections of its own. It keeps to the name with which it began, so its retry is recognised.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_load_generator_applies_a_write_once_when_its_files_get_another_name() {
+    let cluster = Cluster::up(1, "--secure");
+    let proxy = cluster.proxy(0, Some(&issue(&cluster, "proxy", "proxy --host 127.0.0.1"))).await;
+    let (relay, dir) = (Arc::new(Relay::default()), tempfile::tempdir().unwrap());
+    install(&cluster, "gate", dir.path());
+    let (tls, share) = (Credentials::load(dir.path()).unwrap(), Share { clients: 1, threads: 1 });
+    let mut driver =
+        ClusterDriver::new(&[relay.start(proxy.address())], PATIENCE, Some(&tls), share).unwrap();
+    let mut store = move |value: &'static str| {
+        driver.submit(Instant::now(), 0, Ticket(0), put(&KEY.into(), value));
+        let mut ended = Vec::new();
+        while ended.is_empty() {
+            driver.wait(Instant::now() + Duration::from_secs(1), &mut ended);
+        }
+        ended.remove(0).result.map(drop)
+    };
+    store("before").unwrap();
+
+    relay.loses_answers.store(true, SeqCst);
+    let (writer, other) = (thread::spawn(move || store("first")), cluster.client().await);
+    eventually("the put is stored", async || other.get(KEY).await.unwrap().filter(|value| value == "first"))
+        .await;
+    other.put(KEY, "second").await.unwrap();
+    install(&cluster, "successor", dir.path());
+    until("the new files are in use", || tls.refresh().is_ok() && tls.edition() > 0).await;
+    relay.mend();
+
+    let outcome = writer.join().unwrap();
+    assert_eq!(other.get(KEY).await.unwrap().unwrap(), "second", "the put was applied twice");
+    outcome.unwrap();
 }
