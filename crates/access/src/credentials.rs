@@ -30,11 +30,14 @@ pub struct Credentials(Arc<Shared>);
 struct Shared {
     dir: PathBuf,
     listener: Option<Listener>,
+    /// Files under which its writes would have other ids are not taken.
+    keeps_ids: bool,
     current: Mutex<Arc<Edition>>,
     read_at: Mutex<Instant>,
 }
 
 /// A holder that serves clients, and whose certificate must be fit for that.
+#[derive(Clone)]
 struct Listener {
     /// The address that the certificate must cover.
     address: String,
@@ -70,13 +73,21 @@ impl Credentials {
     fn new(dir: &Path, listener: Option<Listener>) -> Result<Credentials, AccessError> {
         let current = Mutex::new(Arc::new(Edition::parse(0, read_all(dir)?, dir, listener.as_ref())?));
         let (dir, read_at) = (dir.into(), Mutex::new(Instant::now()));
-        Ok(Credentials(Arc::new(Shared { dir, listener, current, read_at })))
+        Ok(Credentials(Arc::new(Shared { dir, listener, keeps_ids: false, current, read_at })))
+    }
+
+    /// Returns credentials that take up a renewal, but keep the earlier files if the new ones would change the
+    /// [owner of the write ids](Identity::owner_of_ids). Any write can then be repeated on any connection.
+    pub fn keeping_write_ids(&self) -> Credentials {
+        let (dir, listener) = (self.0.dir.clone(), self.0.listener.clone());
+        let (current, read_at) = (Mutex::new(self.current()), Mutex::new(Instant::now()));
+        Credentials(Arc::new(Shared { dir, listener, keeps_ids: true, current, read_at }))
     }
 
     /// Reads the files again, unless that was just done. If they do not fit together, as happens while they
     /// are replaced one by one, the earlier ones stay in use.
     pub fn refresh(&self) -> Result<(), AccessError> {
-        let Shared { dir, listener, current, read_at } = &*self.0;
+        let Shared { dir, listener, keeps_ids, current, read_at } = &*self.0;
         let Some(mut read_at) = read_at.try_lock().ok().filter(|at| at.elapsed() >= REREAD_AFTER) else {
             return Ok(());
         };
@@ -84,6 +95,11 @@ impl Credentials {
         let (texts, old) = (read_all(dir)?, self.current());
         if texts != old.texts {
             let new = Edition::parse(old.number + 1, texts, dir, listener.as_ref())?;
+            let (before, after) = (&old.certificate.identity, &new.certificate.identity);
+            if *keeps_ids && after.owner_of_ids() != before.owner_of_ids() {
+                let reason = format!("{after} has other write ids than {before}");
+                return Err(AccessError::bad_file(&dir.join(CERTIFICATE_FILE), reason));
+            }
             *lock(current) = Arc::new(new);
         }
         Ok(())

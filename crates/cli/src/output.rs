@@ -2,7 +2,7 @@
 //! has gone, as `head` does.
 
 use std::fmt::Display;
-use std::io::{self, ErrorKind, Write};
+use std::io::{self, ErrorKind, StdoutLock, Write};
 
 pub use rightlink_census::words::{count, list};
 
@@ -15,9 +15,21 @@ pub enum Reader {
     Gone,
 }
 
+/// Writes straight to the descriptor of stdout. Rust's own writer reports success if that is not open for writing.
+struct Descriptor(StdoutLock<'static>);
+
+impl Write for Descriptor {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        Ok(rustix::io::write(&self.0, bytes)?)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
 pub fn write(bytes: &[u8]) -> Result<Reader> {
-    let mut stdout = io::stdout().lock();
-    match stdout.write_all(bytes).and_then(|()| stdout.flush()) {
+    match Descriptor(io::stdout().lock()).write_all(bytes) {
         Ok(()) => Ok(Reader::Present),
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(Reader::Gone),
         // The command may have done its work. Exit code 1 would say that a key is absent, or that a check has failed.

@@ -33,12 +33,12 @@ def perform(machines: Machines, batch: Sequence[pb.Operation], deadline: float) 
     """Writes must have their ids, since those that fail are sent again, to other machines."""
     outcomes: list[Outcome] = [None] * len(batch)
     pending = {place: Setbacks(writes=not operation.HasField("get")) for place, operation in enumerate(batch)}
-    trouble, subject = Trouble(), b""
+    trouble, owner = Trouble(), b""
     for retries, (machine, patience) in enumerate(machines.attempts(deadline, trouble)):
-        # Under a certificate of another name, a write that has been applied would be applied again.
-        if machine.own_subject != subject and any(setbacks.in_doubt for setbacks in pending.values()):
+        # Under a certificate with other write ids, a write that has been applied would be applied again.
+        if machine.owner_of_ids != owner and any(setbacks.in_doubt for setbacks in pending.values()):
             break
-        subject = machine.own_subject
+        owner = machine.owner_of_ids
         results = ask(machine, [batch[place] for place in pending], patience)
         if retries and not any(result.HasField("failure") for result in results):
             machines.budget.refund()

@@ -17,7 +17,7 @@ from grpc_health.v1.health_pb2 import HealthCheckRequest, HealthCheckResponse
 from . import store_pb2 as pb
 from ._binding import Binding, cluster_of
 from ._budget import RetryBudget
-from ._certificate import subject_of
+from ._certificate import owner_of_ids
 from ._setbacks import CALL_ERRORS, Setbacks, failure_of
 from ._shield import shielded
 
@@ -64,7 +64,7 @@ class Trouble:
 class Machine:
     def __init__(self, address: str, credentials: list[bytes], binding: Binding) -> None:
         self.address, self.credentials = address, credentials
-        self.own_subject = subject_of(credentials[-1]) if credentials else b""
+        self.owner_of_ids = owner_of_ids(credentials[-1]) if credentials else b""
         self.is_trusted = False
         # A channel dials only when it is first used.
         if credentials:

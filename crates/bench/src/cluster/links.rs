@@ -66,7 +66,8 @@ impl Links {
         Ok(Links {
             table: (0..share.clients).map(|_| Vec::new()).collect(),
             sockets: Sockets::new()?,
-            tls: tls.cloned(),
+            // A write that was repeated under another name would be applied twice.
+            tls: tls.map(Credentials::keeping_write_ids),
             // Each thread also has a poll and a timer.
             max_sockets: (connection_limit() / share.threads).saturating_sub(2),
             no_parking_until: Time::ZERO,

@@ -167,7 +167,8 @@ impl Tally {
             (Some((_, failure)), _) if self.stored + self.unknown == 0 => Err(failure),
             (Some((number, failure)), _) => Err(Exit::Unknown.because(format!(
                 "line {number}: {}\nEvery line before it was imported, and perhaps some after. Importing the \
-                 same input again is safe, and shuts out any puts of this run that are still on their way.",
+                 same input again is safe, and shuts out any puts of this run that are still on their way. \
+                 With TLS, it shuts out only those that were sent under the same certificate name.",
                 failure.message
             ))),
         }

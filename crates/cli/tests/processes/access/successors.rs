@@ -136,7 +136,7 @@ async fn the_load_generator_applies_a_write_once_when_its_files_get_another_name
         .await;
     other.put(KEY, "second").await.unwrap();
     install(&cluster, "successor", dir.path());
-    until("the new files are in use", || tls.refresh().is_ok() && tls.edition() > 0).await;
+    until("the new files can be read", || tls.refresh().is_ok() && tls.edition() > 0).await;
     relay.mend();
 
     let outcome = writer.join().unwrap();
