@@ -40,3 +40,22 @@ Edges stay spread for 30 s after an overload, or after a stall that leaves a bac
 
 A second reader found no fault in the rule, by reading only. It has two limits. A backlog counts for a second from the machine's last look at its clock, so turns that take longer than that can hide it.
 And requests that wait in sockets are no backlog to the machine. Either can only allow a gathering that was allowed before.
+
+## Where the extra hops come from
+
+They are the clients' retries after `OVERLOADED`, and have nothing to do with gathering. We counted every request and answer in the first overload, which offers 8,000 operations in each quarter of a second.
+
+| Seed | Extra hops | Forwards among them | Most requests sent in a quarter of a second | Hops | Hops with the change below |
+|---|---|---|---|---|---|
+| 78 | 19,166 | 0 | 15,198 | 1.207 | 1.039 |
+| 118 | 18,254 | 952 | 13,980 | 1.201 | 1.051 |
+| 1 | 15,645 | 0 | 13,195 | 1.167 | 1.038 |
+
+For its first second a client takes an overload for a hiccup, and tries each refused request up to three times. The retry budget should hold that to a tenth of the new requests, but each retry that succeeds earns two more.
+A full queue still takes about half of what it is sent, so the retries pay for themselves, although each success only displaces a new request. They grow until the second is over, and then stop.
+
+No promise is broken. None bounds the hops, and D27 holds: the cluster serves near its peak throughout, and refuses the rest. The budget behaves as [the protocol](../docs/protocol.md#the-retry-budget) describes it.
+But the sweep's demand is not met, and for that second the machines get up to 1.9 times the requests that are offered.
+
+A fix would be to earn no tokens by a retry of an operation that was refused as overload (the call of `refund` in `Router::handle_response`). We tried that on these three seeds only, with the results in the last column, and they served no less
+in that overload. It is not committed. It may slow the recovery from a real hiccup, and we ran no other test with it.

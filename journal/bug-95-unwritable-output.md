@@ -21,3 +21,10 @@ Such a failure exits with 4, since the command may have done its work. A reader 
 ## Cost
 
 None.
+
+## Second reading
+
+An independent reader found that `get KEY 1< FILE` and `scan 1< FILE` printed nothing and exited with 0, which for a scan says that it is complete (D14). Rust's `Stdout` reports success when its descriptor is not open for writing.
+The program now writes to the descriptor itself, and exits with 4. `output_to_a_file_that_is_only_open_for_reading_is_no_success` saw exit code 0 without that.
+
+By reading, every command writes its results through `output::write`, and `get` has no other way to exit with 1. A stdout that is closed (`>&-`) is still no error, since Rust's runtime opens `/dev/null` in its place.

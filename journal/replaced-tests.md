@@ -629,7 +629,7 @@ We planted that by logging each batch of entries several times, and ran outages 
 | Short | 300 | 33 | 1 |
 
 Only plans with long keys are known to overrun a sound store, so **a refusal is now excused only in those,** which are a tenth of all. The others have exactly the old check.
-`an_overrun_disk_excuses_a_refusal_only_if_the_keys_are_long` fails without that, and the three older tests of the probe now run with long keys as well as short ones. No second reader has checked this change.
+`an_overrun_disk_excuses_a_refusal_only_if_the_keys_are_long` fails without that, and the three older tests of the probe now run with long keys as well as short ones. [A second reader accepted it](#a-reading-of-the-stricter-probe-of-bug-92).
 For long keys we know no stricter rule: the disk cannot show who is to blame for its bytes, and service after the overload is demanded already.
 
 Checkpoints that begin too late failed 30 of 132 outages, and no refusal of theirs was excused. Neither the old check nor the new one noticed, in those outages, a leader that keeps its lead while its disk is behind,
@@ -639,7 +639,7 @@ one that calls a burst an overload, or one that refuses at a third of its limit.
 the small limit and syncs of 8 ms. We left it as strict as it is.
 
 **Removing the sweep of bug 84 was weaker, because the sweep still fails.** All 256 seeds serve at least 88% of their peak, where 85% is demanded, and none has an election. So the bug's own harm is gone.
-But seeds 78 and 118 take 1.207 and 1.201 hops in the first overload, and the limit is 1.2. The other seeds take 1.10 to 1.20 there, and no later overload takes more than 1.005. We did not change the limit, and did not try to lower the hops.
+But seeds 78 and 118 take 1.207 and 1.201 hops in the first overload, and the limit is 1.2. The other seeds take 1.10 to 1.20 there, and no later overload takes more than 1.005. We did not change the limit, and did not try to lower the hops. [They are retries](bug-84-overload-during-handoffs.md#where-the-extra-hops-come-from).
 The sweep is back as `overload_does_not_feed_itself_with_any_seed`, with its old demands. It takes 7 s for each seed, so it is ignored.
 
 **The two tests of gathering fail other seeds because they count the wrong things, and we found no fault of the store there.** Of seeds 1 to 24, the test of a flood failed twelve, and the test of moving on three. No request failed in any of those runs.
@@ -652,3 +652,11 @@ The sweep is back as `overload_does_not_feed_itself_with_any_seed`, with its old
 | 9, 17, 18 | Over 40 handoffs as edges move on | There were 30 to 40. The demands on forwards and on even disks held |
 
 We left both tests as they are, since bounds that every seed meets would be looser. In longer runs of seeds 2 and 11, an edge was still dispersed or gathered about once a minute under a steady load, so balancing does not always come quite to rest.
+
+## A reading of the stricter probe of bug 92
+
+A reader who did not write it found the rule about long keys **stricter, and sound.** It only adds a way for `is_true_overload` to say no, and draws no random number, so a run with short keys has the check from before bug 92.
+The three older tests keep their assertions and their case of short keys. With the new condition taken out, `an_overrun_disk_excuses_a_refusal_only_if_the_keys_are_long` fails and those three pass.
+
+Seeds 92000 to 92299 pass. In the bug's two seeds the probes are still refused and excused. Values of 64 KiB are larger than the small limit, so they might have failed a sound store under this rule.
+We therefore ran the plans with such values and short keys among seeds 93000 to 94499, and none failed.
