@@ -78,8 +78,9 @@ Each has a test that is expected to fail. We did not attempt the remedies that a
   once root has used its reserved blocks. Leaves are also rewritten at full pace until the disk reports that it is down to its reserves. A file system without `fallocate` has no ballast. The store then waits as it did before, deleting frees nothing, and the log's reserve lasts for about 27 restarts (`known-62-restarts-use-up-a-full-log`).
 - The delete of a single key is refused when a majority's stores are down to their last megabyte, even if their logs have room. That is new, and breaks D35. Its tombstone takes room in the store, though, and
   once that is gone no checkpoint can free anything, which breaks D36 for good. So the last megabyte goes to range deletes. See [below](#why-single-deletes-are-refused-in-the-last-megabyte).
-- If the successor restarts before it leads, it forgets which of its last entries a majority has. Reads of their keys are then refused until the old leader returns or the follower has room. The
-  follower would have to refuse its vote to every log that lacks those entries, and the group could then not elect the old leader if the successor's disk were lost.
+- A leader syncs before it sends only while it hears a full member. Of other entries its successor cannot know that a majority has them, and reads of their keys are refused until the old leader
+  returns or the follower has room (`known-62-write-in-doubt-beside-a-full-follower`). The same holds if the successor has had to prove its disk since, or the group has more than three voters. Every write
+  would have to wait for two syncs in a row, or the follower would have to refuse its vote to every log that lacks those entries. The group could then not elect the old leader if the successor's disk were lost.
 - A follower that must catch up after a power cut confirms no reads until it has (Rule 9), and a full one never does. If another member then dies, every lookup of the group is refused
   (`known-62-power-cut-beside-a-full-follower`). The follower would have to count towards a majority before it is known to hold all that it has acknowledged.
 
@@ -99,3 +100,16 @@ the same simulated disks took all of 3,000 deletes of short keys, and over 1,100
 
 Another reader found no fault in it. It drops a cached leaf only where an eviction could, and a write that needs its leaf rewritten does not wait for the paced rewriting.
 `a_burst_of_small_range_deletes_leaves_room_for_checkpoints` failed with both parts taken out.
+
+## A successor that restarts
+
+A follower knew only in memory which of its last entries the leader had synced. If it restarted before it led, reads of their keys were refused. It now logs that
+(`LogRecord::Witnessed`) after the entries, and each checkpoint carries it on. It is dropped as before when the leader is seen to restart, or when the replica's own disk is not proven.
+
+A restart of the leader while this follower was down may go unseen. That does no harm. A leader that has lost the entry needs this follower's report before it votes again, and then votes only for a log that has the entry.
+The exceptions are a wrong `vouch` and a trusted watermark on an image, which can lose any committed entry.
+
+We did not simply raise the commit index in the follower's log, which would need no new record. After a restart the follower could then apply the entry before a living leader had, and serve a value that the leader would not.
+
+`disk-full-follower-and-a-successor-that-restarts` was the test that was expected to fail, and has the same commands. `disk-full-follower-and-a-write-in-doubt` needed
+[another way](replaced-tests.md#a-write-in-doubt-beside-a-full-follower-bug-62) to leave a write in doubt. The cost is a new log record, written with each append while a member is full, and a new field in a group's row. Format 6 is not released, and keeps its number.

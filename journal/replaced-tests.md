@@ -660,3 +660,7 @@ The three older tests keep their assertions and their case of short keys. With t
 
 Seeds 92000 to 92299 pass. In the bug's two seeds the probes are still refused and excused. Values of 64 KiB are larger than the small limit, so they might have failed a sound store under this rule.
 We therefore ran the plans with such values and short keys among seeds 93000 to 94499, and none failed.
+## A write in doubt beside a full follower (bug 62)
+
+`disk-full-follower-and-a-write-in-doubt` demands that a leader which cannot tell whether a put is committed refuses to read its key. It left the put in doubt by restarting the successor, which now remembers, and rightly returns the
+acknowledged value. So the full follower is now down during the put, and the leader does not sync that first. The lookups, scans and expected answers are unchanged. No second reader has checked this yet.

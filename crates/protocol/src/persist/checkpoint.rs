@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::Lineage;
 use crate::consensus::{Position, Saved};
 use crate::env::Env;
-use crate::replica::{IncarnationMap, Token};
+use crate::replica::{IncarnationMap, Token, Witnessed};
 use crate::roster::Roster;
 use crate::state::{Body, LeafRow, Ledger, Node, NodeKey, Nodes};
 use crate::storage::{DiskRequest, StoreWrite};
@@ -61,6 +61,7 @@ pub enum Row<'a> {
         incarnations: IncarnationMap,
         ledger: Cow<'a, Ledger>,
         kept_at: Option<Position>,
+        witnessed: Witnessed,
     },
     Node {
         group: GroupId,

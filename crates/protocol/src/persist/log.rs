@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::log_room::LogRoom;
 use crate::consensus::{Ballot, Entry, Membership, Position};
-use crate::replica::{IncarnationMap, Token};
+use crate::replica::{IncarnationMap, Token, Witnessed};
 use crate::roster::{RecoveryNumber, Roster};
 use crate::storage::{GroupMark, LogBatch, LogSeq, Mark};
 use crate::{Index, Start, Time, codec};
@@ -79,6 +79,11 @@ pub enum LogRecord<'a> {
     Kept {
         group: GroupId,
         last: Position,
+    },
+    /// The last entry that the replica knows to be on its leader's disk as well as its own.
+    Witnessed {
+        group: GroupId,
+        witnessed: Witnessed,
     },
 }
 

@@ -9,7 +9,7 @@ use super::checkpoint::Row;
 use super::{Lineage, Log, LogRecord, Page, Pages};
 use crate::consensus::{Membership, Position, Saved};
 use crate::planted::planted;
-use crate::replica::{Evidence, IncarnationMap, Token};
+use crate::replica::{Evidence, IncarnationMap, Token, Witnessed};
 use crate::roster::{Roster, Settings};
 use crate::state::{GroupState, Leaf};
 use crate::storage::{GroupMark, LogSeq, Mark, PageId, Recovered};
@@ -40,6 +40,7 @@ pub struct RecoveredReplica {
     pub inherits: bool,
     /// Where its log ended when it was found to have another history than its leader.
     pub kept_at: Option<Position>,
+    pub witnessed: Witnessed,
 }
 
 impl RecoveredReplica {
@@ -56,6 +57,7 @@ impl RecoveredReplica {
             incarnations: IncarnationMap::default(),
             inherits: false,
             kept_at: None,
+            witnessed: Witnessed::default(),
         }
     }
 
@@ -68,7 +70,7 @@ impl RecoveredReplica {
     /// Empties a replica that was dropped, in such a way that the next checkpoint removes its rows.
     fn reset(&mut self) {
         self.state.nodes.retain(|_| false);
-        (self.token, self.kept_at) = (None, None);
+        (self.token, self.kept_at, self.witnessed) = Default::default();
         (self.saved, self.forgetful, self.state.ledger) = (Saved::default(), true, Default::default());
     }
 }
@@ -119,8 +121,9 @@ impl Recovery {
                     self.roster = roster.into_owned()
                 }
                 Row::Roster(_) => {}
-                Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at } => {
+                Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at, witnessed } => {
                     let replica = self.replica(group);
+                    replica.witnessed = witnessed;
                     (replica.token, replica.incarnations, replica.kept_at) = (token, incarnations, kept_at);
                     (replica.saved, replica.forgetful, replica.state.ledger) =
                         (saved, forgetful, ledger.into_owned());
@@ -167,6 +170,7 @@ impl Recovery {
                 }
                 LogRecord::Incarnations { group, map } => drop(self.replica(group).incarnations.merge(&map)),
                 LogRecord::Kept { group, last } => self.replica(group).kept_at = Some(last),
+                LogRecord::Witnessed { group, witnessed } => self.replica(group).witnessed = witnessed,
                 LogRecord::Dropped { group } => self.replica(group).reset(),
                 LogRecord::Roster(roster) if roster.edition > self.roster.edition => self.roster = *roster,
                 LogRecord::Roster(_) => {}

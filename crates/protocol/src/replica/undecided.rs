@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 
 use rightlink_tree::{Fences, Key, Level};
 use rightlink_wire::{Op, Outcome, Scan};
+use serde::{Deserialize, Serialize};
 
 use crate::consensus::{Consensus, Payload, Position, RaftMessage};
 use crate::ops::expire::Expiry;
@@ -21,7 +22,10 @@ use crate::{Index, MachineId};
 
 /// The last entry that this replica and the leader of that entry's term both logged during that term. If the two are a
 /// majority, every later leader has it, whether or not its own leader lived to hear so.
-#[derive(Default)]
+///
+/// It is logged after that entry, so it outlives a restart. Only a leader acts on it: a follower that applied the entry
+/// before its leader did could serve a value that the leader then would not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Witnessed(Option<(MachineId, Position)>);
 
 impl Witnessed {
@@ -45,6 +49,7 @@ impl Witnessed {
     /// Takes the entry for committed, for a leader that may never commit one of its own.
     pub fn commit(self, consensus: &mut Consensus, me: MachineId) {
         if let Some((leader, position)) = self.0
+            && position.index > consensus.committed()
             && consensus.membership().has_majority(|voter| voter == leader || voter == me)
             && consensus.coming_memberships().next().is_none()
         {
