@@ -17,15 +17,29 @@ The table's hasher has a random key. A group counts the bytes of each depot's se
 write that would add to them once the depot has seven eighths of what is left of 24 MiB. Repeats, known sessions with few unsettled writes, and depots with less
 than 64 KiB are still served. A group does not know its callers, so the depot stands in for the party.
 
+## A reserve for callers that hold few sessions
+
+The depot was a poor stand-in in two cases. A caller that may write to many depots took a share for each, until no depot could begin a session. And keys that are neither scans nor in the first 65,536 depots
+share one allowance.
+
+The group need not know its callers after all, since only its leader refuses. The leader now keeps a reserve of 12 MiB for writes that the rules above would refuse, and shares it out among parties
+(`replica/session_reserve.rs`). A party gets more while it holds less than a 256th of what is free. It is charged when a write is admitted, so a burst gains nothing, and until the group has forgotten the session.
+The reserve only admits more writes. It forgets no session and is no part of the replicated state, so it cannot have a write applied twice or make replicas differ.
+
+A forwarded write carries its party's number, so a flood through a machine does not use up the share of that machine's other callers. That number was drawn anew when a party came back, which would have given it a new share. It is now a secret hash.
+
+`a_party_that_invents_sessions_leaves_room_for_another_that_writes_the_same_keys` and both cases of `tests/known-issues/fixed/48-*` were refused without the reserve. `a_party_has_the_same_number_when_it_connects_again` failed with the old numbers.
+
+The costs are these. A forwarded request has one more field, of up to 11 bytes. Under a flood a group's sessions can take 60 MiB where they took 48, and 96 if its leader keeps changing, since each leader begins with a full reserve.
+One pair of parties in 65,535 has the same number on a machine, and shares as one there.
+
 ## What is left
 
-Two cases remain in which the depot is a poor stand-in. `tests/known-issues/48-invented-sessions-shut-out-another-depot.py` shows both.
+A machine takes all the callers behind one proxy, or behind its own gRPC gateway, for one party. So in the two cases above, a flood through a proxy still gets that proxy's other clients refused.
+`tests/known-issues/48-invented-sessions-behind-one-proxy.py` shows it. The proxy would have to name its caller in each request, which needs a new field in the client protocol. We have not built that.
+Hiding the name in the session's id would shorten the id, and two sessions with one id lose writes.
 
-- A caller that may write to many depots takes a share for each. At twice the budget, no depot can begin a session in that group.
-- Keys that are neither scans nor in the first 65,536 depots have their ids in common, and so share one allowance. A hashed key looks like a depot of its own, so they cannot be charged by their first bytes.
-
-Both need the group to know the caller's name, which would have to travel with each write through gateways, proxies and forwards, and stay with the session. We have not built that.
-Hiding it in the session's id would shorten the id, and two sessions with one id lose writes.
+A party has a share on each machine that forwards for it, and each new leader gives it another. So by arithmetic, a flood through about 2,000 machines, or one that keeps its sessions alive through about a thousand changes of leader, could use up the reserve. We did not run either.
 
 ## Test
 
@@ -35,8 +49,8 @@ met no refusal without the fix. `no_caller_can_tell_which_sessions_collide` foun
 
 ## Cost
 
-One depot can begin about 250,000 sessions in one group in 150 s. A caller that floods a depot gets new clients of that same depot refused until its sessions are forgotten.
-Each write computes a SipHash on each replica. No format changes.
+One depot can begin about 250,000 sessions in one group in 150 s. A caller that floods a depot leaves the other callers of that depot only their reserve until its sessions are forgotten.
+Each write computes a SipHash on each replica.
 
 ## Tests that changed
 

@@ -56,7 +56,7 @@ impl ClientId {
 }
 
 /// Names one caller, however many connections it has. What is scarce is shared out among these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartyId(u64);
 
 /// A Raft term.

@@ -15,7 +15,7 @@ use crate::roster_check::Comparison;
 use crate::routing::{RelayMessage, SurveyMessage};
 use crate::transfer::{Piece, Pull};
 use crate::twins::Seniority;
-use crate::{MachineId, Start, codec};
+use crate::{MachineId, PartyId, Start, codec};
 
 /// What one machine sends another at one time. It may be lost or overtaken, and see [`Envelope::may_repeat`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,6 +61,8 @@ pub(crate) enum Message {
         followed: Option<Box<Fact>>,
         /// How much longer the client will wait, if the search is for one that has said so.
         time_left: Option<std::time::Duration>,
+        /// Whose write this is, among the sender's callers.
+        party: Option<PartyId>,
     },
     Answer {
         ticket: Ticket,

@@ -9,7 +9,7 @@ use crate::admin::Move;
 use crate::recovery::{GroupRequest, Listing};
 use crate::roster::{Change, Roster};
 use crate::value_budget::Claim;
-use crate::{ClientId, MachineId, Time};
+use crate::{ClientId, MachineId, PartyId, Time};
 
 #[derive(Debug)]
 pub struct Query {
@@ -25,8 +25,8 @@ pub struct Query {
 pub enum Asker {
     /// A client that came straight to the leader. `knows_route` if it named the right group.
     Client { client: ClientId, id: u64, knows_route: bool },
-    /// A search on some machine, and the fact that led it here.
-    Search { machine: MachineId, ticket: Ticket, followed: Option<Box<Fact>> },
+    /// A search on some machine, the fact that led it here, and for a write the party that it serves there.
+    Search { machine: MachineId, ticket: Ticket, followed: Option<Box<Fact>>, party: Option<PartyId> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -7,6 +7,7 @@ use rightlink_tree::{Level, Point};
 use rightlink_wire::{FailureKind, Op, Write, WriteId};
 
 use super::rounds::Rounds;
+use super::session_reserve::SessionReserve;
 use super::{Core, membership};
 use crate::admin::Chore;
 use crate::consensus::{Payload, RaftMessage};
@@ -14,7 +15,7 @@ use crate::env::Env;
 use crate::ops::{self, Command, Proposals};
 use crate::persist::Purpose;
 use crate::persist::checkpoint::Checkpoints;
-use crate::query::{Answer, Ask, Query};
+use crate::query::{Answer, Ask, Asker, Query};
 use crate::recovery::GroupRequest;
 use crate::{Term, Time, VALUE_BUDGET_BYTES};
 
@@ -40,6 +41,7 @@ pub struct Admission {
     majority_can_log: bool,
     all_have_memory: bool,
     majority_can_store: bool,
+    session_reserve: SessionReserve,
 }
 
 impl Admission {
@@ -49,16 +51,19 @@ impl Admission {
             majority_can_log: core.mates.majority_can_log(core, env),
             all_have_memory: core.mates.all_have_memory(core, env),
             majority_can_store: core.mates.majority_can_store(core, env),
+            session_reserve: SessionReserve::default(),
         }
     }
 
     pub fn tick(&mut self, core: &Core, env: &Env) {
-        *self = Admission::new(core, env);
+        let session_reserve = std::mem::take(&mut self.session_reserve);
+        *self = Admission { session_reserve, ..Admission::new(core, env) };
+        self.session_reserve.tick(&core.state.ledger.sessions, env.now);
     }
 
     #[inline]
     pub fn refusal(
-        &self,
+        &mut self,
         query: &Query,
         rounds: &Rounds,
         proposals: &Proposals,
@@ -67,7 +72,7 @@ impl Admission {
     ) -> Option<Answer> {
         let is_overloaded = match &query.ask {
             Ask::Op(Op::Write { id, write }) => {
-                if let Some((kind, reason)) = self.obstacle_to_write(*id, write, core, env) {
+                if let Some((kind, reason)) = self.obstacle_to_write(&query.asker, *id, write, core, env) {
                     return Some(Answer::failed(kind, reason));
                 }
                 if !self.majority_has_room && proposals.pending_bytes() > PENDING_BYTES_WHEN_FULL {
@@ -105,7 +110,8 @@ impl Admission {
     /// called `Busy`: the others will serve as soon as one of them leads. So is a burst that the disk is about to absorb.
     #[inline]
     fn obstacle_to_write(
-        &self,
+        &mut self,
+        asker: &Asker,
         id: Option<WriteId>,
         write: &Write,
         core: &Core,
@@ -134,7 +140,7 @@ impl Admission {
                 FailureKind::Busy,
                 "the key's leaf is damaged, and no replica is known to have a sound copy",
             ))
-        } else if id.is_some_and(|id| !core.state.ledger.sessions.has_room_for(&id, write, &env.limits)) {
+        } else if id.is_some_and(|id| !self.can_remember(asker, &id, write, core, env)) {
             Some((
                 FailureKind::Overloaded,
                 "this depot's writers have more sessions than the key's group can remember",
@@ -148,6 +154,19 @@ impl Admission {
         } else {
             None
         }
+    }
+
+    /// Whether there is room for the write's id, in its depot's allowance or else in its party's share of the reserve.
+    #[inline]
+    fn can_remember(&mut self, asker: &Asker, id: &WriteId, write: &Write, core: &Core, env: &Env) -> bool {
+        let sessions = &core.state.ledger.sessions;
+        let caller = || match *asker {
+            Asker::Client { client, .. } => Some((env.me, client.party())),
+            Asker::Search { machine, party, .. } => party.map(|party| (machine, party)),
+        };
+        sessions.has_room_for(id, write, &env.limits)
+            || caller()
+                .is_some_and(|caller| self.session_reserve.admits(caller, id, write, sessions, &env.limits))
     }
 
     /// Whether the group can take nodes from another.

@@ -22,7 +22,7 @@ pub use incoming::Incoming;
 pub use leaf::{Delta, Leaf, LeafRow, Size, SoundPart};
 pub use node::{Body, Duties, Node, NodeImage, read_ahead};
 pub use nodes::{NodeKey, Nodes};
-pub use sessions::{Sessions, Verdict};
+pub use sessions::{Growth, Scope, Sessions, Verdict};
 pub use view::{Source, View};
 
 use crate::Index;

@@ -1,6 +1,7 @@
 //! Sharing out files and memory, so that no caller can use up what the others, the disk and the peers need.
 
 use std::collections::HashMap;
+use std::hash::BuildHasher;
 use std::io;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -41,7 +42,6 @@ pub struct Quota {
     /// Each [`Share`] holds a clone of this and of its party's `connections`, which is how they are counted.
     clients: Arc<()>,
     accounts: HashMap<Party, Arc<Account>>,
-    last_number: u16,
 }
 
 struct Account {
@@ -85,7 +85,6 @@ impl Quota {
             max_callers,
             clients: Arc::default(),
             accounts: HashMap::new(),
-            last_number: 0,
         }
     }
 
@@ -99,10 +98,10 @@ impl Quota {
         if self.accounts.len() > 2 * clients {
             self.accounts.retain(|_, account| Arc::strong_count(account) > 1);
         }
+        let number = (self.accounts.hasher().hash_one(&party) as u16).max(1);
         let account = self.accounts.entry(party).or_insert_with_key(|party| {
-            self.last_number = self.last_number.checked_add(1).unwrap_or(1);
             let (buffered_bytes, connections) = Default::default();
-            Arc::new(Account { party: party.clone(), number: self.last_number, buffered_bytes, connections })
+            Arc::new(Account { party: party.clone(), number, buffered_bytes, connections })
         });
         let (held, free) = (Arc::strong_count(&account.connections) - 1, self.max_clients - clients);
         if held / HELD_PER_FREE >= free || held * idle_bytes >= MAX_CONNECTION_BYTES {
@@ -130,7 +129,8 @@ impl Share {
         &self.account.party
     }
 
-    /// Never zero. Numbers are used again after 65,535 parties, and two that have the same one merely take turns as one.
+    /// Never zero. It is a secret hash, so a party gets no new share of anything by connecting again, and cannot choose
+    /// another's number. Two that happen to have the same one merely share as one.
     pub fn party_number(&self) -> u16 {
         self.account.number
     }
@@ -228,6 +228,13 @@ mod tests {
         assert!(other.open_charge().admit(1));
         drop(key);
         assert!(again.open_charge().admit(1));
+    }
+
+    #[test]
+    fn a_party_has_the_same_number_when_it_connects_again() {
+        let mut quota = Quota::new(1000);
+        let [first, again] = ["a", "a"].map(|name| quota.share_for(named(name), 0).unwrap().party_number());
+        assert_eq!(first, again);
     }
 
     #[test]

@@ -132,6 +132,32 @@ fn a_leader_refuses_invented_sessions_and_serves_another_depot() {
     assert_eq!(trio.call(leader, delete(40, 1)), Outcome::Written);
 }
 
+/// Text keys share one allowance. The flood comes through a follower as well, which forwards for both parties.
+#[test]
+fn a_party_that_invents_sessions_leaves_room_for_another_that_writes_the_same_keys() {
+    let mut trio = Trio::new();
+    let [leader, follower, _] = trio.roles();
+    let delete = |session, number| Op::Write {
+        id: Some(WriteId { session: SessionId(session), number, stamp: Stamp(1), settled_below: number }),
+        write: Write::Delete { key: "text".into() },
+    };
+    let mut sessions = 1..;
+    for (machine, burst) in [(leader, 10_000), (follower, 100)] {
+        let is_refused = (0..30).any(|_| {
+            let requests = sessions.by_ref().take(burst).map(|session| trio.submit(machine, delete(session, 1)));
+            let last = requests.fold(None, |_, last| Some(last));
+            matches!(trio.wait(last.unwrap()), Outcome::Failed(failure) if failure.message.contains("sessions"))
+        });
+        assert!(is_refused);
+    }
+    for (machine, session) in [leader, follower].into_iter().zip(sessions) {
+        for number in [1, 2, 100, 1000] {
+            let request = trio.submit_as(OTHER_PARTY, machine, delete(session, number));
+            assert_eq!(trio.wait(request), Outcome::Written);
+        }
+    }
+}
+
 fn numbered(number: u32) -> Bytes {
     format!("{number:05}").into()
 }

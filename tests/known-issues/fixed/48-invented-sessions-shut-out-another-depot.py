@@ -1,4 +1,4 @@
-"""A scanner invents sessions until a group has no room for a new client of a depot that is not the scanner's.
+"""A scanner invents sessions until it is refused. A new client of a depot that is not the scanner's must still be served.
 
   depots    It may write to a thousand depots, and takes the modest allowance of each.
   text      Its depot is above 65,535, and it writes keys that are not scans. All of those share one allowance.
@@ -6,8 +6,8 @@
 In the control it sends as many deletes under one session.
 """
 
-# fails always: depots
-# fails always: text
+# passes: depots
+# passes: text
 # passes: depots control
 
 import struct

@@ -1,0 +1,180 @@
+//! Room for the sessions of callers that hold few, once a flood has used up that of their depot or their group.
+//!
+//! The replicated [`Sessions`] know depots and not callers, so a caller that may write to many depots, or to the same
+//! keys as another, can take all the room that they offer. A leader does know who sends each write. So it keeps a reserve
+//! beyond that room, and shares it out among parties. This decides only which writes are proposed: no session is
+//! forgotten for it, and the replicas need not agree on it. A new leader begins with a full reserve.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rightlink_wire::{Stamp, Write, WriteId};
+
+use crate::state::{Growth, Scope, Sessions};
+use crate::{Limits, MachineId, PartyId, Time};
+
+/// A party gets more only while so many bytes are free for each that it holds. The first gets about 500 sessions, and the
+/// thousandth about ten.
+const FREE_PER_HELD: usize = 256;
+/// Each leader in turn may give out a reserve, but none does beyond this many times [`Limits::session_bytes`].
+const CEILING: usize = 4;
+const REVIEW_EVERY: Duration = Duration::from_secs(1);
+
+/// A party as the machine that took its request knows it.
+pub type Caller = (MachineId, PartyId);
+
+/// What one leader has given out.
+#[derive(Default)]
+pub struct SessionReserve {
+    accounts: BTreeMap<Caller, Account>,
+    /// The sum over all accounts.
+    held_bytes: usize,
+    review_at: Time,
+}
+
+#[derive(Default)]
+struct Account {
+    /// The size of its sessions at the last review, and the most that its writes since then can add.
+    held_bytes: usize,
+    grants: BTreeMap<Scope, Grant>,
+}
+
+/// A session that has drawn on the reserve.
+struct Grant {
+    /// The block of numbers that was last paid for.
+    block: Option<u64>,
+    newest: Stamp,
+}
+
+impl SessionReserve {
+    /// Whether the caller may send a write for which `sessions` has no room. If so, it is charged for that.
+    pub fn admits(
+        &mut self,
+        caller: Caller,
+        id: &WriteId,
+        write: &Write,
+        sessions: &Sessions,
+        limits: &Limits,
+    ) -> bool {
+        let Growth { scope, block, bytes } = Growth::of(id, write);
+        let account = self.accounts.get(&caller);
+        let grant = account.and_then(|account| account.grants.get(&scope));
+        let cost = if block.is_some() && grant.is_some_and(|grant| grant.block == block) { 0 } else { bytes };
+        let newest = grant.map_or(id.stamp, |grant| grant.newest.max(id.stamp));
+        let free = (limits.session_bytes / 2).saturating_sub(self.held_bytes);
+        let has_share = account.map_or(0, |account| account.held_bytes) * FREE_PER_HELD < free;
+        if (cost > 0 && !has_share) || sessions.total_bytes() >= CEILING * limits.session_bytes {
+            return false;
+        }
+        let account = self.accounts.entry(caller).or_default();
+        account.grants.insert(scope, Grant { block, newest });
+        account.held_bytes += cost;
+        self.held_bytes += cost;
+        true
+    }
+
+    /// Charges each party for what its sessions now take. A session is paid for until the group has forgotten it, so a
+    /// party gains nothing by keeping its sessions alive.
+    pub fn tick(&mut self, sessions: &Sessions, now: Time) {
+        if now < self.review_at {
+            return;
+        }
+        self.review_at = now + REVIEW_EVERY;
+        self.accounts.retain(|_, Account { held_bytes, grants }| {
+            *held_bytes = 0;
+            grants.retain(|scope, grant| {
+                sessions.bytes_to_keep(scope, grant.newest).inspect(|bytes| *held_bytes += bytes).is_some()
+            });
+            !grants.is_empty()
+        });
+        self.held_bytes = self.accounts.values().map(|account| account.held_bytes).sum();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rightlink_wire::SessionId;
+
+    use super::*;
+    use crate::ClientId;
+
+    #[derive(Default)]
+    struct Group {
+        sessions: Sessions,
+        reserve: SessionReserve,
+        limits: Limits,
+        now: Time,
+    }
+
+    impl Group {
+        /// Whether the reserve admits the write. It is not applied.
+        fn admits(&mut self, party: u64, id: &WriteId) -> bool {
+            let (caller, write) =
+                ((MachineId(1), ClientId(party).party()), Write::Delete { key: "k".into() });
+            self.reserve.admits(caller, id, &write, &self.sessions, &self.limits)
+        }
+
+        fn writes(&mut self, party: u64, id: WriteId) -> bool {
+            self.admits(party, &id).then(|| self.sessions.admit(&id, b"k")).is_some()
+        }
+
+        /// Begins new sessions until one is refused, and returns how many.
+        fn flood(&mut self, party: u64) -> usize {
+            let first = self.sessions.stamps().len() as u64;
+            (first..).take_while(|&session| self.writes(party, id(session, 1))).count()
+        }
+
+        fn review(&mut self) {
+            self.now = self.now + REVIEW_EVERY;
+            self.reserve.tick(&self.sessions, self.now);
+        }
+    }
+
+    fn id(session: u64, number: u64) -> WriteId {
+        WriteId { session: SessionId(session), number, stamp: Stamp(10), settled_below: number }
+    }
+
+    #[test]
+    fn a_thousand_parties_that_flood_leave_room_for_another_to_go_on_writing() {
+        let mut group = Group::default();
+        (1..=1000).for_each(|party| assert!(group.flood(party) >= 10));
+        assert!(group.sessions.total_bytes() <= group.limits.session_bytes / 2);
+        for second in 0..10 {
+            assert!((0..500).all(|number| group.writes(1001, id(u64::MAX, 500 * second + number))));
+            group.review();
+        }
+    }
+
+    #[test]
+    fn a_party_gets_its_share_back_only_when_its_sessions_are_forgotten() {
+        let mut group = Group::default();
+        let share = group.flood(1);
+        group.sessions.raise_floor(Stamp(11));
+        group.review();
+        assert_eq!(group.flood(1), 0);
+        group.sessions.forget_before(Stamp(11));
+        group.review();
+        let is_admitted = |&session: &u64| group.admits(1, &WriteId { stamp: Stamp(11), ..id(session, 1) });
+        assert_eq!((0..).take_while(is_admitted).count(), share);
+    }
+
+    #[test]
+    fn writes_that_are_not_applied_yet_are_charged_too() {
+        let mut group = Group::default();
+        assert!((0..1000).any(|session| !group.admits(1, &id(session, 1))));
+        group.review();
+        assert!(!group.admits(1, &id(1000, 1)));
+        assert!((0..1000).any(|block| !group.admits(2, &id(0, 64 * block))));
+    }
+
+    #[test]
+    fn changes_of_leader_do_not_add_up_without_bound() {
+        let mut group =
+            Group { limits: Limits { session_bytes: 9000, ..Limits::default() }, ..Group::default() };
+        for _ in 0..1000 {
+            group.reserve = SessionReserve::default();
+            group.flood(1);
+        }
+        assert_eq!(group.sessions.total_bytes(), CEILING * 9000);
+    }
+}
