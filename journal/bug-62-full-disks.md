@@ -79,7 +79,7 @@ Each has a test that is expected to fail. We did not attempt the remedies that a
 - The delete of a single key is refused when a majority's stores are down to their last megabyte, even if their logs have room. That is new, and breaks D35. Its tombstone takes room in the store, though, and
   once that is gone no checkpoint can free anything, which breaks D36 for good. So the last megabyte goes to range deletes. See [below](#why-single-deletes-are-refused-in-the-last-megabyte).
 - A leader syncs before it sends only while it hears a full member. Of other entries its successor cannot know that a majority has them, and reads of their keys are refused until the old leader
-  returns or the follower has room (`known-62-write-in-doubt-beside-a-full-follower`). The same holds if the successor has had to prove its disk since, or the group has more than three voters. Every write
+  returns or the follower has room (`known-62-write-in-doubt-beside-a-full-follower`). The same holds if the successor has lost power since, and so had to prove its disk (`known-62-write-in-doubt-after-a-power-cut`). Every write
   would have to wait for two syncs in a row, or the follower would have to refuse its vote to every log that lacks those entries. The group could then not elect the old leader if the successor's disk were lost.
 - A follower that must catch up after a power cut confirms no reads until it has (Rule 9), and a full one never does. If another member then dies, every lookup of the group is refused
   (`known-62-power-cut-beside-a-full-follower`). The follower would have to count towards a majority before it is known to hold all that it has acknowledged.
