@@ -1,4 +1,4 @@
-"""A scanner invents sessions until it is refused. A new client of a depot that is not the scanner's must still be served.
+"""A scanner invents sessions until it is refused. A new client of a depot that is not its own must be served.
 
   depots    It may write to a thousand depots, and takes the modest allowance of each.
   text      Its depot is above 65,535, and it writes keys that are not scans. All of those share one allowance.
