@@ -158,6 +158,20 @@ mod tests {
         assert_eq!((0..).take_while(is_admitted).count(), share);
     }
 
+    /// The sessions grow within their depot's allowance, and then each draws on the reserve for one more write.
+    #[test]
+    fn a_party_with_long_sessions_leaves_room_for_another() {
+        let mut group = Group::default();
+        let unsettled = |session, block: u64| WriteId { settled_below: 0, ..id(session, 64 * block) };
+        for session in 0..100 {
+            (0..5000).for_each(|block| _ = group.sessions.admit(&unsettled(session, block), b"k"));
+            assert!(group.writes(1, unsettled(session, 5000)));
+        }
+        group.review();
+        assert!(!group.writes(1, id(100, 1)));
+        assert!((0..400).all(|session| group.writes(2, id(1000 + session, 1))));
+    }
+
     #[test]
     fn writes_that_are_not_applied_yet_are_charged_too() {
         let mut group = Group::default();
