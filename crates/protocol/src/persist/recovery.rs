@@ -221,7 +221,23 @@ mod tests {
     use super::*;
     use crate::consensus::{Entry, Payload};
     use crate::roster::{Applicant, FIRST_GROUP};
+    use crate::state::Ledger;
     use crate::{ClusterId, Index, Term};
+
+    /// A group's row stays on disk until the group changes, so this layout must be read for as long as format 6 is.
+    #[test]
+    fn a_groups_row_of_format_6_is_read() {
+        let saved = Saved::founded(Membership::default());
+        let (variant, forgetful, token, kept_at) = (2u32, false, None::<Token>, Some(saved.applied));
+        let (incarnations, ledger) = (IncarnationMap::default(), Ledger::default());
+        let row = (variant, FIRST_GROUP, &saved, forgetful, token, incarnations, ledger, kept_at);
+        let applicant = Applicant { address: "a:1".into(), zone: String::new(), start: Start(1) };
+        let roster = Roster::found(ClusterId(1), Settings::default(), &[applicant]);
+        let disk = Recovered { rows: vec![(b"g".to_vec(), codec::encode(&row))], ..Recovered::default() };
+        let replica = &Recovery::new(disk, roster, Start(2)).replicas[&FIRST_GROUP];
+        assert_eq!((replica.saved.applied, replica.kept_at), (saved.applied, kept_at));
+        assert_eq!(replica.witnessed, Witnessed::default());
+    }
 
     /// The store is from before a snapshot, and so has a deposed leader's entries, which that snapshot discarded.
     #[test]
