@@ -28,7 +28,7 @@ pub type Caller = (MachineId, PartyId);
 pub struct SessionReserve {
     accounts: BTreeMap<Caller, Account>,
     /// The sum over all accounts.
-    held_bytes: usize,
+    drawn_bytes: usize,
     review_at: Time,
 }
 
@@ -36,6 +36,9 @@ pub struct SessionReserve {
 struct Account {
     /// The size of its sessions at the last review, and the most that its writes since then can add.
     held_bytes: usize,
+    /// The part of that which the reserve gave. A session can also grow within its depot's allowance. That counts against
+    /// its party's share, but must not leave less for the others.
+    drawn_bytes: usize,
     grants: BTreeMap<Scope, Grant>,
 }
 
@@ -61,7 +64,7 @@ impl SessionReserve {
         let grant = account.and_then(|account| account.grants.get(&scope));
         let cost = if block.is_some() && grant.is_some_and(|grant| grant.block == block) { 0 } else { bytes };
         let newest = grant.map_or(id.stamp, |grant| grant.newest.max(id.stamp));
-        let free = (limits.session_bytes / 2).saturating_sub(self.held_bytes);
+        let free = (limits.session_bytes / 2).saturating_sub(self.drawn_bytes);
         let has_share = account.map_or(0, |account| account.held_bytes) * FREE_PER_HELD < free;
         if (cost > 0 && !has_share) || sessions.total_bytes() >= CEILING * limits.session_bytes {
             return false;
@@ -69,7 +72,8 @@ impl SessionReserve {
         let account = self.accounts.entry(caller).or_default();
         account.grants.insert(scope, Grant { block, newest });
         account.held_bytes += cost;
-        self.held_bytes += cost;
+        account.drawn_bytes += cost;
+        self.drawn_bytes += cost;
         true
     }
 
@@ -80,14 +84,15 @@ impl SessionReserve {
             return;
         }
         self.review_at = now + REVIEW_EVERY;
-        self.accounts.retain(|_, Account { held_bytes, grants }| {
+        self.accounts.retain(|_, Account { held_bytes, drawn_bytes, grants }| {
             *held_bytes = 0;
             grants.retain(|scope, grant| {
                 sessions.bytes_to_keep(scope, grant.newest).inspect(|bytes| *held_bytes += bytes).is_some()
             });
+            *drawn_bytes = (*drawn_bytes).min(*held_bytes);
             !grants.is_empty()
         });
-        self.held_bytes = self.accounts.values().map(|account| account.held_bytes).sum();
+        self.drawn_bytes = self.accounts.values().map(|account| account.drawn_bytes).sum();
     }
 }
 
