@@ -6,7 +6,7 @@ use std::fmt;
 pub const VERSIONS: Versions = Versions { oldest: 1, newest: 1 };
 
 /// All that machines encode for each other, for operators' tools and for their disks.
-pub const FORMAT: Format = Format { writes: 6, reads: Versions { oldest: 6, newest: 6 } };
+pub const FORMAT: Format = Format { writes: 7, reads: Versions { oldest: 6, newest: 7 } };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Versions {

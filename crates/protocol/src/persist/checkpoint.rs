@@ -61,11 +61,15 @@ pub enum Row<'a> {
         incarnations: IncarnationMap,
         ledger: Cow<'a, Ledger>,
         kept_at: Option<Position>,
-        witnessed: Witnessed,
     },
     Node {
         group: GroupId,
         node: Node<LeafRow>,
+    },
+    /// This is no field of `Group`, because rows of format 6 must still be read.
+    Witnessed {
+        group: GroupId,
+        witnessed: Witnessed,
     },
 }
 
@@ -82,6 +86,7 @@ impl Checkpoint {
             Row::Roster(_) => b"r".to_vec(),
             Row::Group { group, .. } => group_key(*group),
             Row::Node { group, node } => node_key(*group, &node.key()),
+            Row::Witnessed { group, .. } => witnessed_key(*group),
         };
         self.rows.insert(key, Some(codec::encode(row)));
     }
@@ -126,6 +131,7 @@ impl Checkpoint {
     pub fn remove_group(&mut self, mut nodes: Nodes) {
         let group = nodes.group();
         self.remove(group_key(group));
+        self.remove(witnessed_key(group));
         nodes.iter().for_each(|node| self.remove(node_key(group, &node.key())));
         nodes.take_unsaved(|key, _| self.remove(node_key(group, key)));
     }
@@ -133,6 +139,10 @@ impl Checkpoint {
 
 fn group_key(group: GroupId) -> Vec<u8> {
     [&b"g"[..], &group.0.to_be_bytes()].concat()
+}
+
+fn witnessed_key(group: GroupId) -> Vec<u8> {
+    [&b"w"[..], &group.0.to_be_bytes()].concat()
 }
 
 fn node_key(group: GroupId, (level, low): &NodeKey) -> Vec<u8> {

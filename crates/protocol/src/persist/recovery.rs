@@ -121,13 +121,13 @@ impl Recovery {
                     self.roster = roster.into_owned()
                 }
                 Row::Roster(_) => {}
-                Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at, witnessed } => {
+                Row::Group { group, saved, forgetful, token, incarnations, ledger, kept_at } => {
                     let replica = self.replica(group);
-                    replica.witnessed = witnessed;
                     (replica.token, replica.incarnations, replica.kept_at) = (token, incarnations, kept_at);
                     (replica.saved, replica.forgetful, replica.state.ledger) =
                         (saved, forgetful, ledger.into_owned());
                 }
+                Row::Witnessed { group, witnessed } => self.replica(group).witnessed = witnessed,
                 Row::Node { group, node } => {
                     let mut claim = |id| claims.entry(id).or_insert_with(|| self.pages.adopt(id)).clone();
                     let node = node.map_leaf(|row| Leaf::from_row(row, &mut claim));
