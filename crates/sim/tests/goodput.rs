@@ -35,17 +35,23 @@ fn the_cost_model_limits_what_a_leader_serves() -> Result<(), Violation> {
 
 #[test]
 fn overload_does_not_feed_itself() -> Result<(), Violation> {
-    overload_one_core(Setup::default().seed)
+    overload_one_core(Setup::default().seed, 1.2)
 }
 
-/// This showed bug 84. It still fails, since two seeds pass the limit on hops by under 1% (see journal/replaced-tests.md).
+/// New requests earn a tenth of a retry each. While every retry that got through earned two more, they came to a fifth (bug 84).
+#[test]
+fn retries_in_an_overload_do_not_pay_for_themselves() -> Result<(), Violation> {
+    overload_one_core(78, 1.13)
+}
+
+/// This showed bug 84.
 #[test]
 #[ignore = "takes half an hour"]
 fn overload_does_not_feed_itself_with_any_seed() -> Result<(), Violation> {
-    (0..256).try_for_each(overload_one_core)
+    (0..256).try_for_each(|seed| overload_one_core(seed, 1.2))
 }
 
-fn overload_one_core(seed: u64) -> Result<(), Violation> {
+fn overload_one_core(seed: u64, max_hops: f64) -> Result<(), Violation> {
     /// The core could handle 26,667 requests a second if nothing else cost anything.
     const NEAR_PEAK: u32 = 16_000;
     let (settings, costs) =
@@ -63,7 +69,7 @@ fn overload_one_core(seed: u64) -> Result<(), Violation> {
     let peak = reports.iter().map(|report| report.goodput).fold(0.0, f64::max);
     for report in &reports[1..] {
         assert!(
-            report.goodput >= 0.85 * peak && report.hops <= 1.2 && report.elections == 0,
+            report.goodput >= 0.85 * peak && report.hops <= max_hops && report.elections == 0,
             "seed {seed}: {reports:#?}"
         );
     }

@@ -31,6 +31,11 @@ impl Overload {
         now < self.calm_at && self.calm_at >= self.began + Overload::HICCUP + Overload::CALM
     }
 
+    /// Whether a request has been refused after `time`.
+    pub fn has_refused_since(&self, time: Time) -> bool {
+        self.calm_at > time + Overload::CALM
+    }
+
     pub fn handle_refusal(&mut self, now: Time) {
         if now >= self.calm_at {
             self.began = now;

@@ -250,7 +250,9 @@ impl<T> Router<T> {
             let attempt = self.operations[slot.0].take_attempt(response.id);
             let mut others = self.operations[slot.0].open.iter();
             if served && attempt.is_charged && !others.any(|other| self.connections.is_open(other.peer)) {
-                self.refund(now, slot);
+                // A full queue still takes about half of what it is sent, so its retries would pay for themselves.
+                let is_overloaded = self.overload.has_refused_since(attempt.awaited_since);
+                self.refund(now, slot, if is_overloaded { 1 } else { REFUNDED_RETRIES });
             }
             // A new leader that is asked for the right group sees nothing to correct, and sends no route.
             if let Some(group) = attempt.detour.filter(|_| led) {
@@ -336,17 +338,17 @@ impl<T> Router<T> {
 
     /// Rewards a retry that has succeeded. The reward goes to the retries that wait for the nearest keys, since it is their
     /// range that serves again.
-    fn refund(&mut self, now: Time, served: Slot) {
+    fn refund(&mut self, now: Time, served: Slot, earned: usize) {
         self.retries.remove(served);
         let mut heirs = 0;
-        while heirs < REFUNDED_RETRIES
+        while heirs < earned
             && let Some(slot) = self.retries.nearest(&self.operations[served.0].op)
         {
             self.operations[slot.0].charge = Charge::Paid;
             self.set_appointment(slot, Appointment { at: now, event: None });
             heirs += 1;
         }
-        self.budget.credit_retries(REFUNDED_RETRIES - heirs);
+        self.budget.credit_retries(earned - heirs);
     }
 
     fn check_connections(&mut self, now: Time) {
