@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
-use crate::roster::{Applicant, Change, Description, Room, Roster, Settings, is_roster_group};
+use crate::roster::{Applicant, Change, Description, FIRST_GROUP, Room, Roster, Settings, is_roster_group};
 use crate::{ClusterId, MachineId, Start};
 
 struct History {
@@ -157,6 +157,17 @@ impl History {
         self.roster.apply(Change::Describe(machine, Description { zone, room }));
     }
 
+    /// Returns whether any were under way.
+    fn end_current_moves(&mut self) -> bool {
+        let reports: Vec<_> = (self.roster.groups.iter())
+            .filter_map(|(&group, entry)| Some((group, entry.reseating.as_ref()?.edition)))
+            .map(|(group, edition)| Change::Settled { group, edition })
+            .collect();
+        let is_moving = !reports.is_empty();
+        self.roster.apply_all(reports);
+        is_moving
+    }
+
     fn lose_zone(&mut self, zone: &str) {
         let in_zone = self.roster.machines.iter().filter(|(_, entry)| entry.zone == zone);
         self.lose(&in_zone.map(|(&id, _)| id).collect::<Vec<_>>());
@@ -232,6 +243,62 @@ fn seats_beyond_the_limit_are_given_up_one_at_a_time_while_room_is_short() {
         assert_eq!(seats_after(&[Room::NoSurplus]), 26);
         assert_eq!(seats_after(&[room, Room::NoSurplus]), 25);
         assert_eq!(seats_after(&[room]), 13);
+    }
+}
+
+/// The lone machine is in every group, so at its limit on leaves it would stop the puts of all that still serve.
+#[test]
+fn seats_beyond_the_limit_are_given_up_while_a_group_has_no_majority() {
+    for is_draining in [false, true] {
+        let mut history = lone_survivor(Room::Enough);
+        let roster = &mut history.roster;
+        let mut dead: Vec<_> =
+            roster.members_of(FIRST_GROUP).iter().copied().filter(|&id| id != LONE).collect();
+        if !is_draining {
+            dead.extend((1..=8).map(MachineId).find(|id| !dead.contains(id)));
+        }
+        roster.apply_all(dead.iter().copied().map(Change::Missing));
+        if is_draining {
+            roster.apply(Change::Drain(dead[0]));
+        }
+        let before = seats_by_machine(roster)[&LONE];
+        history.describe(LONE, Room::LittleMemory { percent_used: 95 });
+        assert_eq!(seats_by_machine(&history.roster)[&LONE], before - 1, "draining: {is_draining}");
+    }
+}
+
+/// Each machine has room for some number of equal replicas, and says so by the rules of `describe_machine`.
+#[test]
+fn moves_end_although_they_change_what_room_the_machines_have() {
+    for seed in 0..60 {
+        let mut history = History::new(seed, 4 + seed as u32 % 12);
+        let mut capacities = BTreeMap::new();
+        for step in 0..8 {
+            history.step();
+            let is_at_rest = (0..200).any(|_| {
+                let before = history.roster.machines.clone();
+                for (id, seats) in seats_by_machine(&history.roster) {
+                    let free = *capacities.entry(id).or_insert_with(|| history.rng.usize(5..20)) as f32
+                        - seats as f32;
+                    let Some(was) = history.roster.machines.get(&id).map(|entry| entry.room) else {
+                        continue;
+                    };
+                    let percent_used = (100 * seats / capacities[&id]) as u32;
+                    let room = match free {
+                        _ if free >= if was == Room::Enough { 2.5 } else { 3.0 } => Room::Enough,
+                        _ if free >= if was.takes_replicas() { 1.5 } else { 2.0 } => Room::NoSurplus,
+                        _ if id.0 % 2 == 0 => Room::LittleDisk,
+                        _ => Room::LittleMemory { percent_used },
+                    };
+                    history.describe(id, room);
+                }
+                let is_moving = history.end_current_moves();
+                !is_moving && history.roster.machines == before
+            });
+            assert!(is_at_rest, "seed {seed}, step {step}");
+            let sizes = || history.roster.groups.values().map(|entry| entry.members.len());
+            assert!(sizes().all(|size| size >= 3), "seed {seed}, step {step}");
+        }
     }
 }
 
