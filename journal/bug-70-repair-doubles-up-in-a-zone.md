@@ -54,3 +54,15 @@ One with 200 MiB stayed at 13 and kept 41% free, and every group had three copie
 ## A reading of the first part of the fix
 
 An independent reader had the planner found 1,500 random clusters of four to six zones, and lose the smallest zone, at once or a machine at a time. No zone was left with a majority, and no machine had more than 2.2 times its former seats.
+
+## A reading of the seats beyond the limit
+
+**One fault, now fixed.** A machine gave up such seats only while no machine was being drained or repaired, and there was no outage. An outage, or the drain of one of its dead members, lasts for as long as a group has no majority.
+A lone machine that ran out of memory meanwhile would have stopped the puts of every other group, against B7. It now gives them up at any time but during a recovery, which adds one copy at a time to an outage's.
+The test is `seats_beyond_the_limit_are_given_up_while_a_group_has_no_majority`.
+
+The reader found no planner that never rests. `moves_end_although_they_change_what_room_the_machines_have` lets each machine's room follow its seats, in random histories.
+Thirteen real nodes lost a zone under steady overwrites, with a lone machine whose disk could only just hold everything. In two runs it took all 26 seats, gave back two and five of them, and then kept its number.
+Its disk was never full and no put failed, but the margin is thin: it had 17% free, and counts as full at 12.5%. Under the same load the earlier build stayed at 13 seats and 39%.
+
+The case that showed the bug and the story `small-zones` pass. Five directories of the earlier build were opened after a kill, and all of their 5,500 records were read back.

@@ -50,13 +50,13 @@ pub fn plan(roster: &Roster) -> Vec<Move> {
     // A recovery has to hear from every group as it is.
     if roster.recovery().is_none() {
         vacate(&mut layout, roster);
+        relieve(&mut layout, roster);
         // While machines are coming or going, a move that is made now might only have to be made again.
         let is_steady = repairs == 0
             && !roster.in_outage
             && roster.staying() == roster.machines.len()
             && roster.groups.values().all(|entry| entry.stage == Stage::Open);
         if is_steady {
-            relieve(&mut layout, roster);
             improve(&mut layout, roster);
         }
     }
@@ -126,14 +126,16 @@ fn vacate(layout: &mut Layout<'_>, roster: &Roster) {
 }
 
 /// A machine that fills up is replaced in all its groups, and one that runs out of memory stops their puts. So before that,
-/// it gives up the seats that are beyond its limit, one at a time, even to a zone that has a member already.
+/// it gives up the seats that are beyond its limit, one at a time, even to a zone that has a member already. This does
+/// not wait for an outage or a drain to end, since those last for as long as any group has no majority.
 fn relieve(layout: &mut Layout<'_>, roster: &Roster) {
     for (old, groups) in layout.overdrawn() {
         if roster.groups.values().any(|entry| entry.leaving().contains(&old)) {
             continue;
         }
         let is_whole = |group| !layout.members(group).iter().any(|&member| roster.is_missing(member));
-        let movable = groups.into_iter().filter(|&group| !layout.is_moving(group) && is_whole(group));
+        let is_at_rest = |group| !layout.is_moving(group) && roster.stage_of(group) == Some(Stage::Open);
+        let movable = groups.into_iter().filter(|&group| is_at_rest(group) && is_whole(group));
         let relief = movable
             .filter_map(|group| Some((group, layout.successor(group, Some(old))?)))
             .find(|&(group, new)| layout.has_room(new) && layout.excess_with(new, group) == 0);
