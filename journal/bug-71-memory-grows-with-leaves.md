@@ -103,3 +103,11 @@ The surveyor now keeps the ranges in a `RunMap`, as a machine keeps its copies, 
 In `71-survey-keeps-every-range.py`, a lookup cost one machine 5.7 and 6.0 MB before, and at most 1.06 MB in six runs after. With five times the ranges it cost 31 MB before, and 8.7 MB after.
 The map itself takes under 25 bytes a range, which `a_range_takes_a_few_bytes_and_belongs_to_whoever_reported_it_last` checks. We have not found what takes the rest.
 The script allows 1 MB, so it still fails sometimes, and the survey still has no limit.
+
+## A drain took machines past their limit
+
+A reader of that change drained one of five simulated machines, of which the fullest was at 97 to 101% of its limit. The planner expected all 15 such drains to finish. Thirteen did, and left a machine at 102 to 113%, where its groups refuse puts. Two had not finished after a minute.
+The planner's estimate is for one more replica. It does not add up a whole drain, nor see the records that the remaining groups take over from those that retire.
+
+`rightlink drain` now estimates each machine's memory at the end, as it already did its disk (`census/src/forecast.rs`), and refuses if a machine would pass its limit. It refused all 15. A dead machine's drain is not refused for this.
+The estimate takes all records to need the cluster's average memory for each byte, so it can err either way. `a_drain_takes_no_other_machine_past_its_limit_of_leaves` is one of those drains, and `a_drain_goes_ahead_if_the_others_have_the_memory` guards the other side.

@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use indicatif::HumanBytes;
-use rightlink_census::Census;
+use rightlink_census::{Census, Forecast};
 use rightlink_protocol::MachineId;
-use rightlink_protocol::roster::{REPLICAS, Room, Roster};
+use rightlink_protocol::roster::{REPLICAS, Room};
 
 use crate::output::{count, list};
 
@@ -86,16 +86,19 @@ fn room(census: &Census, leaving: &BTreeSet<MachineId>) -> Option<String> {
             "no machine has room for the replicas on {address}. {remedy}, or add a machine"
         ));
     }
-    let groups = census.tree_groups();
-    // The groups that remain share out the data of those that retire.
-    let retired = groups.iter().filter(|group| after.has_removed_group(group.id));
-    let inherited = retired.map(|group| group.bytes()).sum::<u64>() / (after.groups.len() as u64 - 1).max(1);
-    let held = |roster: &Roster, machine, inherited: u64| -> u64 {
-        let own = groups.iter().filter(|group| roster.members_of(group.id).contains(&machine));
-        own.map(|group| group.bytes() + inherited).sum()
-    };
+    let forecast = Forecast::new(census, &after);
+    // A dead machine's replicas are made again whether or not it is drained.
+    if leaving.iter().any(|&machine| census.is_up(machine))
+        && let Some(short) = forecast.short_of_memory()
+    {
+        return Some(format!(
+            "{} may need more memory for its leaves than it has, and its groups would then refuse puts. Restart it with \
+             a larger --cache-mb, or add a machine",
+            census.address(short)
+        ));
+    }
     census.up().filter(|status| after.machines.contains_key(&status.machine)).find_map(|status| {
-        let gained = held(&after, status.machine, inherited).saturating_sub(held(&census.roster, status.machine, 0));
+        let gained = forecast.bytes_gained(status.machine);
         let (needed, free) = (ROOM_FACTOR * gained, if status.disk_full { 0 } else { status.free_bytes? });
         (status.disk_full || free < needed).then(|| {
             let (address, free, needed) = (census.address(status.machine), HumanBytes(free), HumanBytes(needed));
