@@ -140,7 +140,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [63](bug-63-refusal-after-a-clean-stop.md) | Two sound disks refused after a clean stop | partly fixed |
 | [64](bug-64-refusal-after-a-power-loss.md) | Two sound disks refuse after one loses power while the third is down | no fix is possible |
 | [65](bug-65-memory-passes-its-bound.md) | Memory passed its bound | partly fixed |
-| [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | fixed |
+| [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | partly fixed |
 | [67](bug-67-format-number.md) | A directory of an earlier build was called damaged | fixed |
 | [68](bug-68-stale-survey.md) | A stale survey refused healthy keys for up to a minute | fixed |
 | [69](bug-69-slow-link.md) | Over a slow link a page never arrived, and a large put was never sent | fixed |

@@ -1,6 +1,6 @@
 # Bug 66: every depot's edge could sit in one group
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -56,7 +56,7 @@ A second reader ran clusters of 4 to 30 simulated machines, with and without zon
 With eight unequal depots on four or five machines, balancing had not always come to rest after 25 s: the next 40 s had up to 15 handoffs.
 
 **Quiet depots were still open.** On twelve real nodes, 16 depots that each stored a scan every two seconds were all in one group after 40 s, and two deaths stopped them all. With scans of 2 kB, cold data had taken them to four sets of machines by then.
-The other ranges keep serving, so this keeps the letter of the promise, but it is the harm that the bug describes. [The last section](#quiet-depots) has the fix.
+The other ranges keep serving, so this keeps the letter of the promise, but it is the harm that the bug describes. [The next section](#quiet-depots) has the fix.
 
 A third reader saw two tests of `dispersal.rs` fail without the two repairs, and four without the whole fix. In 24 simulated clusters of 4 to 7 machines it killed a machine, cut its power or cut it off. No request failed, and after 25 s no edge was in one of that machine's groups.
 [Two tests of gathering depend on their seed](replaced-tests.md#edges-are-dispersed-bug-66).
@@ -91,3 +91,24 @@ Keys that name no depot are dispersed by their writes, and not by depots.
 
 **Cost.** A quiet cluster makes a few handoffs of single leaves, during each of which that leaf's requests wait. A leader keeps up to 512 keys, and looks once more at each window's samples; we have not measured that.
 A group's report has two new fields, `trickle` and `is_quiet`, and an offer has a new reason. None is stored, but this build cannot run in one cluster with an earlier one.
+
+## A reading of the dispersal of quiet depots
+
+On twelve real nodes with 3,000 operations a second, two deaths stopped 73 of 200 depots, and the story `one-basket` held.
+The reader also ran ten simulated minutes of ten writes a second on 4, 5 and 7 machines. With three depots, nine depots or five fixed keys, all handoffs were in the first 100 s, and there were at most three.
+A caller that moved to four new depots every minute caused up to 21 handoffs and as many cuts, which is one for about 300 of its writes. No request failed.
+
+## What is still open
+
+With one depot at 300 writes a second and 16 at one every two seconds, on six machines, the worst pair held 16 of the 17 depots at every look from 60 s to 240 s. That is where balancing comes to rest.
+The dispersal of requests leaves the busy depot alone on three machines, and a trickle may not move to machines that have more than a third of the requests.
+
+That keeps the letter of B7, since the one other range serves. It breaks what the operator's guide says, that quiet depots are dispersed, and it is the harm that this bug describes.
+`known_66_*` in `sim/tests/dispersal.rs` demands that a third of the depots outlive any two machines, and is expected to fail.
+
+Two changes were tried, alone and together, and neither is kept:
+
+- **A busy group gives away its quiet depots too.** On twelve machines the worst pair then had 9 depots after 15 s, and not 17, but later up to 12. On six it still had 16.
+- **A trickle may move wherever it adds no clear share of the requests, and their dispersal may not undo that.** On six machines the depots were then moved to and fro, with about twice the handoffs, and the worst pair had 10 to 16.
+
+The two measures, requests and depots, disagree here. A fix probably has to replace them with one.

@@ -218,3 +218,22 @@ fn two_quiet_depots_are_parted_at_their_edges() -> Result<(), Violation> {
     assert_eq!(depots.worst_pair()?.1, 1);
     Ok(())
 }
+
+/// Expected to fail (bug 66). One depot has 300 writes a second, so the dispersal of requests gives it three of the six
+/// machines to itself, and leaves all the others on the other three.
+#[test]
+#[should_panic(expected = "of 17 depots")]
+fn known_66_quiet_depots_are_dispersed_beside_a_very_busy_one() {
+    let mut depots = Depots::with_leaves(6, 17, Settings::default().leaf_records).unwrap();
+    for tick in 0..100 * 100 {
+        (0..3).for_each(|_| depots.insert(0));
+        if tick % 100 % 12 == 6 {
+            let quiet = depots.rng.usize(1..17);
+            depots.insert(quiet);
+        }
+        depots.world.run_for(SECOND / 100).unwrap();
+        depots.world.take_all_ended();
+    }
+    let (pair, stopped) = depots.worst_pair().unwrap();
+    assert!(stopped <= 11, "the loss of {pair:?} would stop {stopped} of 17 depots");
+}
