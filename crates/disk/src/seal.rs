@@ -22,11 +22,15 @@ pub(crate) fn checksum(owner: u64, bytes: &[u8]) -> u64 {
 }
 
 pub(crate) fn seal<T: Serialize>(value: &T) -> Vec<u8> {
+    seal_as(FORMAT.writes, value)
+}
+
+pub(crate) fn seal_as<T: Serialize>(format: u32, value: &T) -> Vec<u8> {
     let mut out = Vec::with_capacity(128);
     out.resize(HEADER_BYTES, 0);
     codec::encode_into(value, &mut out);
     let len = (out.len() - HEADER_BYTES) as u32;
-    out[8..12].copy_from_slice(&FORMAT.writes.to_le_bytes());
+    out[8..12].copy_from_slice(&format.to_le_bytes());
     out[12..16].copy_from_slice(&len.to_le_bytes());
     let sum = checksum(0, &out[8..]);
     out[..8].copy_from_slice(&sum.to_le_bytes());

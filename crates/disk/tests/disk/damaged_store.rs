@@ -304,6 +304,21 @@ fn a_truncated_page_file_costs_the_pages_beyond_its_end() {
     }
 }
 
+/// The header is written once, when the disk is created, so it outlives every upgrade.
+#[test]
+fn an_index_that_was_created_in_format_6_is_not_taken_for_damaged() {
+    let rig = Rig::new();
+    let mut backup = three_checkpoints(&rig);
+    for name in INDEX {
+        let index = backup.0.get_mut(name).unwrap();
+        index[8..12].copy_from_slice(&6u32.to_le_bytes());
+        let sum = xxhash_rust::xxh3::xxh3_64(&index[8..16 + usize::from(index[12])]);
+        index[..8].copy_from_slice(&sum.to_le_bytes());
+    }
+    rig.restore(&backup);
+    assert!(!assert_all_or_nothing(&rig, "format 6"));
+}
+
 #[test]
 fn files_of_another_format_are_refused_and_left_alone() {
     let rig = Rig::new();

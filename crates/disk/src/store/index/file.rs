@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::error::{DiskError, Result};
 use crate::file::{DataFile, SYNC_BYTES};
 use crate::fs::SECTOR_BYTES;
-use crate::seal::{checksum, seal, try_unseal};
+use crate::seal::{checksum, seal_as, try_unseal};
 use crate::space::{Extent, Place, Space};
 use crate::stamp::DiskId;
 use crate::store::INDEX_FILES;
@@ -36,7 +36,7 @@ pub struct IndexFile {
 impl IndexFile {
     pub fn create(context: &Arc<Context>, disk: DiskId) -> Result<IndexFile> {
         let mut file = IndexFile::new(context, disk)?;
-        assert_eq!(file.write(seal(&disk))?, file.header);
+        assert_eq!(file.write(header_of(disk))?, file.header);
         file.sync()?;
         Ok(file)
     }
@@ -53,7 +53,7 @@ impl IndexFile {
         let copies = [DataFile::open(context, first)?, DataFile::open(context, second)?];
         Ok(IndexFile {
             copies,
-            header: place_at(0, &seal(&disk)),
+            header: place_at(0, &header_of(disk)),
             space: Space::default(),
             unsynced_bytes: 0,
             unreadable: RefCell::default(),
@@ -170,6 +170,11 @@ pub fn padded(place: Place) -> Extent {
 fn pad(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes.resize(bytes.len().next_multiple_of(SECTOR_BYTES), 0);
     bytes
+}
+
+/// A start compares the header byte for byte, so it keeps this format whatever a release writes elsewhere.
+fn header_of(disk: DiskId) -> Vec<u8> {
+    seal_as(6, &disk)
 }
 
 fn place_at(offset: u64, bytes: &[u8]) -> Place {
