@@ -30,8 +30,17 @@ A forwarded write carries its party's number, so a flood through a machine does 
 
 `a_party_that_invents_sessions_leaves_room_for_another_that_writes_the_same_keys` and both cases of `tests/known-issues/fixed/48-*` were refused without the reserve. `a_party_has_the_same_number_when_it_connects_again` failed with the old numbers.
 
-The costs are these. A forwarded request has one more field, of up to 11 bytes. Under a flood a group's sessions can take 60 MiB where they took 48, and 96 if its leader keeps changing, since each leader begins with a full reserve.
+The costs are these. A forwarded request has one more field, of up to 11 bytes, and so needs [format 7](bug-67-format-number.md#format-7). Under a flood a group's sessions can take 60 MiB where they took 48, and 96 if its leader keeps changing, since each leader begins with a full reserve.
 One pair of parties in 65,535 has the same number on a machine, and shares as one there.
+
+## A reading of the reserve
+
+An independent reader found that one scanner could still use up the whole reserve. It grew 110 sessions within its depot's allowance, by never settling their writes, until each drew on the reserve for one more. The next review
+counted all 21 MiB of them against the reserve, and another certificate's new client was refused, on a real node. Now a session's whole size counts against its own party's share, but only what the reserve gave
+counts against the other parties. `a_party_with_long_sessions_leaves_room_for_another` fails without that, and the same flood now leaves the other client served.
+
+The rest was by reading only. The reserve decides nothing that a replica applies. A client cannot choose its party: the machine derives it from the certificate's name, and only machines may send a `Message::Query`. Without TLS each source
+address is a party. A handoff brings sessions that no leader of the receiving group admitted, so it can take a group beyond 96 MiB, where the reserve is closed to all.
 
 ## What is left
 

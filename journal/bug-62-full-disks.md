@@ -70,7 +70,8 @@ Heartbeats and appends each gain a flag.
 
 ## What is left
 
-Each has a test that is expected to fail. We did not attempt the remedies that are named in the first and the last two, since each gives up a copy or a vote that protects acknowledged writes.
+Each has a test that is expected to fail. We did not attempt the remedies that are named in the first and the fourth, since each gives up a copy or a vote that protects acknowledged writes.
+One for the last was [written and left out](#an-attempt-for-the-power-cut-which-was-left-out).
 
 - A full follower fetches a snapshot only if that fits in about half of the room that it has left. If it has missed more, it stays full until it is replaced, although the records that it holds
   have been deleted. It would have to discard its replica first.
@@ -112,4 +113,23 @@ The exceptions are a wrong `vouch` and a trusted watermark on an image, which ca
 We did not simply raise the commit index in the follower's log, which would need no new record. After a restart the follower could then apply the entry before a living leader had, and serve a value that the leader would not.
 
 `disk-full-follower-and-a-successor-that-restarts` was the test that was expected to fail, and has the same commands. `disk-full-follower-and-a-write-in-doubt` needed
-[another way](replaced-tests.md#a-write-in-doubt-beside-a-full-follower-bug-62) to leave a write in doubt. The cost is a new log record, written with each append while a member is full, and a new field in a group's row. Format 6 is not released, and keeps its number.
+[another way](replaced-tests.md#a-write-in-doubt-beside-a-full-follower-bug-62) to leave a write in doubt. The cost is a new log record, written with each append while a member is full, and a small row for each replica. It needs [format 7](bug-67-format-number.md#format-7).
+
+## A reading of the fix for a successor that restarts
+
+An independent reader found no stale or uncommitted read.
+
+- Thirteen stories ran under load with five timings each. They wiped, restored or damaged the disk of the leader or of its successor, cut their power in turn, isolated each in turn, and left the successor far behind.
+- In a trial build, every leader synced before it sent, every new leader read and committed early, and most ailing disks were exhausted ones. 250 seeds passed. So did 150 with only the exhausted disks.
+- No script depended on the checkpoint's carrying the knowledge on. `disk-full-follower-and-a-successor-that-restarts-again` does, and fails without that row. It also shows that the old leader, once it leads again, refuses the key and does not return its old value.
+
+The reader did find that the fix, which then added a field to a group's row, made a node panic at its start on a directory of `8e6139de`. See [bug 67](bug-67-format-number.md#format-7).
+
+## An attempt for the power cut, which was left out
+
+A full follower that had the others' word, and no room to catch up, answered a read round with a conditional confirmation. That named the newest log that had been reported to it, and what the reporters had applied. The leader
+counted the confirmation if its own log had all of that, and counted such a follower towards the majority that it must hear in order to serve. The argument was that a confirmation speaks only of the follower's term, which is by then
+as high as any that it can have forgotten.
+
+This changes Rule 9, by which a replica answers or counts towards a majority only once it is proven, and is proven only once its own log is as new as the newest reported. The attempt held the leader's log to that test in place of the follower's.
+We know of no wrong answer that it gives. But the rule is what keeps a restored disk from making a stale read, its argument and its model cover no such exception, and all that we would gain is lookups after three faults at once. So the rule stays, and the code was not kept.

@@ -667,3 +667,11 @@ acknowledged value. So the full follower is now down during the put, and the lea
 `70-small-disk-in-a-small-zone.py` demands of real nodes that a small disk is not filled.
 A second reader accepted this. The new test has the old cluster, loss and numbers, and differs only in that the machine says `NoSurplus`. The old test's machine says `Enough`, and for such a machine its demand and D43 cannot both hold.
 The old test also needed no report from the machine, whereas the protection now rests on one. The planner's tests cannot check that report; `small_zones.rs` does for memory, and the script for disks.
+
+## A write in doubt beside a full follower (bug 62)
+
+`disk-full-follower-and-a-write-in-doubt` demands that a leader which cannot tell whether a put is committed refuses to read its key. It left the put in doubt by restarting the successor, which now remembers, and rightly returns the
+acknowledged value. So the full follower is now down during the put, and the leader does not sync that first. The lookups, scans and expected answers are unchanged.
+
+A second reader found it as strict. With the old setup the lookup now returns the acknowledged value, so the old demand for a refusal was wrong. With the new setup and the check for undecided keys taken out, the lookup returns the old value
+and the script fails, as it did before.
