@@ -269,8 +269,8 @@ impl Proof {
             (RejoinMessage::ReportFor(number, owner, report), Some(inquiry)) if number == inquiry.number => {
                 // The stopped member records no claim. So a disk that may be replacing another must wait for it, or the
                 // holder would be the only one to know of that. An image may be replacing its original.
-                let may_be_other_disk =
-                    inquiry.may_have_forgotten() || inquiry.trust.may_be_image(&inquiry.reports, env);
+                // A disk with its mark replaces none, so this may be how it hears from the holder of its own token.
+                let may_be_other_disk = inquiry.may_have_forgotten() || inquiry.trust.has_only_watermark(env);
                 let may_use = !may_be_other_disk || planted!(RelayedReportServesAnyDisk);
                 if may_use
                     && inquiry.newest.is_none()

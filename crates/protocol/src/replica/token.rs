@@ -16,7 +16,7 @@
 //!    The holder may leave the group in the meantime, so a change of membership voids the token.
 //!
 //! By the third rule, the replica cannot change while the holder has its token. So the holder also keeps the
-//! replica's last report, and gives it to any other member that has to prove its disk.
+//! replica's last report, and gives it to any other member that has to prove its disk. One that may be an image ignores it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -130,12 +130,16 @@ impl Trust {
         }
     }
 
-    /// Whether only a watermark speaks for the disk, and no operator for the watermark. A disk with a token is no better
-    /// until its holder has shown that no image has gone on in the meantime, of which a mark says nothing.
+    /// Whether only a watermark speaks for the disk, and no operator for the watermark.
+    pub fn has_only_watermark(&self, env: &Env) -> bool {
+        self.evidence == Evidence::Watermark && !self.may_excuse_silence(env) && self.granted.is_none()
+    }
+
+    /// Whether the disk may be an image, or may have been replaced by one. A disk with a token may, until its holder has shown
+    /// that no image has gone on in the meantime, of which a mark says nothing.
     pub fn may_be_image(&self, reports: &BTreeMap<MachineId, Report>, env: &Env) -> bool {
-        let has_only_watermark = self.evidence == Evidence::Watermark && !self.may_excuse_silence(env);
         let may_have_missed_image = self.token.is_some_and(|token| token.lacks_witness(reports));
-        (has_only_watermark || may_have_missed_image) && self.granted.is_none()
+        self.has_only_watermark(env) || (may_have_missed_image && self.granted.is_none())
     }
 
     /// Whether nothing speaks for the disk: no mark, no watermark, no token and no operator. A mark says nothing of a copy
