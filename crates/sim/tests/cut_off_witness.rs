@@ -118,30 +118,31 @@ fn a_long_log_of_an_old_term_does_not_hide_an_image() -> Result {
     Ok(())
 }
 
-/// The word would be true of the disk. But the holder would go on giving out the owner's last report, and that would prove
-/// an image of the third machine.
+/// The word would be true of the disk. But the holder would go on giving out the owner's last report, which must not prove
+/// an image of the third machine, and would confirm the token to an image of the owner.
 #[test]
 fn no_word_is_asked_for_while_a_cut_off_holder_speaks_for_the_machine() -> Result {
-    follow_advice_and_restore_the_third(|[_, holder, _]| Fault::Isolate(holder))
+    follow_advice_and_restore_an_image(|[_, holder, _]| Fault::Isolate(holder))
 }
 
 /// The holder hears the owner's new process. But its challenge is lost, so it takes the stopped one for the present start.
 #[test]
 fn no_word_is_asked_for_while_a_holder_that_is_cut_off_one_way_speaks_for_the_machine() -> Result {
-    follow_advice_and_restore_the_third(|[owner, holder, third]| {
+    follow_advice_and_restore_an_image(|[owner, holder, third]| {
         Fault::CutOneWay(vec![Party::Machine(holder)], vec![Party::Machine(owner), Party::Machine(third)])
     })
 }
 
-fn follow_advice_and_restore_the_third(cut_off_holder: fn([MachineId; 3]) -> Fault) -> Result {
-    for cast @ [owner, holder, third] in CASTS {
+fn follow_advice_and_restore_an_image(cut_off_holder: fn([MachineId; 3]) -> Fault) -> Result {
+    let runs = |cast @ [owner, _, third]: [MachineId; 3]| [(cast, third, owner), (cast, owner, third)];
+    for (cast @ [owner, holder, third], restored, witness) in CASTS.into_iter().flat_map(runs) {
         let mut world = cluster()?;
         world.inject(Fault::Crash(third, Crash::Kill))?;
         world.run_for(2 * SECOND)?;
         world.stop(&[owner])?;
         world.inject(Fault::Crash(owner, Crash::PowerCut))?;
         world.inject(cut_off_holder(cast))?;
-        world.inject(Fault::Backup(third))?;
+        world.inject(Fault::Backup(restored))?;
         world.inject(Fault::Restart(third))?;
         world.inject(Fault::Restart(owner))?;
         world.run_for(5 * SECOND)?;
@@ -156,13 +157,13 @@ fn follow_advice_and_restore_the_third(cut_off_holder: fn([MachineId; 3]) -> Fau
         }
         assert!(is_written(&mut world, &[owner, third])?);
 
-        world.inject(Fault::Crash(third, Crash::PowerCut))?;
-        world.inject(Fault::Injure(third, Injury::RestoreWithWatermark))?;
+        world.inject(Fault::Crash(restored, Crash::PowerCut))?;
+        world.inject(Fault::Injure(restored, Injury::RestoreWithWatermark))?;
         world.inject(Fault::Reconnect)?;
-        world.inject(Fault::Isolate(owner))?;
-        world.inject(Fault::Restart(third))?;
+        world.inject(Fault::Isolate(witness))?;
+        world.inject(Fault::Restart(restored))?;
         world.run_for(5 * SECOND)?;
-        read(&mut world, &[holder, third])?;
+        read(&mut world, &[holder, restored])?;
         world.check_history()?;
     }
     Ok(())
