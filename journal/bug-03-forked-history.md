@@ -48,7 +48,7 @@ An honest disk had seemed not to be erased after a drain. The cause was the rig,
 Another reader saw the test of the first ending fail without its rule, and found a gap in it. An ending passed for a group's first if all its earlier ones had been forgotten by then.
 That takes several runs of one recovery, which between them note more endings than the roster keeps. The roster remembers for good which lost groups a run has read, so the ending of a later run is now never the first.
 Without that, `a_later_run_does_not_account_for_a_group_whose_earlier_endings_are_all_forgotten` finds a replica accounted for whose history was not salvaged. This too was shown on the roster alone.
-No format changed. In that case the group's replicas that hold records are now kept for an operator, whatever their history.
+No format changed. In that case the group's replicas that hold records are now kept for an operator, whatever their history. A further reader, who only read this change, found no fault in it.
 
 ## Limits
 

@@ -84,6 +84,15 @@ The same reader showed three runs with one image and a `vouch` that is true of i
 The last two are fixed: a disk that may be an image no longer uses a last report. Both scripts fail without that. The cost is a row of the table of reboots, which D23 promises: a machine that went down
 with no token and has rebooted now needs `vouch` while another member is stopped, however cleanly (`known-64-reboot-beside-a-stopped-member`).
 
+A further reader checked that [the promises conflict](../docs/correctness.md#two-sound-disks-of-three-serve). The first of the two fixed runs does not prove that, since the operator's word there also attests, falsely, that the holder is down. The second does.
+One could keep the row and demand a second word, for the original, whenever a token's owner is vouched for. But `status` could not tell when that word is false and would ask for it in both runs, so whoever followed its advice would still lose the write.
+That was not built.
+
+That reader also played random stops, crashes, reboots and partitions of three machines, with one image or imaged twin, one missing volume and no `vouch`. The old rules forked the history in 5 runs of 1,000, and the present ones in none of 7,500.
+In 1,000 further runs with no harmed disk, every cluster served without an operator once all its machines were back. With one machine left down, 260 refused under the old rules and 289 under the new.
+Nine of those were a fault of the new rule, [since mended](bug-63-refusal-after-a-clean-stop.md#a-holder-that-is-stopped-in-turn). In the other new refusals a machine had rebooted with no usable token and another was stopped cleanly, as in the row that was given up.
+The model in `crates/model` has no twins, and still lets a watermark use a last report, so it says nothing about these rules.
+
 ## Tests that changed
 
 - `rule12-token-does-not-prove-a-copy` ended with the very state in which `rule12-image-uses-the-token` must refuse, and demanded service. It now demands that `status` asks for the word for the original, and service after that word.

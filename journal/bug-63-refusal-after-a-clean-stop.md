@@ -33,6 +33,14 @@ Four cases remain. All end with the third member's return on its own disk, and t
   (`known_63_a_holder_that_is_paused_until_the_owner_has_exited_takes_no_token`, which is expected to fail). The nonce of [bug 5](bug-05-restored-image.md) brought this case, and stays because that bug gave a wrong answer.
 - An abandoned claim fences a sound disk (`known-63-abandoned-claim`). The two that run cannot tell whether the claimant went on to acknowledge writes with the silent third, so they must refuse.
 
+## A holder that is stopped in turn
+
+The rule that keeps a last report from a possible image ([bug 5](bug-05-restored-image.md#an-image-that-only-the-holder-knew-of)) also kept it from an owner whose mark was intact, for as long as that had not heard from its holder.
+So if the holder had been stopped cleanly too, the owner ignored the very report that it was waiting for, and two sound members refused although no machine had rebooted. They had served before.
+
+Now only a disk that has no more than its watermark ignores such a report. This is safe, because the holder could leave its report only with a member that had the same incarnations, and that member fences an original whose image has gone on.
+`rule9-holder-is-stopped-after-the-owner` was refused without the fix, and `rule12-holder-is-stopped-after-an-image-used-the-token` has the image.
+
 ## Attempts that failed
 
 Each of these ended its refusal, and let an old disk be believed in a run that looks the same to the two machines. None was kept.
@@ -71,6 +79,7 @@ A clean stop takes about 50 ms longer, or up to half a second if a voter has jus
 
 A stop can now take seven seconds, where it took three at most. It does so if a token is needed and its holder stays silent, if the machine is cut off from all the other voters of a group, or if its own disk hangs.
 So `local` gives its nodes ten seconds before it kills them, and not five. It is safe to kill one sooner.
+An independent reader found nothing else that waits too briefly: the unit in `deploy/` leaves systemd's default of 90 s, the audit waits for 30 s, and the other tools wait for the exit. Nine local nodes stopped together in 1.2 s, and a lone one in 0.1 s.
 
 ## Tests that changed
 

@@ -25,6 +25,7 @@ None by default. With `--trust-watermark` the operator rules out the image, and 
 ## Cost
 
 `--watermark-dir` alone used to be enough for D22, and no longer is.
+The second row of the table of reboots (D23) was [given up too](bug-05-restored-image.md#an-image-that-only-the-holder-knew-of). `known-64-reboot-beside-a-stopped-member` shows that, and so do the stories `reboots` and `tokens` of `tools/audit`.
 
 ## Second reading
 

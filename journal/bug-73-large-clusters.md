@@ -61,4 +61,7 @@ The log, the store and the identity file take a roster of any such size.
 **Cost.** Only clusters of more than 224 machines keep more than 512 endings. There, a returning replica that has missed four terms of a group with such an old ending is kept for an operator, where it took 32 before. No format changed.
 But every machine trims the endings for itself, so in such a cluster two versions of the program would hold different rosters under one edition.
 
+An independent reader, who only read the change, found no way for a shorter ending or a salvage that is noted in parts to account for a replica wrongly. If a run notes more than 512 groups again, the shortened endings
+do not match the new ones and are added once more. That can push out a group's first ending, so that its replicas are kept for an operator.
+
 **Limits.** The roster still grows with the number of machines and the length of their addresses, which were 34 bytes here, and by up to 15 bytes for each group that was ever lost.

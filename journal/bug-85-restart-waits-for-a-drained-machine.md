@@ -30,3 +30,6 @@ Each machine logs one whole roster for each removal. A drained machine may have 
 An independent reader saw the test with slow disks fail when the roster is sent at once, and looked for other ways in which the news travels. `handle_descent` sent a roster without waiting for the sync.
 It does so between machines whose lineages differ, as when the drained machine has also missed a recovery. In `all_machines_lose_power_as_one_leaves_that_has_missed_a_recovery`, the restarted cluster then waited for that machine.
 Both places that send a roster to a peer now ask `Gossiper::may_send_roster`.
+
+A further reader found, by reading, no third way between peers. The way through a seed, named under the fix, remains, and has no test. It needs a seed that the drained machine's roster does not list.
+To ignore that seed's roster would be no fix, since it may also be the machine's only news of a recovery.

@@ -59,3 +59,6 @@ The line about a holder looks only at the owner's disk. So it can still ask for 
 Another reader forked a history by following the advice beside a holder that heard the owner, and whose own messages were lost. A holder accepts a new process only once that has answered its challenge, so it went on giving out
 the owner's last report. But it did not call the owner silent, so `status` asked for the word. The word is now withheld unless each of the two is known to hear the other.
 `no_word_is_asked_for_while_a_holder_that_is_cut_off_one_way_speaks_for_the_machine` had two leaders in one term without that.
+
+A further reader found that this test, and the one with a holder that is cut off both ways, had come to pass with the rule taken out. They showed harm through an image of the third machine, which [a last report no longer proves](bug-05-restored-image.md#an-image-that-only-the-holder-knew-of).
+The rule is still needed, since the holder would confirm the token to an image of the owner. Both tests now restore that image too, and have two leaders in one term without their halves of the rule.

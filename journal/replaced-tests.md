@@ -595,10 +595,17 @@ A second reader, who only read the change, accepted it. It is looser in just the
 (`rule12-image-uses-the-token`). The script now demands that `status` asks for the word for the owner, gives it, and then demands what it did before. Its first half, which catches `TokenProvesACopy`, is unchanged.
 The old demand is now `known-63-holder-loses-its-disk`, which is expected to fail.
 
+An independent reader accepted this. With the old rule put back, the expected failure was served, `rule12-image-uses-the-token` forked the history, and the new script failed for want of the advice. The planted bug is still caught.
+The new script demands less service than the old, so it is as strict only together with the expected failure.
+
 ## A last report after a reboot (bug 5)
 
 `rule9-token-holder-reports-for-the-stopped` demanded that a stopped member's last report proves a machine that has rebooted. That machine cannot be told from the image in `rule12-last-report-does-not-prove-an-image`.
 The old demand is now `known-64-reboot-beside-a-stopped-member`, which is expected to fail. `rule9-last-report-needs-a-word-after-a-reboot` has the same faults, and demands that `status` asks for a word which works.
+
+The same reader accepted this on the same evidence, with one gap. The old script was the only one to demand that a last report is ever used, and the rule had in fact stopped one sound use of it.
+`rule9-holder-is-stopped-after-the-owner` now demands that. The change also removed `rule12-image-uses-a-last-report`, which needs an image to be proven by such a report, and so can no longer reach its fault.
+
 ## The holder that is paused during a stop (bug 63)
 
 `known_63_a_holder_that_is_paused_until_the_owner_has_exited_takes_no_token` let the owner exit after two seconds of a pause of three. A stop now waits for six, so that pause is served, and is an ordinary test with the same assertion:
@@ -675,3 +682,13 @@ acknowledged value. So the full follower is now down during the put, and the lea
 
 A second reader found it as strict. With the old setup the lookup now returns the acknowledged value, so the old demand for a refusal was wrong. With the new setup and the check for undecided keys taken out, the lookup returns the old value
 and the script fails, as it did before.
+The simulator's `stop` uses that constant too.
+
+An independent reader accepted this. The old run and its assertion are kept, and only the owner's exit has moved, as it has in the server. The ordinary test fails if the constant is two seconds again.
+
+## Two tests of a cut-off holder, and a story of the audit (bugs 87 and 64)
+
+The two tests in `cut_off_witness.rs` of a holder that "speaks for the machine" restored an image of the third machine. They now do that, and then the same with an image of the owner. No demand was dropped.
+
+The step `last_report` of the story `reboots` still demands service, and so reports D23 as broken. After that refusal it looked for a `vouch --roster-only`, which is the remedy for another bug.
+It now demands that `status` gives a word for the rebooted machine, and service after it. Nobody else has checked these two changes yet.
