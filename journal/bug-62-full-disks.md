@@ -120,7 +120,7 @@ We did not simply raise the commit index in the follower's log, which would need
 An independent reader found no stale or uncommitted read.
 
 - Thirteen stories ran under load with five timings each. They wiped, restored or damaged the disk of the leader or of its successor, cut their power in turn, isolated each in turn, and left the successor far behind.
-- In a trial build, every leader synced before it sent, every new leader read and committed early, and most ailing disks were exhausted ones. 250 seeds passed. So did 150 with only the exhausted disks.
+- In a trial build, every leader synced before it sent, every new leader read and committed early, and most ailing disks were exhausted ones. 250 seeds passed. So did 150 with only the exhausted disks. When followers wrongly took every entry for synced, one seed in 100 found replicas that differed, so the seeds can see such a fault, though seldom.
 - No script depended on the checkpoint's carrying the knowledge on. `disk-full-follower-and-a-successor-that-restarts-again` does, and fails without that row. It also shows that the old leader, once it leads again, refuses the key and does not return its old value.
 
 The reader did find that the fix, which then added a field to a group's row, made a node panic at its start on a directory of `8e6139de`. See [bug 67](bug-67-format-number.md#format-7).

@@ -34,8 +34,7 @@ An independent reader checked that nothing is written before the format is known
 The fixes of bugs 48 and 62 added a field to a forwarded query, a log record, and a field to a group's row, and at first kept the number 6. A node then panicked at its start on a directory of `8e6139de`, and the two builds would have
 misread each other's queries. The row is now as it was, with a new kind of row beside it (`a_groups_row_of_format_6_is_read`). The program writes format 7, and reads 6 and 7.
 
-That was the first time that one build read two formats, and it showed a fault of the disk. A start compared the index's header with one sealed in the format that it writes. So it took every store of format 6 for damaged, and set it aside, on all
-three machines. The header now keeps one format for good (`an_index_that_was_created_in_format_6_is_not_taken_for_damaged`). Both tests failed without their fixes.
+That test failed without the fix. This was the first time that one build read two formats, and it showed [bug 96](bug-96-upgrade-looks-like-damage.md).
 
 Three real nodes of `8e6139de` were killed, or stopped cleanly, and then started with this build. They returned every record and took a put. The old build then refused a directory with a true message, and changed nothing.
 

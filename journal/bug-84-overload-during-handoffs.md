@@ -26,10 +26,10 @@ It also declines edges that others would gather on it. Edges are still spread, d
 ## Test
 
 `edges_are_not_gathered_from_leaders_that_cannot_keep_up`, in `crates/sim/tests/goodput.rs`, slows the leaders of a flood down, and demands that they keep 85% of their throughput for 40 s.
-Without the fix they keep about 65%. The queues in that test are full, and no test has one that is only long. `overload_does_not_feed_itself` is as it was before the window went. It now passes with each of 64 seeds, and the worst serves 89%. Its other limit, of 1.2 hops, has little room:
-the retries of the first second of an overload bring it to between 1.12 and 1.20.
+Without the fix they keep about 65%. The queues in that test are full, and no test has one that is only long. `overload_does_not_feed_itself` is as it was before the window went. It now passes with each of 64 seeds, and the worst serves 89%. Its other limit, of 1.2 hops, had little room:
+the retries of the first second of an overload brought it to between 1.12 and 1.20.
 
-Of 256 seeds, [two pass that limit](replaced-tests.md#a-reading-of-the-checks-of-bugs-84-91-and-92-and-of-the-tests-of-gathering), with 1.201 and 1.207 hops, and none serves under 88%.
+Of 256 seeds, [two passed that limit](replaced-tests.md#a-reading-of-the-checks-of-bugs-84-91-and-92-and-of-the-tests-of-gathering), with 1.201 and 1.207 hops, until [the retry budget was changed](#where-the-extra-hops-come-from).
 `overload_does_not_feed_itself_with_any_seed` runs them all. It is ignored, since it takes half an hour.
 
 ## Cost
@@ -45,7 +45,7 @@ And requests that wait in sockets are no backlog to the machine. Either can only
 
 They are the clients' retries after `OVERLOADED`, and have nothing to do with gathering. We counted every request and answer in the first overload, which offers 8,000 operations in each quarter of a second.
 
-| Seed | Extra hops | Forwards among them | Most requests sent in a quarter of a second | Hops | Hops with the change below |
+| Seed | Extra hops | Forwards among them | Most requests sent in a quarter of a second | Hops | Hops if such retries earn nothing |
 |---|---|---|---|---|---|
 | 78 | 19,166 | 0 | 15,198 | 1.207 | 1.039 |
 | 118 | 18,254 | 952 | 13,980 | 1.201 | 1.051 |
@@ -54,8 +54,11 @@ They are the clients' retries after `OVERLOADED`, and have nothing to do with ga
 For its first second a client takes an overload for a hiccup, and tries each refused request up to three times. The retry budget should hold that to a tenth of the new requests, but each retry that succeeds earns two more.
 A full queue still takes about half of what it is sent, so the retries pay for themselves, although each success only displaces a new request. They grow until the second is over, and then stop.
 
-No promise is broken. None bounds the hops, and D27 holds: the cluster serves near its peak throughout, and refuses the rest. The budget behaves as [the protocol](../docs/protocol.md#the-retry-budget) describes it.
-But the sweep's demand is not met, and for that second the machines get up to 1.9 times the requests that are offered.
+No promise is broken. None bounds the hops, and D27 holds: the cluster serves near its peak throughout, and refuses the rest. But the sweep's demand was not met, and for that second the machines got up to 1.9 times the requests that were offered.
 
-A fix would be to earn no tokens by a retry of an operation that was refused as overload (the call of `refund` in `Router::handle_response`). We tried that on these three seeds only, with the results in the last column, and they served no less
-in that overload. It is not committed. It may slow the recovery from a real hiccup, and we ran no other test with it.
+A retry now earns one token, and not two, if any request was refused as overload while it was under way. All 256 seeds then pass, with 1.07 to 1.10 hops, and none serves under 92% of its peak.
+`retries_in_an_overload_do_not_pay_for_themselves` fails without that, with 1.207 hops. The cost is that a backlog of retries is worked off more slowly while refusals continue.
+The Python client's budget is unchanged, since it never holds more than ten tokens.
+
+The table's last column is from an earlier trial, in which a retry of a refused operation earned nothing. We also tried giving such a retry one token whether or not refusals continued. That
+halved the goodput in `a_machine_whose_queue_is_full_is_kept_busy_and_spared_most_of_the_refusing`, so it was dropped.

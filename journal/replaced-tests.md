@@ -645,8 +645,8 @@ one that calls a burst an overload, or one that refuses at a third of its limit.
 `Probe::demand_split` is unchanged, and so accepts no refusal. It could fail a sound store in the same way, and it did fail four of the plans with 20 copies. Without a fault it passed 104 outages with long keys, leaves of two records,
 the small limit and syncs of 8 ms. We left it as strict as it is.
 
-**Removing the sweep of bug 84 was weaker, because the sweep still fails.** All 256 seeds serve at least 88% of their peak, where 85% is demanded, and none has an election. So the bug's own harm is gone.
-But seeds 78 and 118 take 1.207 and 1.201 hops in the first overload, and the limit is 1.2. The other seeds take 1.10 to 1.20 there, and no later overload takes more than 1.005. We did not change the limit, and did not try to lower the hops. [They are retries](bug-84-overload-during-handoffs.md#where-the-extra-hops-come-from).
+**Removing the sweep of bug 84 was weaker, because the sweep still failed.** All 256 seeds serve at least 88% of their peak, where 85% is demanded, and none has an election. So the bug's own harm is gone.
+But seeds 78 and 118 take 1.207 and 1.201 hops in the first overload, and the limit is 1.2. The other seeds take 1.10 to 1.20 there, and no later overload takes more than 1.005. We did not change the limit. The client has been fixed since, and the whole sweep passes. [They are retries](bug-84-overload-during-handoffs.md#where-the-extra-hops-come-from).
 The sweep is back as `overload_does_not_feed_itself_with_any_seed`, with its old demands. It takes 7 s for each seed, so it is ignored.
 
 **The two tests of gathering fail other seeds because they count the wrong things, and we found no fault of the store there.** Of seeds 1 to 24, the test of a flood failed twelve, and the test of moving on three. No request failed in any of those runs.

@@ -1,0 +1,26 @@
+# Bug 96: a build with a new format took every older store for damaged
+
+Status: fixed
+
+## How it showed
+
+When the format [was raised to 7](bug-67-format-number.md#format-7), a node that started on a directory of format 6 logged `data_lost`, moved its store to `damaged/`, and marked the directory as format 7.
+Every machine of an upgraded cluster did so. All keys were then refused, and the `vouch --accept-loss` that `status` advised salvaged nothing. The files stayed in `damaged/`.
+The change's author and an independent checker of the promises each found it on real nodes. Only `8d6baa5e` and the commits around it show it, but the fault was older, and would have struck the first upgrade of a running cluster.
+
+## Cause
+
+The index's header is written once, when the disk is created. A start compared it, byte for byte, with one that it had sealed in the format that it writes. No build had read two formats before.
+
+## Fix
+
+The header keeps one format for good, whatever a release writes elsewhere.
+
+## Test
+
+`an_index_that_was_created_in_format_6_is_not_taken_for_damaged`, in `crates/disk/tests/disk/damaged_store.rs`, fails without the fix.
+Three real nodes of the older build were killed, or stopped cleanly, and returned every record under the new one.
+
+## Cost
+
+None.
