@@ -27,6 +27,12 @@ pub fn admits(own: usize, total: usize, budget: usize) -> bool {
 #[derive(Clone, Debug, Default)]
 pub struct HeldBytes(Arc<AtomicUsize>);
 
+impl HeldBytes {
+    pub fn get(&self) -> usize {
+        self.0.load(Relaxed)
+    }
+}
+
 /// Keeps a query's value counted, for its leader and for the whole machine, until it is dropped.
 #[derive(Debug)]
 pub struct Charge {
@@ -52,7 +58,7 @@ impl Claim {
         if bytes <= PETTY_VALUE_BYTES || matches!(self, Claim::Granted(_)) {
             return;
         }
-        *self = if admits(leader.0.load(Relaxed), machine.0.load(Relaxed), VALUE_BUDGET_BYTES) {
+        *self = if admits(leader.get(), machine.get(), VALUE_BUDGET_BYTES) {
             let accounts = [leader.clone(), machine.clone()];
             accounts.iter().for_each(|account| _ = account.0.fetch_add(bytes, Relaxed));
             Claim::Granted(Box::new(Charge { accounts, bytes }))

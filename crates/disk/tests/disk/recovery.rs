@@ -1,5 +1,6 @@
 //! Faults that come and go, and damage that can be repaired, on a [`MemoryFs`]. None may cost any data.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -79,6 +80,78 @@ fn a_short_read_is_not_taken_for_the_end_of_a_file() {
             fs.restart();
             assert_intact(&rig);
         }
+    }
+}
+
+/// Rows of the sizes at which a block ends and at which a sweep reads a value twice, and a few others.
+fn rows_of_awkward_sizes(nth: u64) -> Vec<(Vec<u8>, Option<Vec<u8>>)> {
+    const LENGTHS: [usize; 8] =
+        [0, 100, (64 << 10) - 20, 64 << 10, 256 << 10, (256 << 10) + 1, 300_000, 300_000];
+    let mut luck = fastrand::Rng::with_seed(nth);
+    let mut change = |_| {
+        let len = luck.choice(LENGTHS).filter(|_| luck.u8(..5) > 0);
+        (vec![luck.u8(..6)], len.map(|len| noise(luck.u64(..), len).to_vec()))
+    };
+    (0..3).map(&mut change).collect::<BTreeMap<_, _>>().into_iter().collect()
+}
+
+fn store_awkward_rows(open: &Open, rounds: u64) -> Vec<(Vec<u8>, Vec<u8>)> {
+    for nth in 1..=rounds {
+        open.store(covering(nth, StoreWrite { rows: rows_of_awkward_sizes(nth), ..StoreWrite::default() }));
+    }
+    let newest: BTreeMap<_, _> = (1..=rounds).flat_map(rows_of_awkward_sizes).collect();
+    newest.into_iter().filter_map(|(name, row)| Some((name, row?))).collect()
+}
+
+/// Makes the reads of the index that `is_struck` picks by their number fail, or come short.
+fn strike_index_reads(
+    fs: &MemoryFs,
+    kind: io::ErrorKind,
+    is_struck: impl Fn(usize) -> bool + Send + Sync + 'static,
+) {
+    let seen = AtomicUsize::new(0);
+    fs.set_hook(move |call, path| {
+        let is_of_index = call == Call::Read && INDEX.iter().any(|name| path.ends_with(name));
+        if is_of_index && is_struck(seen.fetch_add(1, SeqCst)) { Err(kind.into()) } else { Ok(()) }
+    });
+}
+
+/// While a sweep has let go of a large value, its entry looks like a removal.
+#[test]
+fn a_start_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
+    let fs = MemoryFs::new(256 * MIB, 0);
+    let rig = Rig::on(&fs);
+    let expected = store_awkward_rows(&rig.open().0, 6);
+    for kind in [io::ErrorKind::Other, io::ErrorKind::UnexpectedEof] {
+        let mut failures = 0;
+        for first in (0..50).step_by(2) {
+            for count in [2, 8] {
+                strike_index_reads(&fs, kind, move |nth| (first..first + count).contains(&nth));
+                match rig.try_open() {
+                    Ok((_, recovered)) => {
+                        assert!(!recovered.damaged && recovered.rows == expected, "at {first}")
+                    }
+                    Err(_) => failures += 1,
+                }
+                fs.restart();
+            }
+        }
+        assert!((10..50).contains(&failures), "{failures} starts failed");
+    }
+}
+
+#[test]
+fn a_merge_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
+    for period in [23, 37, 61, 97] {
+        let fs = MemoryFs::new(256 * MIB, 0);
+        let rig = Rig::on(&fs);
+        let (open, _) = rig.open();
+        strike_index_reads(&fs, io::ErrorKind::Other, move |nth| nth % period < 8);
+        let expected = store_awkward_rows(&open, 24);
+        drop(open);
+        fs.restart();
+        let (_, recovered) = rig.open();
+        assert!(!recovered.damaged && recovered.rows == expected, "with a fault every {period} reads");
     }
 }
 

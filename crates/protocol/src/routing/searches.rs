@@ -183,6 +183,11 @@ impl Searches {
         }
     }
 
+    #[cfg(test)]
+    pub fn value_bytes(&self) -> usize {
+        self.crowds.value_bytes()
+    }
+
     pub fn take_finished(&mut self) -> Vec<Finished> {
         std::mem::take(&mut self.finished)
     }

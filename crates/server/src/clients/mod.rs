@@ -183,6 +183,7 @@ mod tests {
     use rightlink_wire::{MAX_CLIENT_FRAME, Op, Outcome, frame};
 
     use super::*;
+    use crate::door::{Party, Quota};
     use crate::stream::Stream;
 
     const REQUESTS: u64 = 500;
@@ -214,10 +215,19 @@ mod tests {
         }
     }
 
+    fn large_puts_and_a_lookup(puts: usize) -> Vec<u8> {
+        let write = rightlink_wire::Write::Put { key: "key".into(), value: vec![7; 64 << 10].into() };
+        let puts = std::iter::repeat_n(Op::Write { id: None, write }, puts);
+        let mut bytes = Vec::new();
+        for (id, op) in (1..).zip(puts.chain([Op::Get { key: Bytes::new() }])) {
+            Request { id, group: None, any_replica: false, time_left: None, op }.encode_frame(&mut bytes);
+        }
+        bytes
+    }
+
     /// Sends 48 MiB of puts, and a lookup on each connection, to a driver that serves none. Returns the bytes in its queue.
     fn flood_with_large_values(io_threads: IoThreads) -> usize {
         const PUTS: usize = 24;
-        const VALUE: &[u8] = &[7; 64 << 10];
         let mut driver = EventLoop::new().unwrap();
         let mut clients = Clients::new(io_threads, &driver, &Readings::default()).unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -227,16 +237,7 @@ mod tests {
             accepted.set_nonblocking(true).unwrap();
             let stream = Stream::new(mio::net::TcpStream::from_std(accepted));
             entrance.post(Arrival { stream, future_cluster: None, wants_progress: false });
-            thread::spawn(move || {
-                let write = rightlink_wire::Write::Put { key: "key".into(), value: VALUE.into() };
-                let puts = std::iter::repeat_n(Op::Write { id: None, write }, PUTS);
-                let mut bytes = Vec::new();
-                for (id, op) in (1..).zip(puts.chain([Op::Get { key: Bytes::new() }])) {
-                    Request { id, group: None, any_replica: false, time_left: None, op }
-                        .encode_frame(&mut bytes);
-                }
-                socket.write_all(&bytes).map(|()| socket).unwrap()
-            })
+            thread::spawn(move || socket.write_all(&large_puts_and_a_lookup(PUTS)).map(|()| socket).unwrap())
         };
         let senders: Vec<_> = clients.entrances().into_iter().cycle().take(32).map(flood).collect();
 
@@ -262,6 +263,42 @@ mod tests {
             let mib = flood_with_large_values(io_threads) >> 20;
             assert!((8..=26).contains(&mib), "{mib} MiB wait");
         }
+    }
+
+    /// Each of the hog's connections has only four requests in flight.
+    #[test]
+    fn a_party_with_many_modest_connections_leaves_room_in_the_queue_for_another() {
+        const HOG_CONNECTIONS: usize = 150;
+        let mut driver = EventLoop::new().unwrap();
+        let mut clients = Clients::new(IoThreads::WhenBusy(0), &driver, &Readings::default()).unwrap();
+        let (entrance, mut quota) = (clients.entrances().remove(0), Quota::of_this_process());
+        let (listener, mut queue) = (TcpListener::bind("127.0.0.1:0").unwrap(), VecDeque::new());
+        // Returns the socket, and how many of its four puts were queued. The lookup behind them shows that all were read.
+        let mut put_as = |name: &str| {
+            let mut socket = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let (accepted, _) = listener.accept().unwrap();
+            accepted.set_nonblocking(true).unwrap();
+            let mut stream = Stream::new(mio::net::TcpStream::from_std(accepted));
+            stream.charge_to(quota.share_for(Party::Named(name.into()), 0).unwrap());
+            entrance.post(Arrival { stream, future_cluster: None, wants_progress: false });
+            let sender =
+                thread::spawn(move || socket.write_all(&large_puts_and_a_lookup(4)).map(|()| socket));
+            let (before, deadline) = (queue.len(), Instant::now() + PATIENCE);
+            while !queue
+                .range(before..)
+                .any(|(_, request): &(_, Request)| matches!(request.op, Op::Get { .. }))
+            {
+                assert!(Instant::now() < deadline, "a lookup was refused");
+                let mut loops: Vec<_> = clients.event_loops().chain([&mut driver]).collect();
+                EventLoop::sleep_on_all(&mut loops, Some(Duration::from_millis(1)));
+                clients.receive(&mut queue);
+                clients.flush();
+            }
+            (sender.join().unwrap().unwrap(), queue.len() - before - 1)
+        };
+        let hog: Vec<_> = (0..HOG_CONNECTIONS).map(|_| put_as("hog")).collect();
+        assert_eq!(hog[HOG_CONNECTIONS - 1].1, 0, "the hog has not filled the queue");
+        assert_eq!(put_as("other").1, 4);
     }
 
     #[test]

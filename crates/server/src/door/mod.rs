@@ -30,6 +30,8 @@ use crate::stream::{Input, Stream};
 use crate::web;
 use handshakes::{Handshake, Handshakes, Progress};
 use lobby::Lobby;
+#[cfg(test)]
+pub use quota::Quota;
 pub use quota::{Charge, OVER_ALLOWANCE, Party, Share};
 use reception::{Reception, refuse_within};
 pub use reception::{Rooms, refuse};

@@ -115,6 +115,21 @@ fn writes_that_are_stamped_in_the_future_leave_searches_for_another_party() {
 }
 
 #[test]
+fn large_writes_that_are_stamped_in_the_future_leave_memory_for_another_party() {
+    static VALUE: [u8; 64 << 10] = [7; 64 << 10];
+    let large = |id| Op::Write { id, write: Write::Put { key: "key".into(), value: VALUE[..].into() } };
+    let mut trio = Trio::new();
+    let [_, follower, _] = trio.roles();
+    trio.write(follower, "value");
+    let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(1 << 40), settled_below: 1 });
+    for _ in 0..1000 {
+        trio.submit(follower, large(id));
+    }
+    let others: Vec<_> = (0..4).map(|_| trio.submit_as(OTHER_PARTY, follower, large(None))).collect();
+    others.into_iter().for_each(|other| assert_eq!(trio.wait(other), Outcome::Written));
+}
+
+#[test]
 fn a_leader_refuses_invented_sessions_and_serves_another_depot() {
     let mut trio = Trio::new();
     let [leader, ..] = trio.roles();

@@ -164,6 +164,78 @@ fn a_new_leader_holds_few_large_writes_until_it_has_committed_an_entry() {
     assert_eq!(fill(&mut trio, leader, 0, 20), 20, "the memory is free again");
 }
 
+/// The values of the writes that a machine's searches and its leaders hold.
+fn held_bytes(trio: &Trio, id: MachineId) -> [usize; 2] {
+    [trio.machine(id).searches.value_bytes(), trio.machine(id).env.held_by_leaders.get()]
+}
+
+/// Puts that give way to a record wait beside the proposals, so together they fill the budget before either queue is full.
+#[test]
+fn a_leader_whose_budget_is_full_refuses_large_writes_and_they_change_nothing() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, ..] = trio.roles();
+    let if_absent = |number| {
+        let Op::Write { id, .. } = numbered_put(number, b"") else { unreachable!() };
+        Op::Write { id, write: Write::PutIfAbsent { key: "same".into(), value: VALUE[..].into() } }
+    };
+    let mut taken: Vec<_> = (1..=7 * 16).map(|n| trio.submit(leader, if_absent(n))).collect();
+    taken.extend((1001..=1000 + 7 * 16).map(|n| trio.submit(leader, numbered_put(n, &VALUE))));
+    let refused = trio.submit(leader, numbered_put(2000, &VALUE));
+    taken.push(trio.submit(leader, numbered_put(2001, b"small")));
+    let refusal = trio.wait(refused);
+    assert!(
+        matches!(&refusal, Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded),
+        "{refusal:?}"
+    );
+    taken
+        .into_iter()
+        .for_each(|request| assert!(matches!(trio.wait(request), Outcome::Written | Outcome::Kept)));
+
+    trio.run_ms(200);
+    assert_eq!(held_bytes(&trio, leader), [0, 0]);
+    assert_eq!(trio.call(leader, Op::Get { key: "2000".into() }), Outcome::Value(None));
+    assert_eq!(trio.call(leader, numbered_put(2000, &VALUE)), Outcome::Written);
+}
+
+#[test]
+fn the_budgets_are_free_again_after_a_leader_was_cut_off_with_large_writes() {
+    let mut trio = Trio::with(Settings::default());
+    let machines @ [leader, forwarder, _] = trio.roles();
+    assert_eq!(fill(&mut trio, forwarder, 0, 1), 1);
+    trio.hold(move |packet| packet.from == leader);
+    let via = |n| if n % 2 == 0 { leader } else { forwarder };
+    let requests: Vec<_> = (1..=40 * 16).map(|n| (n, trio.submit(via(n), numbered_put(n, &VALUE)))).collect();
+    trio.run_ms(2);
+    assert!(held_bytes(&trio, leader)[1] >= 8 * MIB && held_bytes(&trio, forwarder)[0] >= 8 * MIB);
+    let outcomes: Vec<_> = requests.into_iter().map(|(n, request)| (n, trio.wait(request))).collect();
+    machines.into_iter().for_each(|id| assert_eq!(held_bytes(&trio, id), [0, 0]));
+
+    trio.hold(|_| false);
+    trio.run_ms(1000);
+    for (n, outcome) in outcomes {
+        let is_stored =
+            trio.call(forwarder, Op::Get { key: format!("{n:04}").into() }) != Outcome::Value(None);
+        match outcome {
+            Outcome::Failed(failure) => assert!(!is_stored || failure.kind == FailureKind::Unknown),
+            _ => assert!(is_stored),
+        }
+    }
+}
+
+/// No later write comes whose rejection would tell the leader of the gap.
+#[test]
+fn a_follower_that_has_dropped_appends_soon_catches_up_with_a_quiet_leader() {
+    let mut trio = Trio::with(Settings::default());
+    let [leader, slow, _] = trio.roles();
+    trio.disk(slow).is_stalled = true;
+    assert_eq!(fill(&mut trio, leader, 0, 15), 15);
+    let began = trio.now(leader);
+    trio.disk(slow).is_stalled = false;
+    trio.run_until(|trio| trio.last_logged(slow) == trio.last_logged(leader));
+    let took = trio.now(leader) - began;
+    assert!(took.as_millis() < 50, "it took {took:?}");
+}
+
 #[test]
 fn a_leader_lets_go_of_a_forwarded_value_as_it_refuses_it() {
     let mut trio = Trio::with(Settings::default());
