@@ -20,7 +20,18 @@ const PETTY_VALUE_BYTES: usize = 256;
 /// Whether a group that holds `own` bytes may have another value, in a place that holds `total`. Groups that serve nobody
 /// can fill the budget, but cannot keep writes from the others by that (Rule 5).
 pub fn admits(own: usize, total: usize, budget: usize) -> bool {
-    own / HELD_PER_FREE < budget.saturating_sub(total) || (own < budget / MODEST_PARTS && total < 2 * budget)
+    own / HELD_PER_FREE < budget.saturating_sub(total) || admits_as_modest(own, total, budget)
+}
+
+/// Whether a holder of `own` bytes asks for so little that it may have a value beyond the budget.
+pub fn admits_as_modest(own: usize, total: usize, budget: usize) -> bool {
+    own < budget / MODEST_PARTS && total < 2 * budget
+}
+
+/// The most that one party or one group may hold. Either can ask for little many times over, on many connections, for many
+/// groups or for many parties, and must still leave some of the doubled budget to the others.
+pub const fn largest_share(budget: usize) -> usize {
+    2 * budget / (HELD_PER_FREE + 1) * HELD_PER_FREE
 }
 
 /// The size of the values that some queries hold. Its clones share the count.

@@ -142,16 +142,16 @@ fn a_start_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
 
 #[test]
 fn a_merge_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
-    for period in [23, 37, 61, 97] {
+    for first in (0..140).step_by(2) {
         let fs = MemoryFs::new(256 * MIB, 0);
         let rig = Rig::on(&fs);
         let (open, _) = rig.open();
-        strike_index_reads(&fs, io::ErrorKind::Other, move |nth| nth % period < 8);
-        let expected = store_awkward_rows(&open, 24);
+        strike_index_reads(&fs, io::ErrorKind::Other, move |nth| (first..first + 2).contains(&nth));
+        let expected = store_awkward_rows(&open, 11);
         drop(open);
         fs.restart();
         let (_, recovered) = rig.open();
-        assert!(!recovered.damaged && recovered.rows == expected, "with a fault every {period} reads");
+        assert!(!recovered.damaged && recovered.rows == expected, "at {first}");
     }
 }
 

@@ -119,13 +119,21 @@ impl Searches {
     }
 
     /// A write stays in its search while its leader says that its disk is behind, so a swamped disk fills searches too.
+    /// So do writes that are stamped in the future, and their party must not keep a group from the others by that.
     fn has_memory_for(&self, newcomer: &Search, guide: &mut Guide<'_>) -> bool {
         if newcomer.value_bytes() <= PETTY_VALUE_BYTES {
             return true;
         }
         let budget = if guide.env.cache.is_squeezed() { VALUE_BYTES_WHEN_SHORT } else { VALUE_BUDGET_BYTES };
         let group = newcomer.first_group(guide);
-        value_budget::admits(self.crowds.value_bytes_of(group), self.crowds.value_bytes(), budget)
+        let Owner::Client(client, _) = newcomer.owner else { return true };
+        let party = self.crowds_of.get(&client.party());
+        let (of_group, total) = (self.crowds.value_bytes_of(group), self.crowds.value_bytes());
+        let of_party = party.map_or(0, Crowds::value_bytes);
+        let of_both = party.map_or(0, |party| party.value_bytes_of(group));
+        of_group.max(of_party) < value_budget::largest_share(budget)
+            && (value_budget::admits(of_group, total, budget)
+                || value_budget::admits_as_modest(of_both, total, budget))
     }
 
     /// Returns whether there is a place for a client's search. If its party has none left, the party's searches for one

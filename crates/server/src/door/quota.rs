@@ -135,6 +135,11 @@ impl Share {
         self.account.number
     }
 
+    /// All the memory that the party is charged for.
+    pub fn party_bytes(&self) -> usize {
+        self.account.buffered_bytes.load(Relaxed)
+    }
+
     /// Returns a charge of nothing yet.
     pub fn open_charge(&self) -> Charge {
         Charge { account: self.account.clone(), bytes: 0 }

@@ -5,7 +5,6 @@ use rightlink_tree::{GroupId, Key, Level};
 use rightlink_wire::{FailureKind, Op, Outcome, SessionId, Stamp, Write, WriteId};
 
 use super::trio::{GROUP, Trio, found, put};
-use crate::MachineId;
 use crate::admin::{AdminRequest, Move};
 use crate::consensus::{Entry, Kind, Payload};
 use crate::message::Message;
@@ -13,6 +12,7 @@ use crate::replica::ReplicaMessage;
 use crate::roster::Room;
 use crate::roster::Settings;
 use crate::state::{Leaf, Node};
+use crate::{ClientId, MachineId};
 
 const MIB: usize = 1 << 20;
 /// The cache of these machines, and the 256 MiB beside it.
@@ -293,6 +293,10 @@ fn a_machine_at_its_bound_forwards_large_writes_to_one_group_while_another_takes
     let healthy: Vec<_> = (0..8).map(|_| trio.submit(forwarder, large("a"))).collect();
     healthy.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
     assert!(!trio.is_answered(stuck[0]) && trio.is_answered(stuck[8 * 16]));
+
+    // Each of these parties asks for little.
+    (0..40 * 16).for_each(|n| _ = trio.submit_as(ClientId(2 + n), forwarder, large("z")));
+    assert_eq!(trio.call(forwarder, large("a")), Outcome::Written);
 }
 
 #[test]
