@@ -156,14 +156,40 @@ These are all the runs with the old and the final code. They used release builds
 A peak of about 328 is intended. With the budgets alone, before the limits on a follower, on the log for a snapshot and on a sweep, four runs of the flood peaked at 333 to 372. `swamped-disk` peaked at 249 of 320.
 
 **Cost.**
-- A burst of more than about 14 MiB of values for one group through one machine is refused in part, though the machine has memory to spare. The budgets are shared out by group and not by party, so a flood can get another caller's large writes to the same group refused.
+- A burst of more than about 14 MiB of values for one group through one machine is refused in part, though the machine has memory to spare. A leader's budget is shared out by group and not by party, so a flood can get another caller's large writes to the same group refused.
 - A follower that is far behind catches up by at most 8 MiB a group for each sync, and a new leader that needs it waits for that.
 - With a cache of under 824 MiB, a leader keeps less log for a member that takes a snapshot, so that member may need a further one sooner.
 - A merge or a start reads a row of over 256 KiB twice. No format or protocol changed.
 
+## An independent reading of the budgets
+
+**One party could fill two of the budgets, and so have other parties' writes refused.** Both faults came with the budgets, and both are fixed.
+
+| Fault | Fix | Test, which failed before the fix |
+|---|---|---|
+| Writes that are stamped in the future stay in their searches for 1.2 s. About 220 large ones filled their group's share, and every party's values of over 2 KiB were refused. On real processes that hit 80 of another party's 150 puts, and none after the fix | A party that holds little for the group is admitted up to twice the budget. No party or group gets more than seven eighths of that | `large_writes_that_are_stamped_in_the_future_leave_memory_for_another_party`, in `protocol/src/machine/races/callers.rs` |
+| A party with 128 connections, each with four large puts in flight, filled the driver's queue for every modest client | The last eighth is for parties that hold under 1 MiB | `a_party_with_many_modest_connections_leaves_room_in_the_queue_for_another`, in `server/src/clients/mod.rs` |
+
+The most that either place holds is unchanged. The cost is that one party gets 28 MiB there where it got 32, and that many parties can now hold 28 MiB of searches for one dead group, where they held 14.
+Several parties together can still fill either place.
+
+**The rest held.** The first three of these are new tests, which failed when the fault that they look for was put in.
+- No row was lost or misread when reads of the index failed or came short, with rows of the sizes at which a block ends and at which a value is read twice (`a_start_that_cannot_read_a_large_row_again_does_not_take_it_for_removed` and its like for a merge, in `disk/tests/disk/recovery.rs`).
+- A leader whose budget is full answers `OVERLOADED`, and the write changes nothing (`a_leader_whose_budget_is_full_refuses_large_writes_and_they_change_nothing`, in `protocol/src/machine/races/memory.rs`).
+- After a leader was cut off under a flood, every count returned to zero and no refused write was stored (`the_budgets_are_free_again_after_a_leader_was_cut_off_with_large_writes`, there too).
+- A follower whose disk stalled for 12 to 24 MiB caught up with a quiet leader in 8 to 37 ms of simulated time, where it took 3 to 6 without the limit. From 30 MiB on it needed a snapshot, with or without the limit.
+- On three nodes with fast disks, `import`, `backup`, `restore` and Python's `put_many` of 64 KiB values refused nothing. Sixteen callers of `put_many` at once had up to six of 3,200 puts refused, both before and after the budgets.
+
+On disks that take 5 ms or more for a sync, an `import` of 320 MiB of such values often ends with `OVERLOADED`. It did so before the budgets too. In the three runs that we traced, the cause was the log's backlog.
+
 ## What is left
 
 **Connections can still take a node past the bound.** Each party may make it hold 256 MiB of half-sent requests and unread replies ([security](../docs/security.md)), and nothing limits the sum over parties.
-In `tests/known-issues/65-half-sent-requests-pass-the-bound.py`, three callers take a node that may have 288 MiB to 506. No repair has been tried. It needs one allowance for the machine, which parties share.
+In `tests/known-issues/65-half-sent-requests-pass-the-bound.py`, three callers take a node that may have 288 MiB to 506.
+Callers that are merely slow do it too (`65-unread-replies-pass-the-bound.py`): 16 that read 300 large values two seconds late took that node to 355, and 40 to 737.
+
+**An attempt that failed.** We gave the buffers of native connections one allowance of 96 MiB for the machine, shared by the rule of the budgets, and closed a connection that grew beyond its party's share.
+The half-sent requests then took the node to 152 MiB. But 9 of the 16 slow readers lost their connections, and 33 of the 40, and the 40 still took the node to 299. The replies are charged only once they have been built,
+and those who came first keep what they hold. A fix has to stop reading requests before their replies are built, and to skip and refuse a frame for which there is no room. It must cover gRPC too.
 
 The rest of the bound still rests on a reading ten times a second. A link may hold 16 MiB that its peer has not read, and a group 8 MiB of log, with no limit on the sum of either.

@@ -7,7 +7,6 @@ In the control they finish their requests.
 # fails always
 # passes: control
 
-import socket
 import struct
 import sys
 import time
@@ -18,20 +17,11 @@ from verdict import judge
 
 CALLERS, CONNECTIONS_EACH = 3, 160
 
-
-class Caller(Conn):
-    def __init__(self, port, source):
-        self.s = socket.create_connection(("127.0.0.1", port), timeout=20, source_address=(source, 0))
-        self.f = self.s.makefile("rb")
-        self.frame(num(1, 1))
-        self.read()
-
-
 with MeasuredSite(cache_mb=32, library="slow-sync.c") as site:
     site.found()
     port, request = int(site.address["a"].partition(":")[2]), num(1, 1) + put(b"k", bytes(1_000_000))
     frame = struct.pack(">I", len(request)) + request
-    callers = [Caller(port, f"127.0.0.{2 + n % CALLERS}") for n in range(CALLERS * CONNECTIONS_EACH)]
+    callers = [Conn(port, source=f"127.0.0.{2 + n % CALLERS}") for n in range(CALLERS * CONNECTIONS_EACH)]
     for caller in callers:
         try:
             caller.s.sendall(frame[:-1])

@@ -96,8 +96,9 @@ def page(reply):
 
 
 class Conn:
-    def __init__(self, port):
-        self.s = socket.create_connection(("127.0.0.1", port), timeout=20)
+    def __init__(self, port, source=None):
+        """Without TLS, a node tells parties apart by their `source` addresses."""
+        self.s = socket.create_connection(("127.0.0.1", port), timeout=20, source_address=source and (source, 0))
         self.s.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.f = self.s.makefile("rb")
         self.frame(num(1, 1))

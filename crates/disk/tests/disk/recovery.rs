@@ -140,18 +140,23 @@ fn a_start_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
     }
 }
 
+/// The eighth commit begins a merge, and a later one names its run.
 #[test]
 fn a_merge_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
-    for first in (0..140).step_by(2) {
-        let fs = MemoryFs::new(256 * MIB, 0);
+    let large = (u64::MAX.to_be_bytes().to_vec(), noise(0, 300_000).to_vec());
+    for first in (0..60).step_by(2) {
+        let fs = MemoryFs::new(64 * MIB, 0);
         let rig = Rig::on(&fs);
         let (open, _) = rig.open();
+        open.store(StoreWrite { rows: vec![(large.0.clone(), Some(large.1.clone()))], ..adding(0..1) });
+        (1..7).for_each(|id| open.store(adding(id..=id)));
         strike_index_reads(&fs, io::ErrorKind::Other, move |nth| (first..first + 2).contains(&nth));
-        let expected = store_awkward_rows(&open, 11);
+        (7..12).for_each(|id| open.store(adding(id..=id)));
         drop(open);
         fs.restart();
         let (_, recovered) = rig.open();
-        assert!(!recovered.damaged && recovered.rows == expected, "at {first}");
+        let expected = (0..12).map(row).chain([large.clone()]);
+        assert!(!recovered.damaged && recovered.rows.into_iter().eq(expected), "at {first}");
     }
 }
 
