@@ -148,7 +148,10 @@ fn a_merge_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
         let fs = MemoryFs::new(64 * MIB, 0);
         let rig = Rig::on(&fs);
         let (open, _) = rig.open();
-        open.store(StoreWrite { rows: vec![(large.0.clone(), Some(large.1.clone()))], ..adding(0..1) });
+        open.store(StoreWrite {
+            rows: [row(0), large.clone()].map(|(name, row)| (name, Some(row))).into(),
+            ..adding(0..1)
+        });
         (1..7).for_each(|id| open.store(adding(id..=id)));
         strike_index_reads(&fs, io::ErrorKind::Other, move |nth| (first..first + 2).contains(&nth));
         (7..12).for_each(|id| open.store(adding(id..=id)));
