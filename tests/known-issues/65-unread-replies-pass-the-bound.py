@@ -1,4 +1,4 @@
-"""Callers at 32 addresses each ask for a large value 300 times, and are two seconds late to read the replies. Each stays
+"""Callers at 32 addresses each ask every node for a large value 300 times, and are two seconds late to read the replies. Each stays
 far below what a party may make a node hold. The node must keep to --cache-mb and 256 MiB.
 
 In the control each reads its replies before the next asks.
@@ -20,13 +20,14 @@ CALLERS, LOOKUPS = 32, 300
 with MeasuredSite(cache_mb=32, library="slow-sync.c") as site:
     site.found()
     site.write(site.connect("a"), [put(b"k", os.urandom(65536))])
-    port = int(site.address["a"].partition(":")[2])
-    callers = [Conn(port, source=f"127.0.0.{2 + n}") for n in range(CALLERS)]
+    # Any of the nodes may be the key's leader.
+    ports = [int(address.partition(":")[2]) for address in site.address.values()]
+    callers = [Conn(port, source=f"127.0.0.{2 + n}") for port in ports for n in range(CALLERS)]
     for caller in callers:
         if "control" in sys.argv:
             caller.many([get(b"k")] * LOOKUPS)
         else:
             caller.frame(*[num(1, n + 1) + get(b"k") for n in range(LOOKUPS)])
     time.sleep(2)
-    peak = site.peak_mb("a")
+    peak = max(map(site.peak_mb, site.address))
     judge(peak > site.bound_mb, f"a node that may take {site.bound_mb} MiB took {peak}")

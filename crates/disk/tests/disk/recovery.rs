@@ -144,7 +144,7 @@ fn a_start_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
 #[test]
 fn a_merge_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
     let large = (u64::MAX.to_be_bytes().to_vec(), noise(0, 300_000).to_vec());
-    for first in (0..60).step_by(2) {
+    for first in (0..200).step_by(2) {
         let fs = MemoryFs::new(64 * MIB, 0);
         let rig = Rig::on(&fs);
         let (open, _) = rig.open();
@@ -152,9 +152,8 @@ fn a_merge_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
             rows: [row(0), large.clone()].map(|(name, row)| (name, Some(row))).into(),
             ..adding(0..1)
         });
-        (1..7).for_each(|id| open.store(adding(id..=id)));
         strike_index_reads(&fs, io::ErrorKind::Other, move |nth| (first..first + 2).contains(&nth));
-        (7..12).for_each(|id| open.store(adding(id..=id)));
+        (1..12).for_each(|id| open.store(adding(id..=id)));
         drop(open);
         fs.restart();
         let (_, recovered) = rig.open();
