@@ -140,7 +140,7 @@ fn a_start_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
     }
 }
 
-/// The eighth commit begins a merge, and a later one names its run.
+/// The eighth commit begins a merge, and a later one names its run. A read is tried several times in each copy.
 #[test]
 fn a_merge_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
     let large = (u64::MAX.to_be_bytes().to_vec(), noise(0, 300_000).to_vec());
@@ -152,7 +152,7 @@ fn a_merge_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
             rows: [row(0), large.clone()].map(|(name, row)| (name, Some(row))).into(),
             ..adding(0..1)
         });
-        strike_index_reads(&fs, io::ErrorKind::Other, move |nth| (first..first + 2).contains(&nth));
+        strike_index_reads(&fs, io::ErrorKind::Other, move |nth| (first..first + 8).contains(&nth));
         (1..12).for_each(|id| open.store(adding(id..=id)));
         drop(open);
         fs.restart();
