@@ -145,7 +145,7 @@ fn a_start_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
 fn a_merge_that_cannot_read_a_large_row_again_does_not_take_it_for_removed() {
     let large = (u64::MAX.to_be_bytes().to_vec(), noise(0, 300_000).to_vec());
     for first in (0..200).step_by(2) {
-        let fs = MemoryFs::new(64 * MIB, 0);
+        let fs = MemoryFs::new(256 * MIB, 0);
         let rig = Rig::on(&fs);
         let (open, _) = rig.open();
         open.store(StoreWrite {
