@@ -47,6 +47,31 @@ We suspect that closing a clogged connection lengthens the gap, since a slow mac
 We first had a machine measure its own speed, and refuse a request that would wait for over half its time. The simulator's test then passed, at 2,700 a second, but real nodes still fell to almost nothing, because their queue was in the sockets.
 When they also read their sockets to the end, they did no better: refusing took the time that serving needed. So **a fix must be tried on real nodes.** The simulator has no sockets, and its clients have no `max_in_flight`.
 
+### Shedding in the machine
+
+Traces of real nodes showed that requests grow old in sockets, that the queue refuses only what has no time left, and that the client's ration never begins, since such a machine answers less often than every 300 ms.
+So we had a turn read each connection's whole window. Once a request had waited for half its timeout, the machine refused what had waited for a quarter, and one such refusal began the client's ration.
+That helped the first case, but not a deeper overload, and a second reader found six faults that it had brought. All figures but the first are from the rig of `pressure.rs`, where the build without it refuses nothing in these cases.
+
+- 300 connections that flooded a real node with pings held a lookup up for 2.15 s, and before for 0.13 s.
+- One caller with a short timeout had 55% of the lookups of a shared client refused, as in a proxy.
+- While anything was shed, forwarded requests were refused whatever their time. That was found by reading.
+- A stall of 2.8 s at a quarter of the capacity had 1,677 lookups refused.
+- After a stall, the shedding never ended for a caller that kept the queue at 1.3 s.
+- A burst that takes 3 s to serve lost a quarter of its lookups if a light load followed it.
+
+We repaired the first five. These are the reader's runs of the first case, for 36 s each.
+
+| Build | Served in a second, in each run | Runs that collapsed |
+|---|---|---|
+| Without shedding | 4,700, 4,600, 1,900 | 3 of 3 |
+| As first written | 6,100, 4,200, 5,300 | 1 of 3 |
+| With four repairs, or all five | 5,500, 5,600, 5,100, 3,500, 2,900, 1,300, 2,700, 1,700, 5,600, 1,600 | 6 of 10 |
+| With an attempt at the last fault | 6,200, 1,500, 6,200 | 3 of 3, one of them to 1,800 |
+
+The computer's other load varied, so we cannot say whether a repair lost the gain. But what was left of it did not justify refusing bursts that can be served, so the shedding was not kept.
+The reading also showed that the client's limit breaks the guide's promise to a program that waits for its answers: see `known_89_a_caller_that_waits_for_its_answers_is_only_slowed_down`.
+
 ## Why the window stays out
 
 It refused two requests in five of a cluster that was not overloaded, for as long as a disk or a link was slow. This bug needs an overload of slow machines.

@@ -517,6 +517,15 @@ fn a_hasty_call_in_a_long_queue_gets_no_other_call_refused() {
     assert_eq!((record.refused.len(), record.timed_out), (0, 0));
 }
 
+/// Expected to fail (bug 89). The queue takes 3 s of the 5 s, and the guide promises that such a caller is only slowed down.
+#[test]
+#[should_panic(expected = "the caller was refused")]
+fn known_89_a_caller_that_waits_for_its_answers_is_only_slowed_down() {
+    let mut rig = Rig { capacity: 4, reports_queue: true, ..Rig::warm() };
+    let refused = rig.run(8000, |unfinished| (12_000 - unfinished).min(50)).refused.len();
+    assert!(refused == 0, "the caller was refused: {refused}");
+}
+
 /// The machine's queue is long only just after the stall, and no answer misses its deadline (bugs 60 and 89).
 #[test]
 fn a_stall_behind_a_slow_link_is_not_held_against_it_for_good() {
