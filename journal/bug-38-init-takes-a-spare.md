@@ -18,11 +18,18 @@ Both share one cell, which is set once: by a seed's answer, by an application, o
 Before it founds anything, `init` asks each founder for its seeds. Each seed must be a founder too. One that is merely waiting may be a member that has lost its disk.
 It then asks each founder who has called it as a peer, and refuses if anybody has, unless `--take-from` names the caller's cluster.
 
+A reader noticed that a machine which has lost only its data directory still has the old cluster's mark and watermark. Those are named after the cluster and the machine's number, and say nothing of an address, while several machines may share
+their directories. So a member now writes a file beside each that is named after its address and holds the cluster's id (`server/src/last_cluster.rs`). A waiting machine lists that cluster among its callers, and `init` refuses in the same way.
+The file is removed when the machine is drained, and replaced when it enters another cluster. `local up` takes from any cluster, as before, and so do the torture test and `tools/fleet`, which reuse their addresses.
+
 ## What is left
 
-`init` takes members that have lost their disks if it is run on them, all their seeds are among them, and no other member has called them yet. The rest are then down or cut off, or the emptied machines have only just started.
+`init` takes bare computers at the addresses of members if it is run on them, all their seeds are among them, and no other member has called them yet. The rest are then down or cut off, or the emptied machines have only just started.
 Such machines hold the same bits, and have had the same messages, as new ones. D94 promises that `init` founds a cluster on new machines, and B3, that a lookup finds what was acknowledged, demands that it refuse these, so no complete fix is possible.
 Only `--cluster-id` tells the two apart. A wait before founding would narrow the case of machines that have just started, and was not tried. `tests/known-issues/38-init-takes-seeds-that-lost-their-disks.py` shows it.
+
+At a loopback address the file applies only to the same data directory, since unrelated clusters on one computer reuse those ports. So a member there that is started with another `--dir` counts as bare. That is a choice, and no other address has it.
+So does a member whose files could not be written, which its log says.
 
 ## Test
 
@@ -32,11 +39,14 @@ Only `--cluster-id` tells the two apart. A wait before founding would narrow the
 | `init_founds_no_cluster_on_a_spare_of_one_that_is_down` | `init` succeeded |
 | `init_founds_no_cluster_on_a_spare_whose_only_seed_has_lost_its_disk` | `init` succeeded |
 | `init_founds_no_cluster_on_a_member_that_has_lost_its_disk_and_is_still_called` | `init` succeeded |
+| `init_founds_no_cluster_on_a_member_whose_computer_remembers_another`, and the case `same-computers` of the script | `init` succeeded, and in the script the key read absent |
+
+`a_drained_machine_does_not_remember_its_cluster` shows that a machine which has left needs no flag.
 
 ## Cost
 
 A cluster cannot be founded while one of its seeds is down, is left out of the founders, or has an address that the operator's computer cannot reach. To found it on one machine and add the others later, start that one without `--join`.
-A host that an old cluster still calls needs `init --take-from` to found a new one. Operators' requests gain `Seeds` and `Callers`.
+A host that an old cluster still calls, or that was in one and was not drained, needs `init --take-from` to found a new one. That includes a cluster that is emptied to restore a backup. A machine's first start syncs two more small files. Operators' requests gain `Seeds` and `Callers`.
 
 ## Tests that changed
 

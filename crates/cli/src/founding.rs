@@ -29,7 +29,7 @@ pub struct Shape {
 }
 
 /// Founds a cluster on the fleet's machines, and on those that have asked to join them. It does not if one of them has been
-/// called by a cluster that `may_take_from` rejects.
+/// called by, or has been a member of, a cluster that `may_take_from` rejects.
 pub async fn found(fleet: &Fleet, shape: Shape, may_take_from: impl Fn(ClusterId) -> bool) -> Result<Roster> {
     let applicants = applicants(fleet).await?;
     let seeds = check_seeds(fleet, &applicants).await?;
@@ -151,6 +151,7 @@ async fn check_seeds(fleet: &Fleet, founders: &[Applicant]) -> Result<BTreeMap<A
 }
 
 /// A cluster that calls a founder has had a member at that address, which the founder may still be, with its disk lost.
+/// So has a cluster that the founder's own computer remembers.
 async fn check_callers(
     fleet: &Fleet,
     founders: &[Applicant],
@@ -160,10 +161,17 @@ async fn check_callers(
     for (Applicant { address, .. }, reply) in founders.iter().zip(replies) {
         let AdminReply::Callers(callers) = reply? else { return Err(unexpected(address)) };
         if let Some((caller, cluster)) = callers.iter().find(|(_, cluster)| !may_take_from(*cluster)) {
+            let (sign, remedy) = if caller == address {
+                let remedy =
+                    "check its volume and its --dir, or start it with --join and another member's address";
+                (format!("was in cluster {cluster} when it last ran on its computer"), remedy.to_owned())
+            } else {
+                let sign = format!("has been called by {caller}, which is in cluster {cluster}");
+                (sign, format!("start it with --join {caller}"))
+            };
             return Err(Exit::Refused.because(format!(
-                "{address} has been called by {caller}, which is in cluster {cluster}.\nNo cluster was founded, since \
-                 {address} may be a member that has lost its disk. If it is, start it with --join {caller}. If it is \
-                 meant to leave for a new, empty cluster, run init with --take-from {cluster}."
+                "{address} {sign}.\nNo cluster was founded, since {address} may be a member that has lost its disk. If it \
+                 is, {remedy}. If it is meant to leave for a new, empty cluster, run init with --take-from {cluster}."
             )));
         }
     }

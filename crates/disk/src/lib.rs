@@ -47,7 +47,7 @@ use rightlink_protocol::storage::{DiskEvent, DiskRequest, FileTrouble, LogBatch,
 use crate::context::Context;
 pub use crate::error::DiskError;
 use crate::fs::{FileSystem, OsFs};
-pub use crate::mark::mark_path;
+pub use crate::mark::{mark_dir, mark_path};
 pub use crate::recovery::check_format;
 use crate::scrub::SmallFiles;
 use crate::store::{Job, Readers, Source};

@@ -20,17 +20,21 @@ const MAX_BYTES: u64 = 1 << 20;
 
 /// Where this user keeps that machine's mark, if the system has a place that a reboot clears.
 pub fn mark_path(cluster: ClusterId, machine: MachineId) -> Option<PathBuf> {
+    Some(mark_dir()?.join(format!("{cluster}-{machine}.mark")))
+}
+
+/// The directory of this user's marks.
+pub fn mark_dir() -> Option<PathBuf> {
     let user = rustix::process::geteuid().as_raw();
     let mut dirs = ["/dev/shm".to_owned(), format!("/run/user/{user}"), "/run".to_owned()]
         .into_iter()
         .map(|base| Path::new(&base).join(format!("rightlink-{user}")));
-    let dir = dirs.find(|dir| {
+    dirs.find(|dir| {
         let _ = DirBuilder::new().mode(0o700).create(dir);
         // Anyone can take this name first, and could then forge marks.
         fs::symlink_metadata(dir)
             .is_ok_and(|dir| dir.is_dir() && dir.uid() == user && dir.mode() & 0o022 == 0)
-    })?;
-    Some(dir.join(format!("{cluster}-{machine}.mark")))
+    })
 }
 
 pub(crate) struct MarkFile {

@@ -77,7 +77,8 @@ pub enum AdminRequest {
     VouchForRoster,
     /// Has a waiting machine sync what it would begin with as a founder of this cluster. It stays free to enter another.
     Draft(Box<Roster>),
-    /// The machines that have called a waiting machine as a peer, each with its cluster.
+    /// The machines that have called a waiting machine as a peer, each with its cluster. It lists itself too, if its
+    /// computer shows that it has been a member of one.
     Callers,
 }
 

@@ -23,10 +23,14 @@ const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
 
 /// Returns the watermark's file, or says in the log why the machine keeps none.
 pub fn file(owner: Owner, data_folder: &Path) -> Option<PathBuf> {
-    choose(&dirs_by(|name| std::env::var_os(name)), owner, data_folder)
+    choose(&dirs(), owner, data_folder)
 }
 
 /// Returns the directories to try, in order.
+pub fn dirs() -> Vec<PathBuf> {
+    dirs_by(|name| std::env::var_os(name))
+}
+
 fn dirs_by(variable: impl Fn(&str) -> Option<OsString>) -> Vec<PathBuf> {
     let dir = |name| variable(name).map(PathBuf::from).filter(|dir| dir.is_absolute());
     let state = dir("XDG_STATE_HOME").or_else(|| Some(dir("HOME")?.join(".local/state")));

@@ -27,6 +27,7 @@ mod driver;
 mod error;
 mod identity;
 mod join;
+mod last_cluster;
 mod mailbox;
 mod mark_lock;
 mod member;

@@ -15,6 +15,7 @@ use crate::directory::{self, Contents, Directory};
 use crate::door::{Door, Rooms};
 use crate::driver::{Driver, Host, Phase};
 use crate::join::{self, Joiner};
+use crate::last_cluster::LastCluster;
 use crate::mailbox::{EventLoop, Mailbox, Worker};
 use crate::member::Memory;
 use crate::meter::Readings;
@@ -130,7 +131,9 @@ impl Server {
             guard.iter().for_each(|guard| guard.open_without_list());
             let (applicant, cluster) = (host.me.clone(), Arc::new(OnceLock::clone(&host.cluster)));
             let joiner = Joiner { applicant, owner, cluster, seeds, guard, driver: host.notices.clone() };
-            Waiting::begin(joiner).map(Box::new).map_err(ServerError::while_trying_to("start a thread"))
+            Waiting::begin(joiner, host.last_cluster.clone())
+                .map(Box::new)
+                .map_err(ServerError::while_trying_to("start a thread"))
         };
         let phase = match contents {
             Contents::Member(identity) => {
@@ -173,6 +176,7 @@ fn start_threads(
     io_threads: IoThreads,
 ) -> io::Result<(Host, Worker)> {
     let start = Start(getrandom::u64().map_err(|error| io::Error::other(error.to_string()))?);
+    let last_cluster = LastCluster::locate(&address, &options.dir, options.watermark_dir.as_deref())?;
     let me = Applicant { address, zone: options.zone, start };
     let cluster =
         Arc::new(cluster_of(contents).or(options.cluster).map_or_else(OnceLock::new, OnceLock::from));
@@ -207,6 +211,7 @@ fn start_threads(
             sentry,
             watermark_dir: options.watermark_dir,
             trust_watermark: options.trust_watermark,
+            last_cluster,
         },
         door,
     ))

@@ -13,6 +13,7 @@ use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
 
 use crate::identity::{Identity, Owner};
 use crate::join::Joiner;
+use crate::last_cluster::LastCluster;
 use crate::notice::Caller;
 
 /// An applicant that has not asked again for so long has probably stopped.
@@ -33,6 +34,7 @@ pub struct Waiting {
     applicants: BTreeMap<Address, (Applicant, Instant)>,
     /// Founders start moments apart. Keeping the calls of the early ones saves their first envelopes.
     callers: VecDeque<Caller>,
+    last_cluster: LastCluster,
     joiner: SyncSender<Address>,
 }
 
@@ -45,7 +47,7 @@ pub enum Answer {
 }
 
 impl Waiting {
-    pub fn begin(joiner: Joiner) -> io::Result<Waiting> {
+    pub fn begin(joiner: Joiner, last_cluster: LastCluster) -> io::Result<Waiting> {
         match joiner.owner {
             None => {
                 tracing::info!(event = "waiting", address = %joiner.applicant.address, "waiting to join a cluster or found one")
@@ -65,6 +67,7 @@ impl Waiting {
             drafted: None,
             applicants: BTreeMap::new(),
             callers: VecDeque::new(),
+            last_cluster,
             joiner: joiner.spawn()?,
         })
     }
@@ -106,11 +109,7 @@ impl Waiting {
                 None => self.list(now),
             },
             Ok(AdminRequest::Seeds) => Answer::Reply(admin_outcome(&AdminReply::Seeds(self.seeds.clone()))),
-            Ok(AdminRequest::Callers) => {
-                let callers =
-                    self.callers.iter().map(|caller| (caller.hello.address.clone(), caller.cluster));
-                Answer::Reply(admin_outcome(&AdminReply::Callers(callers.collect())))
-            }
+            Ok(AdminRequest::Callers) => self.list_callers(),
             Ok(AdminRequest::Join(applicant)) => {
                 self.note(now, applicant);
                 self.list(now)
@@ -141,6 +140,23 @@ impl Waiting {
         let others = self.applicants.values().map(|(applicant, _)| applicant);
         let all = [&self.me].into_iter().chain(others).cloned().collect();
         Answer::Reply(admin_outcome(&AdminReply::Waiting(all)))
+    }
+
+    /// Lists the machines that have called, and then this one if it has been a member of a cluster.
+    fn list_callers(&self) -> Answer {
+        let address = &self.me.address;
+        let own = match self.last_cluster.read() {
+            Ok(clusters) => clusters.into_iter().map(|cluster| (address.clone(), cluster)),
+            Err(error) => {
+                let message = format!(
+                    "{address} cannot read which cluster it was last in ({error}). Nothing was changed. If it is meant \
+                     for a new, empty cluster, delete that file."
+                );
+                return failed(FailureKind::Invalid, message);
+            }
+        };
+        let callers = self.callers.iter().map(|caller| (caller.hello.address.clone(), caller.cluster));
+        Answer::Reply(admin_outcome(&AdminReply::Callers(callers.chain(own).collect())))
     }
 
     /// A draft binds the machine to nothing, so an `init` that is interrupted can be run again.

@@ -44,8 +44,8 @@ impl Format {
     pub const fn remedy_for(self, found: u32) -> &'static str {
         if found < self.reads.oldest {
             "Run the release that wrote it. To bring its data over, take a backup with that release \
-             (`rightlink backup`), start this one on empty directories, and run `rightlink init` and \
-             `rightlink restore`"
+             (`rightlink backup`), start this one on empty directories, and run `rightlink init` (with \
+             --take-from and the old cluster's id) and `rightlink restore`"
         } else {
             "Run the release that wrote it"
         }

@@ -12,7 +12,7 @@ use crate::wait;
 pub struct Args {
     #[command(flatten)]
     shape: Shape,
-    /// Go on although this cluster still calls the machines' addresses. The new one has none of its records
+    /// Go on although the machines were in this cluster, or it still calls them. The new one has none of its records
     #[arg(long, value_name = "ID")]
     take_from: Vec<ClusterId>,
 }

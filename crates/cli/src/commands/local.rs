@@ -159,7 +159,7 @@ pub async fn bring_up(local: &LocalCluster) -> Result {
     let is_new = replies.iter().all(|reply| matches!(reply, Ok(AdminReply::Waiting(_))));
     if is_new {
         let Settings { leaf_records, fanout, .. } = *local.settings();
-        // These nodes were made just now, so a call is meant for whoever had their ports before.
+        // These nodes were made just now, so a call, or a note of another cluster, is about whoever had their ports before.
         founding::found(&fleet, Shape { leaf_records, fanout }, |_| true).await?;
     }
     let all_running = || Ok(started.iter().try_for_each(|&node| local.require_running(node))?);

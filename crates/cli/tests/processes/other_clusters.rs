@@ -94,6 +94,47 @@ async fn init_founds_no_cluster_on_a_member_that_has_lost_its_disk_and_is_still_
     emptied.run("status").fails(3, "in no cluster yet");
 }
 
+/// Nobody is left to call the machine, so only what lies beside its mark or its watermark shows that it was a member.
+#[tokio::test]
+async fn init_founds_no_cluster_on_a_member_whose_computer_remembers_another() {
+    let cluster = Cluster::up(1, "");
+    let watermarks = cluster.local.watermark_dir(0);
+    let own_prefix = format!("{}-", cluster.local.address(0));
+    // First the watermark's disk is lost too, and then the computer reboots instead.
+    for lost in [watermarks, format!("/dev/shm/rightlink-{}", rustix::process::geteuid().as_raw()).into()] {
+        let id = cluster.status()["cluster"].as_str().unwrap().to_owned();
+        cluster.local.kill(&[0]).unwrap();
+        fs::remove_dir_all(cluster.local.data_dir(0)).unwrap();
+        for file in fs::read_dir(lost).unwrap().map(Result::unwrap) {
+            let name = file.file_name().into_string().unwrap();
+            if name.starts_with(&id) || name.starts_with(&own_prefix) {
+                fs::remove_file(file.path()).unwrap();
+            }
+        }
+        cluster.local.start(&[0]).unwrap();
+        until("it waits", || cluster.run("status").stderr.contains("in no cluster yet")).await;
+        for words in ["init", "init --take-from 0123456789abcdef"] {
+            cluster.run(words).fails(3, &format!("was in cluster {id} when it last ran"));
+        }
+        cluster.run(&format!("init --take-from {id} --timeout 60s")).succeeds();
+    }
+}
+
+#[tokio::test]
+async fn a_drained_machine_does_not_remember_its_cluster() {
+    let cluster = Cluster::up(4, "");
+    let address = cluster.local.address(3);
+    cluster.run(&format!("drain {address} --timeout 60s")).succeeds();
+    until("it has left", || cluster.local.require_running(3).is_err()).await;
+    cluster.local.kill(&[0, 1, 2]).unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["node", "--listen", &address, "--cache-mb", "8", "--dir"]).arg(cluster.local.data_dir(3));
+    command.arg("--watermark-dir").arg(cluster.local.watermark_dir(3));
+    let drained = Successor { process: command.stderr(Stdio::null()).spawn().unwrap(), address };
+    until("it waits", || drained.run("status").stderr.contains("in no cluster yet")).await;
+    drained.run("init --timeout 60s").succeeds();
+}
+
 #[tokio::test]
 async fn status_says_when_another_cluster_has_taken_an_address() {
     let old = Cluster::up(3, "");
