@@ -77,7 +77,9 @@ The cost is availability. If the holder loses its data or is replaced while the 
 The same reader showed three runs with one image and a `vouch` that is true of its disk:
 
 - The holder is out of the operator's reach when the owner is vouched for, and later confirms the token to an image of the owner (`known-05-image-of-an-owner-that-was-vouched-for`). To those two it is a clean reboot while a member is down,
-  so B17 conflicts with B7. Only the operator can know that the holder has stopped, and the advice of `status` does not ask for that yet.
+  so B17 conflicts with B7. Only the operator can know that the holder has stopped. The advice of `status` now names a holder that does not answer, and begins by saying to stop it
+  (`the_word_for_an_owner_comes_with_the_demand_to_stop_its_silent_holder`, which fails without that). A replica's status has one more field for it. That is no fix, and no rule can be one: the image and the holder have the bits of a clean reboot, and
+  have received nothing since the stop. The only step that could be refused is the `vouch`, which cannot tell a holder that is cut off from one that is dead, and is then the only way to serve without giving up the group.
 - The same holder gives the owner's last report to an image of the third machine (`rule9-image-beside-a-holder-that-missed-a-vouch`).
 - A last report proves an image, the holder goes down, and the stopped member is vouched for. It then serves with the image's original (`rule12-last-report-does-not-prove-an-image`).
 

@@ -290,6 +290,8 @@ pub struct ReplicaStatus {
     pub silent_voters: Option<Vec<MachineId>>,
     /// The members that left their tokens with it as they stopped, and have not come back to it with them.
     pub holds_tokens_of: Vec<MachineId>,
+    /// The member with which it left the token that is on its own disk.
+    pub token_holder: Option<MachineId>,
     pub voters: Vec<MachineId>,
     pub learners: Vec<MachineId>,
     pub applied: Index,

@@ -188,6 +188,23 @@ fn no_word_is_asked_for_that_is_useless_without_a_withheld_one() -> Result {
     Ok(())
 }
 
+/// `status` cannot tell a holder that has stopped from one that it does not reach, which would miss the word.
+#[test]
+fn the_word_for_an_owner_comes_with_the_demand_to_stop_its_silent_holder() -> Result {
+    for cast @ [owner, holder, _] in CASTS {
+        let mut world = reboot_beside_partition(cast, Crash::Kill, None, holder)?;
+        world.inject(Fault::Crash(holder, Crash::Kill))?;
+        world.run_for(5 * SECOND)?;
+        let census = world.status(World::run_for)?;
+        let word = advice(&census).remove(0);
+        assert_eq!(word, Advice::Vouch { machines: vec![owner] });
+        let said = word.describe(&census);
+        let demand = format!("Before you vouch, stop `rightlink node` on {},", census.address(holder));
+        assert!(said.starts_with(&demand), "{said}");
+    }
+    Ok(())
+}
+
 /// No word can follow for an old or an empty disk. If the owner is the one cut off, the restart would stop a group that serves.
 #[test]
 fn no_restart_of_the_holder_is_asked_for_unless_a_word_would_follow() -> Result {

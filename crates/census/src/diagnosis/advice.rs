@@ -230,6 +230,22 @@ fn awaited_machines(unsure: Option<&MachineStatus>, census: &Census) -> Option<S
     ))
 }
 
+/// Says which processes must be stopped before the word for these machines. One that holds the token of a machine and does
+/// not hear of the word would later confirm that token to an image of the machine.
+fn silent_holders(owners: &[MachineId], census: &Census) -> Option<String> {
+    let replicas =
+        owners.iter().filter_map(|&owner| census.status(owner)).flat_map(|status| &status.replicas);
+    let mut holders: BTreeSet<_> = replicas.filter_map(|replica| replica.token_holder).collect();
+    holders.retain(|&holder| !census.is_up(holder) && census.roster.machines.contains_key(&holder));
+    (!holders.is_empty()).then(|| {
+        format!(
+            "Before you vouch, stop `rightlink node` on {}, or make sure that it is not running. It does not answer, but may \
+             still hold the token of a clean stop, and would then believe an old image of the machine that left it. ",
+            addresses(census, holders.into_iter())
+        )
+    })
+}
+
 impl Advice {
     /// The advice in words. A command comes last, and runs as it stands.
     pub fn describe(&self, census: &Census) -> String {
@@ -247,9 +263,10 @@ impl Advice {
             Advice::Vouch { machines } => {
                 let awaited = awaited_machines(census.best_informed(machines.iter().copied()), census);
                 format!(
-                    "{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
+                    "{}{}Some machines cannot prove that their disks forgot nothing, because others are away, are cut off, cannot sync or \
                      have started without their data, or because their watermarks are missing. If that cannot be put right, {}these disks were not wiped or restored, and no \
                      other copy of them will ever be started, give your word: `rightlink vouch {} --cluster-id {}`",
+                    silent_holders(machines, census).unwrap_or_default(),
                     awaited.as_deref().unwrap_or_default(),
                     if awaited.is_some() { "no loss was accepted elsewhere, " } else { "" },
                     arguments(machines),

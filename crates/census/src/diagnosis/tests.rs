@@ -23,6 +23,7 @@ fn up(machine: MachineId, proof: ProofStatus, serving: bool) -> Presence {
         has_forked_mate: false,
         silent_voters: Some(Vec::new()),
         holds_tokens_of: Vec::new(),
+        token_holder: None,
         voters: MEMBERS.into(),
         learners: vec![],
         applied: Index(1),

@@ -119,8 +119,8 @@ pub enum Command {
     /// that no loss was accepted while these were down, all of which a cluster waits for when it restarts as a whole.
     /// With --roster-only it says no more than that. Vouching for a disk that was wiped or restored, or of which
     /// another copy is ever started, can lose acknowledged writes. So erase the original of a disk that you have
-    /// moved, and vouch only when `rightlink status` gives you the command. It exits with 3
-    /// if the disks need no word, and with 1 if groups need the word for other machines too.
+    /// moved, stop any process that `rightlink status` tells you to stop, and vouch only when it gives you the
+    /// command. It exits with 3 if the disks need no word, and with 1 if groups need the word for other machines too.
     Vouch(vouch::Args),
     /// Save or discard what a machine keeps of groups that were given up
     ///

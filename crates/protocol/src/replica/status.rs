@@ -41,6 +41,7 @@ impl Replica {
             has_forked_mate: self.has_forked_mate(env),
             silent_voters: (!env.roster_check.awaits_callers()).then(|| silent.collect()),
             holds_tokens_of: self.proof.holds_tokens_of(),
+            token_holder: self.proof.token().map(|token| token.holder),
             voters: consensus.membership().voters.clone(),
             learners: consensus.membership().learners.clone(),
             applied: consensus.applied().index,
