@@ -18,18 +18,24 @@ behind, which gives a later copy away.
 A machine that takes itself for the whole cluster also asks its `--join` seeds every second, and stands aside if a seed or a caller shows a machine that it never admitted. It keeps whatever it has acknowledged.
 An independent reader found the need for that: the seeds were asked only once, so the image of a drained machine served for good if they were down at its start.
 
-No fix is possible for an image that includes the watermark, while it hears nobody. It has the same bits as a cluster of one after a power cut, so B17 conflicts with D24 ([the argument](../docs/correctness.md#what-no-proof-covers)).
-Waiting for silent seeds would narrow it further, but a real cluster of one that names its future machines would then need an operator after every reboot.
-`tests/known-issues/07-*` show it, while the others are paused and after a drain. A last reader checked the argument, and it holds: the image's disk names no other machine, and no message reaches it.
+A sole voter for which only a watermark speaks now also waits until every seed has answered, if its roster lists fewer than three machines (`RosterCheck::may_have_missed_growth`). A seed that is in no cluster, or in another, has answered:
+a spare could otherwise never be admitted. The limit of three keeps a dead seed from holding up a group that a large cluster is just adding.
+
+No fix is possible for an image that includes the watermark, while it hears nobody and has no seed that joined later. It has the same bits as a cluster of one after a power cut, so B17 conflicts with D24 ([the argument](../docs/correctness.md#what-no-proof-covers)).
+That is usual if the image includes the machine's configuration, since a cluster of one is founded without other seeds.
+`tests/known-issues/07-*` shows it after a drain. A last reader checked the argument, and it holds: the image's disk names no other machine, and no message reaches it.
 
 A further reader found that hearing a machine is not always enough (`known-07-image-of-a-cluster-of-two`). The second machine was admitted and went down before it was a voter, the image was taken, and a third joined.
-The image's only witness is then the second machine, which has nothing to show. That is a power cut of a cluster of two that is still growing, so the same promises conflict.
+The image's only witness is then the second machine, which has nothing to show. That is a power cut of a cluster of two that is still growing, so the same promises conflict. The simulator's machines have no seeds. With the third as a seed, the same wait applies, which no test shows.
 
 ## Test
 
 The script `rule9-lone-copy-does-not-serve`. With the planted bug `UnmarkedDiskIsSound`, the copy answers with the old value. `rule9-lone-machine-reboots` shows that a real cluster of one still recovers.
 `a_machine_that_is_alone_goes_on_asking_its_seeds_and_stands_aside_if_they_know_better` timed out while the seeds were asked once. A further reader found no hole in that by reading.
+`tests/known-issues/fixed/07-image-of-a-lone-machine.py` read the old value before the wait for seeds. `07-lone-machine-reboots.py`, beside it, shows what a real cluster of one does with and without a silent seed.
 
 ## Cost
 
 A cluster of one that loses its watermark needs `vouch`. It opens a connection each second to each seed.
+If its `--join` names a machine that is down, it refuses after a reboot until that machine starts, the name is removed or an operator vouches. D24 promises service there, so this is a price in availability. `init` refuses such a seed,
+so it arises only if `--join` was changed later. A crash without a reboot, and `--trust-watermark`, do not wait.

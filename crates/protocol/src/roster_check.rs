@@ -23,6 +23,7 @@
 //! The check also protects a replica that takes itself for its group's only voter, and whose disk may be a copy from
 //! before the group grew (Rule 9). Only a newer roster can name the members that would know. The machines in the disk's
 //! roster may all be as far behind as it is. So such a replica waits out the timeout, in which later ones can call.
+//! In a cluster of one or two machines, it also waits for every seed, unless more than a watermark speaks for its disk.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -33,7 +34,7 @@ use crate::env::Env;
 use crate::gossip::Gossiper;
 use crate::message::Message;
 use crate::persist::LogRecord;
-use crate::roster::{RecoveryNumber, Roster};
+use crate::roster::{REPLICAS, RecoveryNumber, Roster};
 use crate::{MachineId, Start, Time};
 
 /// How long silent machines are waited for, if there is proof without them.
@@ -63,6 +64,8 @@ pub struct RosterCheck {
     /// The machines whose answers are awaited until the timeout, in the order in which they are to be asked.
     awaited: VecDeque<MachineId>,
     awaits_seeds: bool,
+    /// Some seed that the roster does not list has not answered during this start.
+    has_silent_seed: bool,
     /// The newest edition that an answer has named. It is awaited until the timeout too.
     newest_edition: u64,
     /// The machines that have answered. An answer stays here until this machine's roster is as new.
@@ -96,6 +99,7 @@ impl RosterCheck {
             started_at: now,
             awaited,
             awaits_seeds: false,
+            has_silent_seed: false,
             newest_edition: 0,
             answers: BTreeMap::from([(me, None)]),
             witnesses: BTreeSet::new(),
@@ -145,9 +149,19 @@ impl RosterCheck {
         self.awaits_callers
     }
 
-    /// Says whether the driver is still asking seeds for their rosters.
-    pub fn await_seeds(&mut self, is_asking: bool) {
-        self.awaits_seeds = is_asking;
+    /// Whether this roster may be from before the cluster grew, for all that a silent seed has said.
+    pub fn may_have_missed_growth(&self, roster: &Roster) -> bool {
+        self.has_silent_seed && roster.machines.len() < REPLICAS
+    }
+
+    /// Notes that the driver has begun to ask seeds for their rosters.
+    pub fn await_seeds(&mut self) {
+        (self.awaits_seeds, self.has_silent_seed) = (true, true);
+    }
+
+    /// Notes that every seed has answered or failed.
+    pub fn handle_seeds_asked(&mut self, has_silent_seed: bool) {
+        (self.awaits_seeds, self.has_silent_seed) = (false, has_silent_seed);
     }
 
     /// Notes that the machine has answered no recovery, unless its mark knows better.

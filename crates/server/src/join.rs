@@ -196,7 +196,7 @@ pub fn check_seeds(ours: ClusterId, seeds: &[Address], tls: Option<&Credentials>
     verdict
 }
 
-/// Asks a few of the seeds for their rosters, all at once, and posts each that is of this cluster.
+/// Asks a few of the seeds for their rosters, all at once. It posts each that is of this cluster, and then who answered.
 pub fn fetch_rosters(
     mut seeds: Vec<Address>,
     ours: ClusterId,
@@ -207,20 +207,23 @@ pub fn fetch_rosters(
     let fetch_all = move || {
         let fetch = |seed: &Address| {
             let mut call = Call::open(seed, guard.as_deref().map(Guard::credentials)).ok()?;
-            call.require_machine(guard.as_deref()).ok().filter(|()| call.cluster == Some(ours))?;
-            let AdminReply::Roster(roster) = call.ask(&AdminRequest::Roster).ok()? else { return None };
-            driver.post(Notice::SeedRoster(Some(roster)));
-            Some(())
-        };
-        thread::scope(|scope| {
-            for seed in &seeds {
-                // Without a thread, this seed is as good as down.
-                let _ =
-                    thread::Builder::new().name("ask-seed".to_owned()).spawn_scoped(scope, || fetch(seed));
+            call.require_machine(guard.as_deref()).ok()?;
+            if call.cluster == Some(ours) {
+                let AdminReply::Roster(roster) = call.ask(&AdminRequest::Roster).ok()? else { return None };
+                driver.post(Notice::SeedRoster(roster));
             }
+            Some(seed.clone())
+        };
+        let heard = thread::scope(|scope| {
+            // Without a thread, a seed is as good as down.
+            let spawn = |seed| {
+                thread::Builder::new().name("ask-seed".to_owned()).spawn_scoped(scope, move || fetch(seed))
+            };
+            let threads: Vec<_> = seeds.iter().flat_map(spawn).collect();
+            threads.into_iter().filter_map(|thread| thread.join().ok()?).collect()
         });
-        driver.post(Notice::SeedRoster(None));
+        driver.post(Notice::SeedsAsked(heard));
     };
-    // Without this one, the machine waits for them until its timeout.
+    // Without this one, every seed stays silent.
     let _ = thread::Builder::new().name("ask-seeds".to_owned()).spawn(fetch_all);
 }

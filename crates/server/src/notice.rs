@@ -7,7 +7,7 @@ use std::sync::mpsc::SyncSender;
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::storage::DiskEvent;
 use rightlink_protocol::{ClusterId, MachineId};
-use rightlink_wire::PeerHello;
+use rightlink_wire::{Address, PeerHello};
 
 use crate::ServerError;
 use crate::stream::Stream;
@@ -24,8 +24,10 @@ pub enum Notice {
     Applying(SyncSender<()>),
     /// A member of a cluster answered this waiting machine with a roster that lists it.
     Admitted(Box<Roster>),
-    /// The roster of a seed that a restarted machine has asked, or `None` once it has asked them all.
-    SeedRoster(Option<Box<Roster>>),
+    /// The roster of a seed that a restarted machine has asked.
+    SeedRoster(Box<Roster>),
+    /// It has asked them all, and these have answered, if only to say that they are not in its cluster.
+    SeedsAsked(Vec<Address>),
     Failed(ServerError),
     Stop,
 }

@@ -15,7 +15,7 @@ use crate::health::Condition;
 use crate::message::Message;
 use crate::persist::LogRecord;
 use crate::query::Outlook;
-use crate::replica::Replica;
+use crate::replica::{Evidence, Replica};
 use crate::roster::{Amendment, Change, Description, Room, Roster, Stage};
 use crate::state::Nodes;
 use crate::{MachineId, Moment, Start, Time};
@@ -172,7 +172,7 @@ impl Machine {
     /// Says that the driver is asking machines which the roster does not list for theirs. No election is held before
     /// [`Machine::handle_seeds_asked`], or a timeout.
     pub fn await_seeds(&mut self) {
-        self.env.roster_check.await_seeds(true);
+        self.env.roster_check.await_seeds();
     }
 
     /// Takes the roster of one such machine.
@@ -185,9 +185,16 @@ impl Machine {
         }
     }
 
-    /// Says that every seed has answered or failed.
-    pub fn handle_seeds_asked(&mut self) {
-        self.env.roster_check.await_seeds(false);
+    /// Says that every seed has answered or failed, and whether some seed has never answered during this start.
+    pub fn handle_seeds_asked(&mut self, has_silent_seed: bool) {
+        self.env.roster_check.handle_seeds_asked(has_silent_seed);
+    }
+
+    /// Whether a replica may be waiting for a silent seed, which the driver should then ask again.
+    pub fn needs_silent_seeds(&self) -> bool {
+        self.env.roster_check.may_have_missed_growth(&self.env.roster)
+            && !self.env.health.trusts_watermark
+            && self.replicas.active().any(|replica| replica.evidence() == Evidence::Watermark)
     }
 
     pub fn is_roster_confirmed(&self) -> bool {

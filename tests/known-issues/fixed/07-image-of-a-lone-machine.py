@@ -1,10 +1,10 @@
 """A machine is restored from an image, watermark and all, from when it was the whole cluster. While the others are
-paused, that is bit for bit a reboot of a cluster of one, so it serves its old records.
+paused, it must give no old value, since its --join names them.
 
 In the control, the watermark is not restored.
 """
 
-# fails always
+# passes
 # passes: control
 
 import sys
