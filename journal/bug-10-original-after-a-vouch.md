@@ -14,7 +14,14 @@ A machine with a watermark left no token, so its mark proved it at once. The mem
 
 Such a machine now leaves a token too, unless it runs with `--trust-watermark`. The original then waits for the holder, which knows of the copy.
 
-No fix is possible for an original that left no token, on a computer that has not rebooted. To it and to the member that was away, the run is the same as a restart with one member down. So B17 conflicts with B7
+A replica that an operator's word lets go on without some voter also has its claim recorded in the roster (`Change::Vouched`), and every replica merges the claims that the roster has for its group. A restarted machine holds no election until it has
+a roster as new as that of a machine which kept running. So in a cluster of more than three machines the original is usually fenced before it votes, even if it shares no group with a machine that knows of the copy.
+
+No fix is possible for an original that left no token, on a computer that has not rebooted, if neither it nor the member that was away gets such a roster. That is always so among three machines, where only the copy and the silent member have it.
+If both restarted, they wait for that member unless they are given `vouch --roster-only`. But the member that was away may only have been cut off, and its old roster is then proof. The roster also lacks the claim if its group was not serving, or if the copy's process ended
+before it was recorded. The copy does not wait for the record, since the roster's group may need the same word, and waiting would not make the two hear of it.
+
+The original and that member cannot tell that anything has happened. To them the run is the same as a restart with one member down. So B17 (an old disk catches up before it votes or answers) conflicts with B7 (two sound members that reach each other serve with no operator)
 ([the argument](../docs/correctness.md#what-no-proof-covers)), as an independent reader confirmed. `vouch` could refuse every copy, but a moved disk beside a dead member would then have no way out but `--accept-loss`, of which the original
 would not hear either. So everything rests on the operator's word that no other copy will be started. That reader found that `vouch --help` and one piece of advice did not ask for it, and both now do.
 `tests/known-issues/10-stale-mark-after-a-vouch.py` shows what is left.
@@ -22,7 +29,10 @@ would not hear either. So everything rests on the operator's word that no other 
 ## Test
 
 The script `rule9-token-holds-back-the-original`. With the planted bug `WatermarkNeedsNoToken`, which is the old rule, a lookup gives the old value.
+The script `rule12-roster-tells-an-original-of-a-vouch` has two leaders in one term with the planted bug `RosterHidesVouch`. On nine real processes, `tests/known-issues/fixed/10-roster-tells-an-original.py` read the old value before the roster had the claim.
 
 ## Cost
 
 A machine with a watermark now waits for the holder of its token, as one without always did.
+A group's entry in the roster has one more field, of one byte, and of some 20 to 40 more for each member that was vouched for beside a silent voter. The roster's log has one more kind of entry.
+Once the claim is recorded, the original counts as a disk that has lost data, even if the copy is gone for good and had acknowledged nothing.

@@ -62,6 +62,7 @@ mod switch {
         WatermarkExcusesSilence,
         RelayedReportServesAnyDisk,
         WatermarkNeedsNoToken,
+        RosterHidesVouch,
         NoRollCall,
         StandInSpendsToken,
         TokenProvesACopy,

@@ -69,6 +69,7 @@ mod hunt {
             Bug::ForgetfulHolderFreesToken => "rule12-holder-of-a-used-token-forgets",
             Bug::WatermarkExcusesSilence => "rule9-image-waits-for-every-voter",
             Bug::RelayedReportServesAnyDisk => "rule12-replacement-needs-every-voter",
+            Bug::RosterHidesVouch => "rule12-roster-tells-an-original-of-a-vouch",
             Bug::WatermarkNeedsNoToken => "rule9-token-holds-back-the-original",
             Bug::TokenProvesACopy => "rule12-token-does-not-prove-a-copy",
             Bug::ClaimBeforeMark => "rule9-power-fails-again-and-again",

@@ -13,6 +13,7 @@ use crate::message::Message;
 use crate::persist::LogRecord;
 use crate::persist::checkpoint::Checkpoints;
 use crate::persist::recovery::RecoveredReplica;
+use crate::planted::planted;
 use crate::query::Outlook;
 use crate::replica::{Evidence, Replica, Standing, TIME_TO_COMPARE};
 use crate::roster::{Roster, Stage, is_roster_group};
@@ -168,7 +169,7 @@ impl Replicas {
     }
 
     /// Makes sure that there is a replica of each group in which the roster lists this machine, and halts
-    /// those of groups that it has removed.
+    /// those of groups that it has removed. Each learns the claims that the roster has recorded.
     pub fn follow_roster(&mut self, env: &mut Env) {
         let roster = env.roster.clone();
         let removed = self.by_group.iter_mut().filter(|(group, _)| roster.has_removed_group(**group));
@@ -176,6 +177,9 @@ impl Replicas {
         for (&group, entry) in &roster.groups {
             if entry.members.contains(&env.me) {
                 self.ensure(group, env);
+            }
+            if let Some(replica) = self.active_mut(group).filter(|_| !planted!(RosterHidesVouch)) {
+                replica.handle_vouched_claims(&entry.vouched, env);
             }
         }
     }

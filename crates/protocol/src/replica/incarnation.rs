@@ -18,6 +18,10 @@
 //! A renewal need not reach every voter, and may rest on reports from before a long pause. So it ranks below every
 //! replacement that its disk has not heard of, and cannot hide that from it.
 //!
+//! An operator's word lets a claimant count although some voter is silent. That voter and the disk that was replaced would be a
+//! majority which knows nothing of the claim. So the claim is also put in the roster, which both compare when they restart. The
+//! claimant does not wait for that, since the roster's group may need the same word.
+//!
 //! A process claims only when nothing else stands between it and its proof. One that starts on an empty disk while
 //! the group has no sound majority therefore changes nothing, and the real disk can still return. Nor does its
 //! report help another claimant, which the real disk would not know of: the two would be more than a group of three tolerates.
@@ -94,6 +98,11 @@ impl IncarnationMap {
         self.latest_claims().any(|claim| starts.contains(&claim.start))
     }
 
+    /// Forgets the machines that fail the test.
+    pub fn retain(&mut self, keeps: impl Fn(MachineId) -> bool) {
+        self.0.retain(|&machine, _| keeps(machine));
+    }
+
     fn latest_claims(&self) -> impl Iterator<Item = Claim> {
         self.0.values().filter_map(Incarnation::latest_claim)
     }
@@ -129,6 +138,8 @@ pub struct Incarnations {
     unsynced: Option<LogSeq>,
     /// The machines that are to be sent the map at the next poll.
     owed_to: Vec<MachineId>,
+    /// An operator's word has let this process go on without some voter.
+    is_owed_to_roster: bool,
 }
 
 impl Incarnations {
@@ -142,6 +153,7 @@ impl Incarnations {
             last_claimed: 0,
             unsynced: None,
             owed_to: Vec::new(),
+            is_owed_to_roster: false,
         }
     }
 
@@ -157,6 +169,11 @@ impl Incarnations {
     /// Whether the map would survive a crash.
     pub fn is_synced(&self) -> bool {
         self.unsynced.is_none()
+    }
+
+    /// Notes that some voter may not have recorded this process's claim, so that the roster should.
+    pub fn owe_to_roster(&mut self) {
+        self.is_owed_to_roster = true;
     }
 
     /// What a checkpoint must save. It may cover the batch of a claim that is not in the map yet.
@@ -220,8 +237,33 @@ impl Incarnations {
 }
 
 impl Replica {
-    /// Merges another replica's map into this one's, and drops whatever was promised by a process that it fences.
+    /// Takes another replica's map.
     pub(super) fn handle_incarnations(&mut self, from: MachineId, map: &IncarnationMap, env: &mut Env) {
+        self.merge_incarnations(from, map, env);
+        if self.core.incarnations.admits(from, map.digest()) && !self.intake.is_installing() {
+            // The sender may have dropped a request for its report, while it disagreed or its map was not synced.
+            self.proof.tick(&mut self.core, env);
+        }
+    }
+
+    /// Takes the claims that the roster has recorded for this group.
+    pub fn handle_vouched_claims(&mut self, claims: &IncarnationMap, env: &mut Env) {
+        let mut keepers = env.roster.members_of(env.roster.home()).iter().copied();
+        let witness = keepers.find(|&keeper| keeper != env.me).unwrap_or(env.me);
+        self.merge_incarnations(witness, claims, env);
+    }
+
+    /// Returns this process's claim, if the roster should record it and has not.
+    pub fn unrecorded_claim(&self, env: &Env) -> Option<IncarnationMap> {
+        let incarnations = &self.core.incarnations;
+        let entry = env.roster.groups.get(&self.core.state.group())?;
+        let own = incarnations.map.of(env.me);
+        let is_owed = incarnations.is_owed_to_roster && entry.holders().any(|holder| holder == env.me);
+        (is_owed && entry.vouched.of(env.me) < own).then(|| IncarnationMap([(env.me, own)].into()))
+    }
+
+    /// Merges a map that `from` has recorded into this one's, and drops whatever was promised by a process that it fences.
+    fn merge_incarnations(&mut self, from: MachineId, map: &IncarnationMap, env: &mut Env) {
         let (group, core) = (self.core.state.group(), &mut self.core);
         let raised = core.incarnations.learn(map, group, &mut core.consensus, env);
         for &machine in &raised {
@@ -233,10 +275,6 @@ impl Replica {
         }
         if !raised.is_empty() {
             self.announce_incarnations(env);
-        }
-        if self.core.incarnations.admits(from, map.digest()) && !self.intake.is_installing() {
-            // The sender may have dropped a request for its report, while it disagreed or its map was not synced.
-            self.proof.tick(&mut self.core, env);
         }
     }
 

@@ -571,6 +571,9 @@ impl Inquiry {
             self.number = env.rng.u64(..);
             return self.ask(core, env);
         }
+        if self.trust.is_vouched() && !self.silent(&self.witnesses(core, env), core, env).is_empty() {
+            core.incarnations.owe_to_roster();
+        }
         env.moments |= trusted.unwrap_or(Moment::WordGiven);
         env.log.touch(core.state.group());
         core.consensus

@@ -11,7 +11,7 @@ use super::planner::{self, Move};
 use super::{Applicant, Finding, Loss, Room, Roster, RunId, Stage, drain, findings, growth, loss, repair};
 use crate::admin::{AdminReply, Setting};
 use crate::consensus::{Ending, Position, Signature};
-use crate::replica::IncarnationDigest;
+use crate::replica::{IncarnationDigest, IncarnationMap};
 use crate::{MachineId, Start};
 
 /// Every amendment carries them all.
@@ -61,6 +61,8 @@ pub enum Change {
     NoteRecovery(RunId, Finding),
     /// From the roster's leader: a member of its group has claimed an incarnation. See [`super::ancestry`].
     Incarnations(IncarnationDigest),
+    /// From a member of this group that an operator's word has let go on without some voter: its claim.
+    Vouched(GroupId, IncarnationMap),
 }
 
 /// What a machine knows of itself, and the planner needs.
@@ -149,8 +151,18 @@ impl Roster {
             Change::ConcludeRecovery(run) => loss::conclude(self, run),
             Change::NoteRecovery(run, finding) => findings::note(self, run, finding),
             Change::Incarnations(digest) => self.incarnations = digest,
+            Change::Vouched(group, claim) => self.note_vouched(group, &claim),
         }
         Ok(())
+    }
+
+    /// The claims of former members are dropped, so that an entry does not grow for ever.
+    fn note_vouched(&mut self, group: GroupId, claim: &IncarnationMap) {
+        if let Some(entry) = self.groups.get_mut(&group) {
+            let holders: Vec<_> = entry.holders().collect();
+            entry.vouched.merge(claim);
+            entry.vouched.retain(|machine| holders.contains(&machine));
+        }
     }
 
     fn revoke(&mut self, name: String) -> Result<(), String> {

@@ -60,6 +60,7 @@ pub fn found_group(roster: &mut Roster, founder: (MachineId, Start)) -> GroupId 
         stage: Stage::Unborn,
         reseating,
         overdue: Vec::new(),
+        vouched: Default::default(),
     };
     let group = roster.next_group;
     roster.groups.insert(group, entry);

@@ -54,7 +54,7 @@ pub use self::lineage::Lineage;
 use self::loss::Recoveries;
 pub use self::loss::{Loss, Recovery, RecoveryNumber, RunId};
 pub use self::repair::Outage;
-use crate::replica::IncarnationDigest;
+use crate::replica::{IncarnationDigest, IncarnationMap};
 use crate::{ClusterId, MachineId, Retention, Start};
 
 /// The home of the tree's first leaf.
@@ -176,6 +176,8 @@ pub struct GroupEntry {
     pub reseating: Option<Reseating>,
     /// Missing members that its leader has given up on, and whose seats have yet to be given away.
     pub overdue: Vec<MachineId>,
+    /// The claims of the members that an operator's word has let go on without some voter.
+    pub(crate) vouched: IncarnationMap,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -235,6 +237,7 @@ impl Roster {
             stage: Stage::Open,
             reseating: None,
             overdue: Vec::new(),
+            vouched: IncarnationMap::default(),
         };
         let groups: BTreeMap<_, _> =
             (0..).map(GroupId).zip(planner::first_groups(&machines).into_iter().map(entry)).collect();
