@@ -692,3 +692,7 @@ The two tests in `cut_off_witness.rs` of a holder that "speaks for the machine" 
 
 The step `last_report` of the story `reboots` still demands service, and so reports D23 as broken. After that refusal it looked for a `vouch --roster-only`, which is the remedy for another bug.
 It now demands that `status` gives a word for the rebooted machine, and service after it. Nobody else has checked these two changes yet.
+## A computer that remembers its cluster (bug 38)
+
+`a_proxy_does_not_serve_another_cluster_that_takes_over_its_machines_addresses` empties a member's directory and founds a new cluster on it, which `init` now refuses. It gives `--take-from`, and no assertion changed.
+`with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless_one_was_restored` demanded that the watermark's directory holds one file. It now demands exactly the watermark and the note of the cluster.
