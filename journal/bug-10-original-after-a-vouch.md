@@ -34,5 +34,6 @@ The script `rule12-roster-tells-an-original-of-a-vouch` has two leaders in one t
 ## Cost
 
 A machine with a watermark now waits for the holder of its token, as one without always did.
-A group's entry in the roster has one more field, of one byte, and of some 20 to 40 more for each member that was vouched for beside a silent voter. The roster's log has one more kind of entry.
+A group's entry in the roster has some 20 to 40 more bytes for each member that was vouched for beside a silent voter. The roster's log has one more kind of entry.
+The claims were at first encoded as a new field, and a node then refused every directory of format 6. They now travel in a new variant of the stage (`roster/encoding.rs`, tested by `a_roster_of_format_6_is_read`).
 Once the claim is recorded, the original counts as a disk that has lost data, even if the copy is gone for good and had acknowledged nothing.

@@ -38,4 +38,8 @@ That test failed without the fix. This was the first time that one build read tw
 
 Three real nodes of `8e6139de` were killed, or stopped cleanly, and then started with this build. They returned every record and took a put. The old build then refused a directory with a true message, and changed nothing.
 
+The fix of [bug 10](bug-10-original-after-a-vouch.md) broke the same rule with a field in the roster, and now uses a variant. Every other stored type differs from format 6 only by variants at its end, or by `Room` in the place of a flag with
+the same encoding. `Load`, `Reason`, `ReplicaStatus` and a forwarded query are only sent. Real clusters of `8e6139de` were then ended under load by a kill, by a kill that also took their marks, by a clean stop, and by a kill after a fourth machine had joined.
+Each had all of its 1,500 or so acknowledged puts with this build.
+
 The cost is that `8e6139de` reads only format 6, so the two builds refuse each other's greetings. All machines must be stopped for this step, and it cannot be taken back.

@@ -24,6 +24,7 @@ mod amendment;
 mod ancestry;
 mod change;
 mod drain;
+mod encoding;
 mod endings;
 mod era;
 mod findings;
@@ -47,6 +48,7 @@ pub(crate) use self::amendment::Amendment;
 use self::amendment::History;
 pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::change::{Change, Description, Draft};
+use self::encoding::EncodedGroupEntry;
 use self::endings::Endings;
 pub use self::era::{SpentGroups, is_roster_group};
 pub use self::findings::{Finding, Ranges, Survivors};
@@ -166,6 +168,7 @@ impl Room {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedGroupEntry", into = "EncodedGroupEntry")]
 pub struct GroupEntry {
     /// Who should hold a replica. The first should lead.
     pub members: Vec<MachineId>,
