@@ -95,6 +95,8 @@ In 1,000 further runs with no harmed disk, every cluster served without an opera
 Nine of those were a fault of the new rule, [since mended](bug-63-refusal-after-a-clean-stop.md#a-holder-that-is-stopped-in-turn). In the other new refusals a machine had rebooted with no usable token and another was stopped cleanly, as in the row that was given up.
 The model in `crates/model` has no twins, and still lets a watermark use a last report, so it says nothing about these rules.
 
+An independent reader read the advice to stop a silent holder, ran its test, and found no fault. It is only advice: `vouch` does not check that it was followed.
+
 ## Tests that changed
 
 - `rule12-token-does-not-prove-a-copy` ended with the very state in which `rule12-image-uses-the-token` must refuse, and demanded service. It now demands that `status` asks for the word for the original, and service after that word.

@@ -39,3 +39,8 @@ The script `rule9-lone-copy-does-not-serve`. With the planted bug `UnmarkedDiskI
 A cluster of one that loses its watermark needs `vouch`. It opens a connection each second to each seed.
 If its `--join` names a machine that is down, it refuses after a reboot until that machine starts, the name is removed or an operator vouches. D24 promises service there, so this is a price in availability. `init` refuses such a seed,
 so it arises only if `--join` was changed later. A crash without a reboot, and `--trust-watermark`, do not wait.
+
+## Reading of the wait for seeds
+
+An independent reader ran an image beside seeds that were down. It refused lookups and puts at its first start, after a clean stop, after another reboot and after `vouch --roster-only`, and stood aside when a seed returned.
+A real cluster of one whose `--join` has another spelling of its own address served after a reboot. A drain cannot leave fewer than three machines, so no cluster comes to this wait by shrinking.

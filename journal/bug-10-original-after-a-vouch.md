@@ -37,3 +37,9 @@ A machine with a watermark now waits for the holder of its token, as one without
 A group's entry in the roster has some 20 to 40 more bytes for each member that was vouched for beside a silent voter. The roster's log has one more kind of entry.
 The claims were at first encoded as a new field, and a node then refused every directory of format 6. They now travel in a new variant of the stage (`roster/encoding.rs`, tested by `a_roster_of_format_6_is_read`).
 Once the claim is recorded, the original counts as a disk that has lost data, even if the copy is gone for good and had acknowledged nothing.
+
+## Reading of the claim in the roster
+
+An independent reader found the fault in the format that is described above, and no other. On real clusters of three and of nine, a machine was vouched for twice beside a member that was down. Then came a power cut of all machines,
+a start without its volume, a wiped disk, a new machine, a drain and a return. In two more clusters of nine, the roster's group was lost and recovered, or the six other machines went back to images from before the word.
+Every lookup gave the latest value, no process was evicted, and the vouched disk went on counting. The runs had no load.

@@ -64,3 +64,7 @@ A third reader rejected the first argument for what is left, which was that an o
 The check of the callers is the result, and the expected-to-fail test now pauses the other members.
 
 A fourth reader read the check of the callers, with an `init` that is run again and two that race, and found no fault.
+
+A fifth reader ran the Python client's tests, 33 cases of `tests/known-issues` and the audit's stories `backups`, `lone-copy` and `reboots` with the note of the last cluster. All founded their clusters.
+The script that first showed a scrub overwriting another disk's identity runs `init` on members whose volumes are not mounted, and is now refused. With `--take-from` it sets its trap, and passes.
+Only a drain or another cluster removes a note, so each node of a discarded cluster leaves a file of 17 bytes beside its mark until the next reboot, and one beside its watermark.

@@ -691,8 +691,14 @@ An independent reader accepted this. The old run and its assertion are kept, and
 The two tests in `cut_off_witness.rs` of a holder that "speaks for the machine" restored an image of the third machine. They now do that, and then the same with an image of the owner. No demand was dropped.
 
 The step `last_report` of the story `reboots` still demands service, and so reports D23 as broken. After that refusal it looked for a `vouch --roster-only`, which is the remedy for another bug.
-It now demands that `status` gives a word for the rebooted machine, and service after it. Nobody else has checked these two changes yet.
+It now demands that `status` gives a word for the rebooted machine, and service after it.
+
+An independent reader accepted both. The old runs are kept, and with the rule taken out of `owners_and_cut_off_holders` both tests have two leaders in one term. In a run of `reboots`, that step still reported B7 and D23 as broken,
+and the word for the machine ended the wait. Its filter would also accept a `vouch --roster-only` for that machine, but service is demanded afterwards in either case.
+
 ## A computer that remembers its cluster (bug 38)
 
 `a_proxy_does_not_serve_another_cluster_that_takes_over_its_machines_addresses` empties a member's directory and founds a new cluster on it, which `init` now refuses. It gives `--take-from`, and no assertion changed.
 `with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless_one_was_restored` demanded that the watermark's directory holds one file. It now demands exactly the watermark and the note of the cluster.
+
+An independent reader accepted both. The first still founds another cluster at the same address, and makes the same demands of the proxy. The second is stricter, since it names the kinds of the files, where it only counted them.
