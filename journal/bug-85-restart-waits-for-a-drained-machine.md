@@ -14,16 +14,22 @@ Since the fix of [bug 17](bug-17-retired-majority-takes-writes.md), a restarted 
 ## Fix
 
 A machine logs each roster that removes a drained machine, and does not send it to such a machine until that batch is synced. So when one erases itself, some member's disk has its removal, and a restarted cluster waits for that member.
-A drained machine that restarts may still get the news sooner from a seed, which it asks as an operator would. The power would then have to fail within that seed's one sync.
+
+A drained machine that restarts may get the news sooner from a seed that its roster does not list, since it asks that seed as an operator would. It takes that roster at once, which may be its only news of a recovery.
+But it does not erase itself until a member has sent it the same edition (`Departure::awaits_member`), and it asks the members of the roster's group for that. So does a machine that finds its removal on its own disk at a start,
+since an earlier start may have had it from a seed. We did not make the seed wait for its sync instead: it cannot tell this caller from `status` or a recovery, which must be answered even if its disk hangs.
 
 ## Test
 
 `all_machines_lose_power_as_one_leaves`, in `crates/sim/tests/no_operator.rs`, cuts the power at the instant that the drained machine leaves. It fails without the fix.
 `all_machines_lose_power_as_one_leaves_and_their_disks_are_slow` does the same with syncs of 300 ms, and fails if the roster is logged but sent at once.
+`all_machines_lose_power_as_one_leaves_that_has_asked_a_seed` has syncs of two seconds, and no write that is under way lands. Without the wait for a member, the restarted cluster refused a put and named the drained machine as the one that it waited for.
+`all_machines_lose_power_as_one_leaves_that_has_asked_a_seed_and_restarted` also fails if only the wait after a start is taken out.
 
 ## Cost
 
 Each machine logs one whole roster for each removal. A drained machine may have to ask twice, and so leaves a few tenths of a second later. No format or message changed.
+One that has the news from a seed, or restarts with it, keeps running until a member answers it. If none ever does, as when the machine has been revoked meanwhile, it must be stopped and erased by hand.
 
 ## Second reading
 
@@ -31,5 +37,5 @@ An independent reader saw the test with slow disks fail when the roster is sent 
 It does so between machines whose lineages differ, as when the drained machine has also missed a recovery. In `all_machines_lose_power_as_one_leaves_that_has_missed_a_recovery`, the restarted cluster then waited for that machine.
 Both places that send a roster to a peer now ask `Gossiper::may_send_roster`.
 
-A further reader found, by reading, no third way between peers. The way through a seed, named under the fix, remains, and has no test. It needs a seed that the drained machine's roster does not list.
-To ignore that seed's roster would be no fix, since it may also be the machine's only news of a recovery.
+A further reader found, by reading, no third way between peers. The way through a seed was then still open. It has since been reproduced in the simulator and closed, as the second paragraph of the fix describes.
+That change has had no independent reading, and has not been run on real processes.

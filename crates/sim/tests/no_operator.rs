@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use fastrand::Rng;
-use rightlink_protocol::admin::AdminRequest;
+use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::{FIRST_GROUP, GroupEntry};
 use rightlink_protocol::{MachineId, Moment};
 use rightlink_sim::Violation;
@@ -253,6 +253,66 @@ fn all_machines_lose_power_as_one_leaves_that_has_missed_a_recovery() -> Result 
         demand_service(&mut world, &mut rng)?;
     }
     Ok(())
+}
+
+/// Drains a machine that is down, and restarts it with a seed that joined meanwhile. The seed tells it of its removal at
+/// once, although every other disk takes two seconds to sync. Returns the drained machine.
+fn hear_of_removal_from_a_seed(world: &mut World, rng: &mut Rng) -> Result<MachineId> {
+    let drained = shuffled(world, rng)[0];
+    world.inject(Fault::Crash(drained, Crash::Kill))?;
+    world.inject(Fault::Join)?;
+    assert!(world.run_until(60 * SECOND, |world| !world.is_joining())?);
+    world.run_for(5 * SECOND)?;
+    let seed = *world.machines().last().unwrap();
+    let slowness = (2 * SECOND).div_duration_f64(world.setup().sync_time) as u32;
+    for machine in world.machines().into_iter().filter(|&machine| machine != drained) {
+        world.inject(Fault::Disk(machine, DiskHealth::Slow(slowness)))?;
+    }
+    world.tell(seed, &AdminRequest::Drain(drained));
+    let has_news = |world: &World| world.machine(seed).unwrap().roster().has_removed_machine(drained);
+    assert!(world.run_until(300 * SECOND, has_news)?);
+
+    world.inject(Fault::Restart(drained))?;
+    assert!(!world.machine(drained).unwrap().roster().machines.contains_key(&seed));
+    let Some(AdminReply::Roster(roster)) = world.ask(seed, &AdminRequest::Roster)? else {
+        panic!("the seed does not answer")
+    };
+    world.tell_seed_roster(drained, *roster);
+    Ok(drained)
+}
+
+/// Runs a story in which a machine is drained, and cuts the power as it leaves. The others must then serve by themselves.
+fn cut_power_as_it_leaves(story: fn(&mut World, &mut Rng) -> Result<MachineId>) -> Result {
+    for seed in 0..4 {
+        let (mut world, mut rng) =
+            (World::new(Setup { seed, machines: 3, ..Setup::default() }), Rng::with_seed(seed));
+        world.await_groups()?;
+        let drained = story(&mut world, &mut rng)?;
+        assert!(world.run_until(60 * SECOND, |world| !world.machines().contains(&drained))?);
+        world.cut_power_before_writes_land()?;
+        world.heal();
+        demand_service(&mut world, &mut rng)?;
+    }
+    Ok(())
+}
+
+/// A seed is asked as an operator would ask it, so it answers without waiting for its disk.
+#[test]
+fn all_machines_lose_power_as_one_leaves_that_has_asked_a_seed() -> Result {
+    cut_power_as_it_leaves(hear_of_removal_from_a_seed)
+}
+
+/// The drained machine's own disk is then the only one that has its removal.
+#[test]
+fn all_machines_lose_power_as_one_leaves_that_has_asked_a_seed_and_restarted() -> Result {
+    cut_power_as_it_leaves(|world, rng| {
+        let drained = hear_of_removal_from_a_seed(world, rng)?;
+        world.run_for(SECOND / 10)?;
+        world.inject(Fault::Crash(drained, Crash::Kill))?;
+        world.inject(Fault::Restart(drained))?;
+        assert!(world.machine(drained).unwrap().roster().has_removed_machine(drained));
+        Ok(drained)
+    })
 }
 
 /// It has asked its peers for more patience than a search has, and its links are never seen to close.

@@ -6,6 +6,10 @@
 //!
 //! A removed machine says farewell only once it has dropped every replica. Until then it may have the last copy of some
 //! records, so it has the roster list it among the [keepers](crate::roster::Roster::keepers), where `status` finds it.
+//!
+//! Nor may it leave before some member's disk has its removal, or a cluster that restarts would wait for it. A peer
+//! [holds the roster back](Gossiper::may_send_roster) until then, but a seed does not. So a machine that has the news from
+//! a seed, or from its own disk, stays until a member has sent it the same roster.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -46,12 +50,30 @@ impl Herald {
 #[derive(Default)]
 pub struct Departure {
     removed_since: Option<Time>,
+    /// The machine knows of its removal, but not that any member's disk has it.
+    awaits_member: bool,
     has_said_farewell: bool,
     /// The machines that keep their data outside the cluster, and that the roster has yet to list.
     unreported: BTreeMap<MachineId, Address>,
 }
 
 impl Departure {
+    /// Notes that the roster may have come by way of a seed.
+    pub fn doubt_removal(&mut self, env: &Env) {
+        self.awaits_member |= env.roster.untold.contains_key(&env.me);
+    }
+
+    /// Notes that a peer has sent this edition of the roster, which the machine has adopted if it could.
+    pub fn hear_edition(&mut self, from: MachineId, edition: u64, env: &Env) {
+        if edition == env.roster.edition && env.roster.machines.contains_key(&from) {
+            self.awaits_member = false;
+        }
+    }
+
+    pub fn awaits_member(&self) -> bool {
+        self.awaits_member
+    }
+
     /// Notes a caller that a recovery overlooked. It is about to stand aside, and cannot speak for itself then.
     pub fn hear(&mut self, caller: MachineId, address: Option<&Address>, env: &Env) {
         let address = address.filter(|_| env.roster.has_overlooked_machine(caller));
@@ -66,6 +88,11 @@ impl Departure {
             hearers.sort_unstable();
             hearers.dedup();
             hearers.into_iter().for_each(|hearer| Gossiper::tell_edition(hearer, env));
+            if self.awaits_member {
+                for member in env.roster.members_of(env.roster.home()).to_vec() {
+                    env.send(member, Message::WantRoster { since: env.roster.edition });
+                }
+            }
             if env.now - *self.removed_since.get_or_insert(env.now) >= TIME_TO_DISMISS {
                 self.unreported.extend(env.address.clone().map(|address| (env.me, address)));
             }

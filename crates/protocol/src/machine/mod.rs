@@ -173,7 +173,7 @@ impl Machine {
             relays: Relays::default(),
             survey: Survey::default(),
             gossiper: Gossiper::default(),
-            upkeep: Upkeep::default(),
+            upkeep: Upkeep::new(&env),
             rivals: Rivals::new(now),
             inspections: Inspections::default(),
             inquirers: Inquirers::default(),

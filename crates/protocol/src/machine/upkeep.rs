@@ -39,6 +39,13 @@ pub struct Upkeep {
 }
 
 impl Upkeep {
+    pub fn new(env: &Env) -> Upkeep {
+        let mut upkeep = Upkeep::default();
+        // The roster on the disk may be one that an earlier start took from a seed.
+        upkeep.departure.doubt_removal(env);
+        upkeep
+    }
+
     pub fn tick(&mut self, replicas: &Replicas, env: &mut Env) {
         if env.now >= self.due_at {
             self.due_at = env.now + REPEAT;
@@ -192,6 +199,7 @@ impl Machine {
         let is_ours = roster.cluster == self.env.roster.cluster && !self.stands_aside();
         if is_ours && !roster.machines.keys().any(|&machine| self.screens_out(machine)) {
             self.adopt_roster(roster);
+            self.upkeep.departure.doubt_removal(&self.env);
         }
     }
 
@@ -241,8 +249,16 @@ impl Machine {
         });
     }
 
-    pub(super) fn amend_roster(&mut self, amendment: Amendment) {
+    pub(super) fn handle_peer_roster(&mut self, from: MachineId, roster: Roster) {
+        let edition = roster.edition;
+        self.adopt_roster(roster);
+        self.upkeep.departure.hear_edition(from, edition, &self.env);
+    }
+
+    pub(super) fn handle_amendment(&mut self, from: MachineId, amendment: Amendment) {
+        let edition = amendment.edition();
         self.edit_roster(|own| own.amend(amendment));
+        self.upkeep.departure.hear_edition(from, edition, &self.env);
     }
 
     /// `edit` returns whether it changed anything.
@@ -283,8 +299,10 @@ impl Machine {
     }
 
     /// Whether the machine has been drained and removed, and has dropped every replica. Each was proved to be elsewhere,
-    /// so nothing on its disk is of use any more.
+    /// so nothing on its disk is of use any more. Some member's disk has the removal, so no restart will wait for it.
     pub fn is_removed(&self) -> bool {
-        self.env.roster.has_removed_machine(self.env.me) && self.replicas.iter().next().is_none()
+        self.env.roster.has_removed_machine(self.env.me)
+            && self.replicas.iter().next().is_none()
+            && !self.upkeep.departure.awaits_member()
     }
 }

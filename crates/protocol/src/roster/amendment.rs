@@ -52,6 +52,10 @@ pub struct Amendment {
 }
 
 impl Amendment {
+    pub(crate) fn edition(&self) -> u64 {
+        self.edition
+    }
+
     pub(crate) fn has_forked_from(&self, roster: &Roster) -> bool {
         roster.has_forked_from(self.edition, &self.ancestry)
     }

@@ -419,6 +419,11 @@ impl Disk {
         }
     }
 
+    /// Makes sure that no write which is under way lands in the crash that must follow.
+    pub fn drop_pending_writes(&mut self) {
+        (self.appends, self.stores) = Default::default();
+    }
+
     /// The process is gone. Of the writes that it had not been told of, the first few may have landed.
     pub fn crash(&mut self, rng: &mut Rng) -> Result<(), Violation> {
         let (appends, stores) = (std::mem::take(&mut self.appends), std::mem::take(&mut self.stores));

@@ -173,6 +173,14 @@ impl World {
         self.ambushes.clear();
     }
 
+    /// Cuts the power of every machine, and none of the writes that are under way lands. In any other crash some may.
+    pub fn cut_power_before_writes_land(&mut self) -> Result<(), Violation> {
+        self.machines().into_iter().try_for_each(|machine| {
+            self.host(machine).disk.drop_pending_writes();
+            self.inject(Fault::Crash(machine, Crash::PowerCut))
+        })
+    }
+
     /// Ends every fault that can be ended. What disks have lost stays lost.
     pub fn heal(&mut self) {
         trace!(self, Story, "heal");

@@ -315,6 +315,15 @@ impl World {
         }
     }
 
+    /// Gives a machine the roster with which a `--join` seed has answered, as the server does after a restart.
+    pub fn tell_seed_roster(&mut self, id: MachineId, roster: Roster) {
+        let now = self.now;
+        if let Some(process) = &mut self.host(id).process {
+            process.machine.handle_seed_roster(process.clock.read(now), roster);
+        }
+        self.poll_soon(id);
+    }
+
     pub(super) fn prepare_to_stop(&mut self, id: MachineId) {
         let now = self.now;
         if let Some(process) = &mut self.host(id).process {
