@@ -34,4 +34,4 @@ from which a start restores the first. `startup::a_lost_identity_is_restored_fro
 A further reader found those two tests as strict as before, and by reading found no way for the mirror to undo an erasure. The mirror stands in for an `identity` that is missing or damaged, but not for one whose read fails.
 
 The last reader confirmed that on a real process, with a directory in the place of `identity`. The start failed although the mirror was sound. Once that name was removed, the node started and served its record.
-A start uses the other copy of every other mirrored file, so the README lists this, under bug 81. It has no test yet.
+That has been fixed since, as part of [bug 81](bug-81-unreadable-index-is-not-reported.md).

@@ -36,10 +36,26 @@ We ran the same comparison again with `4bb2668`, which has nearly all the later 
 | Longest stall after kill -9, six nodes at 200,000/s, ms | 68, 91, 70 | 108, 98, 84 |
 | The same after a freeze, ms | 199, 211, 467 | 219, 207, 237 |
 
-By the medians of the runs, the peak was 15% lower in the first comparison and 5% lower in the second. A scanner waits 0.7 to 1 ms longer, a pipelined request about 2.5 ms longer, and the stall after a kill is 15 to 30 ms longer.
+A third comparison, with `6dffc86`, adds the budgets for values, the smaller leaves and the reserve of sessions. Requests again failed only in the search for the peak. The host kept the processors waiting in the first old run and in the first and third new ones.
+
+| | `61b4a9f` | `6dffc86` |
+|---|---|---|
+| Peak of three nodes, pipelined, thousands a second | 1,093, 1,255, 1,236 | 1,117, 1,131, 966 |
+| 700,000/s pipelined: median, ms | 4.5, 4.1, 4.4 | 8.1, 6.0, 6.5 |
+| The same: p99, ms | 13, 12, 17 | 54, 13, 69 |
+| 9,000 scanners at 150,000/s: median, ms | 4.3, 4.1, 4.3 | 6.0, 5.1, 5.4 |
+| The same: p99, ms | 6.5, 6.1, 6.3 | 11.4, 7.7, 8.1 |
+| The same: server CPU for an operation, µs | 30, 29, 31 | 37, 33, 35 |
+| With TLS at 100,000/s: median, ms | 4.8, 3.8, 3.9 | 6.1, 5.2, 6.6 |
+| The same: p99, ms | 34, 35, 53 | 41, 38, 193 |
+| Longest stall after kill -9, six nodes at 200,000/s, ms | 72, 59, 62 | 74, 70, 143 |
+| The same after a freeze, ms | 214, 292, 199 | 244, 296, 230 |
+| The same after a silent cut, ms | 266, 459, 192 | 486, 215, 297 |
+
+By the medians of the runs, the peak was 15%, 5% and 10% lower in the three comparisons. A scanner waits 0.7 to 1.1 ms longer, a pipelined request 2 to 3 ms longer, and the stall after a kill is 10 to 30 ms longer.
 The p99 of the heavy loads and the stall after a freeze vary so much between runs of one build, the old one included, that these runs do not show what the fixes did to them.
 
-Not measured are the fixes after `4bb2668`, the cost of dispersing a light load over several groups (bug 66), and the failover after a silent cut, since that machine lacked `nft`.
+Not measured are the fixes after `6dffc86`, and the cost of dispersing a light load over several groups (bug 66).
 In an overload, a request that is served now waits behind all that its clients have in flight: 1.6 s in one simulated case, where it waited 25 ms (bug 60).
 The same fix caused [bug 89](bug-89-queues-that-outlast-the-timeout.md), which is only partly fixed. Three overloaded nodes on a crowded core serve 2,100 to 7,300 operations a second, averaged over a run, with spells of almost none. They served a steady 6,800.
 
@@ -50,25 +66,29 @@ These now wait for a machine to return or for an operator, where they used to se
 - **A cluster whose running machines have all restarted, while any machine of its roster is still away** (bugs 17 and 79). So after a power cut, one dead machine of 300 keeps all the others waiting for `vouch --roster-only`.
   Among three machines, it is enough that two processes are down at once while the third is dead.
 - A group in which one member lost power, or ran on another computer, while another member is down or has lost its disk (bugs 5 and 64). `--trust-watermark` restores the case of the power loss for machines that are never restored from images.
+- A member that went down without a token and has rebooted, while another is stopped, however cleanly. That was the second row of the table of reboots. Also a token's owner whose holder has lost its data (bugs 5, 63 and 64).
+- A cluster of one that reboots while its `--join` names a machine that is silent (bug 7).
 - A group in which two members have lost their watermarks, and a cluster of one that has lost its own (bugs 4, 6 and 7).
 - Writes, while a cluster that has grown from one machine to three has only one copy (bug 20).
 - A recovery whose survivor cannot read a leaf, or holds less than it did (bugs 15 and 16). A replica that a recovery did not read, or that has another history, keeps its disk space until `rightlink remains` (bugs 3 and 17).
-- `init`, while a machine that a founder's `--join` names does not answer or is no founder, or while another cluster still calls a founder (bug 38).
-- Puts to a group with a member whose `--cache-mb` has no room for more leaves (bug 71). Nor is a dead machine replaced while no other has the memory for one and a half times its own largest replica.
+- `init`, while a machine that a founder's `--join` names does not answer or is no founder, while another cluster still calls a founder, or if a founder's computer remembers another cluster (bug 38). `--take-from` overrides the last two.
+- Puts to a group with a member whose `--cache-mb` has no room for more leaves (bug 71). A dead machine is replaced even if that takes another to its limit, and `drain` refuses if it would.
 
 A group that commits nothing for five seconds is refused (bug 55), and a node whose files are removed stops (bug 21). Each node keeps up to 256 MiB of its disk in reserve (bug 62).
 A client whose requests wait in a machine's queue for over half their timeout refuses some unsent, although they might have been served in time. It may also refuse for a few seconds after an overload has ended.
 If round trips take over a second and half the timeout, it may fail nearly everything for as long as they do, unless it has nothing in flight to that machine for five seconds (bug 89).
 Such a pause ends the limit even if the machine is still slow, so the excess of the next burst times out instead of being refused unsent.
+A burst of more than about 14 MiB of values for one group through one machine is partly refused, and once 32 MiB wait at a machine it refuses the large values of every caller (bug 65).
+Writes that are unanswered when a client's certificate gets another name end as unknown (bug 94). A clean stop can take 7 s, where it took 3 (bug 63).
 A node whose disk is behind refuses writes 64 MiB before its cache has given way as far as it can (bug 65). With swamped disks and a cache of 64 MiB, a median of 3,644 of 12,000 large writes failed, against 3,231 without that reserve.
 
 ## Formats and interfaces
 
-- The machines' format is 6. **There is no rolling upgrade from `61b4a9f`**: its directories are refused untouched, and its data comes over by [backup and restore](../docs/operations.md#from-format-5-or-earlier).
+- The machines' format is 7. It reads the directories of format 6 as `8e6139de` wrote them, but cannot share a cluster with that build. **There is no rolling upgrade from `61b4a9f`**: its directories are refused untouched, and its data comes over by [backup and restore](../docs/operations.md#from-format-5-or-earlier).
 - Every node keeps a watermark outside its data directory, and mirrors of three small files inside it.
-- Messages and files changed several times under that number, so the builds between `61b4a9f` and this one cannot share a cluster or a directory with it.
-- A token's message repeats a nonce of its holder, which a new message gives out (bug 5). So a clean stop that leaves a token takes one more round trip, within the same wait of two seconds. Over a link
-  with a round trip near a second, the token may now come too late, and the reboot then needs `vouch`. So it does if the holder is paused for those two seconds (bug 63).
+- Messages and files changed several times under the numbers 6 and 7, so the other builds between `61b4a9f` and this one may not share a cluster or a directory with it.
+- A token's message repeats a nonce of its holder, which a new message gives out (bug 5). So a clean stop that leaves a token takes one more round trip, and waits up to six seconds for it.
+  If the holder is silent for all that time, the reboot needs `vouch` (bug 63).
 - The roster keeps up to 4,096 more terms of the groups that were retired last, which is about 50 KB at most (bug 93). No format changed. A replica that is older than those still waits for `rightlink remains`.
 - The client protocol gained fields, and lost `commit_wait` (bug 60). On a successful response, `queue_is_full` now says that the queue is long (bug 89).
-- `bench` exits with 4 if any request failed. A passing fault at a start exits with 1, and no longer with 2. A leap second in a key is refused.
+- `bench` exits with 4 if any request failed, and so does any command that cannot write its output (bug 95). A passing fault at a start exits with 1, and no longer with 2. A leap second in a key is refused.
