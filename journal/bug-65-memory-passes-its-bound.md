@@ -180,7 +180,7 @@ Several parties together can still fill either place.
 - A follower whose disk stalled for 12 to 24 MiB caught up with a quiet leader in 8 to 37 ms of simulated time, where it took 3 to 6 without the limit. From 30 MiB on it needed a snapshot, with or without the limit.
 - On three nodes with fast disks, `import`, `backup`, `restore` and Python's `put_many` of 64 KiB values refused nothing. Sixteen callers of `put_many` at once had up to six of 3,200 puts refused, both before and after the budgets.
 
-On disks that take 5 ms or more for a sync, an `import` of 320 MiB of such values often ends with `OVERLOADED`. It did so before the budgets too. In the three runs that we traced, the cause was the log's backlog.
+On disks that take 5 ms or more for a sync, an `import` of 320 MiB of such values often ended with `OVERLOADED`. It did so before the budgets too. In the three runs that we traced, the cause was the log's backlog. That is [bug 97](bug-97-import-gives-up-on-a-slow-cluster.md).
 
 ## What is left
 

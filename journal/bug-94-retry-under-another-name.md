@@ -49,3 +49,8 @@ These attempts found nothing:
 
 The rest was only read. A step of a range delete and a put of `restore` are sent anew only after a refusal. Every write of the Python client goes through `_batch.perform`, and it has no range delete.
 A write that comes without an id gets one from a machine or a proxy, whose ids belong to no name.
+
+## Third reading
+
+Another reader found no fault in those two fixes, by reading only. The Python client's roles are those of `Role::serves_clients`, and a certificate with two roles, which it might judge otherwise, is refused by every machine.
+It compares whole subjects where a machine compares names, which can only stop a retry that would have been safe. `bench` compares each new set of files with the one in use, so no series of replacements changes its ids.

@@ -28,3 +28,5 @@ An independent reader found that `get KEY 1< FILE` and `scan 1< FILE` printed no
 The program now writes to the descriptor itself, and exits with 4. `output_to_a_file_that_is_only_open_for_reading_is_no_success` saw exit code 0 without that.
 
 By reading, every command writes its results through `output::write`, and `get` has no other way to exit with 1. A stdout that is closed (`>&-`) is still no error, since Rust's runtime opens `/dev/null` in its place.
+
+Another reader checked that change, by reading only. `write_all` repeats a short or interrupted write to the descriptor, and nothing else in the program writes to stdout, so no buffered output can be overtaken.

@@ -24,3 +24,14 @@ Three real nodes of the older build were killed, or stopped cleanly, and returne
 ## Cost
 
 None.
+
+## An independent reading
+
+A second reader went through every file that carries a format, and found no other that an upgrade takes for damaged.
+
+- The stamp, the log's head and the watermark's link are compared and repaired with the bytes that were read, and not with new ones. The index's manifests are found by the checksums of what was written.
+- The mark and the watermark are decoded in either format. One of an unknown format counts as missing, and then vouches for nothing. Nothing reads the header of the page file. Backups have a number of their own, which has not changed.
+- The identity files are compared byte for byte with the current format, and rewritten. That loses nothing, but it precedes the opening of the disk. So the old program refuses a directory even after a start of the new one that failed.
+
+**A start could change a directory and then refuse it with "Nothing was changed".** If it could read the identity and not the data, it rewrote the identity's files before it looked at the stamp. That takes a directory whose files are of different releases,
+as when a later release could not replace the identity on a full disk. A start now checks the stamp's format first. `a_start_that_refuses_the_format_of_its_data_writes_no_identity_there`, in `cli/tests/processes/versions.rs`, found the mirror rewritten without that.

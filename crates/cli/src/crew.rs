@@ -1,32 +1,27 @@
 //! Long jobs that come in many independent pieces, shared among threads.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Mutex, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rand::seq::SliceRandom;
 use rightlink_client::{Client, Error, FailureKind};
 
 use crate::failure::{Failure, Result};
-use crate::output::note;
+use crate::patience::Patience;
 use crate::runtime::block_on_threads;
 use crate::target::Target;
-
-/// A job of hours should outlast a reboot of two machines, which one request need not.
-const TIMEOUTS_OF_PATIENCE: u32 = 12;
-const PAUSE: Duration = Duration::from_millis(500);
 
 /// Each worker has a thread and a client of its own, so it may block on a file between its requests.
 pub struct Crew<'a> {
     target: &'a Target,
     workers: usize,
-    /// When a worker last said that it was waiting. One of them is enough.
-    complained: Mutex<Option<Instant>>,
+    patience: Patience,
 }
 
 impl<'a> Crew<'a> {
     pub fn new(target: &'a Target, workers: u16) -> Crew<'a> {
-        Crew { target, workers: workers.into(), complained: Mutex::default() }
+        Crew { target, workers: workers.into(), patience: Patience::new(target.timeout) }
     }
 
     /// Does every piece, and returns the results in no order. After a failure no further piece is begun.
@@ -76,7 +71,7 @@ impl<'a> Crew<'a> {
 
     /// Returns how long an outage the job waits out.
     pub fn patience(&self) -> Duration {
-        self.target.timeout * TIMEOUTS_OF_PATIENCE
+        self.patience.span()
     }
 
     /// Repeats a request through an outage that is longer than its timeout. A write whose outcome is unknown is not
@@ -90,32 +85,11 @@ impl<'a> Crew<'a> {
         &self,
         request: impl AsyncFn() -> std::result::Result<T, Error>,
     ) -> std::result::Result<T, Error> {
-        let deadline = Instant::now() + self.patience();
-        loop {
-            match request().await {
-                Err(error) if may_pass(&error) && Instant::now() < deadline => {
-                    self.complain(&error);
-                    tokio::time::sleep(PAUSE).await;
-                }
-                answer => return answer,
-            }
-        }
+        self.patience.retry(|kind| kind != Some(FailureKind::Denied), || request()).await
     }
 
     /// Keeps only the reason of an error. What the client says of changes is true of one request, not of the job.
     pub fn failure(error: Error) -> Failure {
         Failure { message: format!("{}.", error.reason()), ..error.into() }
     }
-
-    fn complain(&self, error: &Error) {
-        let mut complained = self.complained.lock().expect("nothing panics while it holds the lock");
-        if complained.is_none_or(|at| at.elapsed() > 20 * PAUSE) {
-            *complained = Some(Instant::now());
-            note(format!("Waiting: {}.", error.reason()));
-        }
-    }
-}
-
-fn may_pass(error: &Error) -> bool {
-    matches!(error, Error::Refused { kind, .. } if *kind != Some(FailureKind::Denied))
 }

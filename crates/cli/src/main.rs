@@ -13,6 +13,7 @@ mod level;
 mod memory;
 mod notation;
 mod output;
+mod patience;
 mod progress;
 mod record;
 mod runtime;

@@ -62,6 +62,7 @@ pub struct Client {
     calls: mpsc::UnboundedSender<Call>,
     lane: Arc<Lane>,
     timeout: Duration,
+    patience: Duration,
     tls: Option<Credentials>,
     binding: Binding,
     principal: Option<Arc<dyn Principal>>,
@@ -85,7 +86,15 @@ impl Client {
         let (calls, inbox) = mpsc::unbounded_channel();
         tokio::spawn(Driver::new(Router::new(seed, &addresses), inbox, binding.clone(), tls.clone()).run());
         let lane = Lane::new(max_in_flight);
-        Ok(Client { calls, lane, timeout: timeout.min(MAX_TIMEOUT), tls, binding, principal: None })
+        Ok(Client {
+            calls,
+            lane,
+            timeout: timeout.min(MAX_TIMEOUT),
+            patience: Duration::ZERO,
+            tls,
+            binding,
+            principal: None,
+        })
     }
 
     /// Returns what keeps this client to its cluster, for other clients to share.
@@ -100,6 +109,13 @@ impl Client {
     /// A clone whose calls have another timeout.
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { timeout: timeout.min(MAX_TIMEOUT), ..self.clone() }
+    }
+
+    /// A clone whose calls may take up to `patience` while the cluster is slow, and only their timeout if their range is
+    /// down. It exists for `rightlink import`.
+    #[doc(hidden)]
+    pub fn with_patience(&self, patience: Duration) -> Client {
+        Client { patience: patience.min(MAX_TIMEOUT), ..self.clone() }
     }
 
     /// A clone whose calls wait their turn only among themselves.
@@ -240,7 +256,9 @@ impl Client {
         let (reply, answer) = oneshot::channel();
         let permit = Some(self.lane.enter(deadline).await?);
         let caller = Caller { reply, permit, principal: self.principal.clone() };
-        self.calls.send(Call { op, deadline, caller }).map_err(|_| Error::unanswered(STOPPED))?;
+        self.calls
+            .send(Call { op, deadline, grace: self.patience.saturating_sub(self.timeout), caller })
+            .map_err(|_| Error::unanswered(STOPPED))?;
         answer.await.unwrap_or_else(|_| Err(Error::lost(writes, STOPPED)))
     }
 }

@@ -15,7 +15,7 @@ const PRICE: usize = 10;
 const RESERVE: usize = 10 * PRICE;
 /// An empty budget still allows one retry in this time, so that a sender with no new requests is not stuck.
 const TRICKLE: Duration = Duration::from_millis(50);
-/// A retry that succeeded and duplicated no work pays for this many more.
+/// A retry that succeeded and duplicated no work pays for this many more. A client's earns fewer in an overload.
 pub const REFUNDED_RETRIES: usize = 2;
 
 /// See the [module](self).

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
+use rightlink_disk::DiskError;
 use rightlink_disk::fs::{FileSystem, OsFs, create_dir_durably, read_whole, replace_durably};
 use rightlink_protocol::Start;
 use rightlink_wire::Address;
@@ -127,6 +128,15 @@ impl Directory {
             rightlink_disk::check_format(&OsFs, &self.path.join(owner.folder_name()))?;
         }
         Ok(found)
+    }
+
+    /// Fails if the data is of a format that this release cannot read. Call it before anything is written for `owner`.
+    pub fn check_format(&self, owner: Owner) -> Result<(), ServerError> {
+        match rightlink_disk::check_format(&OsFs, &self.path.join(owner.folder_name())) {
+            Err(refusal @ DiskError::Format { .. }) => Err(refusal.into()),
+            // The disk has a second copy of a stamp that cannot be read.
+            _ => Ok(()),
+        }
     }
 
     /// Writes whichever of the identity's two files is missing or differs. The data folder must exist.

@@ -24,7 +24,7 @@ fn read_frame(socket: &mut TcpStream) -> io::Result<Bytes> {
 /// Listens for clients, passes their requests to `machine` unless `passes`, which may edit them, says no, and
 /// teaches no way round itself.
 /// Returns its address.
-fn start_relay(
+pub fn start_relay(
     machine: String,
     passes: impl Fn(&mut Op) -> bool + Send + Sync + 'static,
     edit: impl Fn(&mut Response) + Send + Sync + 'static,

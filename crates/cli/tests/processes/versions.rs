@@ -55,6 +55,25 @@ fn a_directory_that_a_later_release_has_written_to_is_not_taken_for_a_failed_dis
     assert_eq!(fs::read(stamp).unwrap(), forged);
 }
 
+/// A start rewrites an identity file that is not as it would write it, as one of an earlier format is not.
+#[test]
+fn a_start_that_refuses_the_format_of_its_data_writes_no_identity_there() {
+    let cluster = Cluster::up(1, "");
+    cluster.local.kill(&[0]).unwrap();
+    let dir = cluster.local.data_dir(0);
+    let data =
+        fs::read_dir(&dir).unwrap().map(|entry| entry.unwrap().path()).find(|path| path.is_dir()).unwrap();
+    let mut stamp = [(FORMAT.reads.newest + 1).to_le_bytes(), [0; 4]].concat();
+    stamp.splice(..0, xxhash_rust::xxh3::xxh3_64(&stamp).to_le_bytes());
+    stamp.resize(8192, 0);
+    fs::write(data.join("stamp"), stamp).unwrap();
+    fs::write(data.join("identity.mirror"), "a later release's").unwrap();
+
+    rightlink(&format!("node --dir {} --listen {}", dir.display(), cluster.local.address(0)))
+        .fails(2, "Nothing was changed");
+    assert_eq!(fs::read(data.join("identity.mirror")).unwrap(), b"a later release's");
+}
+
 /// The builds that wrote format 5 did not all encode it alike, so some took the directories of others for damaged.
 #[test]
 fn a_directory_of_format_5_is_refused_untouched_with_the_way_to_bring_its_data_over() {

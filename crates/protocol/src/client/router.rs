@@ -44,6 +44,8 @@ pub struct Router<T> {
     retries: RetryQueue,
     stuck: Stuck,
     overload: Overload,
+    /// When a write was last acknowledged, or a request refused as overload. See [`Router::submit_patient`].
+    at_work: Time,
     /// Until this time, some write is fetching a stamp for all.
     fetching_stamp_until: Time,
     pub(super) last_request: u64,
@@ -75,6 +77,7 @@ impl<T> Router<T> {
             retries: RetryQueue::default(),
             stuck: Stuck::default(),
             overload: Overload::default(),
+            at_work: Time::ZERO,
             fetching_stamp_until: Time::ZERO,
             last_request: 0,
             rng,
@@ -129,13 +132,23 @@ impl<T> Router<T> {
     /// Does the same with the earliest of these `deadlines`. While a slow link holds the operation up, its time begins
     /// anew with each sign of progress, up to the latest.
     pub fn submit_extensible(&mut self, now: Time, op: Op, deadlines: RangeInclusive<Time>, tag: T) {
+        self.begin(now, op, deadlines, false, tag);
+    }
+
+    /// Does the same, but its time also begins anew whenever one of this router's writes is acknowledged, or a request is
+    /// refused as overload, unless its own range seems to be down. So a slow cluster does not leave a write in doubt.
+    pub fn submit_patient(&mut self, now: Time, op: Op, deadlines: RangeInclusive<Time>, tag: T) {
+        self.begin(now, op, deadlines, true, tag);
+    }
+
+    fn begin(&mut self, now: Time, op: Op, deadlines: RangeInclusive<Time>, is_patient: bool, tag: T) {
         if let Err(reason) = op.validate() {
             return self.end_unsent(tag, Error::Invalid(reason));
         }
         self.budget.earn(self.operations.len());
         self.connections.note_operation(now);
         let mut operation = Operation::new(now, op, *deadlines.start(), Purpose::Caller(tag));
-        operation.latest_deadline = *deadlines.end();
+        (operation.latest_deadline, operation.is_patient) = (*deadlines.end(), is_patient);
         let slot = Slot(self.operations.insert(operation));
         self.advance(now, slot);
     }
@@ -225,6 +238,9 @@ impl<T> Router<T> {
         }
         let (was_silent, had_stamp) = (!self.connections.is_open(peer), self.session.has_stamp(now));
         let served = !matches!(response.outcome, Outcome::Failed(_));
+        if matches!(response.outcome, Outcome::Written) {
+            self.at_work = now;
+        }
         let led = served && response.route.is_none() && response.forwards == 0;
         // A machine that is cut off answers operators too, by a clock that may be behind.
         let is_for_operator = had_stamp && matches!(response.outcome, Outcome::Admin(_));
@@ -251,7 +267,9 @@ impl<T> Router<T> {
             let mut others = self.operations[slot.0].open.iter();
             if served && attempt.is_charged && !others.any(|other| self.connections.is_open(other.peer)) {
                 // A full queue still takes about half of what it is sent, so its retries would pay for themselves.
-                let is_overloaded = self.overload.has_refused_since(attempt.awaited_since);
+                // An operation that was never refused may be for another range, which should not wait for that one.
+                let is_overloaded = self.operations[slot.0].has_met_overload()
+                    && self.overload.has_refused_since(attempt.awaited_since);
                 self.refund(now, slot, if is_overloaded { 1 } else { REFUNDED_RETRIES });
             }
             // A new leader that is asked for the right group sees nothing to correct, and sends no route.
@@ -443,6 +461,7 @@ impl<T> Router<T> {
     fn handle_overload(&mut self, now: Time) {
         let had_lasted = self.overload.has_lasted(now);
         self.overload.handle_refusal(now);
+        self.at_work = now;
         if !had_lasted && self.overload.has_lasted(now) {
             let waiting: Vec<_> = self.agenda.awaiting(Event::Budget).collect();
             waiting.into_iter().for_each(|slot| self.wake_by(slot, now));
@@ -465,6 +484,7 @@ impl<T> Router<T> {
     /// Leaves the operation finished, or with an appointment that is later than `now`.
     pub(super) fn advance(&mut self, now: Time, slot: Slot) {
         self.operations[slot.0].allow_for_transfers(&self.connections);
+        self.operations[slot.0].allow_for_slowness(self.at_work);
         self.operations[slot.0].heed_overload(self.overload.has_lasted(now));
         self.set_aside_if_stuck(now, slot);
         let operation = &self.operations[slot.0];

@@ -19,6 +19,7 @@ use xxhash_rust::xxh3::Xxh3;
 use super::stretch::MOST_LINES;
 use crate::bulk::{Record, WINDOW};
 use crate::failure::{Exit, Result};
+use crate::patience::{Patience, is_back_pressure};
 
 /// The low bits of a number count the writes, and the others are a stamp.
 const COUNT_BITS: u32 = (RESERVING_WRITES + MOST_LINES).ilog2() + 1;
@@ -28,12 +29,13 @@ const LONGEST_STANDSTILL: Duration = Duration::from_secs(70);
 
 /// Returns a stamp that was issued during this call. The first that arrives need not be: when the cluster's clock has been set
 /// back, a proxy gives everyone the highest that it has heard, until the clock has caught up.
-async fn fresh_stamp(client: &Client, key: &[u8]) -> Result<Stamp> {
+async fn fresh_stamp(client: &Client, key: &[u8], patience: &Patience) -> Result<Stamp> {
     let key = Bytes::copy_from_slice(key);
-    let (began, first) = (Instant::now(), client.stamp(key.clone()).await?);
+    let ask = || patience.retry(is_back_pressure, || client.stamp(key.clone()));
+    let (first, began) = (ask().await?, Instant::now());
     while began.elapsed() < LONGEST_STANDSTILL {
         tokio::time::sleep(began.elapsed().clamp(Duration::from_millis(1), Duration::from_millis(250))).await;
-        let stamp = client.stamp(key.clone()).await?;
+        let stamp = ask().await?;
         if stamp != first {
             return Ok(stamp);
         }
@@ -54,9 +56,9 @@ impl WriteIds {
     /// It spends the first two numbers on deletes of a key that has no record, and the second declares the first settled. Every
     /// import does so before it sends a put. So if an earlier one has sent any under these numbers, our first delete is refused.
     /// Two that both get through began before either sent a put. They have the same records, so one put may stand for both.
-    pub async fn reserve(client: &Client, records: &[Record<'_>]) -> Result<WriteIds> {
+    pub async fn reserve(client: &Client, records: &[Record<'_>], patience: &Patience) -> Result<WriteIds> {
         let (first_key, _) = records[0];
-        let stamp = fresh_stamp(client, first_key).await?;
+        let stamp = fresh_stamp(client, first_key, patience).await?;
         let stamped_at = Instant::now();
         // Numbers begin again after some dozens of recoveries, each of which sets the clock ahead. So does the session.
         let mut digest = Xxh3::with_seed(stamp.0 >> (u64::BITS - COUNT_BITS));
@@ -72,7 +74,8 @@ impl WriteIds {
         for count in 0..RESERVING_WRITES {
             // With the stamp as it was issued, a group that has forgotten the earlier import refuses the delete too.
             let id = WriteId { stamp, ..ids.id(count, count) };
-            match client.write(Some(id), Write::Delete { key: unused_key.clone() }).await {
+            let delete = || client.write(Some(id), Write::Delete { key: unused_key.clone() });
+            match patience.retry(is_back_pressure, delete).await {
                 Err(Error::Unknown { reason }) => {
                     return Err(Exit::Refused.because(format!(
                         "ids for the writes could not be reserved ({reason}). Run the import again."

@@ -11,6 +11,7 @@ mod stretch;
 
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
@@ -27,6 +28,7 @@ use self::stretch::{Stretch, stretches};
 use crate::bulk;
 use crate::failure::{Exit, Failure, Result};
 use crate::output::{self, count, note};
+use crate::patience::{Patience, is_back_pressure};
 use crate::progress::Progress;
 use crate::target::Target;
 
@@ -50,7 +52,8 @@ pub async fn run(target: &Target, args: Args) -> Result {
     let reader = std::thread::spawn(move || {
         stretches(parse::lines(source.read())).try_for_each(|s| sender.blocking_send(s))
     });
-    let tally = store_all(&clients, input, Progress::begin("Importing", total).into()).await;
+    let (progress, patience) = (Progress::begin("Importing", total), Patience::new(target.timeout));
+    let tally = store_all(&clients, input, progress.into(), patience.into()).await;
     // The input also seems to end if its reader panics. After a failure, that thread may be waiting for a pipe.
     assert!(tally.failure.is_some() || reader.join().is_ok(), "the input was not read to its end");
     tally.conclude(total)
@@ -78,7 +81,12 @@ fn validate(lines: impl Iterator<Item = Parsed>) -> Result<u64> {
 }
 
 /// Begins no stretch after a failure, but waits for those under way, so that the tally is complete.
-async fn store_all(clients: &[Client], mut input: mpsc::Receiver<Stretch>, progress: Arc<Progress>) -> Tally {
+async fn store_all(
+    clients: &[Client],
+    mut input: mpsc::Receiver<Stretch>,
+    progress: Arc<Progress>,
+    patience: Arc<Patience>,
+) -> Tally {
     let (mut tally, mut under_way) = (Tally::default(), FuturesOrdered::new());
     for client in clients.iter().cycle() {
         let next = if tally.failure.is_none() { input.recv().await } else { None };
@@ -90,7 +98,12 @@ async fn store_all(clients: &[Client], mut input: mpsc::Receiver<Stretch>, progr
         }
         match next {
             Some(next) if tally.failure.is_none() => {
-                under_way.push_back(tokio::spawn(store(client.clone(), next, progress.clone())));
+                under_way.push_back(tokio::spawn(store(
+                    client.with_patience(patience.span()),
+                    next,
+                    progress.clone(),
+                    patience.clone(),
+                )));
             }
             _ if under_way.is_empty() => break,
             _ => {}
@@ -103,6 +116,7 @@ async fn store(
     client: Client,
     Stretch { lines, own_range, bad_line }: Stretch,
     progress: Arc<Progress>,
+    patience: Arc<Patience>,
 ) -> Tally {
     let records: Vec<_> = lines.iter().map(|line| (&line.key[..], &line.value[..])).collect();
     if let Some(range) = own_range {
@@ -110,15 +124,22 @@ async fn store(
     }
     let mut tally = Tally { bad_line, ..Tally::default() };
     let Some(first) = lines.first() else { return tally };
-    let ids = match WriteIds::reserve(&client, &records).await {
+    let ids = match WriteIds::reserve(&client, &records, &patience).await {
         Ok(ids) => ids,
         Err(failure) => return Tally { failure: Some((first.number, failure)), ..tally },
     };
+    // Outcomes are told in order, so after a failure only later lines are still waiting, and they need not be stored.
+    let has_failed = AtomicBool::new(false);
+    let may_pass = |kind| is_back_pressure(kind) && !has_failed.load(Relaxed);
+    let (client, ids, lines) = (&client, &ids, &lines);
     let put = |index: usize| {
         let Line { key, value, .. } = &lines[index];
-        client.write(Some(ids.of(index)), Write::Put { key: key.clone(), value: value.clone() }).err_into()
+        let attempt =
+            move || client.write(Some(ids.of(index)), Write::Put { key: key.clone(), value: value.clone() });
+        patience.retry(may_pass, attempt).err_into()
     };
-    let ended = |index, outcome| {
+    let ended = |index, outcome: Result| {
+        has_failed.fetch_or(outcome.is_err(), Relaxed);
         tally.record(&lines[index], outcome);
         progress.advance(1, 1);
     };

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use rightlink_wire::FailureKind::{Busy, Overloaded, Unavailable};
+use rightlink_wire::FailureKind::{Busy, Overloaded, Unavailable, Unknown};
 
 use super::world::*;
 
@@ -238,5 +238,50 @@ fn a_flood_for_a_dead_range_leaves_retries_for_a_healthy_one() {
         }
         let ended = world.finish(healthy.unwrap());
         assert!(ended.is_ok(), "it failed after {busy_ms} ms of being busy");
+    }
+}
+
+/// The healthy range has an election, which empties the retry budget, while another range keeps refusing.
+#[test]
+fn an_overloaded_range_does_not_slow_down_the_retries_for_a_healthy_one() {
+    let mut world = World::warm(3);
+    world.dead_key = Some(Overloaded);
+    let mut healthy = Vec::new();
+    for ms in (0..8000).step_by(10) {
+        world.moods.fill(if (2000..2300).contains(&ms) { Mood::Fails(Busy, 1) } else { Mood::Serves(50) });
+        world.submit(get("dead"));
+        if ms == 2000 {
+            healthy = (0..10_000).map(|n| world.submit(put(&format!("a{n}")))).collect();
+        }
+        world.pass(10);
+    }
+    let ended: Vec<_> = healthy.into_iter().map(|tag| world.finish(tag)).collect();
+    let failed = ended.iter().filter(|ended| !ended.is_ok()).count();
+    let slowest_ms = ended.iter().map(|ended| ended.took_ms).max().unwrap();
+    assert!(failed == 0 && slowest_ms < 1500, "{failed} failed, and the slowest took {slowest_ms} ms");
+}
+
+#[test]
+fn a_patient_write_in_doubt_outlasts_an_overload_under_one_id_but_not_an_outage() {
+    for (kind, lasts_ms, ends_by_ms) in
+        [(Overloaded, 20_000, 22_000), (Overloaded, 70_000, 60_010), (Unavailable, 20_000, 5010)]
+    {
+        let mut world = World::warm(3);
+        world.moods.fill(Mood::Fails(Unknown, 1));
+        let write = world.submit_patient(put("a"));
+        world.pass(10);
+        world.moods.fill(Mood::Fails(kind, 1));
+        world.pass(lasts_ms);
+        world.moods.fill(Mood::Serves(1));
+        let ended = world.finish(write);
+        assert!(
+            if lasts_ms < ends_by_ms { ended.is_ok() } else { ended.is_unknown() },
+            "{kind:?} for {lasts_ms} ms"
+        );
+        assert!(ended.took_ms <= ends_by_ms, "{kind:?} took {} ms", ended.took_ms);
+        let mut numbers: Vec<_> =
+            world.sent.iter().filter_map(write_id).map(|id| (id.session, id.number)).collect();
+        numbers.dedup();
+        assert_eq!(numbers.len(), 1);
     }
 }

@@ -145,6 +145,14 @@ impl World {
         self.submitted
     }
 
+    /// Submits an operation that may take a minute while the cluster is slow.
+    pub fn submit_patient(&mut self, op: Op) -> usize {
+        self.submitted += 1;
+        let deadlines = self.now + Duration::from_millis(TIMEOUT_MS)..=self.now + Duration::from_secs(60);
+        self.router.submit_patient(self.now, op, deadlines, (self.submitted, self.now));
+        self.submitted
+    }
+
     pub fn run(&mut self, op: Op) -> Ended {
         let tag = self.submit(op);
         self.finish(tag)
