@@ -192,4 +192,19 @@ Callers that are merely slow do it too (`65-unread-replies-pass-the-bound.py`): 
 The half-sent requests then took the node to 152 MiB. But 9 of the 16 slow readers lost their connections, and 33 of the 40, and the 40 still took the node to 299. The replies are charged only once they have been built,
 and those who came first keep what they hold. A fix has to stop reading requests before their replies are built, and to skip and refuse a frame for which there is no room. It must cover gRPC too.
 
+**Floods of whole requests can also take a node past the bound.** In the story `large-floods` of [the check of the promises](../docs/promises.md), callers flood four nodes with large values, syncs take up to 100 ms, and nodes are paused for 2 to 6 s.
+A node that may have 288 MiB took 325, 293, 316 and 295 in four runs of six. In the three of those in which the peak was timed, it came seconds after that node's pause. We have not traced what holds the memory, and have tried no fix.
+
+`tests/known-issues/65-floods-and-pauses-pass-the-bound.py` shows it within a minute, and fails only sometimes. It needs a heavier flood than the story's: twelve callers, with a value of 64 KiB in every other put.
+Drafts with about the story's load kept to the bound. These are all the runs with its final load, mostly three clusters at a time on six cores of a very busy computer. A run ends soon after a node has passed 288 MiB.
+
+| Build | Runs that passed the bound | Largest peak of the four nodes, MiB |
+|---|---|---|
+| Debug | 11 of 12 | 375, 345, 267, 354, 344, 308, 429, 308, 304, 344, 341, 502 |
+| Release | 1 of 1 | 394 |
+| Debug, with the pauses taken out | 0 of 2 | 279, 235 |
+| Debug, the control | 0 of 1 | 60 |
+
+Pauses are not always needed. Two drafts that also ran `bench` took a node to 321 (release) and 289 (debug) on fast disks, before their first pause.
+
 The rest of the bound still rests on a reading ten times a second. A link may hold 16 MiB that its peer has not read, and a group 8 MiB of log, with no limit on the sum of either.

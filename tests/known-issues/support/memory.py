@@ -1,4 +1,4 @@
-"""Three nodes whose memory is measured, on disks whose syncs a library can slow down or stall."""
+"""Nodes whose memory is measured, on disks whose syncs a library can slow down or stall."""
 
 import os
 import subprocess
@@ -11,9 +11,9 @@ BEYOND_CACHE_MB = 256
 
 
 class MeasuredSite(Site):
-    def __init__(self, cache_mb, library):
+    def __init__(self, cache_mb, library, machines="abc"):
         """`library` is the name of a C file in this directory."""
-        super().__init__()
+        super().__init__(machines)
         self.cache_mb, self.bound_mb, self.library = cache_mb, cache_mb + BEYOND_CACHE_MB, f"{self.dir}/library.so"
         source = Path(__file__).with_name(library)
         subprocess.run(["cc", "-w", "-shared", "-fPIC", source, "-o", self.library], check=True)
