@@ -28,4 +28,12 @@ A library's own warnings are no longer in the usual log.
 ## Second reading
 
 An independent reader made 4,000 connections to nodes and a proxy, with a scanner's certificate and a proxy's. It sent random frames of HTTP/2, odd headers, garbage, and 100,000 operators' requests, most of them forbidden or malformed.
-No node's log gained a line, and no process died. It did not attack the door's bound. By reading, a crafted manifest can still make the totals of records and bytes overflow, so that a release build prints wrong totals and a debug build panics.
+No node's log gained a line, and no process died. It did not attack the door's bound. It found that a crafted manifest could still make the totals of records and bytes overflow.
+
+## Crafted counts in a manifest
+
+The manifest's counts were added up as they came, so a release build printed wrong totals and a debug build panicked. A count that was too low also made `restore` underflow.
+A manifest whose totals overflow is now refused where it is read (`Archive::manifest`). `backup --verify` and `restore` also check each part's fences and counts against its entry before they use them, and before anything is written.
+That costs one more pass over each part in memory. No format changed.
+
+`a_manifest_whose_totals_overflow_is_refused` and `a_manifest_that_miscounts_a_part_is_refused`, in `crates/cli/tests/processes/backup_files.rs`, both saw the command panic without this. The change has had no independent reading.

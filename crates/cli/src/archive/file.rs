@@ -19,6 +19,10 @@ pub enum Flaw {
     Damaged,
     /// Intact, but not the file that belongs under this name.
     Swapped,
+    /// An intact manifest whose counts of records or bytes overflow when they are added up.
+    Overflow,
+    /// An intact part whose fences or counts are not those of its entry in the manifest.
+    Misdescribed,
     /// Intact, but written by a later release.
     Format(u32),
 }
@@ -53,6 +57,10 @@ impl fmt::Display for Flaw {
             Flaw::Unreadable(error) => write!(f, "cannot be read: {error}"),
             Flaw::Damaged => write!(f, "is damaged or cut short: its checksum does not match"),
             Flaw::Swapped => write!(f, "is not the file that the manifest lists: it was swapped for another"),
+            Flaw::Overflow => {
+                write!(f, "lists more records or bytes than any backup can hold: it was altered")
+            }
+            Flaw::Misdescribed => write!(f, "does not hold what the manifest says: the manifest was altered"),
             Flaw::Format(found) => write!(
                 f,
                 "has format {found}, and this program reads format {FORMAT}. Use the release that wrote it, or a \

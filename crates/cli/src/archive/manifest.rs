@@ -18,6 +18,15 @@ pub struct Manifest {
     pub parts: Option<Vec<Entry>>,
 }
 
+impl Manifest {
+    /// Whether the parts' counts of records, or of bytes, add up to more than a `u64` holds.
+    pub(super) fn overflows(&self) -> bool {
+        let total =
+            |count: fn(&Entry) -> u64| self.parts.iter().flatten().map(count).try_fold(0, u64::checked_add);
+        total(|part| part.records).is_none() || total(|part| part.bytes).is_none()
+    }
+}
+
 /// Every part repeats it, so that one from another backup is never taken for work already done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Origin {
@@ -28,7 +37,7 @@ pub struct Origin {
     pub retention: Option<Duration>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub fences: Fences,
     pub records: u64,

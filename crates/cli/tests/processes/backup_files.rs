@@ -92,3 +92,48 @@ fn a_backup_is_private_and_goes_only_to_a_local_directory() {
         assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
     }
 }
+
+/// Copies the backup of the first format, whose one part holds 2 records of 42 bytes in all. The copy's manifest has a sound
+/// checksum, and lists that part once for each of these counts of records and bytes.
+fn backup_that_claims(counts: &[(u64, u64)]) -> TempDir {
+    let (original, copy) = (Path::new("tests/backup-format-1"), TempDir::new().unwrap());
+    for name in names_in(original) {
+        fs::copy(original.join(&name), copy.path().join(&name)).unwrap();
+    }
+    let sound = fs::read(original.join("manifest")).unwrap();
+    let (head, list) = sound[..sound.len() - size_of::<u128>()].split_at(39);
+    let [1, low, high, 2, 42, part @ ..] = list else { panic!("the list is not where it was: {list:?}") };
+    let mut forged = [head, &[counts.len() as u8]].concat();
+    for count in counts {
+        forged.extend([low, high]);
+        rightlink_protocol::codec::encode_into(count, &mut forged);
+        forged.extend(part);
+    }
+    forged.extend(xxhash_rust::xxh3::xxh3_128(&forged).to_be_bytes());
+    fs::write(copy.path().join("manifest"), forged).unwrap();
+    copy
+}
+
+#[test]
+fn a_manifest_whose_totals_overflow_is_refused() {
+    for counts in [[(u64::MAX, 42), (2, 42)], [(2, u64::MAX), (2, 42)]] {
+        let backup = backup_that_claims(&counts);
+        let (dir, complaint) = (backup.path().display(), "more records or bytes than any backup can hold");
+        rightlink(&format!("backup --verify {dir}")).fails(1, complaint);
+        rightlink(&format!("restore {dir}")).fails(2, complaint);
+    }
+}
+
+#[test]
+fn a_manifest_that_miscounts_a_part_is_refused() {
+    let cluster = Cluster::up(1, "");
+    for count in [(1, 42), (u64::MAX, 42), (2, 43)] {
+        let backup = backup_that_claims(&[count]);
+        let (dir, complaint) = (backup.path().display(), "does not hold what the manifest says");
+        cluster.run(&format!("restore {dir}")).fails(2, complaint);
+        rightlink(&format!("backup --verify {dir}")).fails(1, complaint);
+    }
+    let truthful = backup_that_claims(&[(2, 42)]);
+    let said = cluster.run(&format!("restore {}", truthful.path().display())).succeeds();
+    assert!(said.contains("Restored 2 records") && !said.contains("already had"), "{said}");
+}
