@@ -1,6 +1,6 @@
 # Bug 85: a cluster that restarted just after a drain waited for the drained machine
 
-Status: fixed
+Status: partly fixed. A restart no longer waits, but in one rare case the drained machine now fails to leave.
 
 ## How it showed
 
@@ -38,4 +38,22 @@ It does so between machines whose lineages differ, as when the drained machine h
 Both places that send a roster to a peer now ask `Gossiper::may_send_roster`.
 
 A further reader found, by reading, no third way between peers. The way through a seed was then still open. It has since been reproduced in the simulator and closed, as the second paragraph of the fix describes.
-That change has had no independent reading, and has not been run on real processes.
+
+## A reading of the wait for a member
+
+An independent reader looked for ways in which a drained machine now fails to leave, and found two.
+
+The first is fixed. A seed's answer put the removal in doubt again even after a member had confirmed it. The server takes in news for a tenth of a second while it stops, and only then looks whether to erase its directory.
+So a machine whose seed answered in that time would have said farewell, and exited with its directory intact. Now only a seed that brings the news of the removal causes the wait.
+`a_seed_that_answers_after_the_farewell_does_not_call_off_the_erasure`, in `crates/protocol/src/machine/races/farewell.rs`, fails without that. The server's part was found by reading. The second is under "What is left".
+
+On real processes, a dead machine that was drained together with all the machines that it knew, and was restarted with their successors as seeds, erased itself in about a second.
+With TLS, one that was killed just after its farewell erased itself within a second of its restart: with no seed while the members that it knew still ran, and with a live seed after they had all been replaced.
+A drained founder whose erasure was interrupted still leaves (bug 11). By reading, `drain` cannot hang on this: it watches the roster of the machines that stay, and waits for the process to stop for no longer than `--timeout`.
+
+## What is left
+
+A machine that is killed between its farewell and its erasure is no longer called, and its disk does not say that a member has confirmed its removal. If every machine that it knew has left when it next starts, and no seed answers,
+it keeps running, where it used to erase itself. That was seen on real processes. It holds no replica, and the cluster does not wait for it. A restart with a `--join` that names a member ends it.
+The fix is to record the confirmation on the disk before the farewell, which changes the log's format, and has not been tried.
+`known_85_a_machine_that_is_killed_after_its_farewell_leaves_with_nobody_to_ask`, in the same file as the test above, is expected to fail.

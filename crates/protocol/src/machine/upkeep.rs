@@ -198,8 +198,12 @@ impl Machine {
         // A machine that has run alone on an old disk may have acknowledged writes, and must keep them.
         let is_ours = roster.cluster == self.env.roster.cluster && !self.stands_aside();
         if is_ours && !roster.machines.keys().any(|&machine| self.screens_out(machine)) {
+            let knew_of_removal = self.env.roster.has_removed_machine(self.env.me);
             self.adopt_roster(roster);
-            self.upkeep.departure.doubt_removal(&self.env);
+            // A late answer must not undo a member's word: the machine may have said farewell, and be stopping.
+            if !knew_of_removal {
+                self.upkeep.departure.doubt_removal(&self.env);
+            }
         }
     }
 

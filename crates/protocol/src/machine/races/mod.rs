@@ -7,6 +7,7 @@ mod at_most_once;
 mod callers;
 mod copies;
 mod disk;
+mod farewell;
 mod forks;
 mod incarnations;
 mod memory;
