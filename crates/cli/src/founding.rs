@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use rightlink_census::Fleet;
 use rightlink_census::fleet::for_each;
@@ -9,10 +10,11 @@ use rightlink_client::Error;
 use rightlink_protocol::ClusterId;
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use rightlink_protocol::roster::{Applicant, Roster, Settings};
-use rightlink_wire::Address;
+use rightlink_wire::{Address, FailureKind};
 
-use crate::failure::{Exit, Result, unexpected};
+use crate::failure::{Exit, Failure, Result, unexpected};
 use crate::output::note;
+use crate::wait;
 
 /// A draft takes many syncs, so a slow disk gets so many timeouts for it.
 const DRAFT_ATTEMPTS: u32 = 6;
@@ -193,13 +195,137 @@ async fn draft(fleet: &Fleet, address: &Address, roster: &Roster) -> Result {
     }
 }
 
+/// Makes the machine a member. If that request fails, the machine may still have the roster from another founder, which
+/// it had been asking to join. It is then asked for its roster until its answer is definite, or the time is up.
 async fn enrol(fleet: &Fleet, address: &Address, roster: &Roster) -> Result {
     let Err(error) = fleet.ask(address, AdminRequest::Found(Box::new(roster.clone()))).await else {
         return Ok(());
     };
-    // It may have had the roster from another founder, which it had been asking to join.
-    match fleet.ask(address, AdminRequest::Roster).await {
-        Ok(AdminReply::Roster(held)) if held.cluster == roster.cluster => Ok(()),
-        _ => Err(error.into()),
+    let machines = roster.machines.len();
+    let patience = match error {
+        Error::Refused { kind: Some(FailureKind::Busy), .. } => wait::patience(machines),
+        // A silent machine may be dead, so it gets only the time that the others' start may take from it.
+        Error::Refused { kind: None, .. } | Error::Unknown { .. } => wait::crowding(machines),
+        Error::Refused { .. } | Error::Invalid { .. } => Duration::ZERO,
+    };
+    let deadline = Instant::now() + patience;
+    loop {
+        // A connection that was made while the machine was waiting is refused for good, so each question has its own.
+        let mut connection = fleet.connect(address);
+        let (finding, may_change) = match connection.call(AdminRequest::Roster).await {
+            Ok(AdminReply::Roster(held)) if held.cluster == roster.cluster => return Ok(()),
+            Ok(AdminReply::Roster(held)) => (format!("it is in cluster {}", held.cluster), false),
+            Ok(AdminReply::Waiting(_)) => ("it is in no cluster".to_owned(), true),
+            Ok(_) => return Err(unexpected(address)),
+            Err(Error::Refused { reason, kind: Some(FailureKind::Busy) }) => (reason, true),
+            Err(Error::Refused { reason, kind: None }) => {
+                (reason, !connection.is_port_closed() && connection.other_cluster().is_none())
+            }
+            Err(other) => (other.reason().to_owned(), false),
+        };
+        if !may_change || Instant::now() >= deadline {
+            return Err(Failure::from(error).and(&format!("When {address} was last asked: {finding}.")));
+        }
+        wait::pause(machines).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::{Bytes, BytesMut};
+    use rightlink_protocol::codec;
+    use rightlink_wire::{Hello, MAX_CLIENT_FRAME, Outcome, Request, Response, frame};
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    const OURS: ClusterId = ClusterId(1);
+
+    /// What a scripted machine does with one connection.
+    enum Step {
+        Busy,
+        Silent,
+        HangUp,
+        MemberOf(ClusterId),
+    }
+
+    fn roster_of(cluster: ClusterId, address: &Address) -> Roster {
+        let founder =
+            Applicant { address: address.clone(), zone: String::new(), start: rightlink_protocol::Start(1) };
+        Roster::found(cluster, Settings::default(), &[founder])
+    }
+
+    async fn next_frame(stream: &mut TcpStream) -> Bytes {
+        let mut inbox = BytesMut::new();
+        loop {
+            if let Some(payload) = frame::split(&mut inbox, MAX_CLIENT_FRAME).unwrap() {
+                return payload;
+            }
+            assert_ne!(stream.read_buf(&mut inbox).await.unwrap(), 0);
+        }
+    }
+
+    /// Takes one connection for each step, and then closes the port.
+    async fn play(listener: TcpListener, address: Address, script: Vec<Step>) {
+        let mut ignored = Vec::new();
+        for step in script {
+            let (mut stream, _) = listener.accept().await.unwrap();
+            let (cluster, outcome) = match step {
+                Step::Silent => {
+                    ignored.push(stream);
+                    continue;
+                }
+                Step::HangUp => continue,
+                Step::Busy => {
+                    (None, Outcome::failed(FailureKind::Busy, "this machine has entered a cluster"))
+                }
+                Step::MemberOf(cluster) => {
+                    let reply = AdminReply::Roster(Box::new(roster_of(cluster, &address)));
+                    (Some(cluster.0), Outcome::Admin(codec::encode(&reply).into()))
+                }
+            };
+            let (mut greeting, mut reply) = (Vec::new(), Vec::new());
+            next_frame(&mut stream).await;
+            Hello::of_machine(cluster).encode_frame(&mut greeting);
+            stream.write_all(&greeting).await.unwrap();
+            let request = Request::decode(next_frame(&mut stream).await).unwrap();
+            Response::plain(request.id, outcome).encode_frame(&mut reply);
+            stream.write_all(&reply).await.unwrap();
+        }
+    }
+
+    /// Fails the test if the outcome takes as long as the patience for a busy machine.
+    async fn enrol_with(script: Vec<Step>) -> Result {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address: Address = listener.local_addr().unwrap().to_string().into();
+        tokio::spawn(play(listener, address.clone(), script));
+        let fleet = Fleet::new(vec![address.clone()], Duration::from_secs(2), None);
+        let roster = roster_of(OURS, &address);
+        tokio::time::timeout(wait::patience(0), enrol(&fleet, &address, &roster)).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_founder_that_is_busy_entering_the_cluster_is_waited_for() {
+        let script = vec![Step::Busy, Step::Silent, Step::HangUp, Step::Busy, Step::MemberOf(OURS)];
+        enrol_with(script).await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_founder_that_has_entered_another_cluster_is_not_waited_for() {
+        let other = ClusterId(2);
+        let failure = enrol_with(vec![Step::Busy, Step::MemberOf(other)]).await.unwrap_err();
+        assert!(failure.message.contains(&format!("it is in cluster {other}")), "{}", failure.message);
+    }
+
+    #[tokio::test]
+    async fn a_founder_that_has_died_is_not_waited_for() {
+        let failure = enrol_with(vec![Step::Busy]).await.unwrap_err();
+        assert!(failure.message.contains("cannot be reached"), "{}", failure.message);
+    }
+
+    #[tokio::test]
+    async fn a_frozen_founder_of_a_small_cluster_is_asked_only_once_more() {
+        enrol_with(vec![Step::Silent, Step::Silent, Step::MemberOf(OURS)]).await.unwrap_err();
     }
 }

@@ -45,7 +45,12 @@ pub async fn until_serving(
 
 /// How long so many machines may take to start.
 pub fn patience(machines: usize) -> Duration {
-    Duration::from_secs(60) + Duration::from_millis(100) * machines as u32
+    Duration::from_secs(60) + crowding(machines)
+}
+
+/// The part of [`patience`] that allows for so many machines sharing their cores.
+pub fn crowding(machines: usize) -> Duration {
+    Duration::from_millis(100) * machines as u32
 }
 
 /// Between two rounds of questions to so many machines, which have better things to do.

@@ -1,5 +1,6 @@
 //! Operators' requests. Each goes to one named machine, once: there is no routing and no retry.
 
+use std::io::ErrorKind;
 use std::time::Duration;
 
 use rightlink_access::Credentials;
@@ -32,6 +33,7 @@ pub struct AdminConnection {
     tls: Option<Credentials>,
     connection: Option<Connection>,
     other_cluster: Option<ClusterId>,
+    is_port_closed: bool,
 }
 
 impl AdminConnection {
@@ -44,7 +46,15 @@ impl AdminConnection {
     ) -> AdminConnection {
         let (address, binding, tls) = (address.into(), binding.clone(), tls.cloned());
         let timeout = timeout.min(MAX_TIMEOUT);
-        AdminConnection { address, binding, timeout, tls, connection: None, other_cluster: None }
+        AdminConnection {
+            address,
+            binding,
+            timeout,
+            tls,
+            connection: None,
+            other_cluster: None,
+            is_port_closed: false,
+        }
     }
 
     pub fn address(&self) -> &str {
@@ -61,6 +71,11 @@ impl AdminConnection {
         self.other_cluster
     }
 
+    /// Whether the last attempt to connect found that nothing listens at the address.
+    pub fn is_port_closed(&self) -> bool {
+        self.is_port_closed
+    }
+
     pub async fn call(&mut self, request: AdminRequest) -> Result<AdminReply, Error> {
         let (deadline, address, writes) =
             (Instant::now() + self.timeout, &self.address, !request.only_reads());
@@ -73,6 +88,8 @@ impl AdminConnection {
                 let opened = within(deadline, opening).await;
                 let refusal = opened.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
                 self.other_cluster = refusal.map(|&OtherCluster { theirs, .. }| theirs);
+                self.is_port_closed =
+                    opened.as_ref().is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
                 opened.map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?
             }
         };
