@@ -36,6 +36,6 @@ The manifest's counts were added up as they came, so a release build printed wro
 A manifest whose totals overflow is now refused where it is read (`Archive::manifest`). `backup --verify` and `restore` also check each part's fences and counts against its entry before they use them, and before anything is written.
 That costs one more pass over each part in memory. No format changed.
 
-`a_manifest_whose_totals_overflow_is_refused` and `a_manifest_that_miscounts_a_part_is_refused`, in `crates/cli/tests/processes/backup_files.rs`, both saw the command panic without this. The change has had no independent reading.
+`a_manifest_whose_totals_overflow_is_refused` and `a_manifest_that_miscounts_a_part_is_refused`, in `crates/cli/tests/processes/backup_files.rs`, both saw the command panic without this.
 
 A second reader checked, by reading only, that the comparison cannot refuse a sound backup. This build and `61b4a9f` both make every entry from the stored part, by the function that the comparison uses.
