@@ -173,3 +173,4 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [96](bug-96-upgrade-looks-like-damage.md) | A build with a new format took every older store for damaged | fixed |
 | [97](bug-97-import-gives-up-on-a-slow-cluster.md) | `import` gave up on a cluster that was only slow | fixed |
 | [98](bug-98-busy-founder.md) | `local up` gave up on a founder that was busy entering the cluster, and so could not start 1,000 nodes on six cores | fixed |
+| [99](bug-99-kill-returns-early.md) | `local` could take a dying node for ended | fixed |

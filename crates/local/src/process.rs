@@ -31,7 +31,7 @@ pub(crate) fn runs_node(pid: u32, dir: &Path) -> bool {
     let deadline = Instant::now() + TRANSITION;
     loop {
         let Ok(status) = fs::read_to_string(format!("/proc/{pid}/status")) else { return false };
-        let command = fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+        let command = command_line(pid);
         let ours = command.split(|&byte| byte == 0).any(|arg| arg == dir.as_os_str().as_bytes());
         if has_ended(&status) || (!ours && !command.is_empty()) {
             return false;
@@ -41,6 +41,13 @@ pub(crate) fn runs_node(pid: u32, dir: &Path) -> bool {
         }
         sleep(POLL);
     }
+}
+
+/// Returns all of the command line, or nothing. It takes several reads, and ends early if the process dies between them.
+fn command_line(pid: u32) -> Vec<u8> {
+    let read = || fs::read(format!("/proc/{pid}/cmdline")).unwrap_or_default();
+    let command = read();
+    if read().is_empty() { Vec::new() } else { command }
 }
 
 /// A zombie has let go of everything once its other threads are gone too. In a container nobody may reap it.
@@ -67,4 +74,28 @@ pub(crate) fn send(pid: u32, signal: Signal) -> bool {
     };
     let pid = i32::try_from(pid).ok().and_then(Pid::from_raw);
     pid.is_some_and(|pid| process::kill_process(pid, signal).is_ok())
+}
+
+/// With only a part of it, the node would be taken for a stranger, and so for ended, while it still holds its port.
+#[test]
+fn the_command_line_of_a_dying_node_is_whole_or_empty() {
+    let dir = Path::new("/the/directory/of/a/node/whose/command/line/takes/several/reads");
+    for round in 0..500 {
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", "read line"]).arg(dir).stdin(std::process::Stdio::piped());
+        let mut child = shell.spawn().unwrap();
+        // For a moment the child may still show this program's command line.
+        while !runs_node(child.id(), dir) {
+            assert!(child.try_wait().unwrap().is_none());
+        }
+        send(child.id(), Signal::Kill);
+        loop {
+            let command = command_line(child.id());
+            if command.is_empty() {
+                break;
+            }
+            assert!(command.ends_with(b"reads\0"), "round {round}: {}", command.escape_ascii());
+        }
+        child.wait().unwrap();
+    }
 }
