@@ -27,6 +27,13 @@ None.
 An independent reader found that `get KEY 1< FILE` and `scan 1< FILE` printed nothing and exited with 0, which for a scan says that it is complete (D14). Rust's `Stdout` reports success when its descriptor is not open for writing.
 The program now writes to the descriptor itself, and exits with 4. `output_to_a_file_that_is_only_open_for_reading_is_no_success` saw exit code 0 without that.
 
-By reading, every command writes its results through `output::write`, and `get` has no other way to exit with 1. A stdout that is closed (`>&-`) is still no error, since Rust's runtime opens `/dev/null` in its place.
+By reading, every command writes its results through `output::write`, and `get` has no other way to exit with 1.
 
 Another reader checked that change, by reading only. `write_all` repeats a short or interrupted write to the descriptor, and nothing else in the program writes to stdout, so no buffered output can be overtaken.
+
+## A closed stdout
+
+`scan >&-` and `get KEY >&-` still printed nothing and exited with 0, since Rust's runtime opens `/dev/null` in place of a closed descriptor before `main`. The program now looks at the descriptor before the runtime does,
+from `.init_array`, and exits with 4 at its first output. `output_to_a_closed_descriptor_is_no_success` saw exit code 0 without that. It also checks that a `/dev/null` which the caller opened is still no error.
+
+The cost is one `unsafe` attribute. A script that closes stdout to silence a command must use `> /dev/null` instead. Nodes and proxies write nothing there.

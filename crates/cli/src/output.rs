@@ -3,8 +3,10 @@
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind, StdoutLock, Write};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 pub use rightlink_census::words::{count, list};
+use rustix::io::{Errno, fcntl_getfd};
 
 use crate::failure::{Exit, Result};
 
@@ -15,11 +17,27 @@ pub enum Reader {
     Gone,
 }
 
+/// Whether the program was started with no stdout.
+static WAS_CLOSED: AtomicBool = AtomicBool::new(false);
+
+/// Has the loader set [`WAS_CLOSED`]. By the time of `main`, Rust's runtime has opened `/dev/null` in place of a closed stdout.
+#[expect(unsafe_code, reason = "there is no safe way to run before the runtime")]
+#[unsafe(link_section = ".init_array")]
+#[used]
+static BEFORE_MAIN: extern "C" fn() = note_if_closed;
+
+extern "C" fn note_if_closed() {
+    WAS_CLOSED.store(fcntl_getfd(io::stdout()) == Err(Errno::BADF), Ordering::Relaxed);
+}
+
 /// Writes straight to the descriptor of stdout. Rust's own writer reports success if that is not open for writing.
 struct Descriptor(StdoutLock<'static>);
 
 impl Write for Descriptor {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        if WAS_CLOSED.load(Ordering::Relaxed) {
+            return Err(Errno::BADF.into());
+        }
         Ok(rustix::io::write(&self.0, bytes)?)
     }
 

@@ -1,7 +1,7 @@
 //! Each command's output and exit code.
 
 use std::io::Write;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use rightlink_protocol::admin::{AdminReply, AdminRequest};
 use serde_json::json;
@@ -128,6 +128,22 @@ fn output_to_a_file_that_is_only_open_for_reading_is_no_success() {
     for words in ["get 17/1/P", "scan"] {
         let read_only = std::fs::File::open("/dev/null").unwrap();
         run(cluster.command(words).stdout(read_only), "").fails(4, "cannot write the output");
+    }
+}
+
+/// Rust's runtime opens `/dev/null` in the place of a closed stdout.
+#[test]
+fn output_to_a_closed_descriptor_is_no_success() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("put 17/1/P stored").succeeds();
+    for words in ["get 17/1/P", "scan"] {
+        let redirected = |redirection: &str| {
+            let address = cluster.local.address(0);
+            let script = format!("\"$0\" {words} --cluster {address} --timeout 60s {redirection}");
+            run(Command::new("sh").args(["-c", &script, BINARY]), "")
+        };
+        redirected(">&-").fails(4, "cannot write the output");
+        redirected("1<> /dev/null").succeeds();
     }
 }
 
