@@ -1,0 +1,47 @@
+"""A stolen proxy uses up the next write ids of a scanner that it has served, and is then revoked.
+
+The scanner goes on under the same session, straight to the machine. Its puts are taken for repeats.
+With `foreseen`, the proxy has sent the very puts that the scanner will, with the stamp that it gave the scanner,
+and has deleted them again.
+In the control the scanner draws a new session, as it does when it is restarted.
+"""
+
+# fails always
+# fails always: foreseen
+# passes: control
+
+import hashlib
+import struct
+import sys
+
+from certclient import Secure, issue, key, locate, write_id
+from rawclient import Cluster, blob, delete, failure, get, parse, put
+from verdict import give_up, judge
+
+PORT, SESSION, PUTS = 14210, 7, 300
+# What any proxy makes of the session of `gate-4` before it passes a write on.
+PASSED_ON = int.from_bytes(hashlib.sha256(struct.pack(">Q", SESSION) + b"gate-4").digest()[:8], "big")
+
+with Cluster(PORT, 1, "--secure") as cluster:
+    thief = Secure(PORT, issue(cluster, "proxy-17a", "proxy:17"))
+    stamp = thief.one(locate(key(17)))[2]
+    puts = {n: put(key(17, n), b"scanned") for n in range(1, PUTS + 1)}
+    forged = puts if "foreseen" in sys.argv else dict.fromkeys(puts, delete(key(17)))
+    answers = thief.many([blob(3, write_id(PASSED_ON, n, stamp)) + write for n, write in forged.items()])
+    thief.many([delete(key(17, n)) for n in puts])
+    if all(map(failure, answers)):
+        give_up(f"the proxy could not write: {failure(answers[0])}")
+    if cluster.cli("cert", "revoke", "proxy-17a", "--tls", cluster.dir + "/c/certs/admin").returncode:
+        give_up("the proxy could not be revoked")
+
+    scanner = Secure(PORT, issue(cluster, "gate-4", "scanner:17"))
+    session = SESSION + 1 if "control" in sys.argv else SESSION
+    done = [n for n in puts if not failure(scanner.one(blob(3, write_id(session, n, stamp, n)) + puts[n]))]
+    lost = [n for n in done if parse(scanner.one(get(key(17, n)))[8]).get(1) != b"scanned"]
+if "control" in sys.argv and not done:
+    give_up("no put was acknowledged")
+judge(
+    bool(lost),
+    f"after the revocation {len(done)} puts were acknowledged, and {len(lost)} of those are not there",
+    f"all {len(done)} acknowledged puts of {PUTS} are there",
+)
