@@ -39,3 +39,11 @@ A further reader removed the directories of three running nodes and put another 
 Nothing is now written back where the folder is gone and another identity is found. `names::removed_files_are_not_written_back_onto_the_disk_of_another_machine` failed without that. The removed files are then lost, as under any other mount.
 
 The last reader read that change and ran nothing against it. It has one more cost: if the folder is removed while the node's own `identity` is damaged or cannot be read, that too keeps the files from being written back.
+
+## When nothing is written back
+
+The two cases in which files stay removed are lost disks, and break no promise. The node has acknowledged nothing since its log went, and no program can save files that lose their last descriptor as it is killed.
+[storage.md](../docs/storage.md#what-a-fault-costs) lists both. We ran them on three real nodes with 1,000 records:
+
+- One node's directory was removed, and the node killed at once. In another run its `identity` was garbled, and its folder removed. Each time it was refilled at its next start, and with a second node killed a scan returned every record (B2, D30).
+- All three directories were removed, and the nodes killed at once. When they were started again, they waited, and a scan was refused (D46). Only a backup helps then.
