@@ -101,7 +101,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [24](bug-24-lost-stamp.md) | A lost stamp discarded a sound store | fixed |
 | [25](bug-25-sound-writes-given-up.md) | Giving up a damaged page destroyed the sound writes beside it | fixed |
 | [26](bug-26-stranded-run-is-dropped-whole.md) | A stranded run was dropped whole when one leaf of it came back | fixed |
-| [27](bug-27-hung-read-blocks-recovery.md) | One hung read blocked every recovery | fixed |
+| [27](bug-27-hung-read-blocks-recovery.md) | One hung read blocked every recovery | partly fixed |
 | [28](bug-28-ranges-told-once.md) | The ranges that may have lost writes were told once | fixed |
 | [29](bug-29-merge-overwrites-newer-puts.md) | `restore --merge` overwrote puts that were acknowledged while it ran | fixed |
 | [30](bug-30-range-delete-strikes-twice.md) | A range delete whose answer was lost ran twice | fixed |

@@ -1,6 +1,6 @@
 # Bug 27: one hung read blocked every recovery
 
-Status: fixed
+Status: partly fixed. Over a thousand hung reads still hold up all others.
 
 ## How it showed
 
@@ -21,7 +21,7 @@ up only with `--unreadable`.
 
 ## Cost
 
-Each outstanding read carries its starting time. Reads that hang keep their threads, so a disk on which more than 1,024 do reads nothing more until its process is restarted.
+Each outstanding read carries its starting time. Reads that hang keep their threads, and [only so many are replaced](#what-is-left).
 
 ## Second reading
 
@@ -35,3 +35,13 @@ Another reader found no fault in that by reading, but for one more cost: the add
 It now says to leave that one running until its records are salvaged or saved. `a_slow_machine_is_not_to_be_stopped_while_it_keeps_what_is_left_of_a_lost_group`, in the census's tests, found the old advice without that.
 
 The last reader read the change to that advice, ran nothing against it, and found no fault.
+
+## What is left
+
+There are at most 1,024 threads besides the sixteen. So once 1,040 reads hang, no other is begun. `known_27_a_sound_page_is_read_while_all_threads_hang`, in `disk/src/store/readers.rs`, shows that with a lower limit, and its twin with one read fewer passes. They did the same with the real limit.
+A group with other members loses nothing by it. But by reading, a recovery from that disk takes every leaf that is not in memory for unreadable, and `--unreadable` then gives up writes that the disk could have returned (D54).
+
+We tried having no limit. The test then passed, and so did one with 8,000 hung reads, which took 8,006 threads and 55 MB more than 1,040 did. But a machine may ask for any number of pages, so a device that stalls as a whole would
+take threads until the system had no more. That trades the bound on memory (D95) for the same fault at a higher number, so the limit stays. A blocking read cannot be called off.
+
+We have not tried having the disk say which reads it has not begun, so that a recovery would wait for those and never give them up. The sound leaves would still be unread until a restart.
