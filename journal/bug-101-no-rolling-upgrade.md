@@ -1,0 +1,27 @@
+# Bug 101: no earlier build can be upgraded a machine at a time
+
+Status: open
+
+## How it showed
+
+In the story `upgrade-rolling` of [the check of the promises](../docs/promises.md), machines of formats 6 and 7 refused each other. Groups stopped until the last machine was upgraded, and the step could not be taken back. Nothing was lost.
+That breaks D50, by which neighbouring releases work together in both directions. A build of format 5, such as `61b4a9f`, is refused too, and so are its directories.
+
+## Cause
+
+[A new format should take two releases](../docs/formats.md#the-machines-format): one that only reads it, and then one that writes it. Fixes of other bugs changed what machines send and store, and both formats
+were written at once ([bug 67](bug-67-format-number.md)). A build of format 6 reads only 6, and this one writes 7.
+
+## Why it is not fixed
+
+The old programs refuse any peer that writes a format which they do not read, and they cannot be changed. To be admitted, this build would have to write format 6. To only say so in its greeting would have the two misread each other's queries, which breaks the other half of D50.
+
+Really writing format 6 means doing without all that format 7 added, which includes the roster's record of a `vouch` ([bug 10](bug-10-original-after-a-vouch.md)) and the fixes of bugs 48 and 62. The first of those keeps old values from being served.
+So a release in between would be one with those bugs back in it, and with a second encoding of each changed message. We chose a stop of the whole cluster over that.
+Format 5 cannot be bridged even so, since the builds that wrote it did not all encode it alike.
+
+[operations.md](../docs/operations.md#from-format-6) has the steps for both. The rule stands for the next format.
+
+## Test
+
+`known_101_a_peer_of_the_previous_release_is_admitted`, in `server/tests/server/versions.rs`, greets a real node as a machine of format 6 does. It is expected to fail.
