@@ -702,3 +702,8 @@ and the word for the machine ended the wait. Its filter would also accept a `vou
 `with_trusted_watermarks_any_two_machines_serve_after_a_power_cut_unless_one_was_restored` demanded that the watermark's directory holds one file. It now demands exactly the watermark and the note of the cluster.
 
 An independent reader accepted both. The first still founds another cluster at the same address, and makes the same demands of the proxy. The second is stricter, since it names the kinds of the files, where it only counted them.
+
+## A copy that no longer ran alone (bug 3)
+
+An independent checker noticed that `fixed/03-copy-that-ran-alone-rejoins.py` had probably stopped setting its trap: the copy refuses writes, and the script went on without them. The script now vouches for the copy, and demands that
+it acknowledges all 60 writes before it rejoins. Its verdict is unchanged, and it passed three runs of three.

@@ -333,6 +333,23 @@ fn a_read_that_hangs_holds_up_only_its_own_leaf() -> Result {
     give_up_only_by_the_flag(Injury::HangPages(0.2))
 }
 
+/// So it goes for sound pages whose reads wait behind a thousand that hang.
+#[test]
+fn leaves_that_were_given_up_while_no_read_ended_can_be_saved_after_a_restart() -> Result {
+    let mut world = sole_survivor()?;
+    restart_after(Injury::HangPages(1.0), SURVIVOR, &mut world)?;
+    assert!(matches!(Command::plain(&mut world)?.finish(&mut world)?, Err(Failure::Unfinished(_))));
+    assert_eq!(Command::advised(&mut world)?.finish(&mut world)?, Ok(()));
+    let (_, absent) = found_and_absent(RECORDS, &mut world)?;
+    assert!(absent > RECORDS / 2, "only {absent} were given up");
+
+    world.run_for(60 * SECOND)?;
+    restart_after(Injury::ReleaseHungPages, SURVIVOR, &mut world)?;
+    world.run_for(10 * SECOND)?;
+    assert_eq!(world.save_remains()?.len(), RECORDS);
+    Ok(())
+}
+
 #[test]
 fn a_member_that_returns_after_the_plan_is_read() -> Result {
     let mut world = stale_survivor()?;

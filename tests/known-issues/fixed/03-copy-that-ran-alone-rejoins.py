@@ -1,5 +1,5 @@
 """A copy of a machine's disk from when it was the whole cluster runs without its watermark, out of the others'
-reach, and is offered writes. It then rejoins with its watermark. What it committed alone must displace nothing.
+reach, is wrongly vouched for, and takes writes. It then rejoins with its watermark. What it committed alone must displace nothing.
 """
 
 # passes
@@ -31,11 +31,10 @@ with Site(watermarks=True) as site:
 
     site.kill("a"), site.reboot("a"), site.copy("copy", "a")
     site.pause("b", "c")
-    site.start("a", computer="without-the-watermark")
-    time.sleep(3)
+    site.start("a", computer="without-the-watermark", join=site.address["a"])
+    site.until(lambda: site.cli("vouch", site.address["a"], at="a").returncode == 0, "the copy took no word")
     for n in range(OFFERED):
-        if site.cli("put", "7/1798761600000001/8", n, "--timeout", "2s", at="a").returncode != 0:
-            break
+        site.put("7/1798761600000001/8", str(n), at="a")
     site.kill("a")
     site.resume("b", "c")
     values = {site.get(KEY, at="bc", seconds=10)}

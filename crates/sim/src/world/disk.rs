@@ -194,6 +194,10 @@ impl Image {
         self.hung.extend(self.pages.keys().filter(|_| rng.f64() < share));
     }
 
+    pub fn release_hung_pages(&mut self) {
+        self.hung.clear();
+    }
+
     /// Spoils one batch, and with it all that follow. Only a later batch can show that it had been synced.
     pub fn damage_log(&mut self, rng: &mut Rng) {
         if let Some(spoilt) = rng.choice(0..self.log.len()) {

@@ -102,6 +102,8 @@ pub enum Injury {
     DamageNewestPage,
     /// Reads of this share of them never finish.
     HangPages(f64),
+    /// The pages that hung can be read again.
+    ReleaseHungPages,
     /// The store goes back by one checkpoint, and the log does not.
     StoreGoesBack,
 }
@@ -318,6 +320,7 @@ impl World {
             Injury::DamageNewestPage => image.damage_newest_page(),
             Injury::HangPages(share) => image.hang_pages(share, &mut self.rng),
             _ if host.process.is_some() => {}
+            Injury::ReleaseHungPages => image.release_hung_pages(),
             Injury::Wipe => *image = Image::blank(roster),
             Injury::Restore => host.backup.iter().for_each(|backup| *image = backup.clone()),
             Injury::RestoreWithWatermark => {
