@@ -52,7 +52,10 @@ and so does a word after the holder's restart, clean or not. The advice had two 
   (`no_restart_of_the_holder_is_asked_for_unless_a_word_would_follow`).
 
 A further reader saw both tests fail without these two changes, and by reading found no word that they newly ask for a disk. Whenever they drop a command, a line "Do not vouch" remains, and says what to do.
-The line about a holder looks only at the owner's disk. So it can still ask for a restart that leads to no word, if another disk that the majority needs is called old. That was not reproduced.
+
+The line about a holder looked only at the owner's disk. So it still asked for a restart that led to no word, if another disk that the majority needs was called old. That takes a holder that lags when it is given the token,
+and an owner that has applied writes which the third machine has forgotten. The line still says not to vouch for the owner, but now offers the restart only if a majority could be made without the disks that are called old.
+`no_restart_of_the_holder_is_asked_for_if_the_other_disk_is_old` fails without that. Only the text changed: the same words are asked for, and the same are withheld.
 
 ## A partition in one direction
 

@@ -228,6 +228,37 @@ fn no_restart_of_the_holder_is_asked_for_unless_a_word_would_follow() -> Result 
     Ok(())
 }
 
+/// The owner's disk is sound. But a majority also needs the third machine's, which the owner's answer shows to be old.
+#[test]
+fn no_restart_of_the_holder_is_asked_for_if_the_other_disk_is_old() -> Result {
+    let mut world = cluster()?;
+    let third = world.leader_of(FIRST_GROUP).expect("it has just written");
+    let [owner, holder] = CASTS.into_iter().find_map(|[a, b, c]| (c == third).then_some([a, b])).unwrap();
+    world.inject(Fault::Isolate(holder))?;
+    world.run_for(2 * SECOND)?;
+    world.inject(Fault::Backup(third))?;
+    // The owner's log then says that the first of these was committed.
+    assert!(is_written(&mut world, &[owner, third])? && is_written(&mut world, &[owner, third])?);
+    world.inject(Fault::Crash(third, Crash::PowerCut))?;
+    world.inject(Fault::Injure(third, Injury::RestoreWithWatermark))?;
+    world.inject(Fault::Reconnect)?;
+    world.stop(&[owner])?;
+    world.inject(Fault::Crash(owner, Crash::PowerCut))?;
+    world.inject(Fault::Isolate(holder))?;
+    world.inject(Fault::Restart(third))?;
+    world.inject(Fault::Restart(owner))?;
+    world.run_for(5 * SECOND)?;
+
+    let said = problems(&world.status(World::run_for)?).join("\n");
+    assert!(said.contains(&format!("Do not vouch for {third}.")), "{said}");
+    assert!(said.contains(&format!("Do not vouch for {owner} yet.")), "{said}");
+    assert!(!said.contains("restart `rightlink node`"), "{said}");
+    world.heal();
+    world.run_for(5 * SECOND)?;
+    assert!(is_written(&mut world, &[owner, holder, third])?);
+    world.check_history()
+}
+
 /// The owner stops cleanly while the third machine is down. Both return after one machine has been cut off.
 fn reboot_beside_partition(
     [owner, holder, third]: [MachineId; 3],

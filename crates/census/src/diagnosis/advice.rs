@@ -75,10 +75,13 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     [vouch, loss, spare, delete, restart].into_iter().flatten().collect()
 }
 
-/// Whether a word for this machine's disk would help a stopped group, if it were not withheld.
-pub(super) fn needs_word(census: &Census, machine: MachineId) -> bool {
-    let mut remedies = stopped_groups(census).into_iter().map(|group| Remedy::of(&group, census));
-    remedies.any(|remedy| matches!(remedy, Remedy::Vouch { disks, .. } if disks.contains(&machine)))
+/// Whether a word for this machine's disk would help a stopped group, if only those for the `barred` disks were withheld.
+pub(super) fn needs_word(census: &Census, machine: MachineId, barred: &BTreeSet<MachineId>) -> bool {
+    stopped_groups(census).into_iter().any(|group| {
+        let Remedy::Vouch { mut disks, disks_needed, .. } = Remedy::of(&group, census) else { return false };
+        disks.retain(|disk| !barred.contains(disk));
+        disks.contains(&machine) && disks.len() >= disks_needed
+    })
 }
 
 /// The groups that take no writes: those with no leader, and those whose leader could commit only with a hung disk.

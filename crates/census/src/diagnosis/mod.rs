@@ -45,7 +45,9 @@ pub fn problems(census: &Census) -> Vec<String> {
     problems.extend(missing_volumes(census));
     problems.extend(remains::set_aside_problem(census));
     problems.extend(partition::old_disks(census));
-    problems.extend(partition::cut_off_holders(census, |owner| advice::needs_word(census, owner)));
+    problems.extend(partition::cut_off_holders(census, |owner, barred| {
+        advice::needs_word(census, owner, barred)
+    }));
     problems.extend(advice(census).iter().map(|advice| advice.describe(census)));
     problems.extend(remains::problems(census));
     problems.extend(displaced_machines(census));

@@ -96,18 +96,25 @@ pub fn owners_and_cut_off_holders(census: &Census) -> BTreeSet<(MachineId, Machi
     pairs
 }
 
-/// Says why no word is asked for those owners yet. It leaves out any for which none would be asked after the holder's restart.
+/// Says why no word is asked for those owners yet. It leaves out any whose own word would be false or of no use,
+/// and offers the holder's restart only if a majority could then be made without the [`suspects`].
 pub fn cut_off_holders(
     census: &Census,
-    needs_word: impl Fn(MachineId) -> bool,
+    needs_word: impl Fn(MachineId, &BTreeSet<MachineId>) -> bool,
 ) -> impl Iterator<Item = String> {
-    let mut pairs = owners_and_cut_off_holders(census);
-    pairs.retain(|&(owner, _)| needs_word(owner) && !suspects(census).contains(&owner));
-    pairs.into_iter().map(|(owner, holder)| {
+    let (mut pairs, suspects) = (owners_and_cut_off_holders(census), suspects(census));
+    pairs.retain(|&(owner, _)| needs_word(owner, &BTreeSet::new()) && !suspects.contains(&owner));
+    pairs.into_iter().map(move |(owner, holder)| {
+        let would_word_follow = needs_word(owner, &suspects);
         let (owner, holder) = (census.address(owner), census.address(holder));
+        let restart = if would_word_follow {
+            format!("or restart `rightlink node` on {holder}, so that it forgets the token, ")
+        } else {
+            String::new()
+        };
         format!(
             "Do not vouch for {owner} yet. {holder} holds the token of its clean stop, and is out of touch with it. Mend the \
-             network, or restart `rightlink node` on {holder}, so that it forgets the token, and run `status` again."
+             network, {restart}and run `status` again."
         )
     })
 }
