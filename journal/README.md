@@ -156,7 +156,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [79](bug-79-half-of-the-machines-wait.md) | After a restart of the whole cluster, a group that is whole waits for other machines | no fix is possible |
 | [80](bug-80-short-cursor-is-denied.md) | A scanner was denied the cursor of its own scan | fixed |
 | [81](bug-81-unreadable-index-is-not-reported.md) | `status` says that all is well of a node whose index is unreadable | fixed |
-| [82](bug-82-founders-lose-power.md) | Founders that lose power before their first sync need an operator | fixed |
+| [82](bug-82-founders-lose-power.md) | Founders that lose power before their first sync need an operator | partly fixed |
 | [83](bug-83-bench-keeps-old-addresses.md) | `bench` never looked up a name again | fixed |
 | [84](bug-84-overload-during-handoffs.md) | An overloaded cluster gathered its edges, and served much less than it could | fixed |
 | [85](bug-85-restart-waits-for-a-drained-machine.md) | A cluster that restarted just after a drain waited for the drained machine | partly fixed |

@@ -1,6 +1,6 @@
 # Bug 82: founders that lose power before their first sync need an operator
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -52,3 +52,12 @@ By reading, the file `applications` is sound. It is removed only after the first
 writes one too, but the roster keeps the start that was first admitted.
 
 Another reader read the order of the founders and found no fault. A founder that is named under an alias has its own seeds counted twice, but every operator counts alike.
+
+## What is left
+
+If the founders' seeds form separate islands, a power cut after the first member and before the others leaves every other island waiting. That breaks D24.
+`tests/known-issues/82-founders-whose-seeds-lead-elsewhere.py` shows it with two pairs, and is expected to fail. Its control, in which all seeds lead to the first member, passes.
+
+`status` then lists the waiting founders as machines with lost disks, and offers `vouch --accept-loss` among its advice. None is needed: the cluster served once they had been restarted with the `--cluster-id` from their logs.
+
+A founder could follow a caller from the cluster of its own draft. We have not tried that, since a draft outlives an abandoned `init`, and could then take a machine into a cluster that neither `--join` nor `--cluster-id` names (D49).
