@@ -143,7 +143,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [66](bug-66-all-edges-in-one-group.md) | Every depot's edge could sit in one group | partly fixed |
 | [67](bug-67-format-number.md) | A directory of an earlier build was called damaged | fixed |
 | [68](bug-68-stale-survey.md) | A stale survey refused healthy keys for up to a minute | fixed |
-| [69](bug-69-slow-link.md) | Over a slow link a page never arrived, and a large put was never sent | fixed |
+| [69](bug-69-slow-link.md) | Over a slow link a page never arrived, and a large put was never sent | partly fixed |
 | [70](bug-70-repair-doubles-up-in-a-zone.md) | A repair left a majority in one zone, although three zones were up | partly fixed |
 | [71](bug-71-memory-grows-with-leaves.md) | Memory grew with the number of leaves | partly fixed |
 | [72](bug-72-too-many-pages.md) | Scattered inserts left a leaf in more than five pages | fixed |

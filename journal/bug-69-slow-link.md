@@ -1,6 +1,6 @@
 # Bug 69: over a slow link a page never arrived, and a large put was never sent
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -27,9 +27,18 @@ over 100 kbit/s, once on a client's link and once on its proxy's. Without the re
 ## Cost
 
 `Hello` has a new field, `wants_progress`. A machine that sends or receives slowly but steadily keeps its requests until their deadlines, where the client used to turn to another.
-A client's first page is still of full size, so it can outlast a short timeout once. If the first two packets of a put take over 120 ms, a copy may go to another machine before the first report comes, and share the link.
+If the first two packets of a put take over 120 ms, a copy may go to another machine before the first report comes, and share the link.
 A link that brings nothing at all for over two seconds is still taken for broken.
 
 ## Second reading
 
 An independent reader found no way for a smaller page to skip or repeat a row, or to make no progress: the machine sets the cursor, and takes a row before it looks at the size. That was by reading.
+
+## What is left
+
+A client learns a link's speed only from a slow response, so its first page from each machine is of full size. If that outlasts the timeout, the scan is refused although its range serves, which is against B7.
+`known_69_a_new_clients_first_page_crosses_a_slow_link`, in `client/tests/slow_link.rs`, is expected to fail.
+
+A command begins afresh each time. Through a proxy and a link of 320 kbit/s, `rightlink scan` of 399 records of 1 KB printed no row and exited with 3, twice in a row. With `--timeout 15s` it printed them all in 10 s, and with `--limit 20` it took half a second.
+
+Beginning with a small page, and doubling it, would cost each client's first long scan a few round trips to every machine. We have not tried that.

@@ -33,6 +33,15 @@ fn pages_shrink_to_fit_the_link_and_grow_again() {
     assert_eq!(world.sent.last().unwrap().request.op, scan());
 }
 
+/// Expected to fail (bug 69). The link carries 320 kbit/s, so a full page takes over 6 s and a row takes 25 ms.
+#[test]
+#[should_panic(expected = "the first page is refused")]
+fn known_69_a_new_clients_first_page_crosses_a_slow_link() {
+    let mut world = World::warm(3);
+    world.link_bytes = Some(400);
+    assert!(world.run(scan()).is_ok(), "the first page is refused");
+}
+
 #[test]
 fn a_put_that_takes_seconds_is_sent_once_and_so_is_what_waits_behind_it() {
     let mut world = World::warm(3);
