@@ -1,6 +1,6 @@
 # Bug 56: a dead range used up a caller's places and retries, so its healthy ranges were refused
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -50,3 +50,11 @@ An independent reader repeated the Python case with the default timeout, and wit
 
 Another reader attacked the setting aside. With room for only three operations, and with scans over slow links, 6,000 random histories of `client/tests/chaos.rs` had no write refused that may have applied,
 none sent below a `settled_below` that had gone out, and no place left taken. The changed test is as strict: it still demands an exact count, and now more of the budget for the new operation.
+
+## What is left
+
+An operation that has not been answered `UNAVAILABLE` is set aside only when it is a second old, since until then it may be waiting for an election. If such operations hold every place, a call for a healthy range waits behind them,
+and behind those that are queued. With a shorter timeout it is refused as an overload, unsent, which is against B7. `known_56_a_healthy_range_is_served_while_puts_for_a_dead_one_are_new`, in the client crate, shows that with four places,
+eight puts in doubt and a timeout of half a second. It is expected to fail.
+
+Setting operations aside sooner would lift the limit in every failover, and send the new leader all that had queued up. Places for each range would need routes, which a client behind a proxy does not have. We have tried neither.

@@ -54,6 +54,26 @@ async fn writes_in_doubt_keep_no_other_call_waiting() {
     }
 }
 
+/// Expected to fail (bug 56). Each put keeps its place for a second, which is longer than the lookup may wait.
+#[tokio::test]
+#[should_panic(expected = "the healthy range is refused")]
+async fn known_56_a_healthy_range_is_served_while_puts_for_a_dead_one_are_new() {
+    let client = client_of(|op| match op {
+        Op::Write { .. } => Outcome::failed(FailureKind::Unknown, ""),
+        Op::Locate { .. } => Outcome::Located { path: Vec::new() },
+        _ => Outcome::Value(None),
+    })
+    .await;
+    assert_eq!(client.get("healthy").await, Ok(None));
+    let puts = futures_util::future::join_all((0..8).map(|_| client.put("dead", "v")));
+    let impatient = client.with_timeout(Duration::from_millis(500));
+    tokio::select! {
+        biased;
+        ends = puts => panic!("the puts have time left: {ends:?}"),
+        found = impatient.get("healthy") => assert_eq!(found, Ok(None), "the healthy range is refused"),
+    }
+}
+
 /// The machine takes no second connection, so the value arrives only if the first is kept for its five seconds.
 #[tokio::test]
 async fn a_response_that_takes_seconds_to_arrive_is_waited_for() {
