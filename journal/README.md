@@ -106,7 +106,7 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [29](bug-29-merge-overwrites-newer-puts.md) | `restore --merge` overwrote puts that were acknowledged while it ran | fixed |
 | [30](bug-30-range-delete-strikes-twice.md) | A range delete whose answer was lost ran twice | fixed |
 | [31](bug-31-write-ids-of-others.md) | A depot's proxy could use up the write ids of machines and of other depots | partly fixed |
-| [32](bug-32-import-again-is-undone.md) | A failed `import` landed its puts after the repeat that it advised | fixed |
+| [32](bug-32-import-again-is-undone.md) | A failed `import` landed its puts after the repeat that it advised | partly fixed |
 | [33](bug-33-python-scan-ends-early.md) | An interrupted Python scan ended early, with no error | fixed |
 | [34](bug-34-python-fork-loses-writes.md) | Forked Python workers with threads lost acknowledged puts | fixed |
 | [35](bug-35-member-cut-off.md) | `status` was well with a member that was cut off | fixed |

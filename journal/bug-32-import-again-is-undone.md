@@ -1,6 +1,6 @@
 # Bug 32: a failed `import` landed its puts after the repeat that it advised
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -53,7 +53,7 @@ Each stretch costs two more commits. The stamp has 46 bits of a number again, so
 An independent reader found no way for the reserving deletes to lose an acknowledged put. They remove a record only if its key ends in the 128-bit digest of the stretch, which takes intent.
 Imports succeeded as `scanner:17`, `scanner:4294967295` and `proxy:70000`, also with a first key of 1,024 bytes. The change to the relay loosens nothing: the late write must be a put, and the value that is demanded is the same.
 
-One cost was found by reading, and not run. The unused key sorts just after the first one, so it can lie in the next range. If that range is dead, the import is refused although its own keys could be written.
+One cost was found by reading, and not run. The unused key sorts just after the first one, so it can lie in the next range. If that range is dead, the import is refused although its own keys could be written ([below](#what-is-left)).
 
 ## Across a recovery
 
@@ -69,3 +69,13 @@ The cost is that a write whose answer is lost just as a recovery ends may be rep
 
 An independent reader looked for a write that the new floor gets applied twice, since a client that is told `FORGOTTEN` after a recovery takes a new id. By reading there is none: a machine or a proxy that has an earlier attempt in doubt answers `UNKNOWN` instead.
 Nor can a caller raise the floor with an invented stamp, which a leader refuses if it is over a minute ahead. Both tests fail without the rule.
+
+## What is left
+
+The refusal for a dead neighbour was real, and against B7. An import of the parcel `P` exited with 3 while a put of that key succeeded, because the next range began at a longer key with the same beginning, as `P1` would be.
+
+The unused key is now the first key, a zero byte and the digest, so it sorts before every longer key of text. `dead_neighbours::an_import_is_served_beside_a_dead_range_of_longer_keys` exits with 3 without the zero.
+That costs nothing, and the ids are as before.
+
+It still lies in another range if one begins with the first key and a zero byte. `known_32_*`, in the same file, shows that and is expected to fail. By reading, a first key of over 1,007 bytes can do the same, since it is cut short to make room.
+No unused key is sure to share a range with a given one, and a range delete of no keys is answered before it reaches a group. A complete fix needs a write that names a key and changes nothing, which the protocol does not have.

@@ -13,6 +13,7 @@ mod browsers;
 mod check_gaps;
 mod commands;
 mod damaged_files;
+mod dead_neighbours;
 mod demo;
 mod drain;
 mod expiry;

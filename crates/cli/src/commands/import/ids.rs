@@ -68,7 +68,8 @@ impl WriteIds {
         }
         let ids = WriteIds { session: SessionId(digest.digest()), stamp, stamped_at };
         // It lies beside the first key, so the same certificate may write it and the same group nearly always has it.
-        let suffix = digest.digest128().to_be_bytes();
+        // The zero puts it before the longer keys of text, with one of which the next range may begin.
+        let suffix = [&[0][..], &digest.digest128().to_be_bytes()].concat();
         let unused_key =
             Bytes::from([&first_key[..first_key.len().min(MAX_KEY_BYTES - suffix.len())], &suffix].concat());
         for count in 0..RESERVING_WRITES {
