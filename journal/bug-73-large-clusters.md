@@ -26,7 +26,7 @@ We cannot say that this was the only cause in the large runs, which we have not 
 
 ## What is left
 
-We tried to show the second and third in the simulator, and **could not**.
+We tried to show the second and third in the simulator, and at first **could not**.
 
 - **First lookups.** A sixth of the machines were emptied, and 3 s later 600 old keys were looked up through them. None failed on 60, 120 or 300 machines: after a light load, on too few cores, or with syncs of a second.
   But a simulated machine that is emptied still has a roster, so this does not try the joining of a real one. `tests/known-issues/73-cold-lookups-fail.py` does, on 60 nodes, and has never failed either.
@@ -35,6 +35,14 @@ We tried to show the second and third in the simulator, and **could not**.
   The simulator has no limit on a host's network, and its clients are pipelined. The real scanners sent one request at a time, and refused what they could not send in time.
 
 We did not look into the fourth.
+
+### A host with several machines
+
+`known_73_*` in `sim/tests/host_failure.rs` is expected to fail. Eighteen machines are slowed until 1,700 requests a second is near their peak, and then six of them lose power together: the busiest leaders that share no group.
+A seed counts only if requests fail within 8 s, none fails in the same run without the fault, and the survivors serve the whole load 20 s later. Seven of the first 36 seeds did so. Three of them lost 1 to 5 requests,
+and the others 558 to 3,365, over as long as 20 s. With three machines on the host, four of 40 seeds did so.
+
+We have not found the cause, and cannot say that it is that of the large runs. These machines are so slow that the p99 is often a second or more before the fault, against a timeout of 5 s, and some seeds fail requests with no fault at all.
 
 ## An independent reading
 

@@ -1,0 +1,74 @@
+//! A host that runs several machines loses power while the cluster is near its peak.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use rightlink_protocol::roster::Settings;
+use rightlink_protocol::{Limits, MachineId};
+use rightlink_sim::Violation;
+use rightlink_sim::load::{Load, Report};
+use rightlink_sim::world::{Costs, Crash, Fault, Setup, World};
+
+const PERIOD: Duration = Duration::from_secs(4);
+const PERIODS_BEFORE: usize = 3;
+const PERIODS_AFTER: usize = 6;
+const RATE: u32 = 1700;
+const MACHINES_ON_HOST: usize = 6;
+
+/// Expected to fail (bug 73). About one seed in five shows it, and any change to the protocol changes which.
+/// So the test goes on until one does.
+///
+/// A seed counts only if the load is no overload: it is served in full without the fault, and in the end by the survivors.
+#[test]
+#[should_panic(expected = "the host's failure cost requests")]
+fn known_73_a_load_that_the_survivors_can_carry_is_served_when_a_host_fails() {
+    let failed = |reports: &[Report]| reports.iter().map(|report| report.failed).sum::<usize>();
+    for seed in 25..125 {
+        let reports = run(seed, MACHINES_ON_HOST).unwrap();
+        let (just_after, last) = (&reports[PERIODS_BEFORE..][..2], reports.last().unwrap());
+        let has_recovered = last.failed == 0 && last.goodput > 0.95 * f64::from(RATE);
+        let is_shown = failed(just_after) > 0 && has_recovered && failed(&run(seed, 0).unwrap()) == 0;
+        assert!(!is_shown, "the host's failure cost requests with seed {seed}: {reports:#?}");
+    }
+}
+
+/// Returns the reports of the periods before and after so many machines lose power.
+fn run(seed: u64, victims: usize) -> Result<Vec<Report>, Violation> {
+    let limits = Limits { batch_rate: (RATE / 3) as f32, ..Limits::default() };
+    let settings = Settings { leaf_records: 64, ..Settings::default() };
+    let costs = Some(Costs::on_cores(18).divided_by(4));
+    let mut world = World::new(Setup { seed, machines: 18, settings, limits, costs, ..Setup::default() });
+    world.await_groups()?;
+    let mut load = Load::new(&mut world, 8);
+    // The edges spread first. Slow machines then bring the peak down to a rate that is cheap to simulate.
+    load.offer(&mut world, RATE / 2, Duration::from_secs(6))?;
+    world.machines().into_iter().try_for_each(|machine| world.inject(Fault::Starve(machine, 24)))?;
+    let mut reports = Vec::new();
+    for period in 0..PERIODS_BEFORE + PERIODS_AFTER {
+        if period == PERIODS_BEFORE {
+            for machine in busiest_host(&world, victims) {
+                world.inject(Fault::Crash(machine, Crash::PowerCut))?;
+            }
+        }
+        reports.push(load.offer(&mut world, RATE, PERIOD)?);
+    }
+    world.check_history()?;
+    Ok(reports)
+}
+
+/// Picks so many of the busiest leaders, no two of which share a group.
+fn busiest_host(world: &World, size: usize) -> Vec<MachineId> {
+    let replicas = |id| world.machine(id).expect("all are up").status().replicas;
+    let mut machines = world.machines();
+    machines.sort_by_key(|&id| {
+        Reverse(replicas(id).iter().filter(|it| it.serving).map(|it| it.load).sum::<u64>())
+    });
+    let mut host = Vec::new();
+    for id in machines {
+        let mut mates = replicas(id).into_iter().flat_map(|it| [it.voters, it.learners].concat());
+        if host.len() < size && !mates.any(|mate| host.contains(&mate)) {
+            host.push(id);
+        }
+    }
+    host
+}
