@@ -39,3 +39,6 @@ That costs one more pass over each part in memory. No format changed.
 `a_manifest_whose_totals_overflow_is_refused` and `a_manifest_that_miscounts_a_part_is_refused`, in `crates/cli/tests/processes/backup_files.rs`, both saw the command panic without this.
 
 A second reader checked, by reading only, that the comparison cannot refuse a sound backup. This build and `61b4a9f` both make every entry from the stored part, by the function that the comparison uses.
+
+A third reader ran `backup --verify` and `restore --merge --partial` on 700 altered manifests with sound checksums, some with extreme numbers or repeated parts.
+Neither command panicked or hung, and the cluster ended with just the backup's two records.

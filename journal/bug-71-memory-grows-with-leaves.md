@@ -111,3 +111,14 @@ The planner's estimate is for one more replica. It does not add up a whole drain
 
 `rightlink drain` now estimates each machine's memory at the end, as it already did its disk (`census/src/forecast.rs`), and refuses if a machine would pass its limit. It refused all 15. A dead machine's drain is not refused for this.
 The estimate takes all records to need the cluster's average memory for each byte, so it can err either way. `a_drain_takes_no_other_machine_past_its_limit_of_leaves` is one of those drains, and `a_drain_goes_ahead_if_the_others_have_the_memory` guards the other side.
+
+## A reading of the smaller leaves, the forecast and the unit tests
+
+A reader loaded four real nodes with leaves of 8 records and keys of 1 to 40 bytes, many of them around the inline size and ending in zeros, half of them under the build from before the change.
+After range deletes, an upgrade and a kill, scans in both directions matched a model of about 30,000 records, in four runs. By reading, a key's order, hash and encoding depend only on its bytes, and the survey's versions keep their order in a `RunMap`.
+
+With four real nodes at 87% of their limit, `drain` refused, and named a machine and the remedy. Once the others had a larger cache it went ahead, left them at 71%, and kept all 400,000 records.
+
+The reader then planted faults. The planner's two tests caught five of seven, the test of the page count two of three, and the survey's test both that change an answer.
+A planner that ignored memory and took the lowest id passed, since the fullest machine always had the highest. The test now has it at either end, and fails with that fault.
+These tests still miss an estimate that leaves out the replicas on their way, and a leaf's first page that is counted twice.

@@ -72,3 +72,5 @@ The reward is now cut only for an operation that has itself been refused as over
 The sweep of 256 seeds was not repeated after this change. Seeds 0 to 14, 78 and 118 were, and pass with under 1.13 hops.
 
 By reading, a brief overload starves nobody. The cut applies only to a retry that was under way at a refusal, so the doubling resumes one round trip after the last, and a retry that succeeds always pays for itself.
+
+A further reader saw that test fail with the condition on the operation taken out. By reading only, the condition changes no more than whether a successful retry earns one token or two, so it cannot affect what a write does or what its caller is told.

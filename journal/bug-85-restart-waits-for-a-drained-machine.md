@@ -51,6 +51,8 @@ On real processes, a dead machine that was drained together with all the machine
 With TLS, one that was killed just after its farewell erased itself within a second of its restart: with no seed while the members that it knew still ran, and with a live seed after they had all been replaced.
 A drained founder whose erasure was interrupted still leaves (bug 11). By reading, `drain` cannot hang on this: it watches the roster of the machines that stay, and waits for the process to stop for no longer than `--timeout`.
 
+A further reader saw the test of the late seed fail with the new condition taken out, and found by reading no way round the wait. A machine that already knows of its removal has it from a member, or from a seed or its disk, and in those two cases it is waiting already.
+
 ## What is left
 
 A machine that is killed between its farewell and its erasure is no longer called, and its disk does not say that a member has confirmed its removal. If every machine that it knew has left when it next starts, and no seed answers,

@@ -34,3 +34,9 @@ On real nodes the import that failed now stores every record: in 6 s with syncs 
 An import that gets nothing but `OVERLOADED` or `BUSY` now ends after a minute, and not within five seconds. It says meanwhile that it is waiting. `BUSY` can also mean a damaged leaf, or a group that waits for its second copy.
 
 An import still ends with 4 if one put stays in doubt for a minute, or if the cluster neither acknowledges nor refuses as overload anything for a whole timeout. A larger `--timeout` raises both limits.
+
+## An independent reading
+
+A reader ran seven imports and two restores on three real nodes with slow syncs, most while nodes were paused and killed. Meanwhile it watched keys that the input repeats, and overwrote or deleted some 1,100 records as soon as they were stored.
+No value went back, no put landed a second time, and every command ended: seven with success, and two with an error, of which one met syncs of 20 s. Four of the runs repeated refused puts.
+By reading, each wait ends twelve timeouts after the job's last success, and a job has only so many requests. A put can land after the command has ended only if the command reported an unknown outcome, as before.

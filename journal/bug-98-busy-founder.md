@@ -34,3 +34,7 @@ With the fix, `local up --nodes 1000 --leaf-records 8 --cache-mb 8` succeeded in
 
 No format or message between machines changed. Some failures are reported later, if they arise between the draft and `Found`.
 A founder that falls silent takes up to 100 ms more for each founder, and one more timeout. One that says "busy" and then falls silent, or that has begun to join another cluster which does not admit it, takes 60 s more than that.
+
+## An independent reading
+
+A reader ran the four tests, and otherwise only read the change. The loop sends nothing but reads, accepts only the new cluster's own roster as success, and ends at its deadline, so it can neither found twice nor hang. It did not start 1,000 nodes again.

@@ -19,7 +19,8 @@ A command line counts only if the process still has one afterwards.
 ## Test
 
 `the_command_line_of_a_dying_node_is_whole_or_empty`, in `crates/local/src/process.rs`. Without the fix it read a part within five kills, in each of three runs. With the fix it read none in 9,000 kills.
-Nobody else has read this change.
+An independent reader ran that test, and found no fault by reading: a process that has lost its memory never has a command line again, so a second read that is not empty shows that the first was whole.
+Every port of three real nodes was free after each of 60 runs of `local down`, half of which came just after a kill.
 
 ## Cost
 

@@ -707,3 +707,16 @@ An independent reader accepted both. The first still founds another cluster at t
 
 An independent checker noticed that `fixed/03-copy-that-ran-alone-rejoins.py` had probably stopped setting its trap: the copy refuses writes, and the script went on without them. The script now vouches for the copy, and demands that
 it acknowledges all 60 writes before it rejoins. Its verdict is unchanged, and it passed three runs of three.
+
+## A reading of six changes that had no second reader
+
+The reader read each change. It ran the tests of the peers, the script and `faulty_disks.rs`, and only read the others.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `known-62-write-in-doubt-beside-a-full-follower` | The full follower is down during the put, and the successor no longer restarts | As strict. It demands the same answer, and the old run with its demand is now the ordinary script `disk-full-follower-and-a-successor-that-restarts` |
+| `test_secured.py` | The body of the test of a changed name moved into a function that a new test shares | As strict. Every step and both assertions remain, for both names |
+| `server/src/peers/tests.rs` | The rig takes events by a callback, and fills in a new field. One test is new | As strict. No assertion changed |
+| `repair_and_memory.rs` | An expected failure became an ordinary test, and both tests count the machines that are short of memory | Stricter. The load and limits are the same. The two new tests of a drain call the forecast themselves, so they would not notice if `drain` stopped asking it |
+| `nothing_is_copied_when_every_disk_is_full` | It demands `LittleDisk`, where it demanded no room | Stricter. But [its earlier change](#tests-that-the-fix-of-bug-62-changed) was weaker: a move is planned in the same edition as the report that causes it, and adds none until it ends. The test now also demands that no group's entry has changed |
+| Torture's `init` | It adds `--take-from` for each earlier cluster that `init` names | As strict. Any other failure still ends the run, and no check of the history changed |

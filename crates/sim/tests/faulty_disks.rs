@@ -122,7 +122,7 @@ fn a_disk_that_recovers_in_time_keeps_its_replicas() -> Result {
 #[test]
 fn nothing_is_copied_when_every_disk_is_full() -> Result {
     let mut cluster = Cluster::new(SECOND)?;
-    let edition = cluster.world.roster().edition;
+    let (edition, groups) = (cluster.world.roster().edition, cluster.world.roster().groups.clone());
     let machines = cluster.world.machines();
     for &machine in &machines {
         cluster.world.inject(Fault::Disk(machine, DiskHealth::NearlyFull))?;
@@ -131,6 +131,7 @@ fn nothing_is_copied_when_every_disk_is_full() -> Result {
     // Each machine has said that it has no room, and nothing else has changed.
     assert!(cluster.world.roster().machines.values().all(|entry| entry.room == Room::LittleDisk));
     assert_eq!(cluster.world.roster().edition, edition + machines.len() as u64);
+    assert_eq!(cluster.world.roster().groups, groups);
     Ok(())
 }
 

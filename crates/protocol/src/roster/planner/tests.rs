@@ -353,13 +353,19 @@ fn short_of_memory(percents_used: [u32; 4]) -> History {
 
 #[test]
 fn a_dead_machines_seats_go_where_they_fit_and_otherwise_where_there_is_most_memory() {
-    for percents_used in [[45, 45, 45, 99], [100, 100, 100, 250]] {
+    let cases =
+        [([45, 45, 45, 99], 5), ([100, 100, 100, 250], 5), ([99, 45, 45, 45], 2), ([250, 100, 100, 100], 2)];
+    for (percents_used, fullest) in cases {
         let mut history = short_of_memory(percents_used);
         let before = seats_by_machine(&history.roster);
         history.lose(&[MachineId(1)]);
         history.roster.finish_moves();
         let seats = seats_by_machine(&history.roster);
-        assert_eq!((seats[&MachineId(1)], seats[&MachineId(5)]), (0, before[&MachineId(5)]), "{seats:?}");
+        assert_eq!(
+            (seats[&MachineId(1)], seats[&MachineId(fullest)]),
+            (0, before[&MachineId(fullest)]),
+            "{seats:?}"
+        );
     }
 }
 
