@@ -170,8 +170,9 @@ An outside review listed bugs 1 to 77 at `61b4a9f`, and the work on them found t
 | [93](bug-93-old-copy-of-a-retired-group.md) | A machine restored from an old copy kept its replica of a retired group until an operator came | partly fixed |
 | [94](bug-94-retry-under-another-name.md) | A write was applied twice when its client's certificate got another name | fixed |
 | [95](bug-95-unwritable-output.md) | `get` said "no such record" when it could not write its output | fixed |
-| [96](bug-96-upgrade-looks-like-damage.md) | A build with a new format took every older store for damaged | partly fixed |
+| [96](bug-96-upgrade-looks-like-damage.md) | A build with a new format took every older store for damaged | fixed |
 | [97](bug-97-import-gives-up-on-a-slow-cluster.md) | `import` gave up on a cluster that was only slow | fixed |
 | [98](bug-98-busy-founder.md) | `local up` gave up on a founder that was busy entering the cluster, and so could not start 1,000 nodes on six cores | fixed |
 | [99](bug-99-kill-returns-early.md) | `local` could take a dying node for ended | fixed |
 | [101](bug-101-no-rolling-upgrade.md) | No earlier build can be upgraded a machine at a time | open |
+| [102](bug-102-upgrade-leaves-different-rosters.md) | An upgrade from format 6 could leave the machines with different rosters | fixed |

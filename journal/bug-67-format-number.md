@@ -32,7 +32,7 @@ An independent reader checked that nothing is written before the format is known
 ## Format 7
 
 The fixes of bugs 48 and 62 added a field to a forwarded query, a log record, and a field to a group's row, and at first kept the number 6. A node then panicked at its start on a directory of `8e6139de`, and the two builds would have
-misread each other's queries. The row is now as it was, with a new kind of row beside it (`a_groups_row_of_format_6_is_read`). The program writes format 7, and reads 6 and 7.
+misread each other's queries. The row is now as it was, with a new kind of row beside it (`a_groups_row_of_format_6_is_read`). The program then wrote format 7, and read 6 and 7. Since [bug 102](bug-102-upgrade-leaves-different-rosters.md) it refuses a directory of format 6.
 
 That test failed without the fix. This was the first time that one build read two formats, and it showed [bug 96](bug-96-upgrade-looks-like-damage.md).
 
@@ -42,4 +42,4 @@ The fix of [bug 10](bug-10-original-after-a-vouch.md) broke the same rule with a
 the same encoding. `Load`, `Reason`, `ReplicaStatus` and a forwarded query are only sent. Real clusters of `8e6139de` were then ended under load by a kill, by a kill that also took their marks, by a clean stop, and by a kill after a fourth machine had joined.
 Each had all of its 1,500 or so acknowledged puts with this build.
 
-The cost is that `8e6139de` reads only format 6, so the two builds refuse each other's greetings. All machines must be stopped for this step, and it cannot be taken back.
+The cost is that `8e6139de` reads only format 6, so the two builds refuse each other's greetings. All machines had to be stopped for this step, and it now takes a backup and a restore.

@@ -1,6 +1,6 @@
 # Bug 96: a build with a new format took every older store for damaged
 
-Status: partly fixed. No store is taken for damaged, but [an upgrade can leave the machines with different rosters](#what-is-left).
+Status: fixed
 
 ## How it showed
 
@@ -42,18 +42,5 @@ Four real nodes of `8e6139de` were upgraded after a kill, after a clean stop, in
 Each time they returned exactly their 14,000 or more records, passed `check`, and did so again after more writes and a kill. The old program then refused a directory and changed no byte of it.
 `a_roster_of_format_6_is_read` fails if an entry without claims is written with the new variant, or if a stage is misread. Its neighbour fails if the claims are dropped.
 
-## What is left
-
-**The members of the roster's group can make different rosters from the same log.** The planner runs when an entry is applied, and the fix of [bug 70](bug-70-repair-doubles-up-in-a-zone.md) changed what it plans.
-A stop, even a clean one, can leave the last entry in one member's checkpoint and only in another's log. The second then applies it with the new planner. Both editions have the same number and signature, so nothing notices, and later amendments do not mend it.
-Raising the format does not prevent this, since the new program reads the old entries.
-
-We ran 13 real nodes of `8e6139de` in zones of four, four, four and one, and had a large zone repaired. We then changed a setting, stopped or killed every node within a second, and started the new program.
-In four runs of five, the machines then listed different members for some groups in the same edition, for as long as we watched. Mostly `status` and `check` noticed nothing. In one run, three machines took their disks for old ones, and the roster's group stopped serving.
-In another, a machine's roster still gave a seat to one that had been drained and removed. We saw no record lost and no wrong answer, but have not shown that there can be none.
-
-The rosters agreed in one such run with the new program on both sides, and in all three runs in which ten quiet seconds preceded the stop. The operations guide now asks for those.
-By reading, the planners differ only where a machine is at or beyond its limit on seats. Any two builds of one format whose planners differ would meet the same fault if they ran together.
-
-A fix must either apply an old entry as the old planner did, or have the leader put its whole roster in the log once after an upgrade. Both change the format, and neither has been tried.
-`known_96_an_entry_of_format_6_has_the_effect_that_it_had`, in `crates/protocol/src/roster/encoding.rs`, is expected to fail. It applies one entry to a roster that real nodes of the old build made.
+That reading also found [bug 102](bug-102-upgrade-leaves-different-rosters.md), since whose fix a directory of format 6 is refused. Files of that format are still read in a directory that was upgraded before then,
+and the tests above are unchanged.

@@ -720,3 +720,10 @@ The reader read each change. It ran the tests of the peers, the script and `faul
 | `repair_and_memory.rs` | An expected failure became an ordinary test, and both tests count the machines that are short of memory | Stricter. The load and limits are the same. The two new tests of a drain call the forecast themselves, so they would not notice if `drain` stopped asking it |
 | `nothing_is_copied_when_every_disk_is_full` | It demands `LittleDisk`, where it demanded no room | Stricter. But [its earlier change](#tests-that-the-fix-of-bug-62-changed) was weaker: a move is planned in the same edition as the report that causes it, and adds none until it ends. The test now also demands that no group's entry has changed |
 | Torture's `init` | It adds `--take-from` for each earlier cluster that `init` names | As strict. Any other failure still ends the run, and no check of the history changed |
+
+## The effect of an entry of format 6 (bug 102)
+
+`known_96_an_entry_of_format_6_has_the_effect_that_it_had` was expected to fail. It demanded that this build apply an entry of format 6 as the old one did. This build now refuses a directory of that format, so the test and its roster are gone.
+`a_directory_of_format_6_is_refused_untouched_with_the_way_to_bring_its_data_over` demands the refusal. `no_entry_changes_its_effect_while_an_older_log_is_read` makes the old demand of every format that the build reads, and fails if 6 is one of them.
+
+`a_sound_file_of_another_format_is_not_damage` took its older format from the oldest that is read, which is now 7. It now tries both 5 and 6. The tests of bug 96 are unchanged.

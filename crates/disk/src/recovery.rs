@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rightlink_protocol::storage::Recovered;
+use rightlink_wire::FORMAT;
 
 use crate::context::Context;
 use crate::error::{DiskError, Doing, READ, Result};
@@ -16,7 +17,7 @@ use crate::fs::{FileSystem, Lock, SECTOR_BYTES, create_dir_durably, read_whole};
 use crate::log::{self, FoundLog, Log};
 use crate::mark::MarkFile;
 use crate::room::SET_ASIDE;
-use crate::seal::{Unreadable, unseal};
+use crate::seal::format_of;
 use crate::stamp::{self, DiskId, Stamp, StampFiles, Start, StartId};
 use crate::store::{self, FoundStore, Store};
 use crate::watermark::Watermark;
@@ -40,16 +41,16 @@ pub(crate) fn lock(fs: &dyn FileSystem, dir: &Path) -> Result<Lock> {
     }
 }
 
-/// Fails if a release of another format wrote `dir`. Unlike opening the disk, this changes nothing.
-pub fn check_format(fs: &dyn FileSystem, dir: &Path) -> Result<()> {
+/// Fails if `dir` was last opened by a release whose format this one does not read. Unlike opening the disk, this changes nothing.
+///
+/// Every start writes the stamp before it replays the log, so the stamp has that format. Returns whether a copy of it is intact.
+pub fn check_format(fs: &dyn FileSystem, dir: &Path) -> Result<bool> {
     let path = dir.join(stamp::FILES[0]);
     let copies = read_whole(fs, &path).doing(READ, &path)?.unwrap_or_default();
-    for copy in copies.chunks(SECTOR_BYTES) {
-        if let Err(Unreadable::Format(found)) = unseal::<Stamp>(copy) {
-            return Err(DiskError::Format { path, found });
-        }
+    match copies.chunks(SECTOR_BYTES).filter_map(format_of).max() {
+        Some(found) if !FORMAT.reads.contains(found) => Err(DiskError::Format { path, found }),
+        found => Ok(found.is_some()),
     }
-    Ok(())
 }
 
 pub(crate) fn recover(

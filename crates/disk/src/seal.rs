@@ -1,7 +1,7 @@
 //! The envelope of every small structure on disk: a checksum, the format, a length, and the value.
 
 use rightlink_protocol::codec;
-use rightlink_wire::FORMAT;
+use rightlink_wire::{FILE_FORMATS, FORMAT};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -40,7 +40,7 @@ pub(crate) fn seal_as<T: Serialize>(format: u32, value: &T) -> Vec<u8> {
 /// Ignores whatever follows the envelope.
 pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable> {
     match open_envelope(bytes).ok_or(Unreadable::Damaged)? {
-        (format, value) if FORMAT.reads.contains(format) => {
+        (format, value) if FILE_FORMATS.contains(format) => {
             codec::decode(value).map_err(|_| Unreadable::Damaged)
         }
         (other, _) => Err(Unreadable::Format(other)),
@@ -50,7 +50,7 @@ pub(crate) fn unseal<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Unreadable>
 /// Returns the value at the front of `bytes` and its envelope, if there is one. Other bytes are rejected without a checksum.
 pub(crate) fn try_unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])> {
     let format = u32::from_le_bytes(*bytes.get(8..)?.first_chunk()?);
-    let value = FORMAT.reads.contains(format).then(|| unseal(bytes))?.ok()?;
+    let value = FILE_FORMATS.contains(format).then(|| unseal(bytes))?.ok()?;
     Some((value, envelope(bytes)))
 }
 
@@ -58,6 +58,11 @@ pub(crate) fn try_unseal<T: DeserializeOwned>(bytes: &[u8]) -> Option<(T, &[u8])
 pub(crate) fn envelope(bytes: &[u8]) -> &[u8] {
     let (_, value) = open_envelope(bytes).expect("the envelope is intact");
     &bytes[..HEADER_BYTES + value.len()]
+}
+
+/// Returns the format of the envelope at the front of `bytes`, if it is intact.
+pub(crate) fn format_of(bytes: &[u8]) -> Option<u32> {
+    open_envelope(bytes).map(|(format, _)| format)
 }
 
 fn open_envelope(bytes: &[u8]) -> Option<(u32, &[u8])> {

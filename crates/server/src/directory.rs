@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use rightlink_disk::DiskError;
 use rightlink_disk::fs::{FileSystem, OsFs, create_dir_durably, read_whole, replace_durably};
 use rightlink_protocol::Start;
-use rightlink_wire::Address;
+use rightlink_wire::{Address, FORMAT};
 use rustix::fs::{FlockOperation, flock};
 use rustix::io::Errno;
 
@@ -66,7 +66,7 @@ impl Directory {
             return Ok(Contents::Drained(owner));
         }
         let bad = |cause| ServerError::BadDirectory { path: self.path.clone(), cause };
-        let identity = match read_identity(self.path.join(IDENTITY)) {
+        let identity = match self.read_identity(self.path.join(IDENTITY)) {
             Ok(Some(identity)) => identity,
             Ok(None) if !self.drafts().map_err(bad)?.is_empty() => return Ok(Contents::Empty),
             Ok(None) => match self.inspect_mirror()? {
@@ -89,10 +89,34 @@ impl Directory {
     /// Says what the directory holds, leaving the first file of the identity aside.
     fn inspect_mirror(&self) -> Result<Contents, ServerError> {
         let Some(owner) = self.owner_of_data()? else { return Ok(Contents::Empty) };
-        Ok(match read_identity(self.path.join(owner.folder_name()).join(IDENTITY_MIRROR))? {
+        Ok(match self.read_identity(self.path.join(owner.folder_name()).join(IDENTITY_MIRROR))? {
             Some(identity) if identity.owner() == owner => Contents::Member(Box::new(identity)),
             _ => Contents::Orphaned(owner),
         })
+    }
+
+    /// Returns `None` if the file is missing or damaged.
+    ///
+    /// An identity of an older format is refused even if it can be decoded, since this release might apply the entries in that
+    /// log differently from the members that have them in a checkpoint. The exception is a directory whose stamp shows that it
+    /// has been upgraded already: a full disk may have kept the identity from being rewritten.
+    fn read_identity(&self, path: PathBuf) -> Result<Option<Identity>, ServerError> {
+        let file =
+            read_whole(&OsFs, &path).map_err(ServerError::while_trying_to("read the identity file"))?;
+        let is_upgraded = |owner: Owner| {
+            rightlink_disk::check_format(&OsFs, &self.path.join(owner.folder_name())).unwrap_or(false)
+        };
+        match file.as_deref().map(Identity::decode_with_format) {
+            Some(Ok((identity, format)))
+                if FORMAT.reads.contains(format) || is_upgraded(identity.owner()) =>
+            {
+                Ok(Some(identity))
+            }
+            Some(Ok((_, version)) | Err(Unreadable::Format(version))) => {
+                Err(ServerError::UnknownFormat { path, version })
+            }
+            Some(Err(Unreadable::Damaged)) | None => Ok(None),
+        }
     }
 
     fn entries(&self) -> Result<Vec<String>, ServerError> {
@@ -241,16 +265,6 @@ impl Directory {
         let path = self.path.join(owner.folder_name());
         create_dir_durably(&OsFs, &path)?;
         Ok(path)
-    }
-}
-
-/// Returns `None` if the file is missing or damaged.
-fn read_identity(path: PathBuf) -> Result<Option<Identity>, ServerError> {
-    let file = read_whole(&OsFs, &path).map_err(ServerError::while_trying_to("read the identity file"))?;
-    match file.as_deref().map(Identity::decode) {
-        Some(Ok(identity)) => Ok(Some(identity)),
-        Some(Err(Unreadable::Format(version))) => Err(ServerError::UnknownFormat { path, version }),
-        Some(Err(Unreadable::Damaged)) | None => Ok(None),
     }
 }
 

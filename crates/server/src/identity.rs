@@ -4,7 +4,7 @@
 
 use rightlink_protocol::roster::Roster;
 use rightlink_protocol::{ClusterId, MachineId, codec};
-use rightlink_wire::{Address, FORMAT};
+use rightlink_wire::{Address, FILE_FORMATS, FORMAT};
 use serde::{Deserialize, Serialize};
 
 const MAGIC: &[u8; 8] = b"rightlnk";
@@ -49,6 +49,11 @@ impl Identity {
     }
 
     pub fn decode(file: &[u8]) -> Result<Identity, Unreadable> {
+        Identity::decode_with_format(file).map(|(identity, _)| identity)
+    }
+
+    /// Also returns the format in which the file was written.
+    pub fn decode_with_format(file: &[u8]) -> Result<(Identity, u32), Unreadable> {
         // The checksum comes first, so that a flipped bit is not mistaken for a newer format.
         let (format, body) = file
             .split_last_chunk()
@@ -57,8 +62,8 @@ impl Identity {
             .ok_or(Unreadable::Damaged)?;
         match u32::from_be_bytes(*format) {
             // The checksum is right, so a body that cannot be decoded is another build's, and no damage.
-            format if FORMAT.reads.contains(format) => {
-                codec::decode(body).map_err(|_| Unreadable::Format(format))
+            format if FILE_FORMATS.contains(format) => {
+                codec::decode(body).map(|identity| (identity, format)).map_err(|_| Unreadable::Format(format))
             }
             other => Err(Unreadable::Format(other)),
         }
@@ -104,7 +109,9 @@ mod tests {
 
     #[test]
     fn a_sound_file_of_another_format_is_not_damage() {
-        for format in [FORMAT.reads.oldest - 1, FORMAT.writes, FORMAT.reads.newest + 1] {
+        for format in
+            [FILE_FORMATS.oldest - 1, FORMAT.reads.oldest - 1, FORMAT.writes, FORMAT.reads.newest + 1]
+        {
             let mut file = [&MAGIC[..], &format.to_be_bytes()].concat();
             file.extend(crc32fast::hash(&file).to_be_bytes());
             assert_eq!(Identity::decode(&file), Err(Unreadable::Format(format)));

@@ -17,7 +17,7 @@ pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};
 pub use hello::{Hello, PeerHello};
 pub use request::{Address, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
 pub use response::{Failure, FailureKind, Outcome, Page, Response, Route};
-pub use version::{FORMAT, Format, VERSIONS, Versions};
+pub use version::{FILE_FORMATS, FORMAT, Format, VERSIONS, Versions};
 
 /// The types generated from the schema.
 mod proto {

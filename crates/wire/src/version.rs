@@ -6,7 +6,11 @@ use std::fmt;
 pub const VERSIONS: Versions = Versions { oldest: 1, newest: 1 };
 
 /// All that machines encode for each other, for operators' tools and for their disks.
-pub const FORMAT: Format = Format { writes: 7, reads: Versions { oldest: 6, newest: 7 } };
+pub const FORMAT: Format = Format { writes: 7, reads: Versions { oldest: 7, newest: 7 } };
+
+/// The formats of the single files and records in a directory that this release accepts as a whole. Earlier builds of format 7
+/// upgraded directories of format 6, and rewrote only what changed. Every index also has a header of format 6.
+pub const FILE_FORMATS: Versions = Versions { oldest: 6, newest: FORMAT.reads.newest };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Versions {

@@ -1,8 +1,11 @@
 //! The program among machines and files of other releases.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::mpsc;
 
 use rightlink_wire::{FORMAT, Format, Hello, Versions};
@@ -97,4 +100,75 @@ fn a_directory_of_format_5_is_refused_untouched_with_the_way_to_bring_its_data_o
         assert_eq!((fs::read(&identity).ok(), &fs::read(&stamp).unwrap()), (expected_identity, &old_stamp));
         let _ = fs::remove_file(&identity);
     }
+}
+
+/// Every file under `dir`, with its contents.
+fn files_under(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    let files = |path: PathBuf| match path.is_dir() {
+        true => files_under(&path),
+        false => [(path.clone(), fs::read(path).unwrap())].into(),
+    };
+    paths.flat_map(files).collect()
+}
+
+/// Relabels the identity's files or the stamp's, whose layouts were the same in format 6.
+fn label_as_format_6(dir: &Path, name: &str) {
+    let files = files_under(dir).into_iter().filter(|(path, _)| path.file_stem().unwrap() == name);
+    for (path, mut bytes) in files {
+        if name == "identity" {
+            bytes[8..12].copy_from_slice(&6u32.to_be_bytes());
+            let (contents, sum) = bytes.split_last_chunk_mut().unwrap();
+            *sum = crc32fast::hash(contents).to_be_bytes();
+        } else {
+            for copy in bytes.chunks_mut(4096) {
+                copy[8..12].copy_from_slice(&6u32.to_le_bytes());
+                let sum = xxhash_rust::xxh3::xxh3_64(&copy[8..16 + usize::from(copy[12])]);
+                copy[..8].copy_from_slice(&sum.to_le_bytes());
+            }
+        }
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+/// Its files can be decoded, but the entries in its log would not have the effect that they had (bug 102).
+#[test]
+fn a_directory_of_format_6_is_refused_untouched_with_the_way_to_bring_its_data_over() {
+    let cluster = Cluster::up(1, "");
+    cluster.local.kill(&[0]).unwrap();
+    let dir = cluster.local.data_dir(0);
+    let assert_refused_without = |lost: &[&str]| {
+        let all = files_under(&dir);
+        let lost: Vec<_> =
+            all.iter().filter(|(path, _)| lost.iter().any(|name| path.ends_with(name))).collect();
+        lost.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+        let before = files_under(&dir);
+        // A node that accepted the directory would run for ever.
+        let words = format!("node --dir {} --listen {}", dir.display(), cluster.local.address(0));
+        let ran = run(Command::new("timeout").args(["60", BINARY]).args(words.split_whitespace()), "");
+        let said = &ran.fails(2, "has format 6").stderr;
+        assert!(said.contains("rightlink backup") && said.contains("rightlink restore"), "{said}");
+        assert!(files_under(&dir) == before, "the directory was changed");
+        lost.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
+    };
+    // An earlier build of format 7 left this if its start failed before it opened the disk.
+    label_as_format_6(&dir, "stamp");
+    assert_refused_without(&[]);
+
+    label_as_format_6(&dir, "identity");
+    assert_refused_without(&[]);
+    assert_refused_without(&["identity", "identity.mirror"]);
+    assert_refused_without(&["stamp", "stamp.mirror"]);
+    assert_refused_without(&["identity", "stamp"]);
+}
+
+/// An earlier build of format 7 left the identity as it was if the disk was full.
+#[test]
+fn a_directory_that_was_upgraded_from_format_6_is_opened() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("put key value").succeeds();
+    cluster.local.kill(&[0]).unwrap();
+    label_as_format_6(&cluster.local.data_dir(0), "identity");
+    cluster.local.start(&[0]).unwrap();
+    assert_eq!(cluster.run("get key --timeout 60s").succeeds().trim(), "value");
 }

@@ -54,13 +54,10 @@ impl From<EncodedGroupEntry> for GroupEntry {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::ClusterId;
-    use crate::admin::Setting;
     use crate::codec::{decode, encode};
-    use crate::roster::{Change, FIRST_GROUP, Room, Roster};
+    use crate::roster::{FIRST_GROUP, Room, Roster};
 
     /// From the identity file of a cluster of one, as the build `8e6139de` wrote it.
     const ROSTER_OF_FORMAT_6: &str = "\
@@ -83,20 +80,6 @@ mod tests {
             assert_eq!((&*entry.members, entry.stage), (&[MachineId(1)][..], Stage::Open));
         }
         assert_eq!(encode(&roster), bytes_of_format_6());
-    }
-
-    /// Expected to fail (bug 96). The roster is that of real nodes of `8e6139de`, in zones of four, four, four and two, after
-    /// the repair of a large zone. That build then applied this entry and changed no group. A member that replays the entry
-    /// after an upgrade must make the same edition as one that has it in a checkpoint.
-    #[test]
-    #[should_panic(expected = "the entry has another effect than it had in format 6")]
-    fn known_96_an_entry_of_format_6_has_the_effect_that_it_had() {
-        let before: Roster =
-            decode(include_bytes!("../../tests/roster-of-format-6-without-a-zone.bin")).unwrap();
-        let mut after = before.clone();
-        after.apply(Change::Set(Setting::RepairAfter(Duration::from_secs(2 * 3600))));
-        assert_eq!((before.edition, after.edition), (40, 41));
-        assert!(after.groups == before.groups, "the entry has another effect than it had in format 6");
     }
 
     #[test]

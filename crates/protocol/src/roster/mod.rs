@@ -24,6 +24,8 @@ mod amendment;
 mod ancestry;
 mod change;
 mod drain;
+#[cfg(test)]
+mod effects;
 mod encoding;
 mod endings;
 mod era;
