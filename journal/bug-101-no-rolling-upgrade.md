@@ -1,6 +1,6 @@
-# Bug 101: no earlier build can be upgraded a machine at a time
+# Bug 101: no build before format 7 can be upgraded a machine at a time
 
-Status: open
+Status: no fix is possible
 
 ## How it showed
 
@@ -17,7 +17,7 @@ were written at once ([bug 67](bug-67-format-number.md)). A build of format 6 re
 The old programs refuse any peer that writes a format which they do not read, and they cannot be changed. To be admitted, this build would have to write format 6. To only say so in its greeting would have the two misread each other's queries, which breaks the other half of D50.
 
 Really writing format 6 means doing without all that format 7 added, which includes the roster's record of a `vouch` ([bug 10](bug-10-original-after-a-vouch.md)) and the fixes of bugs 48 and 62. The first of those keeps old values from being served.
-So a release in between would be one with those bugs back in it, and with a second encoding of each changed message. We chose a stop of the whole cluster over that.
+So a release in between would be one with those bugs back in it, and with a second encoding of each changed message. We chose the data over that: those directories are refused untouched ([bug 102](bug-102-upgrade-leaves-different-rosters.md)), and their records come over by backup and restore.
 Format 5 cannot be bridged even so, since the builds that wrote it did not all encode it alike.
 
 [operations.md](../docs/operations.md#from-format-6) has the steps for both. The rule stands for the next format.
