@@ -97,6 +97,26 @@ The model in `crates/model` has no twins, and still lets a watermark use a last 
 
 An independent reader read the advice to stop a silent holder, ran its test, and found no fault. It is only advice: `vouch` does not check that it was followed.
 
+## A watermark that is restored as a new file
+
+An independent reader rejected the argument for two images in one respect. It holds for an image of a device, but a restore from a backup of files makes a new file, which the file system can tell from the old.
+The test that showed the bug had restored its watermarks in just that way. The link in the data directory now binds the watermark's id to the second in which its file was created (`disk/src/watermark.rs`).
+A watermark in another file proves nothing, not even which recoveries the machine has answered, but still shows that a disk is behind it. `tests/known-issues/fixed/05-watermarks-restored-file-by-file.py` read the old value before that.
+`one_that_was_copied_to_a_new_file_proves_nothing` shows the rule by itself.
+
+The link's format is unchanged, and one that an earlier build wrote is believed. An earlier build takes a newer link's watermark for a stale one. The cost is that a watermark which an operator copies to a new disk counts as lost, so a cluster whose machines are all copied at once needs `vouch`.
+So would one whose file systems report another time of creation after a reboot. We know of none that does, and have tried none across a real reboot.
+
+That reader's verdict on each case that is left:
+
+| Case | Verdict | Test |
+|---|---|---|
+| Two images of devices, or two watermarks that are written over in place or whose file system has no times of creation | No fix: B17 against D24. A file's time of last change would not do, since `chown` or a relabelling changes that too | `05-two-images-are-believed.py` |
+| An image beside a replaced holder that was cut off | No fix: B17 against B7. A holder hears nobody during every clean reboot beside a dead member | `known-05-image-beside-a-holder-that-was-cut-off` |
+| The same, if the holder was paused for under five seconds | A lower limit would not close it, since the holder may be cut off instead | The same script, whose holder is also paused briefly |
+| The same, if the holder was frozen with its clock | No fix: it has noticed nothing | `known-05-image-beside-a-process-that-wakes` |
+| An image of an owner that was vouched for | No fix: B17 against B7, and the word that the holder was down is false | `known-05-image-of-an-owner-that-was-vouched-for` |
+
 ## Tests that changed
 
 - `rule12-token-does-not-prove-a-copy` ended with the very state in which `rule12-image-uses-the-token` must refuse, and demanded service. It now demands that `status` asks for the word for the original, and service after that word.
@@ -108,3 +128,4 @@ An independent reader read the advice to stop a silent holder, ran its test, and
 - `known-05-image-beside-a-process-that-wakes` stops the holder's clock too.
 - The four tests of a token that is read after a pause hold back the `Deposit` that repeats the nonce. The first one, which has none, would be refused even by a holder that kept its nonce.
   An independent reader found them as strict: their faults, waits and assertion are the same, and all four read the old value if the holder keeps its nonce through a pause. That reader's test of copies delivers the first `Deposit` too.
+- The tests on real processes that restore an image now write over the watermark, so that it is still believed ([the list](replaced-tests.md#images-and-machines-without-a-watermark-bugs-5-and-17)).

@@ -18,15 +18,15 @@ behind, which gives a later copy away.
 A machine that takes itself for the whole cluster also asks its `--join` seeds every second, and stands aside if a seed or a caller shows a machine that it never admitted. It keeps whatever it has acknowledged.
 An independent reader found the need for that: the seeds were asked only once, so the image of a drained machine served for good if they were down at its start.
 
-A sole voter for which only a watermark speaks now also waits until every seed has answered, if its roster lists fewer than three machines (`RosterCheck::may_have_missed_growth`). A seed that is in no cluster, or in another, has answered:
-a spare could otherwise never be admitted. The limit of three keeps a dead seed from holding up a group that a large cluster is just adding.
+A sole voter for which only a watermark speaks now also waits until every seed has answered (`RosterCheck::may_have_missed_growth`). A seed that is in another cluster has answered, and so has one that is in none, unless something shows that it was in this one:
+a spare could otherwise never be admitted. A group that is just being added has no keys, and does not wait.
 
 No fix is possible for an image that includes the watermark, while it hears nobody and has no seed that joined later. It has the same bits as a cluster of one after a power cut, so B17 conflicts with D24 ([the argument](../docs/correctness.md#what-no-proof-covers)).
 That is usual if the image includes the machine's configuration, since a cluster of one is founded without other seeds.
 `tests/known-issues/07-*` shows it after a drain. A last reader checked the argument, and it holds: the image's disk names no other machine, and no message reaches it.
 
 A further reader found that hearing a machine is not always enough (`known-07-image-of-a-cluster-of-two`). The second machine was admitted and went down before it was a voter, the image was taken, and a third joined.
-The image's only witness is then the second machine, which has nothing to show. That is a power cut of a cluster of two that is still growing, so the same promises conflict. The simulator's machines have no seeds. With the third as a seed, the same wait applies, which no test shows.
+The image's only witness is then the second machine, which has nothing to show. That is a power cut of a cluster of two that is still growing, so the same promises conflict. With the third as a seed, the same wait applies (`rule9-image-of-a-cluster-of-two-waits-for-its-seed`).
 
 ## Test
 
@@ -44,3 +44,19 @@ so it arises only if `--join` was changed later. A crash without a reboot, and `
 
 An independent reader ran an image beside seeds that were down. It refused lookups and puts at its first start, after a clean stop, after another reboot and after `vouch --roster-only`, and stood aside when a seed returned.
 A real cluster of one whose `--join` has another spelling of its own address served after a reboot. A drain cannot leave fewer than three machines, so no cluster comes to this wait by shrinking.
+
+## A reading of every case that is left
+
+An independent reader found two cases in which a machine could see the difference, and fixed both.
+
+- **A seed that had lost its disk counted as a spare,** although its computer remembered the cluster ([bug 38](bug-38-init-takes-a-spare.md)). A restarted machine now asks a seed that is in no cluster for the same signs as `init` does, and takes it for silent if one names this cluster.
+  `tests/known-issues/fixed/07-seed-that-lost-its-disk.py` read the old value before that. It costs one more request to each such seed. A seed whose note is damaged counts as silent.
+- **The wait for seeds applied only to a roster of one or two machines.** An image from when two others had been admitted, and neither was a voter yet, served beside a silent seed. The wait now applies to any sole voter whose group may have keys.
+  `rule9-image-of-a-sole-voter-of-three-waits-for-its-seed` read the old value before that. So a group that a recovery has left with one voter also waits after a reboot, if `--join` names a silent machine that the roster does not list.
+
+| Case that is left | Verdict | Test |
+|---|---|---|
+| An image whose `--join` names no later machine | No fix: B17 against D24 | `07-image-of-a-drained-machine-serves.py` |
+| The same, after a drain | No fix. If the cluster called a drained founder's address for ever, the image would stand aside sooner, but would serve until a call got through. That needs the address in the roster, and was not built | The same |
+| An image that hears only machines which never became voters | No fix: it is a power cut of a growing cluster, so B17 against D24 | `known-07-image-of-a-cluster-of-two` |
+| A seed that is a bare computer | No fix: it has the bits of a spare, so B17 against D24 | `07-image-beside-a-bare-seed.py` |

@@ -43,3 +43,15 @@ Once the claim is recorded, the original counts as a disk that has lost data, ev
 An independent reader found the fault in the format that is described above, and no other. On real clusters of three and of nine, a machine was vouched for twice beside a member that was down. Then came a power cut of all machines,
 a start without its volume, a wiped disk, a new machine, a drain and a return. In two more clusters of nine, the roster's group was lost and recovered, or the six other machines went back to images from before the word.
 Every lookup gave the latest value, no process was evicted, and the vouched disk went on counting. The runs had no load.
+
+## A reading of every case that is left
+
+An independent reader found no fix left to try. It found that the documents were wrong to say that a reboot always gives the original away, since with `--trust-watermark` it does not. It also found that the only test needed a second word, for the roster,
+so that nothing showed the run on which the argument rests.
+
+| Case | Verdict | Test |
+|---|---|---|
+| The original crashed, and the member that was away was cut off | No fix: B17 against B7 | `known-10-original-beside-a-member-that-was-cut-off` |
+| The same, but that member was down | The two wait, unless they are given the word for a roster, which says nothing of disks | `10-stale-mark-after-a-vouch.py` |
+| The original was stopped cleanly while all were up | No fix: a token with the member that stays would break B7, and the member that goes away would confirm one | Its case `stopped` |
+| The original trusts its watermark, and was stopped or has rebooted | No fix: B17 against D22 | `known-10-rebooted-original-with-a-trusted-watermark` |

@@ -27,7 +27,7 @@ A first fix also took the rosters of more than half for proof. They are none, si
 No fix is possible for these, by [the arguments in the documents](../docs/correctness.md#after-a-loss-is-accepted-every-promise-holds-again). They give old values, and destroy no write.
 
 - **The operator's word is false:** a majority runs on behind a partition, or a machine that has run on unaware gives its word to old members that restart, or they are vouched for.
-- **No machine that the old members list has any trace of the recovery:** the survivor's disk has gone back, and its watermark has too or is lost, or the recovery ran only on machines that they do not list. That is a power cut, bit for bit.
+- **No machine that the old members list has any trace of the recovery:** the survivor's disk has gone back, and its watermark has too, or the recovery ran only on machines that they do not list. That is a power cut, bit for bit.
 
 `tests/known-issues/17-retired-majority-answers.py` shows the partition, and the three scripts `known-17-*` show the restarts. All are expected to fail.
 
@@ -119,3 +119,21 @@ The reader listed the scripts and tests of the simulator in which a machine stil
 
 It ran the six stories of the check of the promises that had changed. `stale-proofs`, `stale-proofs-trusted`, `lost-files` and `whole-image` held. `reboots` reported bug 79 twice, and was served at once after the advised word.
 `cold-outage` reported bug 79 in its first turn, and the judge found nothing in the other three. None had a wrong answer.
+
+## A survivor that goes back without its watermark
+
+An independent reader rejected one part of the argument. A survivor that is rebuilt from an old copy of its data, with no watermark, is not a power cut bit for bit: after a power cut the watermark is there.
+Yet its roster counted, because it had replicas that were not known to have lost data. Now a machine with neither a mark nor a watermark is no witness, unless it has just been admitted (`machine/mod.rs`).
+`rule11-survivor-goes-back-without-its-watermark` read the old value before that. A watermark that was [restored as a new file](bug-05-restored-image.md#a-watermark-that-is-restored-as-a-new-file) counts as none.
+
+The cost is availability, and widens [bug 79](bug-79-half-of-the-machines-wait.md). If no machine has kept running, and one has rebooted and has lost its watermark or keeps none, the cluster waits for `vouch --roster-only`, although D24 promises service.
+A power cut after which every machine has its watermark needs no operator, as before. [Three scripts and the seeds' operator changed](replaced-tests.md#images-and-machines-without-a-watermark-bugs-5-and-17).
+
+That reader's verdict on each case that is left:
+
+| Case | Verdict | Test |
+|---|---|---|
+| Old members run on behind a partition | No fix: B3 against B7, and the word that they are stopped is false | `17-retired-majority-answers.py` |
+| They restart, and reach a machine that has run on unaware | No fix: B3 against B7. The documents only stated this, and now give the argument | `known-17-word-of-a-machine-that-ran-on-unaware` |
+| They are vouched for | No fix: the word is false, and without it a cluster with a dead machine could never restart (B7) | `known-17-old-members-are-vouched-for` |
+| The survivor is an image with its watermark, or is no machine that they list | No fix: B3 against D24. In both, every listed machine has a disk and a watermark that know of no recovery | `known-17-survivor-loses-every-trace`, which has the image |

@@ -24,11 +24,11 @@ The file is removed when the machine is drained, and replaced when it enters ano
 
 ## What is left
 
-`init` takes bare computers at the addresses of members if it is run on them, all their seeds are among them, and no other member has called them yet. The rest are then down or cut off, or the emptied machines have only just started.
+`init` takes bare computers at the addresses of members if it is run on them, all their seeds are among them, and no other member calls them within two seconds. The rest are then down or cut off.
 Such machines hold the same bits, and have had the same messages, as new ones. D94 promises that `init` founds a cluster on new machines, and B3, that a lookup finds what was acknowledged, demands that it refuse these, so no complete fix is possible.
-Only `--cluster-id` tells the two apart. A wait before founding would narrow the case of machines that have just started, and was not tried. `tests/known-issues/38-init-takes-seeds-that-lost-their-disks.py` shows it.
+Only `--cluster-id` tells the two apart. `tests/known-issues/38-init-takes-seeds-that-lost-their-disks.py` shows it.
 
-At a loopback address the file applies only to the same data directory, since unrelated clusters on one computer reuse those ports. So a member there that is started with another `--dir` counts as bare. That is a choice, and no other address has it.
+At a loopback address the file applies only to the same data directory, since unrelated clusters on one computer reuse those ports. So a member there that is started with another `--dir` counts as bare. To heed the note there would make `init` refuse a new cluster on any port that an earlier one had used, which breaks D94. No other address has that exception.
 So does a member whose files could not be written, which its log says.
 
 ## Test
@@ -68,3 +68,13 @@ A fourth reader read the check of the callers, with an `init` that is run again 
 A fifth reader ran the Python client's tests, 33 cases of `tests/known-issues` and the audit's stories `backups`, `lone-copy` and `reboots` with the note of the last cluster. All founded their clusters.
 The script that first showed a scrub overwriting another disk's identity runs `init` on members whose volumes are not mounted, and is now refused. With `--take-from` it sets its trap, and passes.
 Only a drain or another cluster removes a note, so each node of a discarded cluster leaves a file of 17 bytes beside its mark until the next reboot, and one beside its watermark.
+
+## A reading of every case that is left
+
+An independent reader ran `init` as soon as two bare computers had started, while the other three members were up. It founded a second cluster in 5 runs of 12, because no call had arrived yet.
+`init` now asks for the callers again after two seconds, so each founding takes that much longer. `local up` does not wait. `init_waits_for_the_call_of_a_member_that_has_not_dialled_yet` fails without the wait, and the script's case `at-once` repeats the reader's run.
+
+| Case that is left | Verdict | Test |
+|---|---|---|
+| Bare computers that no member can call | No fix: B3 against D94 | `38-init-takes-seeds-that-lost-their-disks.py` |
+| Another `--dir` at a loopback address | No fix: B3 against D94, since it has the bits of a new cluster on ports that an old one used | Its case `other-dir` |

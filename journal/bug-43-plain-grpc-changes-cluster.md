@@ -41,3 +41,6 @@ An independent reader agrees that no machine can both serve a caller that names 
 
 A further reader checked the argument as it now stands, and agrees. D48 and D50 do conflict for a caller of the last release, whose stray call cannot be told from a rightful one. For any other caller the bare command's default is a choice, as the text says.
 Both files of `deploy/` have the setting.
+
+A third reader asked whether a machine could refuse only if its address has belonged to another cluster, which its computer's note can show. It cannot keep both promises that way either: a cluster that is founded anew to restore a backup
+has such notes, and its rightful callers of the last release send the same bytes as stray ones. The one case that is left has its argument (D48 against D50) and its test. Nothing is left to try but the other default, which is a choice between the two promises.

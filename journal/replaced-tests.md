@@ -727,3 +727,14 @@ The reader read each change. It ran the tests of the peers, the script and `faul
 `a_directory_of_format_6_is_refused_untouched_with_the_way_to_bring_its_data_over` demands the refusal. `no_entry_changes_its_effect_while_an_older_log_is_read` makes the old demand of every format that the build reads, and fails if 6 is one of them.
 
 `a_sound_file_of_another_format_is_not_damage` took its older format from the oldest that is read, which is now 7. It now tries both 5 and 6. The tests of bug 96 are unchanged.
+
+## Images, and machines without a watermark (bugs 5 and 17)
+
+A watermark that is restored as a new file is no longer believed. So the tests that restore an image on real processes now write over the file, as an image of a device does, and go on trying the rules behind that one. They are
+`05-two-images-are-believed.py`, both `07-image-of-*` and three `03-*` in `tests/known-issues`, `with_one_machine_down_the_others_are_stopped_cleanly_and_rebooted`, and `roll_back` in `tools/audit`. No assertion changed.
+The old form of the first is now `fixed/05-watermarks-restored-file-by-file.py`, and passes.
+
+A machine with no mark and no watermark is no longer a witness of its roster. Three scripts restart every machine, one of them so, and now give the word for a roster, which fails unless it is needed and says nothing of any disk.
+`rule9-old-disk-and-late-mount` demanded service without it, in a state that has the bits of `rule11-survivor-goes-back-without-its-watermark`. In `rule9-lone-copy-does-not-serve` and `rule9-lone-machine-reboots`, the new wait would have hidden the rule about disks.
+
+The seeds' operator gave that word only if each awaited machine had also lost its data. It now gives it if each has no mark or watermark that knows of recoveries at its latest start, and still only when `status` asks for it.

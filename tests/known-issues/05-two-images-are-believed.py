@@ -29,7 +29,7 @@ with Site(watermarks=True) as site:
     for machine in "ab":
         site.copy(f"image-{machine}", machine)
         if not CONTROL:
-            site.copy(f"watermark-{machine}", f"computer-{machine}/second-disk")
+            site.restore_watermark(f"watermark-{machine}", machine)
     for machine in "abc":
         site.start(machine)
     value = site.get(KEY, seconds=10)

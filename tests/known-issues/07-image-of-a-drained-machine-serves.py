@@ -26,7 +26,7 @@ with Site("abcd", watermarks=True) as site:
     site.until(lambda: site.cli("drain", site.address["a"], timeout=90).returncode == 0, "a was not drained")
     site.until(lambda: site.running["a"].poll() is not None, "a did not leave")
     time.sleep(3)
-    site.kill("a"), site.reboot("a"), site.copy("image", "a"), site.copy("watermark", "computer-a/second-disk")
+    site.kill("a"), site.reboot("a"), site.copy("image", "a"), site.restore_watermark("watermark", "a")
     site.start("a", join=None if CONTROL else site.address["a"])
     time.sleep(5)
     value, is_well = site.get(KEY, at="a", seconds=10), site.is_well("a")

@@ -3,10 +3,11 @@ disk, and the operator vouches for that, truthfully. a and b confirm a write. La
 node again, on the directory that was left there, and its mark proves it. With c, which never heard of the move, it
 serves the old value.
 
-In the control, c is up during the move.
+With `stopped`, a is stopped cleanly just before c goes down, which leaves no token. In the control, c is up during the move.
 """
 
 # fails always
+# fails always: stopped
 # passes: control
 
 import sys
@@ -20,9 +21,11 @@ with Site(watermarks=True) as site:
     site.found()
     site.put(KEY, "old")
     time.sleep(1)
-    if not CONTROL:
-        site.kill("c")
-    site.kill("a"), site.copy("a", "a2"), site.start("a2", computer="second")
+    if "stopped" in sys.argv:
+        site.stop("a"), site.kill("c")
+    else:
+        site.kill(*("a" if CONTROL else "ca"))
+    site.copy("a", "a2"), site.start("a2", computer="second")
     time.sleep(3)
     if CONTROL:
         site.until_well(), site.kill("c")

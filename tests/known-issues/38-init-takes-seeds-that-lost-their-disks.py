@@ -2,13 +2,17 @@
 `init` is run on the two, and founds a second cluster, which says that the first one's keys are absent.
 
 In the control, their --join also names a machine that has kept its disk. With `called`, the other three are not paused.
-With `same-computers`, the two lose only their data directories, and reboot.
+With `same-computers`, the two lose only their data directories, and reboot. With `other-dir`, they are also given
+another --dir, which at a loopback address hides their notes of the cluster. With `at-once`, the other three are not paused, and
+`init` is run as soon as the two have started.
 """
 
 # fails always
+# fails always: other-dir
 # passes: control
 # passes: called
 # passes: same-computers
+# passes: at-once
 
 import shutil
 import sys
@@ -22,16 +26,25 @@ with Site("abcde", watermarks=True) as site:
     site.found()
     site.put(KEY, "saved")
     site.kill(*"ab")
-    if "called" not in sys.argv:
+    if not {"called", "at-once"} & set(sys.argv):
         site.pause(*"cde")
     seeds = ",".join(site.address[machine] for machine in ("abc" if "control" in sys.argv else "ab"))
     for machine in "ab":
         shutil.rmtree(f"{site.dir}/{machine}")
-        open(f"{site.dir}/{machine}.log", "w").close()
         site.reboot(machine)
-        site.start(machine, computer=machine if "same-computers" in sys.argv else f"new-{machine}", join=seeds)
-    site.until(lambda: all("waiting" in site.log(machine) for machine in "ab"), "the seeds did not start")
-    time.sleep(3)
+    if "at-once" in sys.argv:
+        time.sleep(5)
+    disks = ["a2", "b2"] if "other-dir" in sys.argv else ["a", "b"]
+    for disk in disks:
+        open(f"{site.dir}/{disk}.log", "w").close()
+        is_same = {"same-computers", "other-dir"} & set(sys.argv)
+        site.start(disk, computer=disk[0] if is_same else f"new-{disk}", join=seeds)
+    if "at-once" in sys.argv:
+        while not all("waiting" in site.log(disk) for disk in disks):
+            time.sleep(0.001)
+    else:
+        site.until(lambda: all("waiting" in site.log(disk) for disk in disks), "the seeds did not start")
+        time.sleep(3)
     print("init exits with", site.cli("init", at="ab").returncode)
     value = site.get(KEY, at="ab", seconds=10)
     judge(value not in ("saved", "refused"), f"at the seeds, the key read {value}")

@@ -19,6 +19,9 @@ use crate::wait;
 /// A draft takes many syncs, so a slow disk gets so many timeouts for it.
 const DRAFT_ATTEMPTS: u32 = 6;
 
+/// A running member calls a missing mate within this time, even if its last call went unanswered.
+pub const TIME_TO_BE_CALLED: Duration = Duration::from_secs(2);
+
 /// The tree's shape, which is fixed when the cluster is founded.
 #[derive(Clone, Copy, Debug, Default, clap::Args)]
 pub struct Shape {
@@ -31,11 +34,21 @@ pub struct Shape {
 }
 
 /// Founds a cluster on the fleet's machines, and on those that have asked to join them. It does not if one of them has been
-/// called by, or has been a member of, a cluster that `may_take_from` rejects.
-pub async fn found(fleet: &Fleet, shape: Shape, may_take_from: impl Fn(ClusterId) -> bool) -> Result<Roster> {
+/// called by, or has been a member of, a cluster that `may_take_from` rejects. They may have only just started, so they are
+/// given `time_to_be_called`.
+pub async fn found(
+    fleet: &Fleet,
+    shape: Shape,
+    may_take_from: impl Fn(ClusterId) -> bool,
+    time_to_be_called: Duration,
+) -> Result<Roster> {
     let applicants = applicants(fleet).await?;
     let seeds = check_seeds(fleet, &applicants).await?;
-    check_callers(fleet, &applicants, may_take_from).await?;
+    check_callers(fleet, &applicants, &may_take_from).await?;
+    if !time_to_be_called.is_zero() {
+        tokio::time::sleep(time_to_be_called).await;
+        check_callers(fleet, &applicants, &may_take_from).await?;
+    }
     if applicants.len() < 3 {
         note("warning: with fewer than three machines, the loss of one stops the cluster and may lose data.");
     }
@@ -303,6 +316,46 @@ mod tests {
         let fleet = Fleet::new(vec![address.clone()], Duration::from_secs(2), None);
         let roster = roster_of(OURS, &address);
         tokio::time::timeout(wait::patience(0), enrol(&fleet, &address, &roster)).await.unwrap()
+    }
+
+    /// Plays a waiting machine that a member of another cluster first calls a second after `started`.
+    async fn wait_to_be_called(mut stream: TcpStream, address: Address, started: Instant) {
+        let mut greeting = Vec::new();
+        next_frame(&mut stream).await;
+        Hello::of_machine(None).encode_frame(&mut greeting);
+        stream.write_all(&greeting).await.unwrap();
+        while stream.peek(&mut [0]).await.is_ok_and(|len| len > 0) {
+            let request = Request::decode(next_frame(&mut stream).await).unwrap();
+            let rightlink_wire::Op::Admin(asked) = &request.op else { continue };
+            let (address, start) = (address.clone(), rightlink_protocol::Start(1));
+            let reply = match codec::decode(asked).unwrap() {
+                AdminRequest::Roster => {
+                    AdminReply::Waiting(vec![Applicant { address, zone: String::new(), start }])
+                }
+                AdminRequest::Seeds => AdminReply::Seeds(Vec::new()),
+                AdminRequest::Callers if started.elapsed().as_secs() == 0 => AdminReply::Callers(Vec::new()),
+                AdminRequest::Callers => AdminReply::Callers(vec![("member:1".into(), ClusterId(2))]),
+                _ => AdminReply::Done,
+            };
+            let mut out = Vec::new();
+            Response::plain(request.id, Outcome::Admin(codec::encode(&reply).into())).encode_frame(&mut out);
+            stream.write_all(&out).await.unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn init_waits_for_the_call_of_a_member_that_has_not_dialled_yet() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address: Address = listener.local_addr().unwrap().to_string().into();
+        let fleet = Fleet::new(vec![address.clone()], Duration::from_secs(60), None);
+        let started = Instant::now();
+        tokio::spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                tokio::spawn(wait_to_be_called(stream, address.clone(), started));
+            }
+        });
+        let failure = found(&fleet, Shape::default(), |_| false, TIME_TO_BE_CALLED).await.unwrap_err();
+        assert!(failure.message.contains("has been called by member:1"), "{}", failure.message);
     }
 
     #[tokio::test]

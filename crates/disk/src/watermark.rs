@@ -13,6 +13,9 @@
 //! A copy of the directory from before such a start still has the old link, which fits the stale watermark. Only the other
 //! machines can tell that pair that it is old. So a start that does not continue its predecessor's watermark gives up the
 //! proofs of its mark too, and has to claim an incarnation that they all record.
+//!
+//! A watermark that was restored file by file, together with the directory, would fit the link too. But such a copy is a new
+//! file, so the link also depends on when the file was created. An image of the whole device keeps that time.
 
 use std::ffi::OsStr;
 use std::io::ErrorKind;
@@ -21,6 +24,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
+use std::time::UNIX_EPOCH;
 
 use rightlink_protocol::storage::{DiskEvent, Mark, WatermarkPlace};
 use rightlink_protocol::{ClusterId, MachineId};
@@ -47,6 +51,7 @@ pub fn watermark_path(dir: &Path, cluster: ClusterId, machine: MachineId) -> Pat
 struct Link {
     /// The watermark that the last start kept, or `None` if it kept none.
     path: Option<Vec<u8>>,
+    /// The id of that watermark, [bound](WatermarkId::bound_to) to its file.
     id: Option<WatermarkId>,
     epoch: u64,
 }
@@ -54,6 +59,18 @@ struct Link {
 /// Drawn when a watermark is begun. It tells apart two that have had the same path, on two computers or two volumes.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct WatermarkId(u64);
+
+impl WatermarkId {
+    /// Mixes the second in which the file was created into the lower half.
+    fn bound_to(self, created: Option<u32>) -> WatermarkId {
+        WatermarkId(self.0 ^ u64::from(created.unwrap_or(0)))
+    }
+
+    /// Whether the two are of one watermark, or of copies of it.
+    fn is_related_to(self, other: WatermarkId) -> bool {
+        self.0 >> 32 == other.0 >> 32
+    }
+}
 
 /// One value of the watermark.
 #[derive(Serialize, Deserialize)]
@@ -70,6 +87,8 @@ pub(crate) struct Watermark {
     context: Arc<Context>,
     path: PathBuf,
     file: Box<dyn File>,
+    /// The second in which the file was created, if its file system says.
+    created: Option<u32>,
     slot: Slot,
     buffer: Vec<u8>,
     link: Arc<Note>,
@@ -94,9 +113,9 @@ impl Watermark {
         let may_have_kept_one = has_link && link.as_ref().is_none_or(|link| link.id.is_some());
         let link = link.unwrap_or_default();
         let mut watermark = path.map(|path| Watermark::read(context, path, note.clone())).transpose()?;
-        let is_continued = watermark
-            .as_ref()
-            .is_some_and(|kept| Some(kept.slot.id) == link.id && kept.slot.epoch >= link.epoch);
+        let linked = watermark.as_ref().zip(link.id).filter(|(kept, id)| kept.slot.id.is_related_to(*id));
+        let is_copy = linked.is_some_and(|(kept, id)| kept.is_copy_of(id));
+        let is_continued = !is_copy && linked.is_some_and(|(kept, _)| kept.slot.epoch >= link.epoch);
         // This comes before the link is changed, so that a crash cannot undo it.
         if may_have_kept_one && !is_continued {
             MarkFile::withdraw_proofs(&context.fs, mark_path)?;
@@ -109,14 +128,18 @@ impl Watermark {
         let mut epoch = link.epoch;
         if let Some(watermark) = &mut watermark {
             if has_link && !is_continued {
-                let evidence = watermark.slot.mark.take().filter(|_| watermark.slot.epoch > link.epoch);
-                watermark.slot.mark = evidence.map(Mark::without_proofs);
+                let may_be_ahead =
+                    watermark.slot.epoch > link.epoch || (is_copy && watermark.slot.epoch == link.epoch);
+                let evidence = watermark.slot.mark.take().filter(|_| may_be_ahead).map(Mark::without_proofs);
+                // A copy may be from before a recovery.
+                watermark.slot.mark =
+                    evidence.map(|mark| Mark { recovery: mark.recovery.filter(|_| !is_copy), ..mark });
             }
             epoch = epoch.max(watermark.slot.epoch) + 1;
             watermark.slot.epoch = epoch;
             watermark.write_both_slots()?;
         }
-        let id = watermark.as_ref().map(|kept| kept.slot.id);
+        let id = watermark.as_ref().map(|kept| kept.slot.id.bound_to(kept.created));
         note.write(&Link { path: path.map(|path| path.as_os_str().as_bytes().to_vec()), id, epoch })?;
         Ok(watermark)
     }
@@ -140,7 +163,10 @@ impl Watermark {
         let slots = bytes.chunks(SLOT_BYTES).filter_map(|bytes| unseal::<Slot>(bytes).ok());
         let blank = || Slot { id: WatermarkId(fastrand::u64(..)), epoch: 0, number: 0, mark: None };
         let slot = slots.max_by_key(|slot| slot.number).unwrap_or_else(blank);
+        let created = path.metadata().and_then(|about| about.created()).ok();
+        let created = created.and_then(|time| time.duration_since(UNIX_EPOCH).ok());
         Ok(Watermark {
+            created: created.map(|age| age.as_secs() as u32),
             context: context.clone(),
             path: path.to_owned(),
             file,
@@ -149,6 +175,12 @@ impl Watermark {
             link,
             _lock,
         })
+    }
+
+    /// Whether this is another file than the one that a link with this related id names. That cannot be told if the time of
+    /// creation is unknown now, or was when the link was written.
+    fn is_copy_of(&self, linked: WatermarkId) -> bool {
+        self.created.is_some() && ![self.slot.id, self.slot.id.bound_to(self.created)].contains(&linked)
     }
 
     /// The mark that the watermark holds, unless it was missing, damaged or stale.

@@ -14,8 +14,8 @@
 //! restarts as a whole waits for its last machine, or for an operator.
 //!
 //! A machine is a *witness* if its roster has every recovery that it ever answered. A disk that is empty or old may lack
-//! one, so the [mark](crate::storage::Mark) says how many there were. Without a mark, a machine is a witness only if it
-//! has a replica that is not known to have lost data, or if its disk shows that it has logged nothing since it was admitted.
+//! one, so the [mark](crate::storage::Mark) says how many there were. Without a mark, a machine is a witness only if its
+//! disk shows that it has logged nothing since it was admitted. Replicas that look sound may be copies from before a recovery.
 //!
 //! A machine that has proof still waits a moment for all that are running, and for the seeds that its roster does not
 //! list. That can only delay the end of the check.
@@ -23,18 +23,19 @@
 //! The check also protects a replica that takes itself for its group's only voter, and whose disk may be a copy from
 //! before the group grew (Rule 9). Only a newer roster can name the members that would know. The machines in the disk's
 //! roster may all be as far behind as it is. So such a replica waits out the timeout, in which later ones can call.
-//! In a cluster of one or two machines, it also waits for every seed, unless more than a watermark speaks for its disk.
+//! If its group may have keys, it also waits for every seed, unless more than a watermark speaks for its disk.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use rightlink_tree::GroupId;
 use serde::{Deserialize, Serialize};
 
 use crate::env::Env;
 use crate::gossip::Gossiper;
 use crate::message::Message;
 use crate::persist::LogRecord;
-use crate::roster::{REPLICAS, RecoveryNumber, Roster};
+use crate::roster::{RecoveryNumber, Roster, Stage};
 use crate::{MachineId, Start, Time};
 
 /// How long silent machines are waited for, if there is proof without them.
@@ -149,9 +150,10 @@ impl RosterCheck {
         self.awaits_callers
     }
 
-    /// Whether this roster may be from before the cluster grew, for all that a silent seed has said.
-    pub fn may_have_missed_growth(&self, roster: &Roster) -> bool {
-        self.has_silent_seed && roster.machines.len() < REPLICAS
+    /// Whether the only voter of this group may be from before the group grew, for all that a silent seed has said. A group
+    /// that is being added has no keys yet, so a dead seed need not hold it up.
+    pub fn may_have_missed_growth(&self, group: GroupId, roster: &Roster) -> bool {
+        self.has_silent_seed && roster.groups.get(&group).is_some_and(|entry| entry.stage != Stage::Unborn)
     }
 
     /// Notes that the driver has begun to ask seeds for their rosters.

@@ -57,7 +57,9 @@ pub fn setup(mut line: Line<'_>, seed: u64, detail: Detail) -> Result<Setup> {
     };
     let (machines, cache_bytes) =
         (line.option_or("machines", 3)?, line.option_or("cache", usual.cache_bytes)?);
-    let settings = Settings { leaf_records, fanout, ..Settings::default() };
+    let repair_after =
+        Duration::from_secs(line.option_or("repair-s", Settings::default().repair_after.as_secs())?);
+    let settings = Settings { leaf_records, fanout, repair_after, ..Settings::default() };
     let watermarks = line.option_or("watermarks", usual.watermarks)?;
     let trusts_watermarks = line.option_or("trust-watermarks", usual.trusts_watermarks)?;
     let recovery_grace = Duration::from_millis(line.option_or("recovery-grace-ms", 0)?);

@@ -197,6 +197,9 @@ pub fn check_seeds(ours: ClusterId, seeds: &[Address], tls: Option<&Credentials>
 }
 
 /// Asks a few of the seeds for their rosters, all at once. It posts each that is of this cluster, and then who answered.
+///
+/// A seed that is in no cluster has not answered if anything shows that it was in this one. It has then lost the disk that
+/// would know better.
 pub fn fetch_rosters(
     mut seeds: Vec<Address>,
     ours: ClusterId,
@@ -211,6 +214,11 @@ pub fn fetch_rosters(
             if call.cluster == Some(ours) {
                 let AdminReply::Roster(roster) = call.ask(&AdminRequest::Roster).ok()? else { return None };
                 driver.post(Notice::SeedRoster(roster));
+            } else if call.cluster.is_none() {
+                let AdminReply::Callers(signs) = call.ask(&AdminRequest::Callers).ok()? else { return None };
+                if signs.iter().any(|&(_, cluster)| cluster == ours) {
+                    return None;
+                }
             }
             Some(seed.clone())
         };

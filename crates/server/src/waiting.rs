@@ -85,6 +85,10 @@ impl Waiting {
     }
 
     pub fn answer(&mut self, now: Instant, op: &Op) -> Answer {
+        // A restarted machine asks this of its seeds too, whichever cluster they are waiting for.
+        if matches!(op, Op::Admin(request) if matches!(codec::decode(request), Ok(AdminRequest::Callers))) {
+            return self.list_callers();
+        }
         if let Some(Owner { cluster, .. }) = self.owner {
             let message = format!(
                 "{} holds data of cluster {cluster} and is waiting to rejoin it. Nothing was changed. Start \
@@ -109,7 +113,6 @@ impl Waiting {
                 None => self.list(now),
             },
             Ok(AdminRequest::Seeds) => Answer::Reply(admin_outcome(&AdminReply::Seeds(self.seeds.clone()))),
-            Ok(AdminRequest::Callers) => self.list_callers(),
             Ok(AdminRequest::Join(applicant)) => {
                 self.note(now, applicant);
                 self.list(now)
@@ -145,8 +148,8 @@ impl Waiting {
     /// Lists the machines that have called, and then this one if it has been a member of a cluster.
     fn list_callers(&self) -> Answer {
         let address = &self.me.address;
-        let own = match self.last_cluster.read() {
-            Ok(clusters) => clusters.into_iter().map(|cluster| (address.clone(), cluster)),
+        let noted = match self.last_cluster.read() {
+            Ok(clusters) => clusters,
             Err(error) => {
                 let message = format!(
                     "{address} cannot read which cluster it was last in ({error}). Nothing was changed. If it is meant \
@@ -155,6 +158,8 @@ impl Waiting {
                 return failed(FailureKind::Invalid, message);
             }
         };
+        let own = noted.into_iter().chain(self.owner.map(|owner| owner.cluster));
+        let own = own.map(|cluster| (address.clone(), cluster));
         let callers = self.callers.iter().map(|caller| (caller.hello.address.clone(), caller.cluster));
         Answer::Reply(admin_outcome(&AdminReply::Callers(callers.chain(own).collect())))
     }

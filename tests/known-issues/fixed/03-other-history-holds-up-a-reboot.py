@@ -18,7 +18,7 @@ with Site(watermarks=True) as site:
     site.put(KEY, "other"), site.until_well()
     site.stop("c"), site.kill("a", "b"), site.reboot("a", "b")
     for machine in "ab":
-        site.copy(f"image-{machine}", machine), site.copy(f"watermark-{machine}", f"computer-{machine}/second-disk")
+        site.copy(f"image-{machine}", machine), site.restore_watermark(f"watermark-{machine}", machine)
         site.start(machine)
     for machine in "ab":
         site.until(lambda m=machine: site.cli("vouch", site.address[m], at=m).returncode in (0, 1), "vouch failed")

@@ -30,7 +30,7 @@ with Site("abcd", watermarks=True) as site:
     time.sleep(1)
     site.kill(*"abc"), site.reboot("a", "b")
     for machine in "ab":
-        site.copy(f"image-{machine}", machine), site.copy(f"watermark-{machine}", f"computer-{machine}/second-disk")
+        site.copy(f"image-{machine}", machine), site.restore_watermark(f"watermark-{machine}", machine)
         site.start(machine)
     site.until(lambda: site.cli("vouch", site.address["a"], site.address["b"], at="a").returncode == 0, "vouch failed")
     site.put(KEY, "other", at="ab")

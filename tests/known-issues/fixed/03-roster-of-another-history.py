@@ -17,7 +17,7 @@ with Site(watermarks=True) as site:
 
     def restore(machine, name):
         site.reboot(machine), site.copy(name, machine)
-        site.copy(f"{name}-watermark", f"computer-{machine}/second-disk")
+        site.restore_watermark(f"{name}-watermark", machine)
 
     def set_delay(minutes):
         site.until(lambda: site.cli("set", "repair-after", f"{minutes}m").returncode == 0, "the setting was refused")

@@ -24,7 +24,7 @@ with Site(watermarks=True) as site:
     site.put(KEY, "new")
     site.kill("a"), site.reboot("a"), site.copy("image", "a")
     if not CONTROL:
-        site.copy("watermark", "computer-a/second-disk")
+        site.restore_watermark("watermark", "a")
     site.pause("b", "c")
     site.start("a")
     value = site.get(KEY, at="a", seconds=15)

@@ -228,7 +228,7 @@ fn reason_to_accept_loss(groups: &[GroupId], waivers: &Waivers, census: &Census)
 fn awaited_machines(unsure: Option<&MachineStatus>, census: &Census) -> Option<String> {
     Some(format!(
         "Machines have restarted, and hold no election until every other has confirmed that no loss was accepted while \
-         they were down. They wait for {}: each must be running on its own disk, and within reach. ",
+         they were down. They wait for {}: each must be running on its own disk, with its watermark, and within reach. ",
         addresses(census, unsure?.unheard.iter().copied())
     ))
 }
@@ -249,7 +249,7 @@ fn silent_holders(owners: &[MachineId], census: &Census) -> Option<String> {
     })
 }
 
-/// Says that the machine of a very small cluster may be waiting for its seeds, which no roster lists.
+/// Says that the only voter of a group may be waiting for its seeds, which no roster lists.
 fn silent_seeds(census: &Census) -> Option<&'static str> {
     let mut replicas = census.up().flat_map(|status| &status.replicas);
     let is_waiting =

@@ -25,7 +25,8 @@ pub async fn run(target: &Target, args: Args) -> Result {
         )));
     }
     let fleet = target.fleet()?;
-    let roster = founding::found(&fleet, args.shape, |cluster| args.take_from.contains(&cluster)).await?;
+    let may_take_from = |cluster| args.take_from.contains(&cluster);
+    let roster = founding::found(&fleet, args.shape, may_take_from, founding::TIME_TO_BE_CALLED).await?;
     let founders: Vec<_> = roster.machines.values().map(|entry| entry.address.clone()).collect();
     let census = wait::until_serving(&fleet, &founders, || Ok(())).await.map_err(|failure| {
         Exit::Unknown.because(format!("cluster {} is founded, but {}", roster.cluster, failure.message))

@@ -160,7 +160,7 @@ pub async fn bring_up(local: &LocalCluster) -> Result {
     if is_new {
         let Settings { leaf_records, fanout, .. } = *local.settings();
         // These nodes were made just now, so a call, or a note of another cluster, is about whoever had their ports before.
-        founding::found(&fleet, Shape { leaf_records, fanout }, |_| true).await?;
+        founding::found(&fleet, Shape { leaf_records, fanout }, |_| true, Duration::ZERO).await?;
     }
     let all_running = || Ok(started.iter().try_for_each(|&node| local.require_running(node))?);
     wait::until_serving(&fleet, &addresses(local, &started), all_running).await?;

@@ -30,6 +30,11 @@ fn replace_with_copy(of: &Path, at: &Path) {
     assert!(Command::new("cp").arg("-a").arg(of).arg(at).status().unwrap().success());
 }
 
+/// Puts a copy back as an image of the device would. The files keep their times of creation.
+fn write_over(from: &Path, at: &Path) {
+    assert!(Command::new("cp").arg("-a").arg(from.join(".")).arg(at).status().unwrap().success());
+}
+
 /// Waits until every group has a leader, and the machines have heard so.
 async fn until_serving(cluster: &Cluster) {
     until("every group serves", || cluster.status()["groups_unavailable"] == 0).await;
@@ -63,7 +68,7 @@ async fn with_one_machine_down_the_others_are_stopped_cleanly_and_rebooted() {
     cluster.run("put 1/1/later x").succeeds();
     cluster.local.kill(&[0]).unwrap();
     replace_with_copy(&copy, &cluster.local.data_dir(0));
-    replace_with_copy(&old_watermark, &cluster.local.watermark_dir(0));
+    write_over(&old_watermark, &cluster.local.watermark_dir(0));
     reboot(0);
     until("status asks for an operator", || cluster.run("status").stdout.contains("`rightlink vouch")).await;
     cluster.run("get 1/1/later --timeout 2s").fails(3, "refused");

@@ -168,6 +168,36 @@ fn one_from_before_the_last_start_is_stale() {
     assert_eq!(computer.start().1.watermark, None);
 }
 
+/// Only a real file system says when a file was created.
+#[test]
+fn one_that_was_copied_to_a_new_file_proves_nothing() -> io::Result<()> {
+    let dir = tempfile::tempdir()?;
+    if dir.path().metadata()?.created().is_err() {
+        return Ok(());
+    }
+    let [data, path, copy] = ["data", "m1.watermark", "copy"].map(|name| dir.path().join(name));
+    let start = || {
+        let (sender, events) = mpsc::channel();
+        let options = Options { watermark_path: Some(path.clone()), ..Options::default() };
+        let (disk, recovered) = Disk::open(&data, options, move |event| drop(sender.send(event))).unwrap();
+        (Open { disk, events, full: false.into(), log_room: None.into() }, recovered.watermark)
+    };
+    let proof = Mark { proven: vec![GroupId(1)], recovery: Some(Default::default()), ..mark(1) };
+    let (open, _) = start();
+    open.disk.submit(DiskRequest::Append(LogBatch { seq: LogSeq(1), bytes: batch(1), mark: proof.clone() }));
+    drop(open);
+    // Times of creation count in whole seconds.
+    std::thread::sleep(std::time::Duration::from_millis(1100));
+    assert_eq!(start().1, Some(proof));
+
+    std::fs::copy(&path, &copy)?;
+    std::fs::rename(&copy, &path)?;
+    for _ in 0..2 {
+        assert_eq!(start().1, Some(mark(1)));
+    }
+    Ok(())
+}
+
 #[test]
 fn one_that_was_unmounted_during_a_start_is_stale() {
     let computer = Computer::new(0);

@@ -119,8 +119,7 @@ impl Machine {
         let (watermark, guards_set_aside) = (recovered.watermark_place, recovered.has_set_aside);
         let Recovery { replicas, lineage, roster, clock, log, pages } =
             Recovery::new(recovered, roster, start);
-        let has_kept_data = replicas.values().any(|replica| !replica.forgetful);
-        let owed_recovery = log.found_recovery().or(has_kept_data.then(|| roster.recoveries()));
+        let owed_recovery = log.found_recovery();
         let mut env = Env {
             me,
             address,

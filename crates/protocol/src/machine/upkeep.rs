@@ -214,9 +214,13 @@ impl Machine {
 
     /// Whether a replica may be waiting for a silent seed, which the driver should then ask again.
     pub fn needs_silent_seeds(&self) -> bool {
-        self.env.roster_check.may_have_missed_growth(&self.env.roster)
-            && !self.env.health.trusts_watermark
-            && self.replicas.active().any(|replica| replica.evidence() == Evidence::Watermark)
+        let may_wait = |replica: &Replica| {
+            let core = replica.core();
+            replica.evidence() == Evidence::Watermark
+                && core.consensus.membership().voters.len() <= 1
+                && self.env.roster_check.may_have_missed_growth(core.state.group(), &self.env.roster)
+        };
+        !self.env.health.trusts_watermark && self.replicas.active().any(may_wait)
     }
 
     pub fn is_roster_confirmed(&self) -> bool {

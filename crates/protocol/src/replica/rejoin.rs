@@ -479,7 +479,10 @@ impl Inquiry {
         }
         let own = self.own_report(core, env);
         // No voter could give away the image of a sole voter, but a seed that has joined since could.
-        if own.may_be_image && voters.is_empty() && env.roster_check.may_have_missed_growth(&env.roster) {
+        if own.may_be_image
+            && voters.is_empty()
+            && env.roster_check.may_have_missed_growth(core.state.group(), &env.roster)
+        {
             return Some(ProofStatus::MayBeImage);
         }
         let reports = || heard().chain(is_voter.then_some(&own));

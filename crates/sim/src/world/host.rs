@@ -36,10 +36,11 @@ pub struct Host {
     pub unmounted: Option<Image>,
     /// Whether a process here has claimed an incarnation since the machine got a twin.
     pub has_claimed: bool,
-    /// Whether a process here, other than the one that was admitted, has found no mark, watermark or application.
+    /// Whether the latest process found no application, and no mark or watermark that knows of recoveries. The one that was
+    /// admitted needs neither.
     pub has_started_bare: bool,
-    /// Whether the latest process began with no replica but those that are known to have lost data.
-    pub began_without_data: bool,
+    /// See [`Fault::SilentSeed`].
+    pub has_silent_seed: bool,
     /// With no process, it refuses connections. Otherwise it is silent.
     pub refuses: bool,
     /// In microseconds.
@@ -141,7 +142,7 @@ impl Host {
             unmounted: None,
             has_claimed: false,
             has_started_bare: false,
-            began_without_data: false,
+            has_silent_seed: false,
             refuses: true,
             wall_clock_error: 0,
             slowdown: 1,
@@ -189,11 +190,14 @@ impl World {
         let host = self.host(me);
         let config = Config { me, start, roster: host.disk.image.roster.clone(), cache_bytes, limits };
         let (recovered, application) = (host.disk.recover(start), host.disk.image.application);
-        host.has_started_bare |=
-            recovered.mark.is_none() && recovered.watermark.is_none() && application.is_none();
+        let mut marks = recovered.mark.iter().chain(&recovered.watermark);
+        host.has_started_bare = marks.all(|mark| mark.recovery.is_none()) && application.is_none();
         let mut machine = Machine::new(Time::ZERO, config, recovered);
         machine.declare_applications(application.as_slice());
-        host.began_without_data = machine.status().replicas.iter().all(|replica| replica.is_forgetful);
+        if std::mem::take(&mut host.has_silent_seed) {
+            machine.await_seeds();
+            machine.handle_seeds_asked(true);
+        }
         if trusts_watermark {
             machine.trust_watermark();
         }

@@ -64,15 +64,12 @@ impl World {
     }
 
     /// Gives the word for a roster in the one case in which a cluster needs it with all its machines up: all have restarted,
-    /// and those that are waited for have lost their data, their marks and their watermarks.
+    /// and those that are waited for have lost their marks and their watermarks.
     ///
     /// The word is given only if `status` asks for it, and only to the machine that it names.
     pub fn vouch_for_bare_machines(&mut self) -> Result<(), Violation> {
-        // A replica that catches up later does not bring back the recoveries that the disk may have forgotten.
         let is_bare = |id: &MachineId| {
-            self.hosts.get(id).is_some_and(|host| {
-                host.has_started_bare && host.began_without_data && host.machine().is_some()
-            })
+            self.hosts.get(id).is_some_and(|host| host.has_started_bare && host.machine().is_some())
         };
         let waits_only_for_those = |machine: &Machine| {
             let status = machine.status();
