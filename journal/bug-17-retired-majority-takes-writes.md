@@ -129,7 +129,12 @@ Yet its roster counted, because it had replicas that were not known to have lost
 The cost is availability, and widens [bug 79](bug-79-half-of-the-machines-wait.md). If no machine has kept running, and one has rebooted and has lost its watermark or keeps none, the cluster waits for `vouch --roster-only`, although D24 promises service.
 A power cut after which every machine has its watermark needs no operator, as before. [Three scripts and the seeds' operator changed](replaced-tests.md#images-and-machines-without-a-watermark-bugs-5-and-17).
 
-That reader's verdict on each case that is left:
+The same reader found that a restart could overlook a machine that had only just been admitted, since no disk said so until a later entry or a checkpoint. If the loss had been accepted on that machine, the old members served
+(`rule11-loss-is-accepted-on-a-newcomer`). That also made the case `emptied` of `82-newcomer-loses-power.py` fail about one run in ten. The members of the roster's group now log a roster that lists a new machine at once, which costs each of them one roster
+for each admission. If all of them stop within that one sync, the newcomer is still a machine that they do not list. Its admission is then an entry of their logs that is not known to be committed. Waiting for the machine of such an entry was not tried:
+it may never have heard that it was admitted, and a power cut must need no operator (D24).
+
+That reader's verdict on each other case that is left:
 
 | Case | Verdict | Test |
 |---|---|---|

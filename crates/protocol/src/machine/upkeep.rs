@@ -277,21 +277,26 @@ impl Machine {
         let history = |roster: &Roster| (roster.lineage().head(), roster.home(), roster.recoveries());
         let (before, revoked) = (history(&env.roster), env.roster.settings.revoked.clone());
         let last_departure = env.roster.last_departure();
+        let newest_machine = env.roster.machines.keys().next_back().copied();
         if !edit(Arc::make_mut(&mut env.roster)) {
             return;
         }
         let is_gone = |replica: &Replica| env.roster.has_removed_group(replica.core().state.group());
         let halts_any = self.replicas.active().any(is_gone);
         let removes_machine = env.roster.last_departure() != last_departure;
+        // One disk is enough for a restart of the whole cluster to hear of a newcomer, so only the roster's members log it.
+        let admits_machine = env.roster.machines.keys().next_back().copied() > newest_machine
+            && env.roster.members_of(env.roster.home()).contains(&env.me);
         if history(&env.roster) != before
             || halts_any
             || env.roster.settings.revoked != revoked
             || removes_machine
+            || admits_machine
         {
             // No restart may find a replica of this lineage beside an older roster, which a rival's could replace. Nor may
             // it take a group for live whose replica has applied its whole log. And a restart that cannot reach the
             // roster's group goes by the revoked names on its disk. A restart of the whole cluster waits for every machine
-            // that is listed, so it must not list one that has erased itself.
+            // that is listed, so it must not list one that has erased itself, nor lack one on which a loss could be accepted.
             let batch = env.log.append(&LogRecord::Roster(Box::new((*env.roster).clone())));
             if removes_machine {
                 env.removal_logged_in = batch;
