@@ -107,6 +107,9 @@ A watermark in another file proves nothing, not even which recoveries the machin
 The link's format is unchanged, and one that an earlier build wrote is believed. An earlier build takes a newer link's watermark for a stale one. The cost is that a watermark which an operator copies to a new disk counts as lost, so a cluster whose machines are all copied at once needs `vouch`.
 So would one whose file systems report another time of creation after a reboot. We know of none that does, and have tried none across a real reboot.
 
+That reader also played 900 random stories of three or four machines under load, with stops, crashes, reboots, pauses and partitions, and images and twins of one machine. Half had true words for disks, and half had missing volumes and lost watermarks.
+None forked a history. In the 862 that settled without a further word, no answer was wrong. The other 38 were still waiting at the end, so their answers were not checked.
+
 That reader's verdict on each case that is left:
 
 | Case | Verdict | Test |
