@@ -182,15 +182,31 @@ Several parties together can still fill either place.
 
 On disks that take 5 ms or more for a sync, an `import` of 320 MiB of such values often ended with `OVERLOADED`. It did so before the budgets too. In the three runs that we traced, the cause was the log's backlog. That is [bug 97](bug-97-import-gives-up-on-a-slow-cluster.md).
 
+## Unread replies
+
+Each party could make a node hold 256 MiB of half-sent requests and unread replies, and nothing limited the sum. Callers that were merely slow passed the bound: 16 that read 300 large values two seconds late took a node that may have 288 MiB to 355, and 40 to 737.
+
+**An attempt that failed.** We gave the buffers of native connections one allowance of 96 MiB for the machine, and closed a connection that grew beyond its party's share.
+But 9 of the 16 slow readers lost their connections, and 33 of the 40, and the 40 still took the node to 299. The replies were charged only once they had been built.
+
+**Fix.** A request is charged for the likely size of its reply as it is read (`clients/forecast.rs`), against [a budget for the whole machine](../docs/bounds.md#what-connections-hold). Without room, the connection is not read.
+It is held back only while it has a request in flight or a reply unsent, so it never waits for another caller. The forecast can be wrong, so a second budget counts the replies themselves, and beyond that reads lose their answers. No write does.
+
+| Test | Without the fix | With it |
+|---|---|---|
+| `tests/known-issues/fixed/65-unread-replies-pass-the-bound.py` | 613 MiB | 55 MiB, and no answer was dropped |
+| `slow_readers_of_many_parties_are_held_back_and_lose_nothing`, in `server/src/clients/hoarding.rs` | All replies were built | |
+| `a_party_that_misleads_the_forecast_loses_only_its_own_answers`, there too | All answers were kept | |
+
+One test [was replaced](replaced-tests.md#a-caller-that-reads-no-replies-bug-65).
+
+**Cost.** A party has at most 18 MiB of replies under way at a machine, where each of its connections had 8. A proxy is one party. While several slow parties fill the budget, others get one large reply at a time on each connection,
+and a request that waits for a dead group then delays those behind it, pings included. Several parties with hundreds of unread connections can get others' large reads refused. No format or protocol changed.
+
 ## What is left
 
 **Connections can still take a node past the bound.** Each party may make it hold 256 MiB of half-sent requests and unread replies ([security](../docs/security.md)), and nothing limits the sum over parties.
 In `tests/known-issues/65-half-sent-requests-pass-the-bound.py`, three callers take a node that may have 288 MiB to 506.
-Callers that are merely slow do it too (`65-unread-replies-pass-the-bound.py`): 16 that read 300 large values two seconds late took that node to 355, and 40 to 737.
-
-**An attempt that failed.** We gave the buffers of native connections one allowance of 96 MiB for the machine, shared by the rule of the budgets, and closed a connection that grew beyond its party's share.
-The half-sent requests then took the node to 152 MiB. But 9 of the 16 slow readers lost their connections, and 33 of the 40, and the 40 still took the node to 299. The replies are charged only once they have been built,
-and those who came first keep what they hold. A fix has to stop reading requests before their replies are built, and to skip and refuse a frame for which there is no room. It must cover gRPC too.
 
 **Floods of whole requests can also take a node past the bound.** In the story `large-floods` of [the check of the promises](../docs/promises.md), callers flood four nodes with large values, syncs take up to 100 ms, and nodes are paused for 2 to 6 s.
 A node that may have 288 MiB took 325, 293, 316 and 295 in four runs of six. In the three of those in which the peak was timed, it came seconds after that node's pause. We have not traced what holds the memory, and have tried no fix.

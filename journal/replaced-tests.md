@@ -738,3 +738,9 @@ A machine with no mark and no watermark is no longer a witness of its roster. Th
 `rule9-old-disk-and-late-mount` demanded service without it, in a state that has the bits of `rule11-survivor-goes-back-without-its-watermark`. In `rule9-lone-copy-does-not-serve` and `rule9-lone-machine-reboots`, the new wait would have hidden the rule about disks.
 
 The seeds' operator gave that word only if each awaited machine had also lost its data. It now gives it if each has no mark or watermark that knows of recoveries at its latest start, and still only when `status` asks for it.
+
+## A caller that reads no replies (bug 65)
+
+`an_identity_that_leaves_too_much_unread_or_half_sent_loses_its_own_connections` waited until a caller with 100,000 unread pages lost a connection, which happened at 256 MiB. The machine now stops reading its requests long before that,
+and closes nothing. The test, whose name now ends in `harms_only_its_own_connections`, makes the same attack. It demands that the node grows by less than 160 MiB, that every connection is answered, and that another caller is served 500 times
+where once was enough. Its second half, on gRPC, is unchanged. The script `65-unread-replies-pass-the-bound.py` keeps its load and its bound, and now also demands that others are served and that no answer is dropped.

@@ -14,7 +14,7 @@ use mio::{Interest, Registry, Token};
 use rightlink_access::{Pass, Session};
 use rightlink_wire::{WireError, frame};
 
-use crate::door::Share;
+use crate::door::{Budget, Share};
 
 const MIN_OUTPUT_BYTES: usize = 256;
 const MAX_OUTPUT_GUESS_BYTES: usize = 256 * 1024;
@@ -113,6 +113,20 @@ impl Stream {
 
     pub fn share(&self) -> Option<&Share> {
         self.share.as_ref()
+    }
+
+    /// Whether the party may take more of this budget. Another machine is no party, and always may.
+    pub fn has_room_in(&self, budget: Budget) -> bool {
+        self.share.as_ref().is_none_or(|share| share.holding.has_room(budget))
+    }
+
+    /// Counts the unsent replies against the machine's budgets, with the `forecast_bytes` that are still to come.
+    pub fn count_replies(&mut self, forecast_bytes: usize) {
+        let Some(share) = &mut self.share else { return };
+        // The spare part of a buffer matters only if the buffer has to stay.
+        let held = if self.writable { self.output.len() } else { self.output.capacity() };
+        share.holding.set(Budget::UnsentReplies, held);
+        share.holding.set(Budget::ExpectedReplies, held + forecast_bytes);
     }
 
     pub fn charge_to(&mut self, share: Share) {
@@ -237,6 +251,9 @@ impl Stream {
         } else if self.sent > self.unsent_bytes() {
             // Only now, so that no more bytes are ever moved than were sent.
             self.output = self.output[mem::take(&mut self.sent)..].to_vec();
+        } else if self.share.is_some() && self.output.capacity() > 2 * self.output.len() {
+            // The guess at its size was too high, and the client may never read it.
+            self.output.shrink_to_fit();
         }
         if let Transport::Secure(secure) = &mut self.transport {
             secure.session.note_sent(before - self.output.len());

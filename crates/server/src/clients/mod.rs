@@ -5,6 +5,9 @@
 //! thread runs short of time, it lends each room to an I/O thread, and it takes them back when the load has fallen.
 
 mod connection;
+mod forecast;
+#[cfg(test)]
+mod hoarding;
 mod io_thread;
 mod lending;
 mod room;

@@ -3,6 +3,7 @@
 //! It has a thread of its own, so that 9,000 clients reconnecting at once delay nobody who is connected. That
 //! thread never waits for one caller, and leaves the arithmetic of TLS to others.
 
+mod budget;
 mod call_back;
 mod handshakes;
 mod lobby;
@@ -28,6 +29,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 use crate::mailbox::{EventLoop, Worker};
 use crate::stream::{Input, Stream};
 use crate::web;
+pub use budget::{Budget, UNIT_BYTES};
 use handshakes::{Handshake, Handshakes, Progress};
 use lobby::Lobby;
 #[cfg(test)]

@@ -10,6 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::Bytes;
 use rustix::process::{Resource, getrlimit};
 
+use super::budget::{Holding, Usage};
+
 /// Each may make us hold its handshake, which is 16 KiB at most.
 const MAX_STRANGERS: usize = 8192;
 /// A party gets another connection only while it has fewer than this many for each that is still free. So one
@@ -42,6 +44,7 @@ pub struct Quota {
     /// Each [`Share`] holds a clone of this and of its party's `connections`, which is how they are counted.
     clients: Arc<()>,
     accounts: HashMap<Party, Arc<Account>>,
+    usage: Arc<Usage>,
 }
 
 struct Account {
@@ -49,6 +52,7 @@ struct Account {
     number: u16,
     buffered_bytes: AtomicUsize,
     connections: Arc<()>,
+    usage: Arc<Usage>,
 }
 
 /// One client connection's part. Dropping it gives that back.
@@ -58,6 +62,8 @@ pub struct Share {
     _when_idle: Charge,
     account: Arc<Account>,
     buffered_bytes: usize,
+    /// Its part of the budgets that all parties share.
+    pub(crate) holding: Holding,
 }
 
 /// Memory that one piece of work holds. It counts against the party until this is dropped, even if the connection has gone.
@@ -85,6 +91,7 @@ impl Quota {
             max_callers,
             clients: Arc::default(),
             accounts: HashMap::new(),
+            usage: Arc::default(),
         }
     }
 
@@ -100,8 +107,8 @@ impl Quota {
         }
         let number = (self.accounts.hasher().hash_one(&party) as u16).max(1);
         let account = self.accounts.entry(party).or_insert_with_key(|party| {
-            let (buffered_bytes, connections) = Default::default();
-            Arc::new(Account { party: party.clone(), number, buffered_bytes, connections })
+            let (buffered_bytes, connections, usage) = Default::default();
+            Arc::new(Account { party: party.clone(), number, buffered_bytes, connections, usage })
         });
         let (held, free) = (Arc::strong_count(&account.connections) - 1, self.max_clients - clients);
         if held / HELD_PER_FREE >= free || held * idle_bytes >= MAX_CONNECTION_BYTES {
@@ -116,6 +123,7 @@ impl Quota {
             _connection: account.connections.clone(),
             account: account.clone(),
             buffered_bytes: 0,
+            holding: Holding::new(self.usage.clone(), account.usage.clone()),
         })
     }
 

@@ -12,6 +12,7 @@ use rightlink_gateway::proto::{self, operation};
 use rightlink_local::{Host, LocalCluster};
 use rightlink_wire::{FailureKind, Response};
 
+use super::frames::peak_mib;
 use super::intruder::{Intruder, Line, failure};
 use super::{get, issue, log_of, put, scan, start_of};
 use crate::support::{BINARY, Cluster, eventually, key, put_all, until};
@@ -108,18 +109,22 @@ async fn an_identity_that_holds_every_connection_it_can_leaves_room_for_others()
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_identity_that_leaves_too_much_unread_or_half_sent_loses_its_own_connections() {
+async fn an_identity_that_leaves_too_much_unread_or_half_sent_harms_only_its_own_connections() {
     let cluster = Cluster::up(1, "--secure");
     let large = Bytes::from(vec![7; 60_000]);
     put_all(&cluster.client().await, &(0..8).map(|_| (key(1), large.clone())).collect()).await;
     let hog = Intruder::new(&cluster, 0, Some(&issue(&cluster, "hog", "scanner:1")));
     let mut other = Intruder::new(&cluster, 0, cluster.local.admin_dir().as_deref()).connect().unwrap();
 
+    let before = peak_mib(&cluster);
     let mut deaf: Vec<_> = (0..100).map(|_| hog.connect().unwrap()).collect();
     let page = scan(start_of(1), Some(start_of(2)), false);
     deaf.iter_mut().for_each(|line| line.send(&page, 1000).unwrap());
-    until("one is cut off", || deaf.iter_mut().any(|line| line.send(&page, 1).is_err())).await;
-    assert_eq!(failure(&other.call(&page).unwrap()), None);
+    // Each of these gives the machine a turn in which it could build more of the hog's pages.
+    (0..500).for_each(|_| assert_eq!(failure(&other.call(&page).unwrap()), None));
+    deaf.iter_mut().for_each(|line| drop(line.frame().unwrap()));
+    let grown = peak_mib(&cluster) - before;
+    assert!(grown < 160, "the machine holds {grown} MiB more");
     drop(deaf);
 
     let put = proto::PutRequest { key: key(1), value: large, id: None };

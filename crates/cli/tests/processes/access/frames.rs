@@ -68,6 +68,13 @@ fn await_frames(line: &mut Line, kind: u8, mut count: usize) -> io::Result<()> {
     Ok(())
 }
 
+/// The most memory that the first node has held.
+pub fn peak_mib(cluster: &Cluster) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.local.pid(0).unwrap())).unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    line.trim().trim_end_matches(" kB").parse::<usize>().unwrap() >> 10
+}
+
 /// Does `attack` on so many connections of one scanner, and keeps them open. The machine may close any of them.
 fn assert_bounded(
     connections: usize,
@@ -77,12 +84,7 @@ fn assert_bounded(
 ) {
     let cluster = Cluster::up(1, "--secure --cache-mb 64");
     let hog = Intruder::new(&cluster, 0, Some(&issue(&cluster, "hog", "scanner:1")));
-    let peak_mib = || {
-        let status =
-            std::fs::read_to_string(format!("/proc/{}/status", cluster.local.pid(0).unwrap())).unwrap();
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-        line.trim().trim_end_matches(" kB").parse::<usize>().unwrap() >> 10
-    };
+    let peak_mib = || peak_mib(&cluster);
     let (before, mut held) = (peak_mib(), Vec::new());
     for _ in 0..connections {
         let mut line = connect(&hog, window).unwrap();

@@ -1,0 +1,176 @@
+//! Tests of the machine's budgets, with callers that leave replies unread or requests half sent.
+
+use std::collections::VecDeque;
+use std::io::{ErrorKind, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::time::{Duration, Instant};
+
+use bytes::{Bytes, BytesMut};
+use rightlink_protocol::ClientId;
+use rightlink_wire::{FailureKind, MAX_CLIENT_FRAME, Op, Outcome, Request, Response, frame};
+
+use super::{Arrival, Clients, IoThreads};
+use crate::door::{Party, Quota};
+use crate::mailbox::EventLoop;
+use crate::meter::Readings;
+use crate::stream::Stream;
+
+const PATIENCE: Duration = Duration::from_secs(60);
+static LARGE: [u8; 64 << 10] = [7; 64 << 10];
+
+/// Stands in for a machine. The key `large` has a large value, no other has any, a lookup of `stalled` is never answered,
+/// and everything else succeeds.
+struct Machine {
+    clients: Clients,
+    driver: EventLoop,
+    listener: TcpListener,
+    quota: Quota,
+    served: Vec<(ClientId, Request)>,
+}
+
+struct Caller {
+    socket: TcpStream,
+    input: BytesMut,
+}
+
+impl Machine {
+    fn new() -> Machine {
+        let driver = EventLoop::new().unwrap();
+        let clients = Clients::new(IoThreads::WhenBusy(0), &driver, &Readings::default()).unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        Machine { clients, driver, listener, quota: Quota::of_this_process(), served: Vec::new() }
+    }
+
+    fn connect(&mut self, party: &str) -> Caller {
+        let socket = TcpStream::connect(self.listener.local_addr().unwrap()).unwrap();
+        let (accepted, _) = self.listener.accept().unwrap();
+        for end in [&socket, &accepted] {
+            end.set_nonblocking(true).and_then(|()| end.set_nodelay(true)).unwrap();
+        }
+        // The kernel is not to hide much of what is unread.
+        socket2::SockRef::from(&accepted).set_send_buffer_size(128 << 10).unwrap();
+        let mut stream = Stream::new(mio::net::TcpStream::from_std(accepted));
+        stream.charge_to(self.quota.share_for(Party::Named(party.into()), 0).unwrap());
+        self.clients.entrances()[0].post(Arrival { stream, future_cluster: None, wants_progress: false });
+        Caller { socket, input: BytesMut::new() }
+    }
+
+    /// Returns whether anything happened within `timeout`.
+    fn turn(&mut self, timeout: Duration) -> bool {
+        let is_busy = self.clients.is_busy();
+        let mut loops: Vec<_> = self.clients.event_loops().chain([&mut self.driver]).collect();
+        let has_news =
+            EventLoop::sleep_on_all(&mut loops, Some(if is_busy { Duration::ZERO } else { timeout }));
+        let mut requests = VecDeque::new();
+        self.clients.receive(&mut requests);
+        for (client, request) in requests {
+            let outcome = match &request.op {
+                Op::Get { key } if key == "stalled" => continue,
+                Op::Get { key } => Outcome::Value((key == "large").then_some(Bytes::from_static(&LARGE))),
+                _ => Outcome::Written,
+            };
+            self.clients.reply(client, Response::plain(request.id, outcome));
+            self.served.push((client, request));
+        }
+        self.clients.flush();
+        is_busy || has_news
+    }
+
+    fn run_until_idle(&mut self) {
+        while self.turn(Duration::from_millis(50)) {}
+    }
+
+    fn send(&mut self, caller: &mut Caller, mut bytes: &[u8]) {
+        let deadline = Instant::now() + PATIENCE;
+        while !bytes.is_empty() {
+            assert!(Instant::now() < deadline, "the machine does not read");
+            match caller.socket.write(bytes) {
+                Ok(len) => bytes = &bytes[len..],
+                Err(error) if error.kind() == ErrorKind::WouldBlock => _ = self.turn(Duration::ZERO),
+                Err(error) => panic!("{error}"),
+            }
+        }
+    }
+
+    fn next_reply(&mut self, caller: &mut Caller) -> Response {
+        let (deadline, mut chunk) = (Instant::now() + PATIENCE, [0; 32 << 10]);
+        loop {
+            if let Some(frame) = frame::split(&mut caller.input, MAX_CLIENT_FRAME).unwrap() {
+                return Response::decode(frame).unwrap();
+            }
+            assert!(Instant::now() < deadline, "no reply came");
+            match caller.socket.read(&mut chunk) {
+                Ok(0) => panic!("the connection was closed"),
+                Ok(len) => caller.input.extend_from_slice(&chunk[..len]),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    _ = self.turn(Duration::from_millis(1))
+                }
+                Err(error) => panic!("{error}"),
+            }
+        }
+    }
+
+    /// Reads so many replies, and returns how many were not refusals.
+    fn count_served(&mut self, caller: &mut Caller, replies: usize) -> usize {
+        (0..replies).filter(|_| !is_refusal(&self.next_reply(caller))).count()
+    }
+}
+
+fn is_refusal(response: &Response) -> bool {
+    matches!(&response.outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Overloaded)
+}
+
+fn encode(id: u64, op: Op) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    Request { id, group: None, any_replica: false, time_left: None, op }.encode_frame(&mut bytes);
+    bytes
+}
+
+fn lookups(key: &'static str, count: usize) -> Vec<u8> {
+    encode(1, Op::Get { key: key.into() }).repeat(count)
+}
+
+#[test]
+fn slow_readers_of_many_parties_are_held_back_and_lose_nothing() {
+    let mut machine = Machine::new();
+    let mut slow: Vec<_> = (0..30).map(|party| machine.connect(&party.to_string())).collect();
+    slow.iter_mut().for_each(|caller| machine.send(caller, &lookups("large", 100)));
+    machine.run_until_idle();
+    let built_mib = (machine.served.len() * LARGE.len()) >> 20;
+    assert!(built_mib < 64, "replies of {built_mib} MiB were built");
+
+    let mut other = machine.connect("other");
+    machine.send(&mut other, &[lookups("large", 20), lookups("small", 1000)].concat());
+    assert_eq!(machine.count_served(&mut other, 1020), 1020);
+    // The last has no help from those who hold the budget.
+    slow.iter_mut().rev().for_each(|caller| assert_eq!(machine.count_served(caller, 100), 100));
+}
+
+#[test]
+fn a_ping_behind_one_stalled_request_is_answered_though_its_party_has_no_room() {
+    let mut machine = Machine::new();
+    let mut stalled: Vec<_> = (0..4).map(|_| machine.connect("party")).collect();
+    stalled.iter_mut().for_each(|caller| machine.send(caller, &lookups("stalled", 200)));
+    machine.run_until_idle();
+    let mut caller = machine.connect("party");
+    machine.send(&mut caller, &[lookups("stalled", 1), encode(2, Op::Ping)].concat());
+    assert_eq!(machine.next_reply(&mut caller).outcome, Outcome::Pong);
+}
+
+#[test]
+fn a_party_that_misleads_the_forecast_loses_only_its_own_answers() {
+    let mut machine = Machine::new();
+    let mut hog: Vec<_> = (0..20).map(|_| machine.connect("hog")).collect();
+    for caller in &mut hog {
+        machine.send(caller, &lookups("small", 200));
+        assert_eq!(machine.count_served(caller, 200), 200);
+    }
+    hog.iter_mut().for_each(|caller| machine.send(caller, &lookups("large", 200)));
+    machine.run_until_idle();
+
+    let mut other = machine.connect("other");
+    machine.send(&mut other, &lookups("large", 200));
+    assert_eq!(machine.count_served(&mut other, 200), 200);
+    let kept: usize = hog.iter_mut().map(|caller| machine.count_served(caller, 200)).sum();
+    assert!(kept * LARGE.len() < 64 << 20, "{kept} answers were kept");
+}
