@@ -203,10 +203,26 @@ One test [was replaced](replaced-tests.md#a-caller-that-reads-no-replies-bug-65)
 **Cost.** A party has at most 18 MiB of replies under way at a machine, where each of its connections had 8. A proxy is one party. While several slow parties fill the budget, others get one large reply at a time on each connection,
 and a request that waits for a dead group then delays those behind it, pings included. Several parties with hundreds of unread connections can get others' large reads refused. No format or protocol changed.
 
+## Half-sent requests
+
+Three callers that each began 160 requests of a megabyte took a node that may have 288 MiB to 506.
+
+**Fix.** What has been read and not yet decoded has [a budget](../docs/bounds.md#what-connections-hold) too. A request without room is dropped as it arrives, and then refused. It was never decoded, so it has changed nothing.
+It does not wait for room, since those who hold the room may never finish. One whose rest is in the socket already is read whatever the budget says.
+
+| Test | Without the fix | With it |
+|---|---|---|
+| `tests/known-issues/fixed/65-half-sent-requests-pass-the-bound.py` | 507 MiB | 52 MiB, and all 480 requests were answered |
+| `a_half_sent_request_without_room_is_refused_and_its_connection_goes_on`, in `server/src/clients/hoarding.rs` | All were kept | |
+
+`one_party_that_finishes_no_request_leaves_room_for_those_of_another`, there too, guards against a fault that the budget could bring.
+
+**Cost.** One party can have about 190 to 380 of the largest puts half sent to a machine at once. Several parties that never finish their requests can get others' requests of 4 KiB or more refused, whenever those arrive in pieces.
+A request that does not begin with its id loses its connection if it is refused in this way. No format changed.
+
 ## What is left
 
-**Connections can still take a node past the bound.** Each party may make it hold 256 MiB of half-sent requests and unread replies ([security](../docs/security.md)), and nothing limits the sum over parties.
-In `tests/known-issues/65-half-sent-requests-pass-the-bound.py`, three callers take a node that may have 288 MiB to 506.
+**Connections of gRPC and HTTP can still take a node past the bound.** Each party may make it hold 256 MiB of half-sent requests and unread replies ([security](../docs/security.md)), and nothing limits the sum over parties.
 
 **Floods of whole requests can also take a node past the bound.** In the story `large-floods` of [the check of the promises](../docs/promises.md), callers flood four nodes with large values, syncs take up to 100 ms, and nodes are paused for 2 to 6 s.
 A node that may have 288 MiB took 325, 293, 316 and 295 in four runs of six. In the three of those in which the peak was timed, it came seconds after that node's pause. We have not traced what holds the memory, and have tried no fix.

@@ -206,12 +206,32 @@ impl Stream {
             self.read_since_frame = 0;
         }
         // The beginning of the next frame moves out, or one byte would keep the whole buffer of the last.
-        if self.input.len() < self.input_peak && (frame.is_none() || self.input.is_empty()) {
-            (self.input, self.input_peak) = (BytesMut::from(&self.input[..]), self.input.len());
-            // Only a charge that has grown can fail, and the next read or write finds that too.
-            let _ = self.settle_share();
+        // It does so at once if that is cheap, since a client may be held back before its next frame is looked for.
+        let is_rest_small = frame.as_ref().is_none_or(|frame| self.input.len() <= frame.len());
+        if self.input.len() < self.input_peak && is_rest_small {
+            self.keep_input_from(0);
         }
         Ok(frame)
+    }
+
+    /// What has been read and not yet taken.
+    pub fn input(&self) -> &[u8] {
+        &self.input
+    }
+
+    /// Drops at most so many bytes of the input, and returns how many that were.
+    pub fn discard_input(&mut self, most_bytes: usize) -> usize {
+        let bytes = most_bytes.min(self.input.len());
+        self.keep_input_from(bytes);
+        bytes
+    }
+
+    /// Moves the rest of the input to a buffer of its own size.
+    fn keep_input_from(&mut self, start: usize) {
+        self.input = BytesMut::from(&self.input[start..]);
+        self.input_peak = self.input.len();
+        // Only a charge that has grown can fail, and the next read or write finds that too.
+        let _ = self.settle_share();
     }
 
     /// Returns how many bytes have been read since this was last called, or a frame was last taken.
@@ -262,8 +282,9 @@ impl Stream {
     }
 
     fn settle_share(&mut self) -> io::Result<()> {
-        let buffered = self.input.len().max(self.input_peak) + self.output.len();
-        self.share.as_mut().map_or(Ok(()), |share| share.note_buffered(buffered))
+        let Some(share) = &mut self.share else { return Ok(()) };
+        share.holding.set(Budget::Input, self.input.capacity().max(self.input_peak));
+        share.note_buffered(self.input.len().max(self.input_peak) + self.output.len())
     }
 }
 

@@ -174,3 +174,55 @@ fn a_party_that_misleads_the_forecast_loses_only_its_own_answers() {
     let kept: usize = hog.iter_mut().map(|caller| machine.count_served(caller, 200)).sum();
     assert!(kept * LARGE.len() < 64 << 20, "{kept} answers were kept");
 }
+
+fn put(id: u64, value_bytes: usize) -> Vec<u8> {
+    let write = rightlink_wire::Write::Put { key: "key".into(), value: vec![7; value_bytes].into() };
+    encode(id, Op::Write { id: None, write })
+}
+
+/// Leaves the last byte of a large request unsent on each of 100 connections. Their ids count from 1,000.
+fn leave_half_sent(machine: &mut Machine, party_of: impl Fn(u64) -> String) -> Vec<Caller> {
+    let begin = |number| {
+        let (mut caller, request) = (machine.connect(&party_of(number)), put(1000 + number, 500_000));
+        machine.send(&mut caller, &request[..request.len() - 1]);
+        while machine.turn(Duration::ZERO) {}
+        caller
+    };
+    let callers = (0..100).map(begin).collect();
+    machine.run_until_idle();
+    callers
+}
+
+#[test]
+fn a_half_sent_request_without_room_is_refused_and_its_connection_goes_on() {
+    let mut machine = Machine::new();
+    let mut callers = leave_half_sent(&mut machine, |number| number.to_string());
+
+    // A request that has arrived whole needs no room.
+    let mut other = machine.connect("other");
+    machine.send(&mut other, &[put(1, 20_000), lookups("small", 100)].concat());
+    assert_eq!(machine.count_served(&mut other, 101), 101);
+
+    let mut kept = 0;
+    for (id, caller) in (1000..).zip(&mut callers) {
+        machine.send(caller, &[&[7][..], &lookups("small", 1)].concat());
+        let reply = machine.next_reply(caller);
+        let was_served = machine.served.iter().any(|(_, request)| request.id == id);
+        assert_eq!((reply.id, is_refusal(&reply)), (id, !was_served));
+        assert_eq!(machine.next_reply(caller).outcome, Outcome::Value(None));
+        kept += usize::from(was_served);
+    }
+    assert!((1..=(32 << 20) / 500_000).contains(&kept), "{kept} requests were kept");
+}
+
+#[test]
+fn one_party_that_finishes_no_request_leaves_room_for_those_of_another() {
+    let mut machine = Machine::new();
+    let _hog = leave_half_sent(&mut machine, |_| "hog".into());
+    let (mut other, request) = (machine.connect("other"), put(1, LARGE.len()));
+    for piece in request.chunks(30_000) {
+        machine.send(&mut other, piece);
+        machine.run_until_idle();
+    }
+    assert_eq!(machine.next_reply(&mut other).outcome, Outcome::Written);
+}

@@ -8,6 +8,7 @@ mod connection;
 mod forecast;
 #[cfg(test)]
 mod hoarding;
+mod incomplete;
 mod io_thread;
 mod lending;
 mod room;

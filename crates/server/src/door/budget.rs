@@ -18,16 +18,20 @@ pub enum Budget {
     /// Unsent replies alone. Without room, reads lose their answers. It takes a wrong forecast or hundreds of
     /// connections to get there.
     UnsentReplies,
+    /// What has been read from the sockets and not yet decoded. Without room, a large request is refused unless it has
+    /// arrived whole.
+    Input,
 }
 
 impl Budget {
-    const ALL: [Budget; 2] = [Budget::ExpectedReplies, Budget::UnsentReplies];
+    const ALL: [Budget; 3] = [Budget::ExpectedReplies, Budget::UnsentReplies, Budget::Input];
 
     fn bytes(self) -> isize {
         match self {
             Budget::ExpectedReplies => 24 << 20,
             // A buffer may be twice as large as the replies in it.
             Budget::UnsentReplies => 64 << 20,
+            Budget::Input => 32 << 20,
         }
     }
 
