@@ -200,8 +200,8 @@ It is held back only while it has a request in flight or a reply unsent, so it n
 
 One test [was replaced](replaced-tests.md#a-caller-that-reads-no-replies-bug-65).
 
-**Cost.** A party has at most 18 MiB of replies under way at a machine, where each of its connections had 8. A proxy is one party. While several slow parties fill the budget, others get one large reply at a time on each connection,
-and a request that waits for a dead group then delays those behind it, pings included. Several parties with hundreds of unread connections can get others' large reads refused. No format or protocol changed.
+**Cost.** A party has at most 18 MiB of replies under way at a machine, where each of its connections had 8. A proxy is one party. While several slow parties fill the budget, others get two large replies at a time on each connection,
+and two such reads that wait for a dead group then delay the requests behind them, pings included. Several parties with hundreds of unread connections can get others' large reads refused. No format or protocol changed.
 
 ## Half-sent requests
 
@@ -220,23 +220,43 @@ It does not wait for room, since those who hold the room may never finish. One w
 **Cost.** One party can have about 190 to 380 of the largest puts half sent to a machine at once. Several parties that never finish their requests can get others' requests of 4 KiB or more refused, whenever those arrive in pieces.
 A request that does not begin with its id loses its connection if it is refused in this way. No format changed.
 
+## Floods with pauses
+
+In the story `large-floods` of [the check of the promises](../docs/promises.md), callers flood four nodes with large values, syncs take up to 100 ms, and nodes are paused for 2 to 6 s.
+A node that may have 288 MiB took 325, 293, 316 and 295 in four runs of six. A heavier flood, with a value of 64 KiB in every other put, passed the bound in 11 runs of 12 with a debug build, and reached 502.
+
+**Cause.** A request's key and value were slices of the buffer into which it had been read. So a small put that waited kept that whole buffer, with the large values of its neighbours, though those had been refused long before.
+The budgets counted only its own value, and 4,096 searches could each keep 64 KiB or more. We found this by reading the code, and confirmed it with a case that does nothing else. We did not trace the flood's allocations.
+
+**Fix.** Each request is copied to memory of its own as it is read. One of over 1 KiB is encoded again for that, which leaves out any padding. One whose key or value is too long is refused before it is queued.
+
+| Test | Without the fix | With it |
+|---|---|---|
+| `tests/known-issues/fixed/65-small-requests-keep-large-buffers.py` | 597 and 550 MiB | 26 or 27 |
+| `tests/known-issues/fixed/65-floods-and-pauses-pass-the-bound.py`, which is the heavier flood | 266, **340**, **363**, 277, **454** | 241, 227, 237, 206, 219, 231, 215, 204, 194, 248, 219, 215, 248, 230, 253 |
+| `a_request_that_waits_keeps_nothing_that_was_read_with_it`, in `server/src/clients/hoarding.rs` | Two requests shared a buffer | |
+| `neither_padding_nor_a_key_that_is_too_long_waits_in_the_queue`, there too | The padding was kept | |
+
+These were debug builds, up to three clusters at a time on six cores of a busy computer. The column without the fix also lacks the two fixes above. The fix for half-sent requests already moves what follows a large frame to a new buffer,
+and with that alone the first case took 160 MiB and the flood 227 to 245. The story itself has not been run again.
+
+**Cost of the last three fixes.** Each request costs an allocation and a copy. That was lost in the noise of `rightlink bench`, with three nodes and eight pipelined connections on six cores, debug builds, and two runs of 5 s each.
+
+| Load | Before | After |
+|---|---|---|
+| Served of 700,000 operations a second | 453,000 and 436,000 | 469,000 and 506,000 |
+| The nodes' processor time for 150,000 a second | 17.4 and 16.1 s | 16.9 and 17.3 s |
+| p99 at 20,000 a second, with half of the scans long | 3.9 and 4.5 ms | 3.7 and 3.6 ms |
+
 ## What is left
 
 **Connections of gRPC and HTTP can still take a node past the bound.** Each party may make it hold 256 MiB of half-sent requests and unread replies ([security](../docs/security.md)), and nothing limits the sum over parties.
+In `tests/known-issues/65-grpc-callers-pass-the-bound.py`, four callers take a node that may have 288 MiB to over 350. We have tried no fix. The gateway learns of a call's memory only once HTTP/2 has taken it in, and can then only refuse
+the call or close the connection. To make callers wait, it would have to withhold streams and flow-control credit.
 
-**Floods of whole requests can also take a node past the bound.** In the story `large-floods` of [the check of the promises](../docs/promises.md), callers flood four nodes with large values, syncs take up to 100 ms, and nodes are paused for 2 to 6 s.
-A node that may have 288 MiB took 325, 293, 316 and 295 in four runs of six. In the three of those in which the peak was timed, it came seconds after that node's pause. We have not traced what holds the memory, and have tried no fix.
+No case shows the following, and no budget for the whole machine counts them.
+- What each connection takes even while idle, and the first 4 KiB of each of its buffers. With TLS, a connection may also keep one record of 16 KiB.
+- The keys of waiting requests, which are limited only by the number of requests, and operators' requests and reports, which are limited for each party.
+- Up to 32 MiB of replies that each I/O thread has yet to write, if their forecast was wrong.
 
-`tests/known-issues/65-floods-and-pauses-pass-the-bound.py` shows it within a minute, and fails only sometimes. It needs a heavier flood than the story's: twelve callers, with a value of 64 KiB in every other put.
-Drafts with about the story's load kept to the bound. These are all the runs with its final load, mostly three clusters at a time on six cores of a very busy computer. A run ends soon after a node has passed 288 MiB.
-
-| Build | Runs that passed the bound | Largest peak of the four nodes, MiB |
-|---|---|---|
-| Debug | 11 of 12 | 375, 345, 267, 354, 344, 308, 429, 308, 304, 344, 341, 502 |
-| Release | 1 of 1 | 394 |
-| Debug, with the pauses taken out | 0 of 2 | 279, 235 |
-| Debug, the control | 0 of 1 | 60 |
-
-Pauses are not always needed. Two drafts that also ran `bench` took a node to 321 (release) and 289 (debug) on fast disks, before their first pause.
-
-The rest of the bound still rests on a reading ten times a second. A link may hold 16 MiB that its peer has not read, and a group 8 MiB of log, with no limit on the sum of either.
+The rest of the bound still rests on a reading ten times a second, and the budgets have not been filled all at once. A link may hold 16 MiB that its peer has not read, and a group 8 MiB of log, with no limit on the sum of either.

@@ -744,3 +744,6 @@ The seeds' operator gave that word only if each awaited machine had also lost it
 `an_identity_that_leaves_too_much_unread_or_half_sent_loses_its_own_connections` waited until a caller with 100,000 unread pages lost a connection, which happened at 256 MiB. The machine now stops reading its requests long before that,
 and closes nothing. The test, whose name now ends in `harms_only_its_own_connections`, makes the same attack. It demands that the node grows by less than 160 MiB, that every connection is answered, and that another caller is served 500 times
 where once was enough. Its second half, on gRPC, is unchanged. The script `65-unread-replies-pass-the-bound.py` keeps its load and its bound, and now also demands that others are served and that no answer is dropped.
+Without the budgets, the new test found that the node had grown by 474 MiB.
+
+`65-half-sent-requests-pass-the-bound.py` likewise demands more: no connection may be closed. `65-floods-and-pauses-pass-the-bound.py` must now pass, so it waits longer for its cluster to be founded, and its 50 s begin after that. All three lost their controls.

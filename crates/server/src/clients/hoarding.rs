@@ -183,7 +183,8 @@ fn put(id: u64, value_bytes: usize) -> Vec<u8> {
 /// Leaves the last byte of a large request unsent on each of 100 connections. Their ids count from 1,000.
 fn leave_half_sent(machine: &mut Machine, party_of: impl Fn(u64) -> String) -> Vec<Caller> {
     let begin = |number| {
-        let (mut caller, request) = (machine.connect(&party_of(number)), put(1000 + number, 500_000));
+        let (mut caller, request) =
+            (machine.connect(&party_of(number)), encode(1000 + number, Op::Admin(vec![7; 500_000].into())));
         machine.send(&mut caller, &request[..request.len() - 1]);
         while machine.turn(Duration::ZERO) {}
         caller
@@ -225,4 +226,32 @@ fn one_party_that_finishes_no_request_leaves_room_for_those_of_another() {
         machine.run_until_idle();
     }
     assert_eq!(machine.next_reply(&mut other).outcome, Outcome::Written);
+}
+
+#[test]
+fn a_request_that_waits_keeps_nothing_that_was_read_with_it() {
+    let mut machine = Machine::new();
+    let mut caller = machine.connect("caller");
+    machine.send(&mut caller, &lookups("small", 2));
+    assert_eq!(machine.count_served(&mut caller, 2), 2);
+    assert!(
+        machine.served.iter().all(|(_, request)| matches!(&request.op, Op::Get { key } if key.is_unique()))
+    );
+}
+
+#[test]
+fn neither_padding_nor_a_key_that_is_too_long_waits_in_the_queue() {
+    let mut machine = Machine::new();
+    let mut caller = machine.connect("caller");
+    let too_long = encode(1, Op::Get { key: Bytes::from_static(&LARGE) });
+    // Of a field that comes twice, protobuf keeps the last.
+    let mut padded = Vec::new();
+    frame::write(&mut padded, |out| out.extend([&too_long[4..], &lookups("small", 1)[4..]].concat()));
+    machine.send(&mut caller, &[too_long, padded].concat());
+    assert!(
+        matches!(machine.next_reply(&mut caller).outcome, Outcome::Failed(failure) if failure.kind == FailureKind::Invalid)
+    );
+    assert_eq!(machine.next_reply(&mut caller).outcome, Outcome::Value(None));
+    let share = machine.quota.share_for(Party::Named("caller".into()), 0).unwrap();
+    assert_eq!((machine.served.len(), share.party_bytes()), (1, 0));
 }

@@ -1,6 +1,6 @@
 //! What the beginning of a request tells, before the rest has arrived.
 
-const HEADER_BYTES: usize = size_of::<u32>();
+pub const HEADER_BYTES: usize = size_of::<u32>();
 /// In protobuf, this byte introduces field 1 as a number.
 const ID_TAG: u8 = 0x08;
 const LONGEST_NUMBER_BYTES: usize = 10;

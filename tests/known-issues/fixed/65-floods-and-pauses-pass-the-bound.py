@@ -1,18 +1,13 @@
 """Callers flood four nodes with whole requests that have large values, and read the replies. A sync takes 100 ms, and
 nodes are paused for 2 to 6 s. Each node must keep to --cache-mb and 256 MiB.
-
-In the control no node is paused, and each caller waits for one reply before it sends the next request.
 """
 
-# fails sometimes
-# passes: control
+# passes
 
 import itertools
 import os
 import random
 import struct
-import subprocess
-import sys
 import threading
 import time
 
@@ -20,9 +15,8 @@ from memory import MeasuredSite
 from rawclient import failure, num, put
 from verdict import give_up, judge
 
-IS_CONTROL, BEGAN = "control" in sys.argv, time.monotonic()
 CALLERS, DEPOTS, VALUE = 12, 12, os.urandom(65536)
-BURST = 1 if IS_CONTROL else 2500
+BURST = 2500
 PAUSES = [("a", 6), ("bc", 2), ("d", 6), ("ab", 3), ("c", 6), ("ad", 2), ("b", 6), ("cd", 3)]
 LAST_PAUSE_ENDS_BY_SECONDS = 50
 acknowledged = threading.Event()
@@ -31,7 +25,7 @@ acknowledged = threading.Event()
 def request(number):
     """A put with a key of 1 KiB and up to a second left. Every other one has a large value."""
     key = struct.pack(">I996xQ", 1 + random.randrange(DEPOTS), time.time_ns() // 1000) + os.urandom(16)
-    time_left_ms = 1000 if IS_CONTROL else 1 + (random.randrange(1000) >> random.randrange(10))
+    time_left_ms = 1 + (random.randrange(1000) >> random.randrange(10))
     return num(1, number + 2) + num(12, time_left_ms) + put(key, b"v" if number % 2 else VALUE)
 
 
@@ -56,21 +50,18 @@ def peak_mb(site):
 with MeasuredSite(cache_mb=32, library="slow-sync.c", machines="abcd") as site:
     for machine in site.address:
         site.start(machine, SYNC_MS="100")
-    try:
-        site.until(lambda: site.cli("init", "--timeout=15s", timeout=20).returncode == 0, "`init` failed", 15)
-    except subprocess.TimeoutExpired:
-        give_up("`init` took too long")
+    site.until(lambda: site.cli("init", "--timeout=60s").returncode == 0, "`init` failed", 90)
     for _ in range(CALLERS):
         threading.Thread(target=flood, args=[site], daemon=True).start()
-    if not acknowledged.wait(10):
+    if not acknowledged.wait(60):
         give_up("no put was acknowledged")
+    began = time.monotonic()
     for machines, seconds in itertools.cycle(PAUSES):
-        if peak_mb(site) > site.bound_mb or time.monotonic() + seconds > BEGAN + LAST_PAUSE_ENDS_BY_SECONDS:
+        if peak_mb(site) > site.bound_mb or time.monotonic() + seconds > began + LAST_PAUSE_ENDS_BY_SECONDS:
             break
-        paused = "" if IS_CONTROL else machines
-        site.pause(*paused)
+        site.pause(*machines)
         time.sleep(seconds)
-        site.resume(*paused)
+        site.resume(*machines)
         time.sleep(2)
     peak = peak_mb(site)
     judge(peak > site.bound_mb, f"a node that may take {site.bound_mb} MiB took {peak}")
