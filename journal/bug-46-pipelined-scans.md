@@ -1,6 +1,6 @@
 # Bug 46: a burst of scans took gigabytes, and deposed the leader
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -42,3 +42,14 @@ The fix did break a test of floods, once, on a busy computer. An I/O thread's 32
 31,425 scans were. Each party is now given 1 MiB more until the thread has caught up. `a_thread_that_is_behind_refuses_only_the_party_that_has_been_given_much` fails without that.
 
 A further reader read that change, and found no fault. What a thread holds beyond its 32 MiB grows with the number of parties, by 1 MiB and one reply for each.
+
+## What is left
+
+The turns are among parties, and a proxy is one. `tests/known-issues/46-scans-flood-a-proxy.py` keeps 6,400 scans of 256 KiB under way through a proxy, with one scanner's certificate. Another depot's client of that proxy
+has one lookup at a time under way, and is refused as `BUSY` or `OVERLOADED`. In one run, 22 of its 27 lookups, scans and puts were. Straight at the machine, all 192 were served. A caller with many connections is needed, since each connection's window closes as its replies grow.
+
+By reading, there are three causes. The machine stops reading the proxy's one connection while that is owed 8 MiB, so a lookup waits behind every scan that was sent before it. The proxy's router refuses all new requests for a machine
+whose queue has grown too long for their deadlines. And the machine keeps one queue of scans for the whole proxy.
+
+The [number by which a proxy names its caller](bug-48-invented-sessions.md#callers-behind-one-proxy) could divide only the last of those. A fix needs a queue for each party in the proxy, and a window that keeps the shared connection short.
+That window would also limit honest traffic, and would change how overload is detected ([bug 89](bug-89-queues-that-outlast-the-timeout.md)). We have not built it. [Bug 49](bug-49-long-request-cuts-a-proxy-off.md#what-is-left) needs the same.

@@ -1,6 +1,6 @@
 # Bug 48: invented sessions filled all three replicas, or collided in their hash table
 
-Status: partly fixed
+Status: fixed
 
 ## How it showed
 
@@ -42,11 +42,29 @@ counts against the other parties. `a_party_with_long_sessions_leaves_room_for_an
 The rest was by reading only. The reserve decides nothing that a replica applies. A client cannot choose its party: the machine derives it from the certificate's name, and only machines may send a `Message::Query`. Without TLS each source
 address is a party. A handoff brings sessions that no leader of the receiving group admitted, so it can take a group beyond 96 MiB, where the reserve is closed to all.
 
-## What is left
+## Callers behind one proxy
 
-A machine takes all the callers behind one proxy, or behind its own gRPC gateway, for one party. So in the two cases above, a flood through a proxy still gets that proxy's other clients refused.
-`tests/known-issues/48-invented-sessions-behind-one-proxy.py` shows it. The proxy would have to name its caller in each request, which needs a new field in the client protocol. We have not built that.
-Hiding the name in the session's id would shorten the id, and two sessions with one id lose writes.
+A machine took all the callers behind one proxy, or behind its own gRPC gateway, for one party. So in the two cases above, a flood through a proxy still got that proxy's other clients refused.
+
+A proxy or a gateway now names its caller in each write, in the new field `caller` of a request. The number is the one that its door gave that party. The leader divides the proxy's share of the reserve among those callers: one gets more
+while it holds less than a third of what is left of the share, so the first gets a quarter. The share itself is as large as it was, so a stolen proxy gains nothing by inventing callers. With TLS the field is ignored from any role but
+a proxy's or a machine's. A caller's sessions count against its proxy for at most a third of a full share, since they can also grow within their depot's allowance. The number is no part of a write's id, and decides only whether a write is proposed.
+
+We did not have the proxy limit each party's new sessions instead. It cannot know how full a group is. A caller can fill the allowance by another way, and then needs only 500 sessions to use up the proxy's share. A limit that low would refuse honest depots.
+
+The first two cases of `tests/known-issues/fixed/48-invented-sessions-behind-one-proxy.py`, and both of `48-invented-sessions-behind-one-gateway.py`, were refused without the fix.
+The case `posing` also fails if any role may name a caller. `a_caller_that_invents_sessions_leaves_room_for_another_behind_the_same_proxy` fails if a follower does not forward the number.
+The tests in `replica/session_reserve.rs` cover the arithmetic.
+
+The costs are these. A write that is passed on is up to four bytes longer. The client protocol keeps its version and the machines their format, since a forwarded write carries the number in unused bits of its party's.
+A leader of an earlier build of format 7 would give each such caller a whole share. Once an allowance is full, one certificate behind a proxy or a gateway gets about 130 new sessions, where it could get all of the proxy's 500. Until then nothing has changed.
+
+## Limits
+
+Several certificates together can still use up one proxy's share: about twenty that invent sessions, or three that also make theirs long. Without TLS, any caller can pose as that many. Revoke them.
+
+A leader judges a write by the sessions that it has applied, and a step of a range delete can leave a cursor of 1 KiB for a command of 40 bytes. So by reading, a burst of tens of thousands of those, all waiting for one slow commit,
+could take a group past the 96 MiB at which the reserve closes. Their ranges would have to cross a boundary between groups whose key is that long. We did not run that.
 
 A party has a share on each machine that forwards for it, and each new leader gives it another. So by arithmetic, a flood through about 2,000 machines, or one that keeps its sessions alive through about a thousand changes of leader, could use up the reserve. We did not run either.
 

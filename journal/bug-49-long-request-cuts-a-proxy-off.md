@@ -1,6 +1,6 @@
 # Bug 49: a reader cut a proxy off from the machines
 
-Status: fixed
+Status: partly fixed
 
 ## How it showed
 
@@ -45,3 +45,9 @@ A connection's buffer now takes 256 KiB. Other requests wait in a queue, from wh
 
 Another reader found no fault in the queue. A request is dropped only after the router's deadline, and the router has by then called a write with an open attempt unknown. The test failed without the dropping.
 That reader sent 5,760 puts of 60 KB through a proxy with TLS, with deadlines from 1 ms to 2 s, while machines were frozen. All 2,576 that were acknowledged were stored, and none of the 32 that were refused. The rest were called unknown.
+
+## What is left
+
+The connection stays open, but its queue is served in order. `tests/known-issues/49-puts-flood-a-proxy-on-a-slow-link.py` keeps 32 MiB of one scanner's puts under way, over a link of 10 MB/s. Another depot's lookup then waits for longer than
+the proxy's two seconds, and is refused as `BUSY`. Through a second proxy on the same link, every lookup was served. With no slow link, two floods of puts got none of the other client's requests refused.
+The fix would be [that of bug 46](bug-46-pipelined-scans.md#what-is-left): a queue for each party in the proxy.

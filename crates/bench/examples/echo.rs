@@ -125,7 +125,7 @@ impl Echoes {
 
 impl Driver for Echoes {
     fn submit(&mut self, _: Instant, client: usize, Ticket(ticket): Ticket, op: Op) {
-        Request { id: ticket as u64, group: None, any_replica: false, time_left: None, op }
+        Request { id: ticket as u64, group: None, any_replica: false, caller: None, time_left: None, op }
             .encode_frame(self.sockets.outbox(self.clients[client]));
     }
 

@@ -93,8 +93,14 @@ impl AdminConnection {
                 opened.map_err(|error| Error::unanswered(format!("{address} cannot be reached ({error})")))?
             }
         };
-        let request =
-            Request { id: 1, group: None, any_replica: false, time_left: None, op: (&request).into() };
+        let request = Request {
+            id: 1,
+            group: None,
+            any_replica: false,
+            caller: None,
+            time_left: None,
+            op: (&request).into(),
+        };
         let response = within(deadline, connection.call(&request))
             .await
             .map_err(|error| Error::lost(writes, format!("{address} did not answer ({error})")))?;

@@ -1,9 +1,16 @@
 //! Calls that a program makes on somebody else's behalf.
 
+use rightlink_wire::CallerNumber;
+
 /// Whoever a call is really for. See [`Client::on_behalf_of`](crate::Client::on_behalf_of).
 pub trait Principal: Send + Sync {
     /// Whether it may still have the call made. This is asked before every attempt.
     fn has_rights(&self) -> bool;
+
+    /// Tells it from the program's other principals, so that a leader keeps room for the sessions of each.
+    fn number(&self) -> Option<CallerNumber> {
+        None
+    }
 }
 
 impl std::fmt::Debug for dyn Principal {

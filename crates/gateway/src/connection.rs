@@ -18,6 +18,7 @@ use hyper_util::service::TowerToHyperService;
 use rightlink_access::{Credentials, Identity};
 use rightlink_client::Client;
 use rightlink_server::WebCaller;
+use rightlink_wire::CallerNumber;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
@@ -39,6 +40,7 @@ pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Ar
     let WebCaller { socket, tls, share, readings, .. } = caller;
     let identity = Arc::new(tls.as_ref().map_or_else(Identity::anyone, |(_, pass)| pass.identity().clone()));
     let pass = tls.as_ref().map(|(_, pass)| pass.clone());
+    let number = CallerNumber::new(share.party_number());
     let tab = Tab::new(share);
     let (router, charged) = (TowerToHyperService::new(router), tab.clone());
     let service = service_fn(move |request: Request<Incoming>| {
@@ -51,6 +53,7 @@ pub async fn serve(caller: WebCaller, credentials: Option<Credentials>, lane: Ar
             pass: pass.clone(),
             bill: bill.clone(),
             lane: lane.clone(),
+            number,
             readings: readings.clone(),
         };
         request.extensions_mut().insert(identity.clone());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rightlink_access::{Denied, Pass};
 use rightlink_client::{Client, Principal};
 use rightlink_server::Readings;
-use rightlink_wire::FailureKind;
+use rightlink_wire::{CallerNumber, FailureKind};
 
 use crate::tab::Bill;
 
@@ -17,6 +17,8 @@ pub struct Visitor {
     pub bill: Arc<Bill>,
     /// Its party's. A party that hangs up and calls again finds its earlier operations still in it.
     pub lane: Arc<Client>,
+    /// Its party's.
+    pub number: Option<CallerNumber>,
     pub readings: Readings,
 }
 
@@ -35,5 +37,9 @@ impl Visitor {
 impl Principal for Visitor {
     fn has_rights(&self) -> bool {
         self.pass.as_ref().is_none_or(|pass| !pass.is_provisional() && pass.check().is_ok())
+    }
+
+    fn number(&self) -> Option<CallerNumber> {
+        self.number
     }
 }

@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use rightlink_wire::CallerNumber;
 use serde::{Deserialize, Serialize};
 
 /// Drawn at random when a cluster is founded. Every connection checks it.
@@ -53,11 +54,30 @@ impl ClientId {
         let party = self.0 & !(u64::MAX >> ClientId::PARTY_BITS);
         PartyId(if party == 0 { self.0 } else { party })
     }
+
+    /// The number that the driver gave the connection's party, if it gave one.
+    pub fn party_number(self) -> Option<CallerNumber> {
+        CallerNumber::new((self.0 >> (u64::BITS - ClientId::PARTY_BITS)) as u16)
+    }
 }
 
 /// Names one caller, however many connections it has. What is scarce is shared out among these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PartyId(u64);
+
+impl PartyId {
+    /// Adds the caller that a proxy has named, in the lowest bits. Only a party with a number leaves those free.
+    pub(crate) fn with_caller(self, caller: Option<CallerNumber>) -> PartyId {
+        let caller = ClientId(self.0).party_number().and(caller);
+        PartyId(self.0 | caller.map_or(0, |caller| caller.get().into()))
+    }
+
+    /// Undoes [`PartyId::with_caller`].
+    pub(crate) fn split(self) -> (PartyId, Option<CallerNumber>) {
+        let client = ClientId(self.0);
+        (client.party(), client.party_number().and(CallerNumber::new(self.0 as u16)))
+    }
+}
 
 /// A Raft term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

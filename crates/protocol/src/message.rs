@@ -61,7 +61,7 @@ pub(crate) enum Message {
         followed: Option<Box<Fact>>,
         /// How much longer the client will wait, if the search is for one that has said so.
         time_left: Option<std::time::Duration>,
-        /// Whose write this is, among the sender's callers.
+        /// Whose write this is, among the sender's callers. For a proxy's write it also holds the number of the proxy's caller.
         party: Option<PartyId>,
     },
     Answer {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rightlink_tree::{Fact, Fences, GroupId, Level, Point};
-use rightlink_wire::{FailureKind, Op, Outcome};
+use rightlink_wire::{CallerNumber, FailureKind, Op, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::admin::Move;
@@ -24,7 +24,7 @@ pub struct Query {
 #[derive(Debug)]
 pub enum Asker {
     /// A client that came straight to the leader. `knows_route` if it named the right group.
-    Client { client: ClientId, id: u64, knows_route: bool },
+    Client { client: ClientId, id: u64, caller: Option<CallerNumber>, knows_route: bool },
     /// A search on some machine, the fact that led it here, and for a write the party that it serves there.
     Search { machine: MachineId, ticket: Ticket, followed: Option<Box<Fact>>, party: Option<PartyId> },
 }

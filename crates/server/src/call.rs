@@ -52,6 +52,7 @@ impl Call {
             id: 1,
             group: None,
             any_replica: false,
+            caller: None,
             time_left: None,
             op: Op::Admin(codec::encode(request).into()),
         };

@@ -15,7 +15,7 @@ mod version;
 pub use error::WireError;
 pub use frame::{MAX_CLIENT_FRAME, MAX_PEER_FRAME};
 pub use hello::{Hello, PeerHello};
-pub use request::{Address, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
+pub use request::{Address, CallerNumber, Op, Request, Scan, SessionId, Stamp, Write, WriteId};
 pub use response::{Failure, FailureKind, Outcome, Page, Response, Route};
 pub use version::{FILE_FORMATS, FORMAT, Format, VERSIONS, Versions};
 

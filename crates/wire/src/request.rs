@@ -1,5 +1,6 @@
 //! What a client asks.
 
+use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,9 @@ use serde::{Deserialize, Serialize};
 /// Where a machine listens, as `host:port`.
 pub type Address = Arc<str>;
 
+/// The number by which a proxy or a gateway tells one of its callers from the others.
+pub type CallerNumber = NonZeroU16;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
     /// Chosen by the client and echoed in the response. Responses may come in any order.
@@ -19,6 +23,9 @@ pub struct Request {
     pub group: Option<GroupId>,
     /// A follower of that group may serve this lookup or scan. It is as current as the leader's answer.
     pub any_replica: bool,
+    /// Whose write this is, if a proxy or a gateway passes it on. It only divides the sender's own share of what a leader
+    /// reserves for sessions, and is no part of the write's id.
+    pub caller: Option<CallerNumber>,
     /// How much longer the client will wait. A machine that cannot begin the request in that time refuses it.
     /// It travels in whole milliseconds, and as at least one.
     pub time_left: Option<Duration>,

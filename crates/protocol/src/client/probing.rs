@@ -45,6 +45,7 @@ impl<T> Router<T> {
                 id: self.last_request,
                 group: None,
                 any_replica: false,
+                caller: None,
                 time_left: None,
                 op: Op::Ping,
             };

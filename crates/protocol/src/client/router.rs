@@ -7,7 +7,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use rightlink_tree::GroupId;
 use rightlink_wire::{
-    Address, Failure, FailureKind, Op, Outcome, Request, Response, Route, SessionId, Stamp,
+    Address, CallerNumber, Failure, FailureKind, Op, Outcome, Request, Response, Route, SessionId, Stamp,
 };
 use slab::Slab;
 
@@ -55,6 +55,8 @@ pub struct Router<T> {
     is_abandoned: fn(&T) -> bool,
     /// See [`Router::on_setting_aside`].
     give_up_place: fn(&mut T),
+    /// See [`Router::naming_callers`].
+    caller_of: fn(&T) -> Option<CallerNumber>,
 }
 
 impl<T> Router<T> {
@@ -84,6 +86,7 @@ impl<T> Router<T> {
             effects: Vec::new(),
             is_abandoned: |_| false,
             give_up_place: |_| {},
+            caller_of: |_| None,
         }
     }
 
@@ -97,6 +100,11 @@ impl<T> Router<T> {
     /// that limits the operations in flight should cease to count it then.
     pub fn on_setting_aside(self, give_up_place: fn(&mut T)) -> Router<T> {
         Router { give_up_place, ..self }
+    }
+
+    /// Asks this of a write's tag, and names that caller in each attempt. See [`Request::caller`].
+    pub fn naming_callers(self, caller_of: fn(&T) -> Option<CallerNumber>) -> Router<T> {
+        Router { caller_of, ..self }
     }
 
     /// Adds a machine that may be asked if those that the router knows fail it.
@@ -649,8 +657,12 @@ impl<T> Router<T> {
         operation.group = group;
         // A tenth is kept back, so that a refusal arrives while the caller can still be told of it.
         let time_left = operation.deadline.time_left(now).map(|left| left - left / 10);
-        self.effects
-            .push(Effect::Send(connection, Request { id: request, group, any_replica, time_left, op }));
+        let caller = match &operation.purpose {
+            Purpose::Caller(tag) if writes => (self.caller_of)(tag),
+            _ => None,
+        };
+        let request = Request { id: request, group, any_replica, caller, time_left, op };
+        self.effects.push(Effect::Send(connection, request));
         self.await_answer(now, slot, peer);
     }
 

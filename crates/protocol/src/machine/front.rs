@@ -17,7 +17,7 @@ impl Machine {
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
         self.env.set_time(now);
         self.beat.stir(now);
-        let Request { id, group, any_replica, time_left, mut op } = request;
+        let Request { id, group, any_replica, caller, time_left, mut op } = request;
         if let Err(problem) = op.validate() {
             return self.env.reply(client, id, Outcome::failed(FailureKind::Invalid, problem));
         }
@@ -44,7 +44,7 @@ impl Machine {
         }
 
         let query = |op, knows_route| Query {
-            asker: Asker::Client { client, id, knows_route },
+            asker: Asker::Client { client, id, caller, knows_route },
             ask: Ask::Op(op),
             arrived: now,
             deadline,
@@ -58,7 +58,7 @@ impl Machine {
         } else if !needs_search && let Some((replica, knows_route)) = self.replicas.leading_for(group, &op) {
             replica.handle_query(query(op, knows_route), &mut self.env);
         } else {
-            self.search(Owner::Client(client, id), Ask::Op(op), deadline);
+            self.search(Owner::Client(client, id, caller), Ask::Op(op), deadline);
         }
     }
 
@@ -75,8 +75,8 @@ impl Machine {
                     self.env.replies.push((client, response(id, outcome, found, &self.env)));
                 }
                 // The client's route was stale, so the machine finds the way for it.
-                (Asker::Client { client, id, .. }, _) => {
-                    self.search(Owner::Client(client, id), ask, deadline)
+                (Asker::Client { client, id, caller, .. }, _) => {
+                    self.search(Owner::Client(client, id, caller), ask, deadline)
                 }
             }
         }
@@ -88,7 +88,7 @@ impl Machine {
     pub(super) fn deliver_finished(&mut self) {
         for finished in self.searches.take_finished() {
             match finished.owner {
-                Owner::Client(client, id) => {
+                Owner::Client(client, id, _) => {
                     let response = self.response_after_search(id, finished);
                     self.env.replies.push((client, response));
                 }

@@ -56,7 +56,7 @@ impl Machine {
                 let response = Response { route: route.map(Box::new), ..self.env.response(id, outcome) };
                 self.env.replies.push((client, response));
             }
-            Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id), ask, crate::Time::NEVER),
+            Ok(Sequel::Search(ask)) => self.search(Owner::Client(client, id, None), ask, crate::Time::NEVER),
             Ok(Sequel::Inspecting) => {}
             Err(failure) => self.env.reply(client, id, failure),
         }

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use indexmap::IndexMap;
 use rightlink_tree::MAX_KEY_BYTES;
-use rightlink_wire::{Address, Failure, FailureKind, Op, Outcome, Request, Response};
+use rightlink_wire::{Address, CallerNumber, Failure, FailureKind, Op, Outcome, Request, Response};
 use rustc_hash::FxBuildHasher;
 
 use self::revocations::{Poll, Revocations};
@@ -67,8 +67,15 @@ pub enum Effect {
 
 /// Whom an operation in the router is for.
 enum Origin {
-    /// A client's request, with the id that the client gave it and the size of the value that it puts.
-    Client { client: ClientId, id: u64, bytes: usize, came: Time, has_left: Arc<AtomicBool> },
+    /// A client's request, with the id that the client gave it, whom it is for, and the size of the value that it puts.
+    Client {
+        client: ClientId,
+        id: u64,
+        caller: Option<CallerNumber>,
+        bytes: usize,
+        came: Time,
+        has_left: Arc<AtomicBool>,
+    },
     /// The proxy's own request for the revoked names, and when it was begun.
     RevocationPoll(Time),
 }
@@ -104,8 +111,9 @@ impl Proxy {
     pub fn new(seed: u64, machines: &[Address]) -> Proxy {
         let is_abandoned =
             |origin: &_| matches!(origin, Origin::Client { has_left, .. } if has_left.load(Relaxed));
+        let caller_of = |origin: &_| if let Origin::Client { caller, .. } = origin { *caller } else { None };
         Proxy {
-            router: Router::new(seed, machines).abandoning_if(is_abandoned),
+            router: Router::new(seed, machines).abandoning_if(is_abandoned).naming_callers(caller_of),
             bytes_in_flight: 0,
             given_up: BinaryHeap::new(),
             patrons: IndexMap::default(),
@@ -128,7 +136,9 @@ impl Proxy {
 
     /// Takes a request that the client's role allows.
     pub fn handle_request(&mut self, now: Time, client: ClientId, request: Request) {
-        let Request { id, op, time_left, .. } = request;
+        let Request { id, op, caller, time_left, .. } = request;
+        // The proxy's own gateway has named its caller already, by the number that the same door gave it.
+        let caller = caller.or(client.party_number());
         let bytes = client::value_bytes(&op);
         if let Some(answer) = self.own_answer(now, client, &op, bytes) {
             return self.own_replies.push(Effect::Reply(client, Response::plain(id, answer)));
@@ -143,7 +153,7 @@ impl Proxy {
             now,
             op,
             deadline..=latest,
-            Origin::Client { client, id, bytes, came: now, has_left },
+            Origin::Client { client, id, caller, bytes, came: now, has_left },
         );
     }
 
@@ -348,6 +358,7 @@ mod tests {
                             id: 1,
                             group: None,
                             any_replica: false,
+                            caller: None,
                             time_left: None,
                             op: write.clone(),
                         };
@@ -403,7 +414,7 @@ mod tests {
     fn nothing_is_passed_on_once_the_list_of_revoked_names_is_five_seconds_old() {
         let (mut proxy, mut effects, mut has_answered) = (Proxy::new(1, &["a".into()]), Vec::new(), false);
         let op = Op::Get { key: "k".into() };
-        let request = Request { id: 1, group: None, any_replica: false, time_left: None, op };
+        let request = Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op };
         for ms in 0..20_000 {
             let now = Time::ZERO + Duration::from_millis(ms);
             proxy.poll(now, &mut effects);
@@ -431,7 +442,7 @@ mod tests {
         let (mut proxy, mut now, mut effects) = (stalled_proxy(), Time::ZERO, Vec::new());
         let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
         let op = Op::Write { id, write: Write::Delete { key: "k".into() } };
-        let request = Request { id: 1, group: None, any_replica: false, time_left: None, op };
+        let request = Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op };
         proxy.handle_request(now, ClientId(1), request);
         let mut attempts = 0;
         while !effects.iter().any(|effect| matches!(effect, Effect::Reply(..))) {
@@ -463,7 +474,8 @@ mod tests {
         let bound = [b'k'; MAX_KEY_BYTES + 1];
         let longest = AdminRequest::Scatter(rightlink_tree::Fences::new(&bound, Some(&bound)));
         for (op, in_flight) in [(Op::Admin(padded.into()), 0), (Op::from(&longest), 1)] {
-            let request = Request { id: 1, group: None, any_replica: false, time_left: None, op };
+            let request =
+                Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op };
             proxy.handle_request(Time::ZERO, ClientId(1), request);
             assert_eq!(proxy.in_flight(), in_flight);
         }
@@ -477,6 +489,7 @@ mod tests {
             id: 1,
             group: None,
             any_replica: false,
+            caller: None,
             time_left: None,
             op: Op::Write { id: None, write },
         };
@@ -497,7 +510,7 @@ mod tests {
         let op =
             Op::Write { id, write: Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() } };
         let time_left = Some(Duration::from_millis(2));
-        let request = Request { id: 1, group: None, any_replica: false, time_left, op };
+        let request = Request { id: 1, group: None, any_replica: false, caller: None, time_left, op };
         for now in (0..1000).map(|millis| Time::ZERO + Duration::from_millis(millis)) {
             (0..4).for_each(|_| proxy.handle_request(now, ClientId(1), request.clone()));
             proxy.poll(now, &mut effects);
@@ -520,7 +533,7 @@ mod tests {
         let id = Some(WriteId { session: SessionId(7), number: 1, stamp: Stamp(5), settled_below: 1 });
         let op =
             Op::Write { id, write: Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() } };
-        let request = Request { id: 1, group: None, any_replica: false, time_left: None, op };
+        let request = Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op };
         for _ in 0..2 * MAX_BYTES_IN_FLIGHT / MAX_VALUE_BYTES {
             proxy.handle_request(Time::ZERO, ClientId(1), request.clone());
             assert!(proxy.own_replies.is_empty(), "refused with {} in flight", proxy.in_flight());
@@ -544,7 +557,7 @@ mod tests {
         let mut proxy = stalled_proxy();
         let write = Write::Put { key: "k".into(), value: vec![0; MAX_VALUE_BYTES].into() };
         let op = Op::Write { id: None, write };
-        let request = Request { id: 1, group: None, any_replica: false, time_left: None, op };
+        let request = Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op };
         let mut admitted_of = |client, requests| {
             let before = proxy.in_flight();
             (0..requests).for_each(|_| proxy.handle_request(Time::ZERO, ClientId(client), request.clone()));

@@ -58,7 +58,7 @@ impl Admission {
     pub fn tick(&mut self, core: &Core, env: &Env) {
         let session_reserve = std::mem::take(&mut self.session_reserve);
         *self = Admission { session_reserve, ..Admission::new(core, env) };
-        self.session_reserve.tick(&core.state.ledger.sessions, env.now);
+        self.session_reserve.tick(&core.state.ledger.sessions, &env.limits, env.now);
     }
 
     #[inline]
@@ -160,13 +160,13 @@ impl Admission {
     #[inline]
     fn can_remember(&mut self, asker: &Asker, id: &WriteId, write: &Write, core: &Core, env: &Env) -> bool {
         let sessions = &core.state.ledger.sessions;
-        let caller = || match *asker {
-            Asker::Client { client, .. } => Some((env.me, client.party())),
+        let sender = || match *asker {
+            Asker::Client { client, caller, .. } => Some((env.me, client.party().with_caller(caller))),
             Asker::Search { machine, party, .. } => party.map(|party| (machine, party)),
         };
         sessions.has_room_for(id, write, &env.limits)
-            || caller()
-                .is_some_and(|caller| self.session_reserve.admits(caller, id, write, sessions, &env.limits))
+            || sender()
+                .is_some_and(|sender| self.session_reserve.admits(sender, id, write, sessions, &env.limits))
     }
 
     /// Whether the group can take nodes from another.

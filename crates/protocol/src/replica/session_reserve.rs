@@ -4,11 +4,14 @@
 //! keys as another, can take all the room that they offer. A leader does know who sends each write. So it keeps a reserve
 //! beyond that room, and shares it out among parties. This decides only which writes are proposed: no session is
 //! forgotten for it, and the replicas need not agree on it. A new leader begins with a full reserve.
+//!
+//! A proxy or a gateway is one party, and names the caller of each write that it passes on. The party's share is divided
+//! among those callers. It does not grow with their number, so a stolen proxy gains nothing by inventing them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rightlink_wire::{Stamp, Write, WriteId};
+use rightlink_wire::{CallerNumber, Stamp, Write, WriteId};
 
 use crate::state::{Growth, Scope, Sessions};
 use crate::{Limits, MachineId, PartyId, Time};
@@ -16,17 +19,20 @@ use crate::{Limits, MachineId, PartyId, Time};
 /// A party gets more only while so many bytes are free for each that it holds. The first gets about 500 sessions, and the
 /// thousandth about ten.
 const FREE_PER_HELD: usize = 256;
+/// A named caller gets more only while so many bytes of its party's share are free for each that it holds. So one alone gets
+/// a quarter.
+const FREE_PER_CALLERS_BYTE: usize = 3;
 /// Each leader in turn may give out a reserve, but none does beyond this many times [`Limits::session_bytes`].
 const CEILING: usize = 4;
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
-/// A party as the machine that took its request knows it.
-pub type Caller = (MachineId, PartyId);
+/// A party as the machine that took its request knows it, [with the caller](PartyId::with_caller) that it named.
+pub type Sender = (MachineId, PartyId);
 
 /// What one leader has given out.
 #[derive(Default)]
 pub struct SessionReserve {
-    accounts: BTreeMap<Caller, Account>,
+    accounts: BTreeMap<(MachineId, PartyId), Account>,
     /// The sum over all accounts.
     drawn_bytes: usize,
     review_at: Time,
@@ -39,6 +45,8 @@ struct Account {
     /// The part of that which the reserve gave. A session can also grow within its depot's allowance. That counts against
     /// its party's share, but must not leave less for the others.
     drawn_bytes: usize,
+    /// What each of its named callers holds, reckoned in the same way.
+    held_by: BTreeMap<CallerNumber, usize>,
     grants: BTreeMap<Scope, Grant>,
 }
 
@@ -47,30 +55,36 @@ struct Grant {
     /// The block of numbers that was last paid for.
     block: Option<u64>,
     newest: Stamp,
+    /// Who last wrote under it. Only a proxy's own session has several writers.
+    caller: Option<CallerNumber>,
 }
 
 impl SessionReserve {
-    /// Whether the caller may send a write for which `sessions` has no room. If so, it is charged for that.
+    /// Whether the sender may send a write for which `sessions` has no room. If so, it is charged for that.
     pub fn admits(
         &mut self,
-        caller: Caller,
+        (machine, party): Sender,
         id: &WriteId,
         write: &Write,
         sessions: &Sessions,
         limits: &Limits,
     ) -> bool {
         let Growth { scope, block, bytes } = Growth::of(id, write);
-        let account = self.accounts.get(&caller);
+        let (party, caller) = party.split();
+        let account = self.accounts.get(&(machine, party));
         let grant = account.and_then(|account| account.grants.get(&scope));
         let cost = if block.is_some() && grant.is_some_and(|grant| grant.block == block) { 0 } else { bytes };
         let newest = grant.map_or(id.stamp, |grant| grant.newest.max(id.stamp));
         let free = (limits.session_bytes / 2).saturating_sub(self.drawn_bytes);
-        let has_share = account.map_or(0, |account| account.held_bytes) * FREE_PER_HELD < free;
+        let has_share = account.map_or(0, |account| account.claim_of(caller)) * FREE_PER_HELD < free;
         if (cost > 0 && !has_share) || sessions.total_bytes() >= CEILING * limits.session_bytes {
             return false;
         }
-        let account = self.accounts.entry(caller).or_default();
-        account.grants.insert(scope, Grant { block, newest });
+        let account = self.accounts.entry((machine, party)).or_default();
+        account.grants.insert(scope, Grant { block, newest, caller });
+        if let Some(caller) = caller.filter(|_| cost > 0) {
+            *account.held_by.entry(caller).or_default() += cost;
+        }
         account.held_bytes += cost;
         account.drawn_bytes += cost;
         self.drawn_bytes += cost;
@@ -79,20 +93,42 @@ impl SessionReserve {
 
     /// Charges each party for what its sessions now take. A session is paid for until the group has forgotten it, so a
     /// party gains nothing by keeping its sessions alive.
-    pub fn tick(&mut self, sessions: &Sessions, now: Time) {
+    pub fn tick(&mut self, sessions: &Sessions, limits: &Limits, now: Time) {
         if now < self.review_at {
             return;
         }
         self.review_at = now + REVIEW_EVERY;
-        self.accounts.retain(|_, Account { held_bytes, drawn_bytes, grants }| {
-            *held_bytes = 0;
-            grants.retain(|scope, grant| {
-                sessions.bytes_to_keep(scope, grant.newest).inspect(|bytes| *held_bytes += bytes).is_some()
-            });
-            *drawn_bytes = (*drawn_bytes).min(*held_bytes);
-            !grants.is_empty()
+        self.accounts.retain(|_, account| {
+            account.review(sessions, limits);
+            !account.grants.is_empty()
         });
         self.drawn_bytes = self.accounts.values().map(|account| account.drawn_bytes).sum();
+    }
+}
+
+impl Account {
+    /// How large the party's share must be for this caller to get more of it.
+    fn claim_of(&self, caller: Option<CallerNumber>) -> usize {
+        let own = caller.and_then(|caller| self.held_by.get(&caller)).copied().unwrap_or(0);
+        self.held_bytes + FREE_PER_CALLERS_BYTE * own
+    }
+
+    fn review(&mut self, sessions: &Sessions, limits: &Limits) {
+        self.held_bytes = 0;
+        self.held_by.clear();
+        self.grants.retain(|scope, grant| {
+            let Some(bytes) = sessions.bytes_to_keep(scope, grant.newest) else { return false };
+            match grant.caller {
+                Some(caller) => *self.held_by.entry(caller).or_default() += bytes,
+                None => self.held_bytes += bytes,
+            }
+            true
+        });
+        // No caller is given this much. What its sessions have beyond it came from their depot's allowance, and must not
+        // leave less for the party's other callers.
+        let most = limits.session_bytes / 2 / FREE_PER_HELD / FREE_PER_CALLERS_BYTE;
+        self.held_bytes += self.held_by.values().map(|&bytes| bytes.min(most)).sum::<usize>();
+        self.drawn_bytes = self.drawn_bytes.min(self.held_bytes);
     }
 }
 
@@ -109,14 +145,17 @@ mod tests {
         reserve: SessionReserve,
         limits: Limits,
         now: Time,
+        /// Whom the party names in its writes, unless this is zero.
+        caller: u16,
     }
 
     impl Group {
         /// Whether the reserve admits the write. It is not applied.
         fn admits(&mut self, party: u64, id: &WriteId) -> bool {
-            let (caller, write) =
-                ((MachineId(1), ClientId(party).party()), Write::Delete { key: "k".into() });
-            self.reserve.admits(caller, id, &write, &self.sessions, &self.limits)
+            let party = ClientId(party << (u64::BITS - ClientId::PARTY_BITS)).party();
+            let sender = (MachineId(1), party.with_caller(CallerNumber::new(self.caller)));
+            let write = Write::Delete { key: "k".into() };
+            self.reserve.admits(sender, id, &write, &self.sessions, &self.limits)
         }
 
         fn writes(&mut self, party: u64, id: WriteId) -> bool {
@@ -131,7 +170,7 @@ mod tests {
 
         fn review(&mut self) {
             self.now = self.now + REVIEW_EVERY;
-            self.reserve.tick(&self.sessions, self.now);
+            self.reserve.tick(&self.sessions, &self.limits, self.now);
         }
     }
 
@@ -175,6 +214,68 @@ mod tests {
         group.review();
         assert!(!group.writes(1, id(100, 1)));
         assert!((0..400).all(|session| group.writes(2, id(1000 + session, 1))));
+    }
+
+    #[test]
+    fn ten_callers_that_flood_through_a_proxy_leave_room_for_another_to_go_on_writing() {
+        let mut group = Group::default();
+        for caller in 1..=10 {
+            group.caller = caller;
+            assert!(group.flood(1) >= 10);
+            group.review();
+            assert_eq!(group.flood(1), 0);
+        }
+        group.caller = 11;
+        for second in 0..10 {
+            assert!((0..300).all(|number| group.writes(1, id(u64::MAX, 300 * second + number))));
+            group.review();
+        }
+    }
+
+    #[test]
+    fn a_proxy_gains_nothing_by_inventing_callers() {
+        let (share, mut group) = (Group::default().flood(1), Group::default());
+        for caller in (1..2000).chain([0]) {
+            group.caller = caller;
+            group.flood(1);
+            group.review();
+        }
+        assert_eq!(group.sessions.stamps().len(), share);
+    }
+
+    /// Each caller's session grows within its depot's allowance, and then draws on the reserve for one more write.
+    #[test]
+    fn callers_with_long_sessions_cost_their_proxy_a_third_each_and_other_parties_one_share() {
+        let mut group = Group::default();
+        let unsettled = |session, block: u64| WriteId { settled_below: 0, ..id(session, 64 * block) };
+        for caller in 1..=3 {
+            group.caller = caller;
+            (0..5000).for_each(|block| _ = group.sessions.admit(&unsettled(caller.into(), block), b"k"));
+            assert!(group.writes(1, unsettled(caller.into(), 5000)));
+            group.review();
+            assert_eq!(group.flood(1), 0);
+            // A neighbour pays for each new block. That must not add up to more than the share.
+            group.caller = 9;
+            for block in 0..1000 {
+                assert_eq!(
+                    group.writes(1, id(u64::MAX, 64 * (1000 * u64::from(caller) + block))),
+                    caller < 3
+                );
+                group.review();
+            }
+        }
+        assert!(group.reserve.drawn_bytes <= group.limits.session_bytes / 2 / FREE_PER_HELD);
+    }
+
+    /// Writes that come without an id are numbered under the proxy's own session.
+    #[test]
+    fn a_session_that_many_callers_share_is_paid_for_once() {
+        let mut group = Group::default();
+        for caller in 1..5000 {
+            group.caller = caller;
+            assert!(group.writes(1, id(7, 64 * u64::from(caller))));
+            group.review();
+        }
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use rightlink_tree::GroupId;
-use rightlink_wire::{FailureKind, Op, Outcome, SessionId, WriteId};
+use rightlink_wire::{CallerNumber, FailureKind, Op, Outcome, SessionId, WriteId};
 
 use super::Guide;
 use super::crowds::Crowds;
@@ -36,7 +36,8 @@ const STALL_CHECK: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug)]
 pub enum Owner {
-    Client(ClientId, u64),
+    /// A connection, the id of its request, and the caller that the request names.
+    Client(ClientId, u64, Option<CallerNumber>),
     Errand(GroupId, ErrandId),
 }
 
@@ -97,7 +98,7 @@ impl Searches {
             refusal = Some("this machine has no memory for more writes that wait for their groups");
         }
         if refusal.is_none()
-            && let Owner::Client(client, _) = owner
+            && let Owner::Client(client, ..) = owner
             && !self.make_room(client.party(), &search, guide)
         {
             refusal = Some("this machine is forwarding more requests than it can queue");
@@ -126,7 +127,7 @@ impl Searches {
         }
         let budget = if guide.env.cache.is_squeezed() { VALUE_BYTES_WHEN_SHORT } else { VALUE_BUDGET_BYTES };
         let group = newcomer.first_group(guide);
-        let Owner::Client(client, _) = newcomer.owner else { return true };
+        let Owner::Client(client, ..) = newcomer.owner else { return true };
         let party = self.crowds_of.get(&client.party());
         let (of_group, total) = (self.crowds.value_bytes_of(group), self.crowds.value_bytes());
         let of_party = party.map_or(0, Crowds::value_bytes);
@@ -211,7 +212,7 @@ impl Searches {
         let search = self.active.get_mut(&id).expect("the search is active");
         self.timers.remove(&(search.wake, id));
         self.stalled.remove(&id);
-        if let Owner::Client(client, _) = search.owner {
+        if let Owner::Client(client, ..) = search.owner {
             let own = self.crowds_of.entry(client.party()).or_default();
             for crowds in [&mut self.crowds, &mut *own] {
                 match next {

@@ -203,6 +203,7 @@ mod tests {
                 id,
                 group: None,
                 any_replica: false,
+                caller: None,
                 time_left: None,
                 op: Op::Get { key: Bytes::new() },
             }
@@ -224,7 +225,8 @@ mod tests {
         let puts = std::iter::repeat_n(Op::Write { id: None, write }, puts);
         let mut bytes = Vec::new();
         for (id, op) in (1..).zip(puts.chain([Op::Get { key: Bytes::new() }])) {
-            Request { id, group: None, any_replica: false, time_left: None, op }.encode_frame(&mut bytes);
+            Request { id, group: None, any_replica: false, caller: None, time_left: None, op }
+                .encode_frame(&mut bytes);
         }
         bytes
     }

@@ -347,6 +347,7 @@ mod tests {
             id,
             group: None,
             any_replica: false,
+            caller: None,
             time_left: Some(Duration::from_millis(millis)),
             op: Op::Write { id: None, write: write.clone() },
         };

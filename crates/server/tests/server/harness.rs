@@ -148,6 +148,7 @@ pub fn get(id: u64) -> Request {
         id,
         group: None,
         any_replica: false,
+        caller: None,
         time_left: None,
         op: Op::Get { key: Bytes::from_static(b"key") },
     }
@@ -219,7 +220,8 @@ impl Wire {
 
     pub fn ask(&mut self, op: Op) -> Outcome {
         self.send(|out| {
-            Request { id: 1, group: None, any_replica: false, time_left: None, op }.encode_frame(out)
+            Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op }
+                .encode_frame(out)
         });
         self.response().outcome
     }

@@ -98,7 +98,14 @@ impl World {
         let (id, op) = (self.operator.requests, Op::from(request));
         self.deliver(
             machine,
-            Input::FromOperator(Request { id, group: None, any_replica: false, time_left: None, op }),
+            Input::FromOperator(Request {
+                id,
+                group: None,
+                any_replica: false,
+                caller: None,
+                time_left: None,
+                op,
+            }),
         );
         id
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rightlink_tree::GroupId;
 
 use crate::proto::request::Op as ProtoOp;
-use crate::{Op, Request, Scan, SessionId, Stamp, WireError, Write, WriteId, frame, proto};
+use crate::{CallerNumber, Op, Request, Scan, SessionId, Stamp, WireError, Write, WriteId, frame, proto};
 
 impl Request {
     pub fn encode_frame(&self, out: &mut Vec<u8>) {
@@ -16,20 +16,30 @@ impl Request {
         };
         let group = self.group.map(|group| group.0);
         let time_left_ms = self.time_left.map_or(0, |left| left.as_millis().clamp(1, u32::MAX.into()) as u32);
+        let caller = self.caller.map_or(0, |caller| caller.get().into());
         let op = Some(op_to_proto(self.op.clone()));
         frame::write_message(
             out,
-            &proto::Request { id: self.id, group, any_replica: self.any_replica, time_left_ms, write_id, op },
+            &proto::Request {
+                id: self.id,
+                group,
+                any_replica: self.any_replica,
+                caller,
+                time_left_ms,
+                write_id,
+                op,
+            },
         );
     }
 
     /// Checks the form only. [`Op::validate`] checks the sizes, whose excess deserves an answer.
     pub fn decode(payload: Bytes) -> Result<Request, WireError> {
-        let proto::Request { id, group, any_replica, time_left_ms, write_id, op } =
+        let proto::Request { id, group, any_replica, caller, time_left_ms, write_id, op } =
             frame::read_message(payload)?;
         let op = op_from_proto(op.ok_or(WireError::UnknownOp { id })?, write_id.map(write_id_from_proto));
         let time_left = (time_left_ms > 0).then(|| Duration::from_millis(time_left_ms.into()));
-        Ok(Request { id, group: group.map(GroupId), any_replica, time_left, op })
+        let caller = u16::try_from(caller).ok().and_then(CallerNumber::new);
+        Ok(Request { id, group: group.map(GroupId), any_replica, caller, time_left, op })
     }
 }
 

@@ -108,7 +108,14 @@ impl Line {
 
     /// Sends the same request so many times.
     pub fn send(&mut self, op: &Op, times: u64) -> io::Result<()> {
-        let request = |id| Request { id, group: None, any_replica: false, time_left: None, op: op.clone() };
+        let request = |id| Request {
+            id,
+            group: None,
+            any_replica: false,
+            caller: None,
+            time_left: None,
+            op: op.clone(),
+        };
         self.write(|out| (0..times).for_each(|id| request(id).encode_frame(out)))
     }
 

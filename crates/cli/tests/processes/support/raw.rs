@@ -26,7 +26,8 @@ impl RawConnection {
     /// One attempt.
     pub fn call(&mut self, op: Op) -> Response {
         Response::decode(self.exchange(|out| {
-            Request { id: 1, group: None, any_replica: false, time_left: None, op }.encode_frame(out)
+            Request { id: 1, group: None, any_replica: false, caller: None, time_left: None, op }
+                .encode_frame(out)
         }))
         .unwrap()
     }

@@ -173,6 +173,31 @@ fn a_party_that_invents_sessions_leaves_room_for_another_that_writes_the_same_ke
     }
 }
 
+/// The proxy asks a follower as well, which forwards for both its callers.
+#[test]
+fn a_caller_that_invents_sessions_leaves_room_for_another_behind_the_same_proxy() {
+    const PROXY: ClientId = ClientId(7 << (u64::BITS - ClientId::PARTY_BITS) | 1);
+    let mut trio = Trio::new();
+    let [leader, follower, _] = trio.roles();
+    let delete = |session| Op::Write {
+        id: Some(WriteId { session: SessionId(session), number: 1, stamp: Stamp(1), settled_below: 1 }),
+        write: Write::Delete { key: "text".into() },
+    };
+    let mut sessions = 1..;
+    for (machine, burst) in [(leader, 10_000), (follower, 100)] {
+        let is_refused = (0..30).any(|_| {
+            let requests = sessions.by_ref().take(burst).map(|n| trio.submit_for(PROXY, 1, machine, delete(n)));
+            let last = requests.fold(None, |_, last| Some(last));
+            matches!(trio.wait(last.unwrap()), Outcome::Failed(failure) if failure.message.contains("sessions"))
+        });
+        assert!(is_refused);
+    }
+    for (machine, session) in [leader, follower].into_iter().zip(sessions) {
+        let request = trio.submit_for(PROXY, 2, machine, delete(session));
+        assert_eq!(trio.wait(request), Outcome::Written);
+    }
+}
+
 fn numbered(number: u32) -> Bytes {
     format!("{number:05}").into()
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rightlink_tree::{Fact, GroupId};
-use rightlink_wire::{Op, Outcome, Request, Write};
+use rightlink_wire::{CallerNumber, Op, Outcome, Request, Write};
 
 use super::disk::Disk;
 use crate::admin::{AdminReply, AdminRequest, Chore, Position, ProofStatus, ReplicaStatus};
@@ -330,23 +330,30 @@ impl Trio {
     }
 
     pub fn submit_as(&mut self, client: ClientId, to: MachineId, op: Op) -> RequestId {
-        self.send_request(client, to, op, None)
+        self.send_request(client, None, to, op, None)
+    }
+
+    /// Sends a request that a proxy passes on for one of its callers.
+    pub fn submit_for(&mut self, proxy: ClientId, caller: u16, to: MachineId, op: Op) -> RequestId {
+        self.send_request(proxy, CallerNumber::new(caller), to, op, None)
     }
 
     /// Sends a request whose client waits for only so long.
     pub fn submit_within(&mut self, time_left: Duration, to: MachineId, op: Op) -> RequestId {
-        self.send_request(ClientId(1), to, op, Some(time_left))
+        self.send_request(ClientId(1), None, to, op, Some(time_left))
     }
 
     fn send_request(
         &mut self,
         client: ClientId,
+        caller: Option<CallerNumber>,
         to: MachineId,
         op: Op,
         time_left: Option<Duration>,
     ) -> RequestId {
         self.serial += 1;
-        let request = Request { id: self.serial, group: Some(GROUP), any_replica: true, time_left, op };
+        let request =
+            Request { id: self.serial, group: Some(GROUP), any_replica: true, caller, time_left, op };
         let host = self.host(to);
         host.machine.handle_request(host.now, client, request);
         RequestId(self.serial)

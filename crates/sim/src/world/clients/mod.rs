@@ -267,7 +267,14 @@ impl World {
                 let group = pending.op.point().filter(|_| any_replica).and_then(|point| self.home_of(point));
                 self.request(
                     connection,
-                    Request { id: ticket.0, group, any_replica, time_left: None, op: pending.op.clone() },
+                    Request {
+                        id: ticket.0,
+                        group,
+                        any_replica,
+                        caller: None,
+                        time_left: None,
+                        op: pending.op.clone(),
+                    },
                 );
             }
             News::Closed => self.end(ticket, Err(Error::Unknown(Cause::Unreachable)), 0, 0),

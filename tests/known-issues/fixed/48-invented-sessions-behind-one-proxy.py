@@ -1,21 +1,30 @@
-"""A scanner invents sessions through a proxy, until a new client of another depot is refused at the same proxy.
+"""A scanner invents sessions through a proxy until it is refused. A new client of another depot must be served there.
 
-Both write text keys in depots above 65,535, which share one allowance, and the machine takes the proxy for one party.
+Both write text keys in depots above 65,535, which share one allowance.
+
+  posing    The scanner also names a different caller in each request, as only a proxy may.
+
 In the control the other depot's client goes straight to the machine.
 """
 
-# fails always
+# passes
+# passes: posing
 # passes: control
 
 import struct
 import sys
 
 from certclient import Secure, issue, locate, start_proxy, write_id
-from rawclient import Cluster, blob, delete, failure, put
+from rawclient import Cluster, blob, delete, failure, num, put
 from verdict import give_up, judge
 
 PORT, PROXY_PORT, BATCH = 14270, 14269, 2000
 FLOODED_KEY, OTHERS_KEY = (struct.pack(">I", depot) + b"text" for depot in (70000, 70001))
+
+
+def caller(n):
+    return num(14, 1 + n) if "posing" in sys.argv else b""
+
 
 with Cluster(PORT, 1, "--secure") as cluster:
     proxy = start_proxy(cluster, PROXY_PORT, issue(cluster, "proxy-1", "proxy"))
@@ -32,7 +41,7 @@ with Cluster(PORT, 1, "--secure") as cluster:
         for first in range(1, 640_000, BATCH):
             stamp = flooder.one(locate(FLOODED_KEY))[2]
             ids = [write_id(session, 1, stamp) for session in range(first, first + BATCH)]
-            answers = flooder.many([blob(3, id) + delete(FLOODED_KEY) for id in ids])
+            answers = flooder.many([caller(n) + blob(3, id) + delete(FLOODED_KEY) for n, id in enumerate(ids)])
             if all(map(failure, answers)):
                 break
         else:
