@@ -122,7 +122,8 @@ fn is_refusal(response: &Response) -> bool {
 
 fn encode(id: u64, op: Op) -> Vec<u8> {
     let mut bytes = Vec::new();
-    Request { id, group: None, any_replica: false, time_left: None, op }.encode_frame(&mut bytes);
+    Request { id, group: None, any_replica: false, time_left: None, caller: None, op }
+        .encode_frame(&mut bytes);
     bytes
 }
 
