@@ -79,3 +79,7 @@ That costs nothing, and the ids are as before.
 
 It still lies in another range if one begins with the first key and a zero byte. `known_32_*`, in the same file, shows that and is expected to fail. By reading, a first key of over 1,007 bytes can do the same, since it is cut short to make room.
 No unused key is sure to share a range with a given one, and a range delete of no keys is answered before it reaches a group. A complete fix needs a write that names a key and changes nothing, which the protocol does not have.
+
+An independent reader found no fault in the zero byte. A reservation needs only that every import of a stretch deletes the same key, and it is the puts that shut out an earlier run. The unused key's depot, and the scope of its ids,
+can differ from the first key's only if that has under 12 bytes. Its two ids are then still of the import's own session, and the role is checked for the unused key as for any other.
+As `admin`, `scanner:17,70000` and `proxy:17,70000`, with first keys of 0, 1, 3, 4, 5, 12 and 1,024 bytes, an import was denied exactly where a put of that key was. Where it was allowed, a repeat after a delete stored the record again.

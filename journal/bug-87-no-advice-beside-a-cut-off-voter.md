@@ -57,6 +57,9 @@ The line about a holder looked only at the owner's disk. So it still asked for a
 and an owner that has applied writes which the third machine has forgotten. The line still says not to vouch for the owner, but now offers the restart only if a majority could be made without the disks that are called old.
 `no_restart_of_the_holder_is_asked_for_if_the_other_disk_is_old` fails without that. Only the text changed: the same words are asked for, and the same are withheld.
 
+An independent reader found no fault in that, by reading. With no disk barred, `needs_word` answers as it did, so no line "Do not vouch" is lost, and `advice` does not call it. If a majority needs two owners whose holders are cut off,
+each line offers its own restart, and a word follows only after both.
+
 ## A partition in one direction
 
 Another reader forked a history by following the advice beside a holder that heard the owner, and whose own messages were lost. A holder accepts a new process only once that has answered its challenge, so it went on giving out
