@@ -53,11 +53,21 @@ writes one too, but the roster keeps the start that was first admitted.
 
 Another reader read the order of the founders and found no fault. A founder that is named under an alias has its own seeds counted twice, but every operator counts alike.
 
+## The advice for founders that wait
+
+`status` took a founder that had only its draft for a machine with a lost disk, and offered `vouch --accept-loss`, although a restart with `--cluster-id` is enough.
+
+It now asks a waiting machine which drafts it holds (`AdminRequest::Drafts`). While one holds a draft of this cluster, `status` advises that restart and asks for no word, since what else is needed shows only when the founder has entered.
+A founder that is stopped, or has chosen another cluster, counts as before. No rule on which disks are believed has changed: the draft is still judged by its mark and its watermark when the machine enters.
+
+`founders_that_only_wait_are_told_the_cluster_id_and_no_word_is_asked_for`, in `reboots.rs`, is told to accept a loss without this. It follows the advice until all is well, and also shows that a draft of another cluster changes nothing.
+The two pairs of the case below served too, once the advice was followed.
+
+The cost is one more kind of request, which a `reader` may send, and one more round trip to each waiting machine. A node of an earlier build refuses it, and gets the old advice.
+
 ## What is left
 
 If the founders' seeds form separate islands, a power cut after the first member and before the others leaves every other island waiting. That breaks D24.
-`tests/known-issues/82-founders-whose-seeds-lead-elsewhere.py` shows it with two pairs, and is expected to fail. Its control, in which all seeds lead to the first member, passes.
-
-`status` then lists the waiting founders as machines with lost disks, and offers `vouch --accept-loss` among its advice. None is needed: the cluster served once they had been restarted with the `--cluster-id` from their logs.
+`tests/known-issues/82-founders-whose-seeds-lead-elsewhere.py` shows it with two pairs, and is expected to fail. Its control, in which all seeds lead to the first member, passes. `status` gives [the remedy](#the-advice-for-founders-that-wait).
 
 A founder could follow a caller from the cluster of its own draft. We have not tried that, since a draft outlives an abandoned `init`, and could then take a machine into a cluster that neither `--join` nor `--cluster-id` names (D49).

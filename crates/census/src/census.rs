@@ -47,6 +47,8 @@ pub enum Presence {
     Up(Box<MachineStatus>),
     /// A process listens at the address, but is waiting to be admitted.
     Waiting,
+    /// Likewise, but it is a founder that `init` prepared and did not make a member. It has lost no disk.
+    Drafted,
     /// It answers, but has yet to hear of the latest recovery, so it may still take a retired group for live.
     Returning,
     /// A machine of this other cluster listens at the address.
@@ -188,8 +190,9 @@ impl Census {
         let listed = roster.machines.iter().map(|(&id, entry)| (id, entry.address.clone()));
         let (skipped, probes): (Vec<_>, Vec<_>) =
             listed.chain(roster.keepers().clone()).partition(|&(id, _)| is_skipped(id));
+        let cluster = roster.cluster;
         let probe = |(id, address): (MachineId, Address)| async move {
-            (id, Presence::at(&address, id, fleet).await)
+            (id, Presence::at(&address, id, cluster, fleet).await)
         };
         let answers = for_each(probes, probe).await.into_iter();
         let (machines, keepers) = answers
@@ -378,12 +381,17 @@ pub fn total(status: &MachineStatus, of: impl Fn(&ReplicaStatus) -> u64) -> u64 
 
 impl Presence {
     /// Asks whoever listens at the address of `machine`.
-    async fn at(address: &str, machine: MachineId, fleet: &Fleet) -> Presence {
+    async fn at(address: &str, machine: MachineId, cluster: ClusterId, fleet: &Fleet) -> Presence {
         let mut connection = fleet.connect_to_probe(address);
         match connection.call(AdminRequest::Status).await {
             Ok(AdminReply::Status(status)) if status.machine == machine => Presence::Up(status),
             Ok(AdminReply::StandsAside) => Presence::StandsAside,
-            Err(Error::Refused { kind: Some(FailureKind::Busy), .. }) => Presence::Waiting,
+            Err(Error::Refused { kind: Some(FailureKind::Busy), .. }) => {
+                match connection.call(AdminRequest::Drafts).await {
+                    Ok(AdminReply::Drafts(clusters)) if clusters.contains(&cluster) => Presence::Drafted,
+                    _ => Presence::Waiting,
+                }
+            }
             _ => connection.other_cluster().map_or(Presence::Down, Presence::Displaced),
         }
     }
@@ -392,6 +400,7 @@ impl Presence {
         match self {
             Presence::Up(status) => Some(status),
             Presence::Waiting
+            | Presence::Drafted
             | Presence::Returning
             | Presence::Displaced(_)
             | Presence::StandsAside

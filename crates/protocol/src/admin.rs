@@ -80,6 +80,8 @@ pub enum AdminRequest {
     /// The machines that have called a waiting machine as a peer, each with its cluster. It lists itself too, if its
     /// computer shows that it has been a member of one.
     Callers,
+    /// The clusters for which a waiting machine holds a [draft](AdminRequest::Draft), of those that it may still enter.
+    Drafts,
 }
 
 /// Orders the lists of revoked names, so that a machine which lags cannot make a proxy forget one. A recovery may go on
@@ -160,16 +162,19 @@ pub enum AdminReply {
     },
     Seeds(Vec<Address>),
     Callers(Vec<(Address, ClusterId)>),
+    Drafts(Vec<ClusterId>),
 }
 
 impl AdminRequest {
     pub fn only_reads(&self) -> bool {
-        use AdminRequest::{Copies, Extents, Nodes, Revocations, Roster, Status};
-        matches!(self, Roster | Status | Nodes { .. } | Copies { .. } | Extents { .. } | Revocations { .. })
-            || matches!(
-                self,
-                AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
-            )
+        use AdminRequest::{Copies, Drafts, Extents, Nodes, Revocations, Roster, Status};
+        matches!(
+            self,
+            Roster | Status | Drafts | Nodes { .. } | Copies { .. } | Extents { .. } | Revocations { .. }
+        ) || matches!(
+            self,
+            AdminRequest::Recover(RecoveryRequest::Live(_, GroupRequest::List(Listing::Extents(..))))
+        )
     }
 
     /// A linearizable read that any machine passes on to the group. It succeeds only if the group serves that machine.

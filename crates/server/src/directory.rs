@@ -227,7 +227,8 @@ impl Directory {
         self.locked.sync_all()
     }
 
-    fn drafts(&self) -> io::Result<Vec<Owner>> {
+    /// Returns the owners of the folders that are only drafts.
+    pub fn drafts(&self) -> io::Result<Vec<Owner>> {
         let entries = fs::read_dir(&self.path)?.collect::<io::Result<Vec<_>>>()?;
         let owner = |entry: &fs::DirEntry| Owner::of_folder(entry.file_name().to_str()?.strip_suffix(DRAFT)?);
         Ok(entries.iter().filter_map(owner).collect())

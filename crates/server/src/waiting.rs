@@ -11,6 +11,7 @@ use rightlink_protocol::roster::{Applicant, Roster};
 use rightlink_protocol::{ClusterId, codec};
 use rightlink_wire::{Address, FailureKind, Op, Outcome, Request, Response};
 
+use crate::directory::Directory;
 use crate::identity::{Identity, Owner};
 use crate::join::Joiner;
 use crate::last_cluster::LastCluster;
@@ -84,7 +85,10 @@ impl Waiting {
         std::mem::take(&mut self.callers)
     }
 
-    pub fn answer(&mut self, now: Instant, op: &Op) -> Answer {
+    pub fn answer(&mut self, now: Instant, op: &Op, directory: &Directory) -> Answer {
+        if *op == Op::from(&AdminRequest::Drafts) {
+            return self.list_drafts(directory);
+        }
         // A restarted machine asks this of its seeds too, whichever cluster they are waiting for.
         if matches!(op, Op::Admin(request) if matches!(codec::decode(request), Ok(AdminRequest::Callers))) {
             return self.list_callers();
@@ -162,6 +166,21 @@ impl Waiting {
         let own = own.map(|cluster| (address.clone(), cluster));
         let callers = self.callers.iter().map(|caller| (caller.hello.address.clone(), caller.cluster));
         Answer::Reply(admin_outcome(&AdminReply::Callers(callers.chain(own).collect())))
+    }
+
+    /// This is how `status` tells a founder that has yet to enter its cluster from a member that has lost its disk.
+    fn list_drafts(&self, directory: &Directory) -> Answer {
+        let may_enter = |cluster: &ClusterId| self.chosen.get().is_none_or(|chosen| chosen == cluster);
+        match directory.drafts() {
+            Ok(drafts) => {
+                let clusters = drafts.iter().map(|draft| draft.cluster).filter(may_enter).collect();
+                Answer::Reply(admin_outcome(&AdminReply::Drafts(clusters)))
+            }
+            Err(error) => failed(
+                FailureKind::Invalid,
+                format!("{} cannot read its directory: {error}", self.me.address),
+            ),
+        }
     }
 
     /// A draft binds the machine to nothing, so an `init` that is interrupted can be run again.

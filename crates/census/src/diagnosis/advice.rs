@@ -34,6 +34,8 @@ pub enum Advice {
     Restart { machines: Vec<MachineId> },
     /// Attest that no loss was accepted while this machine was down. The others take its word, and no disk is vouched for.
     VouchForRoster { machine: MachineId },
+    /// Restart these founders with the cluster's id, so that they enter it. That takes no word and gives up nothing.
+    NameCluster { founders: Vec<MachineId> },
 }
 
 /// All that an operator could do now, with the commands first. A cluster that is whole, or is healing by itself with
@@ -72,6 +74,12 @@ pub fn advice(census: &Census) -> Vec<Advice> {
     let is_alone = census.up().count() == 1 && census.machines.len() > 1;
     let spare = (loss.is_some() && is_alone).then_some(Advice::AddMachine);
     let delete = LostLeaves::all(census).next().map(Advice::Delete);
+    let drafted = census.machines.iter().filter(|(_, presence)| matches!(presence, Presence::Drafted));
+    let founders: Vec<_> = drafted.map(|(&machine, _)| machine).collect();
+    // What else is needed shows only when they have entered, or have been stopped.
+    if !founders.is_empty() {
+        return [Advice::NameCluster { founders }].into_iter().chain(restart).collect();
+    }
     [vouch, loss, spare, delete, restart].into_iter().flatten().collect()
 }
 
@@ -303,6 +311,12 @@ impl Advice {
                  start `rightlink node` on a spare, with --join. It is admitted during the recovery."
                     .into()
             }
+            Advice::NameCluster { founders } => format!(
+                "Prepared by `init`, but not yet in the cluster: {}. If this lasts, restart `rightlink node` there, on the same \
+                 directory, with `--cluster-id {}`. If one stays out even then, check its network, or stop it and run `status` again.",
+                addresses(census, founders.iter().copied()),
+                census.roster.cluster
+            ),
             Advice::Delete(leaves) => leaves.describe(census),
             Advice::Restart { machines } => format!(
                 "No answer from {}. Start `rightlink node` there again, or check the network.",

@@ -112,7 +112,7 @@ fn machine_table(census: &Census) -> String {
         let state = match presence {
             Presence::Up(_) if entry.draining => "draining",
             Presence::Up(_) => "up",
-            Presence::Waiting => "EMPTY",
+            Presence::Waiting | Presence::Drafted => "EMPTY",
             Presence::Returning => "RETURNING",
             Presence::Displaced(_) => "OTHER CLUSTER",
             Presence::StandsAside => "STANDS ASIDE",

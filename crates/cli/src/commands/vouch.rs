@@ -154,9 +154,12 @@ async fn await_service(fleet: &Fleet, stopped: &[GroupId], timeout: Duration) ->
                 return Ok(());
             }
             // For a moment after the word, `status` still asks for it.
-            let further_word = advice
-                .iter()
-                .find(|advice| matches!(advice, Advice::Vouch { .. } | Advice::VouchForRoster { .. }));
+            let further_word = advice.iter().find(|advice| {
+                matches!(
+                    advice,
+                    Advice::Vouch { .. } | Advice::VouchForRoster { .. } | Advice::NameCluster { .. }
+                )
+            });
             if given_at.elapsed() >= timeout && (are_all_lost || further_word.is_some()) {
                 let next =
                     further_word.map_or("See `rightlink status`.".into(), |word| word.describe(&census));

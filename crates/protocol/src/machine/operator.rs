@@ -72,7 +72,11 @@ impl Machine {
             _ if self.stands_aside() => return Err(refusal_while_aside()),
             AdminRequest::Roster => own_roster(),
             AdminRequest::Found(founding) if founding.cluster == roster.cluster => done,
-            AdminRequest::Found(_) | AdminRequest::Draft(_) | AdminRequest::Seeds | AdminRequest::Callers => {
+            AdminRequest::Found(_)
+            | AdminRequest::Draft(_)
+            | AdminRequest::Seeds
+            | AdminRequest::Callers
+            | AdminRequest::Drafts => {
                 return Err(invalid(format!("this machine already belongs to cluster {}", roster.cluster)));
             }
             // A machine that lost its disk gets its old number back even while the roster group is down. That gives it

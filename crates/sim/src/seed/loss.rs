@@ -184,7 +184,7 @@ impl Disaster<'_> {
                     self.world.begin_recovery_with(&groups, &machines, waivers)
                 }
                 Advice::AddMachine => self.world.inject(Fault::Join)?,
-                Advice::Restart { .. } | Advice::Delete(_) => continue,
+                Advice::Restart { .. } | Advice::Delete(_) | Advice::NameCluster { .. } => continue,
             }
             has_command = true;
         }

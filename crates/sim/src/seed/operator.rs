@@ -239,6 +239,7 @@ impl<'a> Operator<'a> {
                 }
             }
             Advice::AddMachine => self.world.inject(Fault::Join)?,
+            Advice::NameCluster { .. } => unreachable!("simulated founders begin as members"),
             Advice::Delete(leaves) => self.give_up(leaves)?,
             Advice::AcceptLoss { groups, machines, waivers } => {
                 self.world.begin_recovery_with(&groups, &machines, waivers);

@@ -54,7 +54,7 @@ fn machine(id: MachineId, presence: &Presence, census: &Census) -> Value {
         Presence::Up(status) if status.disk_full => "full",
         Presence::Up(_) if entry.draining => "draining",
         Presence::Up(_) => "up",
-        Presence::Waiting => "empty",
+        Presence::Waiting | Presence::Drafted => "empty",
         Presence::Returning | Presence::Displaced(_) | Presence::StandsAside | Presence::Down => "down",
     };
     let figures = presence.status().map(|status| {
