@@ -34,11 +34,21 @@ A link that brings nothing at all for over two seconds is still taken for broken
 
 An independent reader found no way for a smaller page to skip or repeat a row, or to make no progress: the machine sets the cursor, and takes a row before it looks at the size. That was by reading.
 
+## The first page
+
+A client learns a link's speed only from a slow response, and its first page from each machine was of full size. If that outlasted the timeout, the scan was refused although its range served, which is against B7.
+A command begins afresh each time. Through a proxy and a link of 320 kbit/s, `rightlink scan` of 399 records of 1 KB printed no row and exited with 3, however often it was run.
+
+The first page from each machine is now of 16 KiB, and the rule that was there doubles it or fits it to the link. The same command prints all 399 records in 10.5 s.
+`a_new_clients_first_page_crosses_a_slow_link`, in `client/tests/slow_link.rs`, was expected to fail, and passes. Two other tests there have [a new beginning](replaced-tests.md#two-tests-of-a-slow-link-bug-69).
+
+The cost is that a client, a proxy or a gateway takes four smaller pages from each machine before its first full one. The protocol has always allowed short pages.
+A link that slows down suddenly can still cost one refusal, after which the scan can go on from its cursor. A link below about 26 kbit/s needs a longer timeout than the default.
+
 ## What is left
 
-A client learns a link's speed only from a slow response, so its first page from each machine is of full size. If that outlasts the timeout, the scan is refused although its range serves, which is against B7.
-`known_69_a_new_clients_first_page_crosses_a_slow_link`, in `client/tests/slow_link.rs`, is expected to fail.
+The pages of a gRPC stream are fitted to the gateway's links to other machines, and not to its caller's link. At 320 kbit/s, with its default timeout, the Python client was refused during a scan of the same 399 records.
+`test_known_69_a_scan_crosses_a_slow_link`, in `clients/python/tests/test_slow_link.py`, shows that and is expected to fail.
 
-A command begins afresh each time. Through a proxy and a link of 320 kbit/s, `rightlink scan` of 399 records of 1 KB printed no row and exited with 3, twice in a row. With `--timeout 15s` it printed them all in 10 s, and with `--limit 20` it took half a second.
-
-Beginning with a small page, and doubling it, would cost each client's first long scan a few round trips to every machine. We have not tried that.
+We tried to begin every stream with a page of 16 KiB, and to double it, so that a stream which is reopened after its deadline would get further. The scan was refused all the same.
+The likely reason is that the gateway reads ahead as far as flow control allows, so a new stream waits behind the large pages that the old one has left in the connection. A fix would let the caller name the size of its pages, and limit what is read ahead.

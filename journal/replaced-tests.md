@@ -747,3 +747,8 @@ where once was enough. Its second half, on gRPC, is unchanged. The script `65-un
 Without the budgets, the new test found that the node had grown by 474 MiB.
 
 `65-half-sent-requests-pass-the-bound.py` likewise demands more: no connection may be closed. `65-floods-and-pauses-pass-the-bound.py` must now pass, so it waits longer for its cluster to be founded, and its 50 s begin after that. All three lost their controls.
+
+## Two tests of a slow link (bug 69)
+
+`a_page_that_takes_seconds_is_asked_for_once_and_so_is_what_waits_behind_it` and `pages_shrink_to_fit_the_link_and_grow_again` need a page of full size to meet a slow link. They took a new client's first page for that,
+and the second demanded that it is refused, which was the bug. Both now begin with five pages over a quick link, and check that the client has come to ask for full ones. No assertion changed.

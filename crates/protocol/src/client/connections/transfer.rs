@@ -13,15 +13,22 @@ use crate::Time;
 /// Over a slow link, a page should take about this long.
 const PAGE_TIME: Duration = Duration::from_millis(500);
 const MIN_PAGE_BYTES: u32 = 4096;
+/// Nothing is known of a new link, and a command that fails on its first page is a new client again when it is repeated.
+const FIRST_PAGE_BYTES: u32 = 16 * 1024;
 
 /// The state of one machine's link.
-#[derive(Default)]
 pub struct Transfer {
     /// When the response that is incomplete was first seen, and how many bytes have come since.
     arriving: Option<(Time, usize)>,
     /// When bytes last came of a response that had been arriving for long, or the machine reported the like of a request.
     pub slow_at: Option<Time>,
     page_bytes: Option<u32>,
+}
+
+impl Default for Transfer {
+    fn default() -> Transfer {
+        Transfer { arriving: None, slow_at: None, page_bytes: Some(FIRST_PAGE_BYTES) }
+    }
 }
 
 impl Transfer {

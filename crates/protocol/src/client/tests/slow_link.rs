@@ -9,9 +9,19 @@ fn scan() -> Op {
     Op::Scan(Scan::of(&Fences::all()))
 }
 
+/// Returns a client whose link has been quick, so that it asks for full pages.
+fn used_to_full_pages() -> World {
+    let mut world = World::warm(3);
+    world.link_bytes = Some(1 << 20);
+    assert!((0..5).all(|_| world.run(scan()).is_ok()));
+    assert_eq!(world.sent.last().unwrap().request.op, scan());
+    world.sent.clear();
+    world
+}
+
 #[test]
 fn a_page_that_takes_seconds_is_asked_for_once_and_so_is_what_waits_behind_it() {
-    let mut world = World::warm(3);
+    let mut world = used_to_full_pages();
     world.link_bytes = Some(600);
     let (page, write, dials) = (world.submit(scan()), world.submit(put("a")), world.dials);
     let ended = world.finish(page);
@@ -22,7 +32,7 @@ fn a_page_that_takes_seconds_is_asked_for_once_and_so_is_what_waits_behind_it() 
 
 #[test]
 fn pages_shrink_to_fit_the_link_and_grow_again() {
-    let mut world = World::warm(3);
+    let mut world = used_to_full_pages();
     world.link_bytes = Some(400);
     assert!(world.run(scan()).is_refused(), "a full page outlasts the timeout");
     assert!(world.run(scan()).is_ok());
@@ -33,10 +43,9 @@ fn pages_shrink_to_fit_the_link_and_grow_again() {
     assert_eq!(world.sent.last().unwrap().request.op, scan());
 }
 
-/// Expected to fail (bug 69). The link carries 320 kbit/s, so a full page takes over 6 s and a row takes 25 ms.
+/// The link carries 320 kbit/s, so a full page takes over 6 s and a row takes 25 ms.
 #[test]
-#[should_panic(expected = "the first page is refused")]
-fn known_69_a_new_clients_first_page_crosses_a_slow_link() {
+fn a_new_clients_first_page_crosses_a_slow_link() {
     let mut world = World::warm(3);
     world.link_bytes = Some(400);
     assert!(world.run(scan()).is_ok(), "the first page is refused");
