@@ -57,4 +57,6 @@ An operation that has not been answered `UNAVAILABLE` is set aside only when it 
 and behind those that are queued. With a shorter timeout it is refused as an overload, unsent, which is against B7. `known_56_a_healthy_range_is_served_while_puts_for_a_dead_one_are_new`, in the client crate, shows that with four places,
 eight puts in doubt and a timeout of half a second. It is expected to fail.
 
-Setting operations aside sooner would lift the limit in every failover, and send the new leader all that had queued up. Places for each range would need routes, which a client behind a proxy does not have. We have tried neither.
+We tried setting an operation aside at its first failure other than `OVERLOADED`. The lookup of `known_56_*` was then served, but the limit was gone in every failover: `puts_that_wait_for_a_dead_range_give_up_their_places_and_go_on`
+found all 3,000 of its puts set aside while it might still have been only an election. A new leader would be sent all that had queued up, so we left the rule as it is. Nor would it help while requests go unanswered, as they do at a frozen machine.
+Places for each range would need routes, which a client behind a proxy does not have. We have not tried that.

@@ -37,7 +37,7 @@ An independent reader found no way for a smaller page to skip or repeat a row, o
 ## The first page
 
 A client learns a link's speed only from a slow response, and its first page from each machine was of full size. If that outlasted the timeout, the scan was refused although its range served, which is against B7.
-A command begins afresh each time. Through a proxy and a link of 320 kbit/s, `rightlink scan` of 399 records of 1 KB printed no row and exited with 3, however often it was run.
+A command begins afresh each time. Through a proxy and a link of 320 kbit/s, `rightlink scan` of 399 records of 1 KB printed no row and exited with 3, in each of three runs.
 
 The first page from each machine is now of 16 KiB, and the rule that was there doubles it or fits it to the link. The same command prints all 399 records in 10.5 s.
 `a_new_clients_first_page_crosses_a_slow_link`, in `client/tests/slow_link.rs`, was expected to fail, and passes. Two other tests there have [a new beginning](replaced-tests.md#two-tests-of-a-slow-link-bug-69).
