@@ -18,19 +18,24 @@ Zones that are down give up their part at once if they have, together, no more m
 After the loss of a larger zone, real room decides:
 
 - **A repair is as it was,** and keeps each machine within its limit on seats, so that the third copy is made on many machines at once.
-- **Afterwards the planner spreads the groups,** beyond that limit if need be, and one seat at a time. It does so only to a machine whose disk and memory have room for two and a half times the largest group: one replica, and the margin that any machine keeps.
+- **Afterwards the planner spreads the groups,** beyond that limit if need be, and one seat at a time. No machine is taken beyond half of the groups in this way, and one that is alone in its zone is not taken beyond its limit ([bug 100](bug-100-one-machine-takes-all.md)).
+  Such seats go only to a machine whose disk and memory have room for two and a half times the largest group: one replica, and the margin that any machine keeps.
   Groups now report their sizes by gossip, since a machine's own replicas may be much smaller (`machine/surplus.rs`). The disk's reserve does not count as room.
 - **A machine that is beyond its limit and runs short of room gives those seats up,** one at a time. Otherwise it would fill and be replaced in every group, or stop the puts of them all at its limit on leaves.
 
 ## What is promised
 
 D43 says that with three zones or more, of any sizes, no zone holds a majority. The operator's guide adds that with exactly three, each holds a whole copy, however few machines it has. D40 says that a dead machine is replaced.
-Nothing promises that a machine has no more than its share, and the planner cannot tell a misspelt zone from a small one. So a lone machine in the third zone must have a seat in every group if it has the room.
-`a_lone_machine_does_not_inherit_a_lost_zone` demanded the opposite whatever its room, and was [replaced](replaced-tests.md#a-lone-machine-and-a-lost-zone-bug-70).
+The planner also has a rule that one stray machine is not given everything, and it cannot tell a misspelt zone from a small one.
 
-## What cannot be fixed
+## What is still open
 
-If the third zone has no room for a group, three copies in three zones do not exist. The group can have two copies, which breaks D40 and stops at the loss of either zone, or three in two zones, which breaks D43 and stops at the loss of only one. We choose the second.
+**The third zone has one machine.** When a repair leaves zones of 4, 4 and 1 machines, D43 holds only if the lone machine has a seat in every group, which is just what that rule forbids. No placement satisfies both.
+We tried D43 first, and that was [bug 100](bug-100-one-machine-takes-all.md). Now the limit wins, so **D43 is broken in this case:** the machine has 13 seats of 26, and the other 13 groups stop if the zone with two of their members is lost.
+With zones of 2, 2 and 1, left by the loss of a zone of two, that is two groups of 14.
+The same goes for a zone in which only one machine has room. `status` names the zones at risk, and a second machine in the small zone ends it.
+
+**The third zone has no room.** If it has none for a group, three copies in three zones do not exist. The group can have two copies, which breaks D40 and stops at the loss of either zone, or three in two zones, which breaks D43 and stops at the loss of only one. We choose the second.
 "No room" includes the margin above, so a zone that could only just hold everything is not given the last groups. Until the planner has spread them, and for longer while a drain or another repair is under way, repaired groups also have two members in one zone.
 
 ## Earlier attempts
@@ -40,14 +45,15 @@ A second attempt asked for room for one and a half times all that the fullest ma
 
 ## Test
 
-Among the planner's tests are `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four`, which fails without the fix, and tests of giving and giving up seats one at a time. `sim/tests/small_zones.rs` runs whole machines. Its `known_70_*` has too little memory, and is expected to fail.
+Among the planner's tests are `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four`, which fails without the fix, and tests of giving and giving up seats one at a time. The tests named `known_70_*`, there and in `sim/tests/small_zones.rs`, demand D43 of a lone machine, and are expected to fail.
+So are the two scripts `tests/known-issues/70-lone-machine-*.py`, with real nodes. `a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_memory_and_disk` checks what a machine says of its room.
 
-In `tests/known-issues/fixed`, `70-repair-doubles-up-in-a-zone.py` is the case that showed the bug. `70-small-disk-in-a-small-zone.py` loses one of three zones of four real nodes, with 160 MB of records. A lone machine with a disk of 600 MiB took all 26 seats.
-One with 200 MiB stayed at 13 and kept 41% free, and every group had three copies.
+In `tests/known-issues/fixed`, `70-repair-doubles-up-in-a-zone.py` is the case that showed the bug. `70-small-disk-in-a-small-zone.py` loses one of three zones of four real nodes, with 160 MB of records.
+A lone machine with a disk of 200 MiB must not fill, and every group must have three copies. With two machines in the small zone, and room, no zone may hold a majority.
 
 ## Cost
 
-- The machines of a small zone may come to hold a copy of everything, and so take part in every write. That includes one whose zone is misspelt. Some groups are copied twice.
+- The machines of a small zone may come to hold a copy of everything between them, so that one of two takes part in half of all writes. Some groups are copied twice.
 - A disk that is within half of its largest replica of counting as full now takes no replica, even if its reserve is larger than that.
 - A group's report has two new fields, which are not stored, and a machine's entry in the roster has a new value, `NoSurplus`. Older directories can be read, but this build cannot run in one cluster with an earlier one.
 
@@ -56,6 +62,8 @@ One with 200 MiB stayed at 13 and kept 41% free, and every group had three copie
 An independent reader had the planner found 1,500 random clusters of four to six zones, and lose the smallest zone, at once or a machine at a time. No zone was left with a majority, and no machine had more than 2.2 times its former seats.
 
 ## A reading of the seats beyond the limit
+
+This was before the fix of [bug 100](bug-100-one-machine-takes-all.md), when a lone machine was given such seats too.
 
 **One fault, now fixed.** A machine gave up such seats only while no machine was being drained or repaired, and there was no outage. An outage, or the drain of one of its dead members, lasts for as long as a group has no majority.
 A lone machine that ran out of memory meanwhile would have stopped the puts of every other group, against B7. It now gives them up at any time but during a recovery, which adds one copy at a time to an outage's.

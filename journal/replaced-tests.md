@@ -613,6 +613,8 @@ The same reader accepted this on the same evidence, with one gap. The old script
 The simulator's `stop` uses that constant too. Nobody else has checked this change yet.
 ## A lone machine and a lost zone (bug 70)
 
+This replacement [has since been undone](#the-lone-machine-keeps-to-its-limit-again-bugs-70-and-100).
+
 `a_lone_machine_does_not_inherit_a_lost_zone` lost one of three zones of four machines, and demanded that the only machine of a fourth had 13 seats of 26. The other 13 groups then have two members in one zone although three are up, which
 [contradicts D43](bug-70-repair-doubles-up-in-a-zone.md#what-is-promised). What it guarded against was a machine that is given more than it can hold.
 `a_lone_machine_without_ample_room_does_not_inherit_a_lost_zone` has the same cluster, loss and assertion, for a machine that has said that it has no room to spare. With such room, `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four` demands D43 of that cluster.
@@ -752,3 +754,32 @@ Without the budgets, the new test found that the node had grown by 474 MiB.
 
 `a_page_that_takes_seconds_is_asked_for_once_and_so_is_what_waits_behind_it` and `pages_shrink_to_fit_the_link_and_grow_again` need a page of full size to meet a slow link. They took a new client's first page for that,
 and the second demanded that it is refused, which was the bug. Both now begin with five pages over a quick link, and check that the client has come to ask for full ones. No assertion changed.
+
+## The lone machine keeps to its limit again (bugs 70 and 100)
+
+`a_lone_machine_does_not_inherit_a_lost_zone` is restored word for word ([bug 100](bug-100-one-machine-takes-all.md)). The tests that demanded the opposite assert D43, so they keep their assertions and are now expected failures of bug 70:
+
+| Was | Is |
+|---|---|
+| Zones of 2, 4 or 10 machines beside a lone one, in `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four` | Three tests named `known_70_*_and_a_lone_machine`. The old test keeps its other sizes, and gains 4, 4, 4 and 2 |
+| `a_lone_machine_with_the_memory_for_it_holds_a_replica_of_every_group` | `known_70_no_zone_holds_a_majority_although_the_smallest_has_one_machine` |
+| `70-repair-doubles-up-in-a-zone.py`, which lost a zone of two from 2, 2, 2 and 1 | `70-lone-machine-after-a-zone-of-two.py`. The old script keeps its control, and has the six machines that first showed the bug |
+| The control of `70-small-disk-in-a-small-zone.py` | `70-lone-machine-in-the-third-zone.py`. The same case with two machines in the small zone must pass |
+
+Three tests of seats beyond the limit needed the planner to give a lone machine such seats. The test of giving them one at a time now has a zone of two, and the same numbers.
+The two tests of giving them up start from the roster that an earlier build left, with the machine in every group, and keep their assertions.
+
+A lone machine's room no longer decides how many seats it gets, so the simulator's test of memory and the script's small disk no longer check what it says of that.
+`a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_memory_and_disk` does, and fails if a machine always claims ample room. No second reader has checked these changes.
+
+## Three cases of an outside review whose setup is now refused
+
+These scripts are not part of the project, but show old bugs that must stay fixed. We changed only their setup, and they pass, as do their controls. No second reader has checked this.
+
+**`accept-loss-rewinds-roster.py`, `set` and `join`.** Its three founders named a fourth seed that had not started, and `init` now refuses that (bug 38). At first they now name only each other.
+All 40,000 records were then found, and every machine was listed. `rule11-roster-forgets-a-machine` covered a part of this.
+The new `a_recovery_from_an_old_roster_leaves_no_machine_out_of_later_changes`, in `sim/tests/old_rosters.rs`, has both cases, and demands that every machine has the later settings and lists every other. It fails if the recovery numbers editions again.
+
+**`large-replica-rebuild.py`.** With a cache of 64 MiB, its load of six million records is refused after 1.3 million, at the limit on leaves (bug 71). The cache is now 1,536 MiB.
+With two million leaves on each machine, the longest stall of a rebuild was 58 ms, where 250 are allowed, and there was no failure or election. No test of ours covered this.
+The new `a_leader_copies_no_leaves_to_send_a_snapshot` checks the cause, and fails if a snapshot begins by cloning the nodes. It does not measure stalls, so it would miss one that had another cause.

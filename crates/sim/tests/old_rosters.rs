@@ -133,3 +133,63 @@ fn a_machine_that_wakes_when_all_that_it_knew_have_left_learns_that_it_was_remov
     }
     Ok(())
 }
+
+/// The only survivor of the roster's group missed some editions, which a fourth machine has. If the recovery numbered
+/// editions and machines again, that machine would ignore later settings, or lose its number to a newcomer.
+#[test]
+fn a_recovery_from_an_old_roster_leaves_no_machine_out_of_later_changes() -> Result<(), Violation> {
+    let join = |world: &mut World| {
+        world.inject(Fault::Join)?;
+        assert!(world.run_until(20 * SECOND, |world| !world.is_joining())?);
+        world.run_for(2 * SECOND)
+    };
+    for joins_meanwhile in [false, true] {
+        let mut world = cluster(0, 3)?;
+        let [first, second, survivor, fourth] = [1, 2, 3, 4].map(MachineId);
+        let retention = world.retention(100 * SECOND, "7");
+        order(&mut world, retention)?;
+        if !joins_meanwhile {
+            join(&mut world)?;
+        }
+        world.inject(Fault::Crash(survivor, Crash::Kill))?;
+        if joins_meanwhile {
+            join(&mut world)?;
+        }
+        world.run_for(8 * SECOND)?;
+        for minutes in 6..11 {
+            order(&mut world, AdminRequest::Set(Setting::RepairAfter(minutes * 60 * SECOND)))?;
+        }
+        world.run_for(SECOND)?;
+        for machine in [first, second] {
+            world.inject(Fault::Crash(machine, Crash::Kill))?;
+            world.inject(Fault::Injure(machine, Injury::Wipe))?;
+        }
+        for machine in [first, second, survivor] {
+            world.inject(Fault::Restart(machine))?;
+        }
+        world.run_for(4 * SECOND)?;
+        let groups = world.roster().groups.keys().copied();
+        let lost: Vec<_> = groups.filter(|&group| world.leader_of(group).is_none()).collect();
+        assert!(lost.contains(&world.roster().home()));
+        assert_eq!(world.accept_loss(&lost, &[survivor, fourth])?, Ok(()));
+
+        order(&mut world, AdminRequest::Set(Setting::Retention(None)))?;
+        order(&mut world, AdminRequest::Set(Setting::RepairAfter(77 * SECOND)))?;
+        for machines in 4..=6 {
+            if machines > 4 {
+                join(&mut world)?;
+            }
+            world.run_for(2 * SECOND)?;
+            assert_eq!(world.machines().len(), machines);
+            for id in world.machines() {
+                let roster = world.machine(id).expect("it is running").roster();
+                assert!(
+                    roster.settings.retention.is_none() && roster.settings.repair_after == 77 * SECOND,
+                    "{id}"
+                );
+                assert!(roster.machines.keys().copied().eq(world.machines()), "{id}");
+            }
+        }
+    }
+    Ok(())
+}

@@ -1,4 +1,4 @@
-//! A lone machine takes over from a lost zone as far as its memory allows (bug 70).
+//! A lone machine takes over from a lost zone only as far as its limit on seats and its memory allow (bug 70).
 
 use std::time::Duration;
 
@@ -44,13 +44,15 @@ fn lose_a_zone(limits: Limits) -> Result<(usize, u64), Violation> {
     Ok((doubled_up.count(), needs.max().unwrap_or(0)))
 }
 
+/// Expected to fail (bug 70). The machine has the memory for a copy of everything, but is not given one (bug 100).
 #[test]
-fn a_lone_machine_with_the_memory_for_it_holds_a_replica_of_every_group() -> Result<(), Violation> {
-    assert_eq!(lose_a_zone(Limits::default())?.0, 0);
-    Ok(())
+#[should_panic(expected = "groups have a majority in one zone")]
+fn known_70_no_zone_holds_a_majority_although_the_smallest_has_one_machine() {
+    let (doubled_up, _) = lose_a_zone(Limits::default()).unwrap();
+    assert!(doubled_up == 0, "{doubled_up} groups have a majority in one zone");
 }
 
-/// Expected to fail (bug 70). A copy of everything would take the machine past its limit on leaves. The groups
+/// Expected to fail (bug 70). Even its share of the seats would take the machine past its limit on leaves. The groups
 /// must still be repaired and come to rest, or else the test fails with another message.
 #[test]
 #[should_panic(expected = "groups have a majority in one zone")]

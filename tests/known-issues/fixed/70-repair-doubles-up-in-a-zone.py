@@ -1,11 +1,12 @@
-"""Seven machines are in four zones, of 2, 2, 2 and 1. A zone of two dies and is repaired. Three zones are
+"""Six machines are in four zones, of 2, 2, 1 and 1. A lone machine dies and is repaired. Three zones are
 left, all with room, so none may hold two members of a group.
 
-In the control, the lone machine dies instead.
+With `seven`, the zones have 2, 2, 2 and 1. With `two` as well, a zone of two dies instead, which
+is still open: see ../70-lone-machine-after-a-zone-of-two.py.
 """
 
 # passes
-# passes: control
+# passes: seven
 
 import glob
 import json
@@ -18,8 +19,8 @@ import time
 
 from verdict import give_up, judge
 
-BIN, BASE, ZONES = os.environ["RIGHTLINK"], 17780, "abcabdd"
-VICTIMS = [2] if sys.argv[1:] == ["control"] else [5, 6]
+BIN, BASE, ZONES = os.environ["RIGHTLINK"], 17780, "abcabdd" if "seven" in sys.argv else "abcabd"
+VICTIMS = [5, 6] if "two" in sys.argv else [2] if "seven" in sys.argv else [5]
 folder, nodes = tempfile.mkdtemp(), {}
 at = lambda i: f"127.0.0.1:{BASE + i}"
 zone = {at(i): name for i, name in enumerate(ZONES)}

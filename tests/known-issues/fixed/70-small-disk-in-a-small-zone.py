@@ -1,11 +1,12 @@
 """Three zones have four machines each, and a fourth has one, whose disk cannot hold a copy of everything.
 A zone of four dies. Every group must be repaired, the small disk must never fill, and the seats must come to rest.
 
-In the control, the lone machine's disk has room, and no zone may then hold a majority of any group.
+With `large`, that disk has room, and no zone may then hold a majority of any group. That holds only with `pair`,
+which gives the fourth zone a second machine. See ../70-lone-machine-in-the-third-zone.py for the case without it.
 """
 
 # passes
-# passes: control
+# passes: large pair
 
 import json
 import os
@@ -18,8 +19,8 @@ import time
 from rawclient import BIN, Conn, put
 from verdict import give_up, judge
 
-BASE, ZONES, LONE, VICTIMS = 17800, "aaaabbbbccccd", 12, range(8, 12)
-IS_LARGE = "control" in sys.argv
+BASE, ZONES, LONE, VICTIMS = 17800, "aaaabbbbccccd" + "d" * ("pair" in sys.argv), 12, range(8, 12)
+IS_LARGE = "large" in sys.argv
 folder, nodes = tempfile.mkdtemp(), {}
 small_disk = f"{folder}/{LONE}"
 at = lambda i: f"127.0.0.1:{BASE + i}"
@@ -71,7 +72,7 @@ try:
     least = min(least, least_free_share_during(5))
     after = seats()
     doubled = sum(2 * max(map([zone[m] for m in members].count, ZONES)) > len(members) for members in after)
-    print(f"the lone machine has {sum(at(LONE) in members for members in after)} seats, and kept {least:.0%} free")
+    print(f"the watched machine has {sum(at(LONE) in members for members in after)} seats, and kept {least:.0%} free")
     is_unrepaired = any(at(victim) in members for members in after for victim in VICTIMS)
     judge(
         is_unrepaired or least < 1 / 8 or before != after or (IS_LARGE and doubled),

@@ -1,7 +1,7 @@
 //! Whether a machine has the room for seats beyond its share.
 //!
-//! The last machines of a zone may be asked to hold a replica of every group. Their own replicas need not show how large
-//! those are, so they go by the largest group that gossip has told them of.
+//! The last machines of a zone may be asked to hold a replica of every group between them. Their own replicas need not
+//! show how large those are, so they go by the largest group that gossip has told them of.
 
 use rightlink_tree::GroupId;
 

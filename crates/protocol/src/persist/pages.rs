@@ -38,6 +38,11 @@ impl Page {
     pub fn id(&self) -> PageId {
         self.0.id
     }
+
+    #[cfg(test)]
+    pub fn is_shared(&self) -> bool {
+        Arc::strong_count(&self.0) > 1
+    }
 }
 
 impl Drop for Claim {

@@ -146,6 +146,12 @@ impl Leaf {
         self.size
     }
 
+    /// Whether something else holds one of its pages, as a clone of the leaf does.
+    #[cfg(test)]
+    pub fn shares_a_page(&self) -> bool {
+        self.layers.iter().any(|layer| layer.page.is_shared())
+    }
+
     pub fn image(&self) -> Option<&Arc<Records>> {
         self.image.as_ref()
     }

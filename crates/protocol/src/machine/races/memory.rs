@@ -340,6 +340,62 @@ fn a_leader_keeps_at_most_an_eighth_of_its_memory_for_a_member_that_takes_a_snap
     assert!((16 * MIB..BOUND_BYTES / 8).contains(&kept), "it keeps {kept} bytes");
 }
 
+/// Makes over a thousand small leaves, and waits until they are saved.
+fn make_many_leaves(trio: &mut Trio, leader: MachineId) {
+    let put =
+        |n| Op::Write { id: None, write: Write::Put { key: format!("{n:08}").into(), value: "v".into() } };
+    for first in (0..6000).step_by(20) {
+        let requests: Vec<_> = (first..first + 20).map(|n| trio.submit(leader, put(n))).collect();
+        requests.into_iter().for_each(|request| assert_eq!(trio.wait(request), Outcome::Written));
+    }
+    trio.run_ms(11_000);
+}
+
+/// Copying them all would stop the machine's only thread for a time that grows with their number.
+#[test]
+fn a_leader_copies_no_leaves_to_send_a_snapshot() {
+    let mut trio = Trio::new();
+    let [leader, behind, _] = trio.roles();
+    trio.machine_mut(leader).env.limits.tail_bytes = 0;
+    trio.suspend(behind);
+    make_many_leaves(&mut trio, leader);
+    let shared = |trio: &Trio| {
+        let nodes = &trio.machine(leader).replicas.get(GROUP).unwrap().core().state.nodes;
+        assert!(nodes.leaf_count() > 1000);
+        nodes.iter().filter_map(Node::leaf).filter(|leaf| leaf.shares_a_page()).count()
+    };
+    let before = shared(&trio);
+    assert!(before < 100, "{before} leaves share pages already");
+
+    trio.resume(behind);
+    trio.run_until(|trio| {
+        // A few may be held by reads.
+        assert!(shared(trio) < before + 200, "{} leaves were copied", shared(trio) - before);
+        trio.last_logged(behind) == trio.last_logged(leader)
+    });
+    assert!(trio.sent(|packet| matches!(packet.replica(), Some(ReplicaMessage::Snapshot(_)))).is_some());
+}
+
+#[test]
+fn a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_memory_and_disk() {
+    let mut trio = Trio::new();
+    let [leader, small, _] = trio.roles();
+    make_many_leaves(&mut trio, leader);
+    let nodes = &trio.machine(small).replicas.get(GROUP).unwrap().core().state.nodes;
+    let (in_memory, on_disk) = (nodes.metadata_bytes(), nodes.total().bytes);
+    // Each case is the room that is left in memory and on disk, in replicas of that group.
+    for (memory, disk, room) in [(2, 4, Room::NoSurplus), (4, 4, Room::Enough), (4, 2, Room::NoSurplus)] {
+        let machine = trio.machine_mut(small);
+        machine.env.limits.metadata_bytes = 0;
+        let least = machine.status().metadata;
+        machine.env.limits.metadata_bytes =
+            least.bytes as usize + memory * in_memory - least.limit_bytes as usize;
+        machine.note_headroom(Some((disk * on_disk) as u64));
+        trio.run_ms(3000);
+        assert_eq!(trio.machine(leader).roster().machines[&small].room, room, "{memory}, {disk}");
+    }
+}
+
 #[test]
 fn a_group_stops_growing_while_any_member_has_no_memory_for_more_leaves() {
     let mut trio = Trio::new();

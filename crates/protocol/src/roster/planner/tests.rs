@@ -149,7 +149,17 @@ fn history_of(roster: Roster) -> History {
     History { roster, rng: Rng::with_seed(0), zones: Vec::new() }
 }
 
+#[test]
+fn a_lone_machine_does_not_inherit_a_lost_zone() {
+    let mut history = history_of(cluster(&[("a", 4), ("b", 4), ("c", 4), ("misspelt", 1)]));
+    history.lose(&[9, 10, 11, 12].map(MachineId));
+    history.roster.finish_moves();
+    let seats = seats_by_machine(&history.roster);
+    assert_eq!((seats[&MachineId(9)], seats[&MachineId(13)]), (0, 13), "{seats:?}");
+}
+
 const LONE: MachineId = MachineId(13);
+const PAIR: [MachineId; 2] = [MachineId(31), MachineId(32)];
 
 impl History {
     fn describe(&mut self, machine: MachineId, room: Room) {
@@ -183,6 +193,19 @@ fn lone_survivor(room: Room) -> History {
     history
 }
 
+/// Returns that cluster as an earlier build left it, with the lone machine in every group.
+fn lone_heir() -> History {
+    let mut history = lone_survivor(Room::Enough);
+    let Roster { groups, machines, .. } = &mut history.roster;
+    for entry in groups.values_mut().filter(|entry| !entry.members.contains(&LONE)) {
+        let zones: Vec<_> = entry.members.iter().map(|id| &machines[id].zone).collect();
+        let doubled = (1..zones.len()).find(|&index| zones[..index].contains(&zones[index])).unwrap();
+        entry.members[doubled] = LONE;
+    }
+    assert_spread(&history.roster, "as an earlier build left it");
+    history
+}
+
 fn assert_spread(roster: &Roster, story: &str) {
     for (group, entry) in &roster.groups {
         let zones: Vec<_> = entry.members.iter().map(|id| &roster.machines[id].zone).collect();
@@ -199,17 +222,60 @@ fn a_lone_machine_without_ample_room_does_not_inherit_a_lost_zone() {
     assert_eq!((seats[&MachineId(9)], seats[&LONE]), (0, 13), "{seats:?}");
 }
 
+fn assert_spread_without_any_zone(sizes: [usize; 4]) {
+    let zones: Vec<_> = ["a", "b", "c", "d"].into_iter().zip(sizes).collect();
+    for &(lost, _) in &zones {
+        let mut history = history_of(cluster(&zones));
+        history.lose_zone(lost);
+        assert_spread(&history.roster, &format!("zones {sizes:?} without {lost}"));
+    }
+}
+
 #[test]
 fn no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four() {
-    for sizes in [[2, 2, 2, 1], [4, 4, 4, 1], [10, 10, 10, 1], [10, 10, 3, 2], [30, 30, 30, 2], [7, 1, 1, 1]]
-    {
-        let zones: Vec<_> = ["a", "b", "c", "d"].into_iter().zip(sizes).collect();
-        for &(lost, _) in &zones {
-            let mut history = history_of(cluster(&zones));
-            history.lose_zone(lost);
-            assert_spread(&history.roster, &format!("zones {sizes:?} without {lost}"));
-        }
-    }
+    let sizes = [[4, 4, 4, 2], [10, 10, 3, 2], [30, 30, 30, 2], [7, 1, 1, 1]];
+    sizes.into_iter().for_each(assert_spread_without_any_zone);
+}
+
+/// Expected to fail (bug 70), like the next two. The lone machine would need a seat in every group.
+#[test]
+#[should_panic(expected = "without a: group")]
+fn known_70_no_zone_holds_a_majority_after_a_repair_among_zones_of_two_and_a_lone_machine() {
+    assert_spread_without_any_zone([2, 2, 2, 1]);
+}
+
+#[test]
+#[should_panic(expected = "without a: group")]
+fn known_70_no_zone_holds_a_majority_after_a_repair_among_zones_of_four_and_a_lone_machine() {
+    assert_spread_without_any_zone([4, 4, 4, 1]);
+}
+
+#[test]
+#[should_panic(expected = "without a: group")]
+fn known_70_no_zone_holds_a_majority_after_a_repair_among_zones_of_ten_and_a_lone_machine() {
+    assert_spread_without_any_zone([10, 10, 10, 1]);
+}
+
+/// Half of the groups would not restore the spread, so it keeps to one and a half times the mean.
+#[test]
+fn a_lone_machine_in_a_large_cluster_is_given_no_seat_beyond_its_limit() {
+    let mut history = history_of(cluster(&[("a", 30), ("b", 30), ("c", 30), ("misspelt", 1)]));
+    history.lose_zone("c");
+    assert_eq!(seats_by_machine(&history.roster)[&MachineId(91)], 13);
+}
+
+/// Returns three zones of ten machines and one of two, with so much room, after the repair of one of the three.
+fn surviving_pair(rooms: [Room; 2]) -> History {
+    let mut history = history_of(cluster(&[("a", 10), ("b", 10), ("c", 10), ("d", 2)]));
+    PAIR.into_iter().zip(rooms).for_each(|(machine, room)| history.describe(machine, room));
+    history.lose_zone("c");
+    history
+}
+
+#[test]
+fn a_machine_whose_only_neighbour_is_full_is_given_no_more_than_half_of_the_groups() {
+    let roster = surviving_pair([Room::Enough, Room::LittleDisk]).roster;
+    assert_eq!(seats_by_machine(&roster)[&PAIR[0]], roster.tree_groups().count() / 2);
 }
 
 /// Its zone is up, and it is the only machine there that could take the dead one's seats.
@@ -224,17 +290,18 @@ fn a_machine_with_ample_room_makes_up_for_a_full_one_in_its_zone() {
 
 #[test]
 fn seats_beyond_the_limit_are_given_one_at_a_time() {
-    let mut history = lone_survivor(Room::NoSurplus);
-    history.describe(LONE, Room::Enough);
-    history.describe(LONE, Room::NoSurplus);
+    let mut history = surviving_pair([Room::NoSurplus; 2]);
+    assert_eq!(seats_by_machine(&history.roster)[&PAIR[0]], 13);
+    history.describe(PAIR[0], Room::Enough);
+    history.describe(PAIR[0], Room::NoSurplus);
     history.roster.finish_moves();
-    assert_eq!(seats_by_machine(&history.roster)[&LONE], 14);
+    assert_eq!(seats_by_machine(&history.roster)[&PAIR[0]], 14);
 }
 
 #[test]
 fn seats_beyond_the_limit_are_given_up_one_at_a_time_while_room_is_short() {
     for room in [Room::LittleDisk, Room::LittleMemory { percent_used: 95 }] {
-        let mut history = lone_survivor(Room::Enough);
+        let mut history = lone_heir();
         let mut seats_after = |rooms: &[Room]| {
             rooms.iter().for_each(|&room| history.describe(LONE, room));
             history.roster.finish_moves();
@@ -243,6 +310,7 @@ fn seats_beyond_the_limit_are_given_up_one_at_a_time_while_room_is_short() {
         assert_eq!(seats_after(&[Room::NoSurplus]), 26);
         assert_eq!(seats_after(&[room, Room::NoSurplus]), 25);
         assert_eq!(seats_after(&[room]), 13);
+        assert_eq!(seats_after(&[Room::Enough]), 13);
     }
 }
 
@@ -250,7 +318,7 @@ fn seats_beyond_the_limit_are_given_up_one_at_a_time_while_room_is_short() {
 #[test]
 fn seats_beyond_the_limit_are_given_up_while_a_group_has_no_majority() {
     for is_draining in [false, true] {
-        let mut history = lone_survivor(Room::Enough);
+        let mut history = lone_heir();
         let roster = &mut history.roster;
         let mut dead: Vec<_> =
             roster.members_of(FIRST_GROUP).iter().copied().filter(|&id| id != LONE).collect();
@@ -304,11 +372,12 @@ fn moves_end_although_they_change_what_room_the_machines_have() {
 
 #[test]
 fn a_lone_machine_returns_to_its_share_with_the_lost_zone() {
-    let mut history = lone_survivor(Room::Enough);
-    history.roster.apply_all((9..=12).map(|id| Change::Present(MachineId(id), Start(id.into()))));
-    history.roster.finish_moves();
-    check(&history.roster, "after the return");
-    assert!(seats_by_machine(&history.roster)[&LONE] <= 7);
+    for mut history in [lone_survivor(Room::Enough), lone_heir()] {
+        history.roster.apply_all((9..=12).map(|id| Change::Present(MachineId(id), Start(id.into()))));
+        history.roster.finish_moves();
+        check(&history.roster, "after the return");
+        assert!(seats_by_machine(&history.roster)[&LONE] <= 7);
+    }
 }
 
 #[test]
