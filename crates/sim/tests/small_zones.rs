@@ -44,6 +44,30 @@ fn lose_a_zone(limits: Limits) -> Result<(usize, u64), Violation> {
     Ok((doubled_up.count(), needs.max().unwrap_or(0)))
 }
 
+/// Bug 100. Only what the machine says of its room keeps the planner from giving it every group.
+#[test]
+fn a_lone_machine_is_not_given_every_group_after_the_loss_of_a_zone() -> Result<(), Violation> {
+    let settings = Settings { repair_after: SECOND, ..Settings::default() };
+    let mut world = World::new(Setup { machines: 7, zones: 4, settings, ..Setup::default() });
+    world.await_groups()?;
+    world.run_for(10 * SECOND)?;
+    let in_zone = |zone: &str| -> Vec<_> {
+        world.roster().machines.iter().filter(|(_, entry)| entry.zone == zone).map(|(&id, _)| id).collect()
+    };
+    let (dead, zones) = (in_zone("z1"), ["z0", "z2", "z3"].map(in_zone));
+    let lone = zones.iter().find(|zone| zone.len() == 1).expect("one zone has one machine")[0];
+    dead.iter().try_for_each(|&id| world.inject(Fault::Crash(id, Crash::Kill)))?;
+    world.run_for(30 * SECOND)?;
+    let roster = world.roster().clone();
+    assert!(roster.groups.values().all(|entry| entry.holders().all(|id| !dead.contains(&id))));
+    let groups = || roster.groups.iter().filter(|&(&group, _)| !is_roster_group(group));
+    let seats = groups().filter(|(_, entry)| entry.members.contains(&lone)).count();
+    assert_eq!((seats, groups().count()), (12, 14));
+    world.run_for(10 * SECOND)?;
+    assert_eq!(world.roster().edition, roster.edition, "the roster is still changing");
+    Ok(())
+}
+
 /// Expected to fail (bug 70). The machine has the memory for a copy of everything, but is not given one (bug 100).
 #[test]
 #[should_panic(expected = "groups have a majority in one zone")]

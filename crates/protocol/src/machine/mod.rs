@@ -17,7 +17,7 @@ mod recovery;
 mod replicas;
 mod rivals;
 mod roll_call;
-mod surplus;
+pub(crate) mod surplus;
 #[cfg(test)]
 mod tests;
 mod upkeep;

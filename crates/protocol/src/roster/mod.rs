@@ -159,7 +159,8 @@ pub enum Room {
     LittleMemory {
         percent_used: u32,
     },
-    /// It could hold another replica like its own, but has too little room to be given any beyond its share.
+    /// It could hold another replica like its own, but is to be given none beyond its share. It has too little room
+    /// for that, or might end with a seat in every group.
     NoSurplus,
 }
 

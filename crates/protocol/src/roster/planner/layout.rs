@@ -22,8 +22,8 @@ pub struct Layout<'a> {
     machines: BTreeMap<MachineId, Machine>,
     /// The most seats that one machine of each zone should have.
     limits: Vec<usize>,
-    /// The most that it may be given to keep another zone from holding a majority, if it has ample room.
-    ceilings: Vec<usize>,
+    /// Enough zones are up that none need hold a majority of a group.
+    can_spread: bool,
     /// The members of each group that a planned move changes.
     changed: BTreeMap<GroupId, Vec<MachineId>>,
     moving: BTreeSet<GroupId>,
@@ -74,11 +74,11 @@ impl<'a> Layout<'a> {
                 machine.arrivals += usize::from(entry.arriving().contains(member));
             }
         }
-        let groups = roster.tree_groups().count();
-        let (limits, ceilings) = (shares::seat_limits(&zones, groups), shares::seat_ceilings(&zones, groups));
+        let limits = shares::seat_limits(&zones, roster.tree_groups().count());
         let moving = roster.groups.iter().filter(|(_, entry)| entry.reseating.is_some());
         let moving = moving.map(|(&group, _)| group).collect();
-        Layout { roster, machines, limits, ceilings, changed: BTreeMap::new(), moving, moves: Vec::new() }
+        let can_spread = zones.iter().filter(|zone| zone.usable > 0).count() >= REPLICAS;
+        Layout { roster, machines, limits, can_spread, changed: BTreeMap::new(), moving, moves: Vec::new() }
     }
 
     pub fn into_moves(self) -> Vec<Move> {
@@ -110,8 +110,8 @@ impl<'a> Layout<'a> {
     /// Whether an improvement may give `machine` a seat beyond its limit. It is given one such
     /// seat at a time, so that it can say after each whether it has room for more.
     pub fn may_exceed_limit(&self, machine: MachineId) -> bool {
-        let Machine { zone, room, arrivals, .. } = self.machines[&machine];
-        self.seats(machine) < self.ceilings[zone] && room == Room::Enough && arrivals == 0
+        let Machine { room, arrivals, .. } = self.machines[&machine];
+        self.can_spread && room == Room::Enough && arrivals == 0
     }
 
     /// The machines that are beyond their limits and short of room, with their groups.

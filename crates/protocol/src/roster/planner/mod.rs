@@ -12,7 +12,7 @@
 //! 4. A machine that has seats beyond its limit, and has run short of room.
 //! 5. A move that spreads a group over more zones, or narrows a gap between two machines' seats. Each lowers one of two
 //!    sums without raising the first, so such moves come to an end. They go beyond a machine's limit only while it has
-//!    ample room, and then only up to a [ceiling](shares::seat_ceilings).
+//!    ample room.
 
 mod layout;
 mod shares;

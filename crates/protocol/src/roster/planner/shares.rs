@@ -8,7 +8,7 @@
 //! The exception is a loss that any other zone can make up for by at most doubling its part.
 //!
 //! These limits go by numbers alone. Where they would leave a zone with a majority, the planner goes beyond them on
-//! machines that say that they have the room, but never to more than half of the groups.
+//! machines that say that they have the room.
 
 use std::cmp::Reverse;
 
@@ -46,16 +46,6 @@ pub fn seat_limits(zones: &[Zone], groups: usize) -> Vec<usize> {
         limits[index] = limits[index].max(limit(seats, zone.usable));
     }
     limits
-}
-
-/// For each zone, how many seats one of its machines may be given even if that is beyond its limit.
-///
-/// That is half of the groups, so that two machines can hold a whole copy between them, and neither has all of the data.
-/// It is none where more seats could not leave every zone without a majority: if fewer than three zones are up, or the
-/// machine is alone in its own.
-pub fn seat_ceilings(zones: &[Zone], groups: usize) -> Vec<usize> {
-    let can_spread = zones.iter().filter(|zone| zone.usable > 0).count() >= REPLICAS;
-    zones.iter().map(|zone| if can_spread && zone.usable > 1 { groups.div_ceil(2) } else { 0 }).collect()
 }
 
 /// Whether the zones that are down have, together, no more machines than the smallest of those that are up.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 
+use crate::machine::surplus::risks_taking_every_group;
 use crate::roster::{Applicant, Change, Description, FIRST_GROUP, Room, Roster, Settings, is_roster_group};
 use crate::{ClusterId, MachineId, Start};
 
@@ -13,6 +14,8 @@ struct History {
     rng: Rng,
     /// The zones that new machines are drawn from. A zone that is listed more often grows larger.
     zones: Vec<String>,
+    /// The room on each machine's disk and in its memory. It is ample unless it is listed.
+    rooms: BTreeMap<MachineId, Room>,
 }
 
 impl History {
@@ -21,7 +24,8 @@ impl History {
         let zones: Vec<_> =
             (0..rng.usize(1..=5)).flat_map(|zone| vec![format!("z{zone}"); rng.usize(1..=4)]).collect();
         let applicants: Vec<_> = (0..machines).map(|_| applicant(&zones, &mut rng)).collect();
-        History { roster: Roster::found(ClusterId(1), Settings::default(), &applicants), rng, zones }
+        let roster = Roster::found(ClusterId(1), Settings::default(), &applicants);
+        History { roster, rng, zones, rooms: BTreeMap::new() }
     }
 
     fn any_machine(&mut self) -> MachineId {
@@ -146,12 +150,13 @@ fn cluster(zones: &[(&str, usize)]) -> Roster {
 }
 
 fn history_of(roster: Roster) -> History {
-    History { roster, rng: Rng::with_seed(0), zones: Vec::new() }
+    History { roster, rng: Rng::with_seed(0), zones: Vec::new(), rooms: BTreeMap::new() }
 }
 
 #[test]
 fn a_lone_machine_does_not_inherit_a_lost_zone() {
     let mut history = history_of(cluster(&[("a", 4), ("b", 4), ("c", 4), ("misspelt", 1)]));
+    history.report_rooms();
     history.lose(&[9, 10, 11, 12].map(MachineId));
     history.roster.finish_moves();
     let seats = seats_by_machine(&history.roster);
@@ -163,8 +168,31 @@ const PAIR: [MachineId; 2] = [MachineId(31), MachineId(32)];
 
 impl History {
     fn describe(&mut self, machine: MachineId, room: Room) {
-        let zone = self.roster.machines[&machine].zone.clone();
-        self.roster.apply(Change::Describe(machine, Description { zone, room }));
+        self.rooms.insert(machine, room);
+        self.roster.apply(self.report_of(machine));
+    }
+
+    /// What a real machine would say of itself.
+    fn report_of(&self, machine: MachineId) -> Change {
+        let room = match self.rooms.get(&machine).copied().unwrap_or(Room::Enough) {
+            Room::Enough if risks_taking_every_group(&self.roster, machine) => Room::NoSurplus,
+            room => room,
+        };
+        Change::Describe(machine, Description { zone: self.roster.machines[&machine].zone.clone(), room })
+    }
+
+    /// Has every machine that is up report its room. Returns how many entries that changed.
+    fn report_rooms(&mut self) -> usize {
+        let before = self.roster.machines.clone();
+        let up = before.iter().filter(|(_, entry)| !entry.missing);
+        let reports: Vec<_> = up.map(|(&id, _)| self.report_of(id)).collect();
+        self.roster.apply_all(reports);
+        self.roster.machines.iter().filter(|(id, entry)| before[id].room != entry.room).count()
+    }
+
+    /// Completes every move, with the machines' reports between one round of moves and the next.
+    fn come_to_rest(&mut self) {
+        assert!((0..1000).any(|_| self.report_rooms() == 0 && !self.end_current_moves()), "moves never end");
     }
 
     /// Returns whether any were under way.
@@ -179,9 +207,10 @@ impl History {
     }
 
     fn lose_zone(&mut self, zone: &str) {
+        self.report_rooms();
         let in_zone = self.roster.machines.iter().filter(|(_, entry)| entry.zone == zone);
         self.lose(&in_zone.map(|(&id, _)| id).collect::<Vec<_>>());
-        self.roster.finish_moves();
+        self.come_to_rest();
     }
 }
 
@@ -193,15 +222,11 @@ fn lone_survivor(room: Room) -> History {
     history
 }
 
-/// Returns that cluster as an earlier build left it, with the lone machine in every group.
+/// Returns that cluster as an earlier build left it. Its lone machine claimed ample room, and is in every group.
 fn lone_heir() -> History {
-    let mut history = lone_survivor(Room::Enough);
-    let Roster { groups, machines, .. } = &mut history.roster;
-    for entry in groups.values_mut().filter(|entry| !entry.members.contains(&LONE)) {
-        let zones: Vec<_> = entry.members.iter().map(|id| &machines[id].zone).collect();
-        let doubled = (1..zones.len()).find(|&index| zones[..index].contains(&zones[index])).unwrap();
-        entry.members[doubled] = LONE;
-    }
+    let mut history = history_of(cluster(&[("a", 4), ("b", 4), ("c", 4), ("misspelt", 1)]));
+    history.lose(&[9, 10, 11, 12].map(MachineId));
+    history.roster.finish_moves();
     assert_spread(&history.roster, "as an earlier build left it");
     history
 }
@@ -264,6 +289,54 @@ fn a_lone_machine_in_a_large_cluster_is_given_no_seat_beyond_its_limit() {
     assert_eq!(seats_by_machine(&history.roster)[&MachineId(91)], 13);
 }
 
+#[test]
+fn a_machine_that_names_no_zone_or_has_outlived_its_own_does_not_inherit_a_lost_zone() {
+    for (zone, machines) in [("", 1), ("d", 2)] {
+        let mut history = history_of(cluster(&[("a", 10), ("b", 10), ("c", 10), (zone, machines)]));
+        history.lose(&PAIR[1..machines]);
+        history.come_to_rest();
+        history.lose_zone("c");
+        let (seats, groups) = (seats_by_machine(&history.roster), history.roster.tree_groups().count());
+        assert!(seats[&PAIR[0]] <= groups / 2, "zone {zone:?}: {seats:?}");
+    }
+}
+
+/// Each report is an entry in the roster's log.
+#[test]
+fn no_machine_declines_seats_where_each_is_a_zone_of_its_own() {
+    for machines in [1, 2, 3, 4, 5, 1000] {
+        let names: Vec<_> = (0..machines).map(|zone| format!("z{zone}")).collect();
+        for zones in [vec![("", machines)], names.iter().map(|name| (name.as_str(), 1)).collect()] {
+            let mut roster = cluster(&zones);
+            // It takes long to ask all of a thousand, and they are alike.
+            let declines = |roster: &Roster| {
+                roster.machines.keys().take(5).any(|&id| risks_taking_every_group(roster, id))
+            };
+            assert!(!declines(&roster), "{machines} machines");
+            roster.apply(Change::Missing(MachineId(1)));
+            assert!(!declines(&roster), "{machines} machines, of which one is missing");
+        }
+    }
+}
+
+#[test]
+fn few_machines_decline_seats_and_their_reports_cause_no_more() {
+    for seed in 0..100 {
+        let mut history = History::new(seed, 3 + seed as u32 % 20);
+        for step in 0..8 {
+            history.step();
+            history.report_rooms();
+            assert_eq!(history.report_rooms(), 0, "seed {seed}, step {step}");
+            history.come_to_rest();
+            let up = history.roster.machines.values().filter(|entry| !entry.missing);
+            assert!(
+                up.filter(|entry| entry.room == Room::NoSurplus).count() <= 3,
+                "seed {seed}, step {step}"
+            );
+        }
+    }
+}
+
 /// Returns three zones of ten machines and one of two, with so much room, after the repair of one of the three.
 fn surviving_pair(rooms: [Room; 2]) -> History {
     let mut history = history_of(cluster(&[("a", 10), ("b", 10), ("c", 10), ("d", 2)]));
@@ -284,7 +357,7 @@ fn a_machine_with_ample_room_makes_up_for_a_full_one_in_its_zone() {
     let mut history = history_of(cluster(&[("a", 6), ("b", 6), ("c", 6)]));
     (14..=17).for_each(|full| history.describe(MachineId(full), Room::LittleDisk));
     history.lose(&[MachineId(13)]);
-    history.roster.finish_moves();
+    history.come_to_rest();
     assert_spread(&history.roster, "after the repair");
 }
 
