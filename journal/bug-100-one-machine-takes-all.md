@@ -13,20 +13,31 @@ That fix let the planner go beyond a machine's limit on seats, to keep any zone 
 
 ## Fix
 
-Seats beyond the limit now have a ceiling (`seat_ceilings` in `planner/shares.rs`). It is half of the groups, so two machines can still hold a whole copy between them.
-A machine that is alone in its zone is given none, since half of the groups would not restore the spread.
+The planner goes beyond a limit only for a machine that reports ample room. A machine now reports `NoSurplus` instead if it is alone in its zone, or if it is in half of the groups and the rest of its zone is full
+(`risks_taking_every_group` in `machine/surplus.rs`). Machines that are missing or being drained do not count. First placement, repair and drain treat the two reports alike, so they have not changed.
+
+The rule applies only while at most four zones are up, and one of them has several machines. The danger begins at three zones, and four lets the roster know before the loss.
+So at most four machines decline, in a cluster of any size, and none if no zones are named or each has one machine. Declining moves no seat and changes no other machine's report, so it cannot flap.
+
+**We first put the rule in the planner, and undid that.** The planner runs when an entry of the roster's log is applied. Two builds of the same format would have made different rosters from one log, and nothing would have said so.
 
 The limits themselves are unchanged. So a lone machine still has a seat in every group if the cluster was built with just three zones, if the operator drains the lost zone, or if the lost zone had only one machine too.
 
 ## Test
 
-`a_lone_machine_does_not_inherit_a_lost_zone` is back as it was. Without the fix the machine has 26 seats, and with it 13. The review's script gives the same numbers with real nodes.
-`a_machine_whose_only_neighbour_is_full_is_given_no_more_than_half_of_the_groups` fails without the ceiling, and `a_lone_machine_in_a_large_cluster_is_given_no_seat_beyond_its_limit` checks the other half of the rule.
+`a_lone_machine_does_not_inherit_a_lost_zone` is back with its assertion, and its machines report their room by the rule that real ones use. It fails without the rule, as do three other tests of the planner.
+`a_lone_machine_is_not_given_every_group_after_the_loss_of_a_zone` runs whole machines in the simulator. Without the rule the lone one has 14 seats of 14, and with it 12, after which the roster does not change.
+Three tests with `decline` in their names bound the reports, in clusters of up to 1,000 machines. The review's script gave the lone machine 13 seats of 26 in five runs of five, with real nodes.
 Some [tests of bug 70 changed](replaced-tests.md#the-lone-machine-keeps-to-its-limit-again-bugs-70-and-100).
 
 ## Cost
 
 **D43 is broken again where a repair leaves a third zone of one machine.** With zones of 4, 4 and 1, half of the groups have two members in one zone, and the loss of that zone stops them. The two demands cannot both be met, and bug 70 stays open for it.
 
-No format or message changed. A machine to which an earlier build gave every group keeps them, since taking them away would only leave groups less safe. It gives them up if it runs short of room or the lost zone returns, and does not get them back.
-We let the earlier build make such a cluster, with 2,000 records, and started this one on its directories. Once the lost zone had returned, the machine had six seats and every record was read.
+No format or message changed, and every entry of the roster's log has the effect that it had. Up to four machines may each add an entry when another goes missing or returns.
+
+The rule rests on a report, which takes a moment to arrive. A machine that has only just become subject to it may be given a seat or so too many. One that still runs the earlier build does not decline at all.
+It keeps the seats that it has, since taking them away would only leave groups less safe, and gives them up if it runs short of room or the lost zone returns.
+
+We upgraded thirteen real nodes from the earlier build one at a time, and went back the same way. A zone was lost, repaired and brought back three times: half way up, at the top and half way down.
+At each of eleven comparisons all running machines had the same roster, byte for byte, and all 3,000 records were counted at the end. After a repair the lone machine had 13 seats if it ran this build, and 26 if it ran the earlier one.

@@ -18,7 +18,7 @@ Zones that are down give up their part at once if they have, together, no more m
 After the loss of a larger zone, real room decides:
 
 - **A repair is as it was,** and keeps each machine within its limit on seats, so that the third copy is made on many machines at once.
-- **Afterwards the planner spreads the groups,** beyond that limit if need be, and one seat at a time. No machine is taken beyond half of the groups in this way, and one that is alone in its zone is not taken beyond its limit ([bug 100](bug-100-one-machine-takes-all.md)).
+- **Afterwards the planner spreads the groups,** beyond that limit if need be, and one seat at a time. A machine declines such seats if they might put it in every group, as when it is alone in its zone ([bug 100](bug-100-one-machine-takes-all.md)).
   Such seats go only to a machine whose disk and memory have room for two and a half times the largest group: one replica, and the margin that any machine keeps.
   Groups now report their sizes by gossip, since a machine's own replicas may be much smaller (`machine/surplus.rs`). The disk's reserve does not count as room.
 - **A machine that is beyond its limit and runs short of room gives those seats up,** one at a time. Otherwise it would fill and be replaced in every group, or stop the puts of them all at its limit on leaves.
@@ -33,7 +33,7 @@ The planner also has a rule that one stray machine is not given everything, and 
 **The third zone has one machine.** When a repair leaves zones of 4, 4 and 1 machines, D43 holds only if the lone machine has a seat in every group, which is just what that rule forbids. No placement satisfies both.
 We tried D43 first, and that was [bug 100](bug-100-one-machine-takes-all.md). Now the limit wins, so **D43 is broken in this case:** the machine has 13 seats of 26, and the other 13 groups stop if the zone with two of their members is lost.
 With zones of 2, 2 and 1, left by the loss of a zone of two, that is two groups of 14.
-The same goes for a zone in which only one machine has room. `status` names the zones at risk, and a second machine in the small zone ends it.
+The same goes for a zone in which only one machine has room, and for two zones of one machine each, although they could share a copy. `status` names the zones at risk, and a second machine in the small zone ends it.
 
 **The third zone has no room.** If it has none for a group, three copies in three zones do not exist. The group can have two copies, which breaks D40 and stops at the loss of either zone, or three in two zones, which breaks D43 and stops at the loss of only one. We choose the second.
 "No room" includes the margin above, so a zone that could only just hold everything is not given the last groups. Until the planner has spread them, and for longer while a drain or another repair is under way, repaired groups also have two members in one zone.
@@ -45,7 +45,7 @@ A second attempt asked for room for one and a half times all that the fullest ma
 
 ## Test
 
-Among the planner's tests are `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four`, which fails without the fix, and tests of giving and giving up seats one at a time. The tests named `known_70_*`, there and in `sim/tests/small_zones.rs`, demand D43 of a lone machine, and are expected to fail.
+Among the planner's tests are `no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four`, which fails without the fix, and tests of giving and giving up seats one at a time. The tests named `known_70_*`, there and in `sim/tests/small_zones.rs`, demand D43 of a lone machine or of a zone without room, and are expected to fail.
 So are the two scripts `tests/known-issues/70-lone-machine-*.py`, with real nodes. `a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_memory_and_disk` checks what a machine says of its room.
 
 In `tests/known-issues/fixed`, `70-repair-doubles-up-in-a-zone.py` is the case that showed the bug. `70-small-disk-in-a-small-zone.py` loses one of three zones of four real nodes, with 160 MB of records.

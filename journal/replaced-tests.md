@@ -757,7 +757,7 @@ and the second demanded that it is refused, which was the bug. Both now begin wi
 
 ## The lone machine keeps to its limit again (bugs 70 and 100)
 
-`a_lone_machine_does_not_inherit_a_lost_zone` is restored word for word ([bug 100](bug-100-one-machine-takes-all.md)). The tests that demanded the opposite assert D43, so they keep their assertions and are now expected failures of bug 70:
+`a_lone_machine_does_not_inherit_a_lost_zone` is restored with its cluster, loss and assertion, and its machines now report their room first ([bug 100](bug-100-one-machine-takes-all.md)). The tests that demanded the opposite assert D43, so they keep their assertions and are now expected failures of bug 70:
 
 | Was | Is |
 |---|---|
@@ -770,11 +770,23 @@ Three tests of seats beyond the limit needed the planner to give a lone machine 
 The two tests of giving them up start from the roster that an earlier build left, with the machine in every group, and keep their assertions.
 
 A lone machine's room no longer decides how many seats it gets, so the simulator's test of memory and the script's small disk no longer check what it says of that.
-`a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_memory_and_disk` does, and fails if a machine always claims ample room. No second reader has checked these changes.
+`a_machine_asks_for_no_seat_beyond_its_limit_unless_it_has_ample_memory_and_disk` does, and fails if a machine always claims ample room.
+
+An independent reader accepted these changes. Every assertion is kept, and the planner's three expected failures and the simulator's for one machine show the bug only while the rule of bug 100 is in force.
+The test of room fails if either the disk or the memory is ignored. The reader found two gaps, and closed them:
+
+- The planner's expected failures end at the first zone, so the loss of the lone machine itself was no longer checked. `no_zone_holds_a_majority_after_the_repair_of_a_lone_machine` checks it.
+- The simulator's expected failure for memory would now fail whatever the memory, so nothing showed the other half of bug 70. `known_70_no_zone_holds_a_majority_although_the_smallest_has_no_room_to_spare` does.
+
+Two remarks remain. No case with real nodes now depends on a small disk being reported as such.
+And `70-lone-machine-in-the-third-zone.py` takes two minutes to show what `70-lone-machine-after-a-zone-of-two.py` shows in half a minute. Its 160 MB of records and its watch on the disk are not needed for that, and its control is the fixed script's `large pair` over again.
+
+The same reader then moved the rule from the planner to the machines, and had the planner's tests report rooms by it. Their assertions did not change. Nobody else has checked that step.
 
 ## Three cases of an outside review whose setup is now refused
 
-These scripts are not part of the project, but show old bugs that must stay fixed. We changed only their setup, and they pass, as do their controls. No second reader has checked this.
+These scripts are not part of the project, but show old bugs that must stay fixed. We changed only their setup, and they pass, as do their controls.
+An independent reader accepted the two new tests, and saw each fail with the fault that is named below. With editions numbered again, the first fails already in the recovery. The reader did not check the changed scripts.
 
 **`accept-loss-rewinds-roster.py`, `set` and `join`.** Its three founders named a fourth seed that had not started, and `init` now refuses that (bug 38). At first they now name only each other.
 All 40,000 records were then found, and every machine was listed. `rule11-roster-forgets-a-machine` covered a part of this.

@@ -262,6 +262,16 @@ fn no_zone_holds_a_majority_after_the_repair_of_any_zone_of_four() {
     sizes.into_iter().for_each(assert_spread_without_any_zone);
 }
 
+/// The next three tests end at the first zone, and so do not reach this case.
+#[test]
+fn no_zone_holds_a_majority_after_the_repair_of_a_lone_machine() {
+    for size in [2, 4, 10] {
+        let mut history = history_of(cluster(&[("a", size), ("b", size), ("c", size), ("d", 1)]));
+        history.lose_zone("d");
+        assert_spread(&history.roster, &format!("zones of {size}"));
+    }
+}
+
 /// Expected to fail (bug 70), like the next two. The lone machine would need a seat in every group.
 #[test]
 #[should_panic(expected = "without a: group")]
@@ -319,6 +329,13 @@ fn no_machine_declines_seats_where_each_is_a_zone_of_its_own() {
     }
 }
 
+/// Otherwise a replacement that joined the zone of a dead machine would have all the others change their entries.
+#[test]
+fn no_machine_declines_seats_among_many_zones() {
+    let roster = cluster(&[("", 998), ("a", 2)]);
+    assert!(!roster.machines.keys().any(|&id| risks_taking_every_group(&roster, id)));
+}
+
 #[test]
 fn few_machines_decline_seats_and_their_reports_cause_no_more() {
     for seed in 0..100 {
@@ -343,6 +360,13 @@ fn surviving_pair(rooms: [Room; 2]) -> History {
     PAIR.into_iter().zip(rooms).for_each(|(machine, room)| history.describe(machine, room));
     history.lose_zone("c");
     history
+}
+
+/// Expected to fail (bug 70). Neither machine is alone, so only their room is to blame.
+#[test]
+#[should_panic(expected = "after the repair: group")]
+fn known_70_no_zone_holds_a_majority_although_the_smallest_has_no_room_to_spare() {
+    assert_spread(&surviving_pair([Room::NoSurplus; 2]).roster, "after the repair");
 }
 
 #[test]
