@@ -1,6 +1,6 @@
 # Bug 31: a depot's proxy could use up the write ids of machines and of other depots
 
-Status: partly fixed. A proxy can still use up ids in its own depots, and that outlasts its revocation.
+Status: partly fixed. A proxy can still use up the ids of writes that are under way, and of clients that keep one session on every route.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ Neither case rests on a secret now.
 - A group keeps a session's ids apart for each depot (`Scope` in `state/sessions.rs`). A write uses up ids only of the depot that its key is in, which the caller's role must allow.
 
 From depot 65,536 on, only scans have a scope for each depot (`id_depot` in `depots.rs`), since nearly every write of a text or hashed key would otherwise cost a session. The other keys share one scope,
-and a `proxy:DEPOTS` may not write them. A proxy can still use up the ids that it has seen in its own depots ([below](#what-is-left)). [security.md](../docs/security.md#proxies) says both.
+and a `proxy:DEPOTS` may not write them. A proxy can still use up the ids that it has seen in its own depots ([below](#a-session-for-each-connection-to-a-proxy)). [security.md](../docs/security.md#proxies) says both.
 
 ## Test
 
@@ -40,11 +40,41 @@ The first fix left all depots from 65,536 on in one scope, where a proxy still l
 
 A further reader read that change, and found no way to use up another depot's ids. Trying it with real certificates showed [bug 80](bug-80-short-cursor-is-denied.md).
 
-## What is left
+## A session for each connection to a proxy
 
 A proxy sees the sessions of its clients, and can write under the numbers that they will use next. While its certificate is good, that gives it nothing new, since it may delete those keys anyway.
-But the ids stay used up after it is revoked. In `tests/known-issues/31-stolen-proxy-uses-up-write-ids.py` a scanner then sends 300 puts straight to a machine. All are acknowledged, and none is stored. That breaks B3 and D83.
-By reading, it does not end after ten minutes, since each of the scanner's writes keeps the session from being forgotten, and a session can hold about a million used numbers. With a new session, as after a restart of the client, all 300 are stored.
+But the ids stayed used up after it was revoked, and a client kept its session for life. Its puts through another proxy, or straight to a machine, were then acknowledged and not stored.
+
+The clients now follow [three rules](../docs/protocol.md#sessions-and-proxies). Each connection to a proxy has a random session of its own. A write in doubt keeps its id, and its session gets no new writes once a retry has taken it elsewhere.
+A write that has only been refused moves to the session of the next connection, so that refusals cost no sessions. Nothing changes in the machines, the log or the format.
+
+- **At most once.** An id changes only if every attempt has been answered with a "No", after which even a write without an id may be sent again. A step of a range delete is a write like any other, so its retry finds its cursor.
+- **Numbers.** A client's sessions share one series, so `settled_below` is right for each of them, and a session that has ended needs no state in the client.
+- **Order.** An acknowledged write was applied before the next began, and its session remembers it. Writes that are under way together never had an order.
+- **Rust** (`client/session.rs`) tells a proxy by its certificate. The machines share one session, so a client that meets no proxy behaves as before.
+- **Python** (`RoutedId` in `_batch.py`) cannot see the certificate, so with TLS it takes every address for a proxy's. It combines the process's session with a random mask for each connection, so a forked child's sessions still differ from its parent's.
+  It asks gRPC for the channel's state before each call, since gRPC reconnects by itself. That uses a private method of `grpcio`, which the tests exercise in the pinned version only.
+
+`a_client_that_has_left_a_stolen_proxy_loses_no_write` and the first three tests of `test_forging_proxy.py` run the real clients against a proxy that uses up the next 20 ids. Each missed an acknowledged put without the change.
+`client/tests/sessions.rs` and the other two Python tests check that a write in doubt keeps its id, and count the sessions. The simulator's clients of proxies follow the rules too.
+
+The costs are these, and apply only with TLS.
+
+- A client takes one more session, in each depot and group that it then writes to, for each new connection to a proxy, and at most one for each write in doubt that changes its route. Refusals take none beyond one for each connection.
+  A proxy that flaps thus draws on [the room for sessions](bug-48-invented-sessions.md), which is about 1,600 new ones a second for a depot. During a flood of sessions, a client that reconnects is no longer a known one, and needs the reserve.
+- A write that was given up as unknown is no longer shut out by a later one in another session. The guide has always said that it may land later.
+- A Python call makes one more hand-over between threads. We did not measure it.
+
+## What is left
+
+**Writes that are under way** in a session that the proxy has seen. It can use up their ids, and their retries by another route are then acknowledged and not stored. These are the writes that were handed to it, which it could as well have acknowledged and dropped,
+and those that were under way on another route when a retry showed it their session. B3 wants such a write stored, and D73 forbids a new id for it, since an honest proxy may have applied it. The client cannot tell the two apart, and nor can the group, as shown below.
+
+**Clients that keep a session across routes.** A client of someone else's may ignore the rules. By reading, so do `bench`, which does not look at certificates, and `import`, whose session is a digest of its input on purpose: that is how a second run shuts out the late puts of the first.
+Also by reading, a Python client keeps its session if gRPC replaces the connection between the check and the call. That matters only if the same address then leads to another proxy.
+The loss does not end after ten minutes, since each write keeps the session from being forgotten, and a session can hold about a million used numbers.
+
+`tests/known-issues/31-stolen-proxy-uses-up-write-ids.py` shows both kinds with a raw client. All 300 puts are acknowledged, and none is stored. That breaks B3 and D83.
 
 **No rule that judges a write by what it carries can close this.** Say that the proxy sends the very write that the client will send later, with the same id and stamp, and then deletes the key. It can know the stamp, since it gave the client that one.
 The group then sees just what it sees when an honest proxy passes a write on and dies, someone deletes the key, and the client retries. There D73 forbids applying the write again, and here D83 forbids taking it for a repeat.

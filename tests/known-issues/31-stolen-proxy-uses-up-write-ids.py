@@ -1,12 +1,14 @@
 """A stolen proxy uses up the next write ids of a scanner that it has served, and is then revoked.
 
-The scanner goes on under the same session, straight to the machine. Its puts are taken for repeats.
+The scanner goes on under the same session, straight to the machine, against the rule in docs/protocol.md. Its puts are
+taken for repeats. With `in-doubt` it has no choice: it had handed all the puts to the proxy, which never answered.
 With `foreseen`, the proxy has sent the very puts that the scanner will, with the stamp that it gave the scanner,
 and has deleted them again.
-In the control the scanner draws a new session, as it does when it is restarted.
+In the control the scanner draws a new session, as the Rust and Python clients do for new writes.
 """
 
 # fails always
+# fails always: in-doubt
 # fails always: foreseen
 # passes: control
 
@@ -36,7 +38,8 @@ with Cluster(PORT, 1, "--secure") as cluster:
 
     scanner = Secure(PORT, issue(cluster, "gate-4", "scanner:17"))
     session = SESSION + 1 if "control" in sys.argv else SESSION
-    done = [n for n in puts if not failure(scanner.one(blob(3, write_id(session, n, stamp, n)) + puts[n]))]
+    ids = {n: write_id(session, n, stamp, 1 if "in-doubt" in sys.argv else n) for n in puts}
+    done = [n for n in puts if not failure(scanner.one(blob(3, ids[n]) + puts[n]))]
     lost = [n for n in done if parse(scanner.one(get(key(17, n)))[8]).get(1) != b"scanned"]
 if "control" in sys.argv and not done:
     give_up("no put was acknowledged")

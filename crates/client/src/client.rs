@@ -82,9 +82,10 @@ impl Client {
         addresses.iter().try_for_each(|address| check_address(address))?;
         let Options { timeout, max_in_flight, tls, cluster: binding } = options;
         binding.compare(&addresses, timeout, tls.as_ref()).await?;
-        let seed = getrandom::u64().expect("the operating system has a source of randomness");
+        let random = || getrandom::u64().expect("the operating system has a source of randomness");
+        let router = Router::new(random(), &addresses).drawing_sessions_with(random);
         let (calls, inbox) = mpsc::unbounded_channel();
-        tokio::spawn(Driver::new(Router::new(seed, &addresses), inbox, binding.clone(), tls.clone()).run());
+        tokio::spawn(Driver::new(router, inbox, binding.clone(), tls.clone()).run());
         let lane = Lane::new(max_in_flight);
         Ok(Client {
             calls,

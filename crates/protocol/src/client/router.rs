@@ -107,6 +107,13 @@ impl<T> Router<T> {
         Router { caller_of, ..self }
     }
 
+    /// Draws all sessions but the first from this source, and not from the seed. Outside a simulation it must be one that a
+    /// proxy cannot predict from the sessions that it has seen.
+    pub fn drawing_sessions_with(mut self, draw: fn() -> u64) -> Router<T> {
+        self.session.draw = Some(draw);
+        self
+    }
+
     /// Adds a machine that may be asked if those that the router knows fail it.
     pub fn introduce(&mut self, address: &Address) {
         self.connections.introduce(address);
@@ -194,6 +201,14 @@ impl<T> Router<T> {
         }
     }
 
+    /// Does the same for a connection to a proxy, whose writes then get a session of their own.
+    pub fn handle_connected_to_proxy(&mut self, now: Time, connection: ConnectionId) {
+        if self.connections.is_current(connection) {
+            self.session.handle_proxy(connection);
+            self.handle_connected(now, connection);
+        }
+    }
+
     /// Makes no further attempt of any write that may have been applied. Call this when later attempts would not be recognised
     /// as repeats, because the client has got a certificate of another name.
     pub fn stop_repeating_writes(&mut self) {
@@ -205,6 +220,7 @@ impl<T> Router<T> {
         if !self.connections.is_current(connection) {
             return;
         }
+        self.session.handle_closed(connection);
         let lost = self.connections.closed(now, connection.peer);
         for (&request, slot) in &lost {
             self.operations[slot.0].lose(request);
@@ -623,10 +639,18 @@ impl<T> Router<T> {
             let failure = Failure::new(FailureKind::Overloaded, BACKLOG_REFUSAL);
             return self.finish(now, slot, Err(Error::Refused(Cause::Failed(Box::new(failure)))), None);
         }
+        let connection = self.connections.id(peer);
+        // A write that has only been refused begins anew on another route. With its id, each refusal would cost a session.
+        if matches!(operation.op, Op::Write { id: Some(id), .. } if id.session != self.session.on(connection))
+            && !operation.may_have_written()
+            && let Some(unused) = operation.take_own_id()
+        {
+            self.session.settle(unused);
+        }
         if let Op::Write { id, .. } = &mut operation.op
             && !operation.has_foreign_id
         {
-            self.session.identify(now, id);
+            self.session.identify(now, connection, id);
         }
         let op = match &operation.op {
             Op::Write { id: None, write } => {
@@ -652,7 +676,7 @@ impl<T> Router<T> {
         if let Some(dropped) = operation.begin(attempt) {
             self.connections.forget(dropped.peer, dropped.request);
         }
-        let connection = self.connections.sent(now, peer, request, operation.deadline, slot);
+        self.connections.sent(now, peer, request, operation.deadline, slot);
         let group = route.map(|(group, _)| group);
         operation.group = group;
         // A tenth is kept back, so that a refusal arrives while the caller can still be told of it.

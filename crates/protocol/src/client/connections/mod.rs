@@ -375,14 +375,13 @@ impl Connections {
         std::mem::take(&mut machine.awaited)
     }
 
-    pub fn sent(&mut self, now: Time, peer: Peer, request: u64, deadline: Time, slot: Slot) -> ConnectionId {
+    pub fn sent(&mut self, now: Time, peer: Peer, request: u64, deadline: Time, slot: Slot) {
         self.machine_mut(peer).pipeline.handle_sent(now, request, deadline);
         self.machine_mut(peer).ration.handle_sent();
         self.machine_mut(peer).awaited.insert(request, slot);
         if self.machine(peer).state == (State::Open { quiet_since: None }) {
             self.set_state(peer, State::Open { quiet_since: Some(now) });
         }
-        self.id(peer)
     }
 
     /// Whether the machine has been refusing requests or answering them too late, and would do so again for one with so
@@ -540,7 +539,7 @@ impl Connections {
         self.next_check = self.next_check.min(self.machine(peer).due());
     }
 
-    fn id(&self, peer: Peer) -> ConnectionId {
+    pub fn id(&self, peer: Peer) -> ConnectionId {
         ConnectionId { peer, dial: self.machine(peer).dials }
     }
 

@@ -6,6 +6,7 @@ mod pressure;
 mod probing;
 mod retries;
 mod routing;
+mod sessions;
 mod slow_link;
 mod world;
 mod writes;

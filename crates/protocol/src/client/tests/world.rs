@@ -51,6 +51,8 @@ pub struct World {
     pub group: GroupId,
     pub leader: usize,
     pub stamps: bool,
+    /// The machines that are proxies. While there are any, nobody sends a route.
+    pub proxies: Vec<usize>,
     /// If set, every machine fails the requests for keys that end in `dead` so, at once.
     pub dead_key: Option<FailureKind>,
     /// If set, responses share a link that carries so many bytes in 10 ms, and a scan fills its page.
@@ -110,6 +112,7 @@ impl World {
             group: GroupId(1),
             leader: 0,
             stamps: true,
+            proxies: Vec::new(),
             dead_key: None,
             link_bytes: None,
             link_free_at: Time::ZERO,
@@ -189,6 +192,11 @@ impl World {
             }
             while let Some(entry) = self.news.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 match entry.remove() {
+                    (id, News::Connected)
+                        if self.sockets.get(&id).is_some_and(|m| self.proxies.contains(m)) =>
+                    {
+                        self.router.handle_connected_to_proxy(self.now, id)
+                    }
                     (id, News::Connected) => self.router.handle_connected(self.now, id),
                     (id, News::Closed) => self.router.handle_closed(self.now, id),
                     (id, News::Part(bytes)) => self.router.handle_part(self.now, id, bytes),
@@ -288,7 +296,8 @@ impl World {
         };
         let mut response = Response::plain(request.id, outcome);
         response.stamp = self.stamps.then_some(Stamp(clock));
-        if failure.is_none() && (machine != self.leader || request.group.is_none()) {
+        if failure.is_none() && self.proxies.is_empty() && (machine != self.leader || request.group.is_none())
+        {
             response.forwards = u32::from(machine != self.leader);
             response.route = Some(Box::new(Route {
                 fences: Fences::all(),
