@@ -44,13 +44,20 @@ pub(crate) fn lock(fs: &dyn FileSystem, dir: &Path) -> Result<Lock> {
 /// Fails if `dir` was last opened by a release whose format this one does not read. Unlike opening the disk, this changes nothing.
 ///
 /// Every start writes the stamp before it replays the log, so the stamp has that format. Returns whether a copy of it is intact.
+/// The mirror decides if the first file is lost or cannot be read, as it does when the disk is opened.
 pub fn check_format(fs: &dyn FileSystem, dir: &Path) -> Result<bool> {
-    let path = dir.join(stamp::FILES[0]);
-    let copies = read_whole(fs, &path).doing(READ, &path)?.unwrap_or_default();
-    match copies.chunks(SECTOR_BYTES).filter_map(format_of).max() {
-        Some(found) if !FORMAT.reads.contains(found) => Err(DiskError::Format { path, found }),
-        found => Ok(found.is_some()),
+    let mut undecided = Ok(false);
+    for path in stamp::FILES.map(|name| dir.join(name)) {
+        match read_whole(fs, &path).doing(READ, &path) {
+            Ok(copies) => match copies.unwrap_or_default().chunks(SECTOR_BYTES).filter_map(format_of).max() {
+                Some(found) if FORMAT.reads.contains(found) => return Ok(true),
+                Some(found) => return Err(DiskError::Format { path, found }),
+                None => {}
+            },
+            Err(failed_read) => undecided = Err(failed_read),
+        }
     }
+    undecided
 }
 
 pub(crate) fn recover(

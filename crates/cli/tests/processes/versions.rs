@@ -154,12 +154,14 @@ fn a_directory_of_format_6_is_refused_untouched_with_the_way_to_bring_its_data_o
     // An earlier build of format 7 left this if its start failed before it opened the disk.
     label_as_format_6(&dir, "stamp");
     assert_refused_without(&[]);
+    assert_refused_without(&["stamp"]);
 
     label_as_format_6(&dir, "identity");
     assert_refused_without(&[]);
     assert_refused_without(&["identity", "identity.mirror"]);
     assert_refused_without(&["stamp", "stamp.mirror"]);
     assert_refused_without(&["identity", "stamp"]);
+    assert_refused_without(&["identity", "identity.mirror", "stamp"]);
 }
 
 /// An earlier build of format 7 left the identity as it was if the disk was full.
@@ -169,6 +171,19 @@ fn a_directory_that_was_upgraded_from_format_6_is_opened() {
     cluster.run("put key value").succeeds();
     cluster.local.kill(&[0]).unwrap();
     label_as_format_6(&cluster.local.data_dir(0), "identity");
+    cluster.local.start(&[0]).unwrap();
+    assert_eq!(cluster.run("get key --timeout 60s").succeeds().trim(), "value");
+}
+
+#[test]
+fn an_upgraded_directory_is_known_by_the_mirror_of_a_damaged_stamp() {
+    let cluster = Cluster::up(1, "");
+    cluster.run("put key value").succeeds();
+    cluster.local.kill(&[0]).unwrap();
+    let dir = cluster.local.data_dir(0);
+    label_as_format_6(&dir, "identity");
+    let (stamp, bytes) = files_under(&dir).into_iter().find(|(path, _)| path.ends_with("stamp")).unwrap();
+    fs::write(stamp, vec![0; bytes.len()]).unwrap();
     cluster.local.start(&[0]).unwrap();
     assert_eq!(cluster.run("get key --timeout 60s").succeeds().trim(), "value");
 }
